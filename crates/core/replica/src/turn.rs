@@ -1,9 +1,9 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Path, Reading, Readout, Snapshot, SpoolTask, Task,
+    Applier, Budget, Context, Delivery, Drafted, Path, Readout, Snapshot, SpoolTask, Task,
 };
-use quillmark_ledger::Adoption;
+use quillmark_ledger::{Adoption, Unfinished};
 use quillmark_model::{
     Body, CopyId, Data, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
     ReadRound, ReplicaId, Urgency, World,
@@ -83,6 +83,10 @@ pub struct Effects<T> {
     pub spool_tasks: Vec<(GroupId, SpoolTask)>,
     /// Requests that end here.
     pub replies: Vec<(T, Reply)>,
+    /// Requests that have had no effect, since an intent is in their way, each with the reply that says so.
+    pub held: Vec<(GroupId, Request, T, Reply)>,
+    /// What groups that are led here have left of transactions, and their ledger times.
+    pub unfinished: Vec<(GroupId, Unfinished, u64)>,
     /// Moves that are done, by the map version that wanted them.
     pub sealed: Vec<(GroupId, MapVersion)>,
     /// A sole voter's rounds of reads, which wait for [`Input::Witnessed`].
@@ -113,6 +117,8 @@ impl<T> Default for Effects<T> {
             tasks: Vec::new(),
             spool_tasks: Vec::new(),
             replies: Vec::new(),
+            held: Vec::new(),
+            unfinished: Vec::new(),
             sealed: Vec::new(),
             unwitnessed: Vec::new(),
             obstructed: Vec::new(),
@@ -155,6 +161,15 @@ impl<T> Turn<'_, T> {
         self.world.presence(replica).is_some()
     }
 
+    /// The first of `count` ledger times that nothing here has had.
+    pub(crate) fn ledger_time(&self, count: usize) -> u64 {
+        self.budget.clock.take(count as u64, self.steady_unix_micros)
+    }
+
+    pub(crate) fn hold(&mut self, (request, reply): (Request, Reply), ticket: T) {
+        self.effects.held.push((self.group, request, ticket, reply));
+    }
+
     pub(crate) fn refuse(&mut self, ticket: T, refusal: Refusal) {
         self.effects.replies.push((ticket, refusal.into()));
     }
@@ -163,17 +178,19 @@ impl<T> Turn<'_, T> {
         self.effects.tasks.push((self.group, task));
     }
 
-    /// What comes of `reading`, if the applier has no earlier task and can tell without waiting.
-    pub(crate) fn read_in_memory(&self, reading: &Reading) -> Option<Readout> {
-        let (Turn { group, budget, unix_micros, .. }, mut readout) = (self, None);
-        if self.effects.tasks.iter().rev().all(|(other, _)| other != group) {
+    /// What `work` makes of the group's applier, unless that has an earlier task. It must not wait.
+    pub(crate) fn in_place<R>(
+        &self,
+        mut work: impl FnMut(&mut Applier, Context<'_>) -> Option<R>,
+    ) -> Option<R> {
+        let (&Turn { group, budget, unix_micros, .. }, mut result) = (self, None);
+        if self.effects.tasks.last().is_none_or(|(other, _)| *other != group) {
             (self.with_idle_applier)(&mut |applier, data| {
-                let context =
-                    Context { group: *group, data, budget, unix_micros: &|| *unix_micros };
-                readout = applier.read_in_memory(context, reading);
+                result =
+                    work(applier, Context { group, data, budget, unix_micros: &|| unix_micros });
             });
         }
-        readout
+        result
     }
 
     pub(crate) fn hand_to_spool(&mut self, task: SpoolTask) {

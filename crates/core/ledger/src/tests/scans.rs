@@ -1,7 +1,7 @@
 //! What scans cost a store that steps over deleted keys.
 
 use super::*;
-use quillmark_model::{Change, GroupId};
+use quillmark_model::GroupId;
 use std::cell::Cell;
 
 /// Takes an empty value for a deleted key, and counts those that scans step over.
@@ -47,7 +47,7 @@ impl Data for Uncompacted {
         false
     }
 
-    fn write(&self, _: GroupId, _: &Applied, _: &[Change]) {}
+    fn write_packed(&self, _: GroupId, _: &Applied, _: quillmark_model::PackedChanges<'_>) {}
 
     fn install(&self, _: GroupId, _: &Applied) {}
 

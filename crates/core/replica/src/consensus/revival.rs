@@ -2,7 +2,7 @@
 
 use super::{Consensus, wire::to_raft_entry};
 use crate::Revival;
-use quillmark_ledger::Command;
+use quillmark_ledger::{Command, Heading};
 use quillmark_model::{Membership, Replicas};
 
 impl Consensus {
@@ -23,7 +23,8 @@ impl Consensus {
             newest_voter: latest.newest_voter.max(self.id().version()),
             ..latest
         };
-        let entry = Command::Configure(alone).to_entry(term, self.receipt());
+        let entry = Command::Configure(alone)
+            .to_entry(term, Heading { agreed: self.receipt(), ..Heading::default() });
         let (index, raft) = (self.last_index() + 1, self.library());
         raft.become_follower(term, raft::INVALID_ID);
         raft.vote = raft.id;
