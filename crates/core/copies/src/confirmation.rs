@@ -18,8 +18,8 @@ use quillmark_model::{GroupId, METADATA_GROUP, ReplicaId};
 pub enum Confirmation {
     /// Yes: another voter's holds the same beyond its sums, which is this.
     Given(Sums),
-    /// Yes, since no copy is left that could ever be compared with it.
-    Impossible,
+    /// Yes, since no copy is left that could ever be compared with it. It was read once itself, with this result if it has a receipt.
+    Impossible(Option<Sums>),
     /// Not until another voter answers, or has caught up.
     Awaited,
     /// No: another voter's differs.
@@ -48,17 +48,24 @@ pub fn confirm(
         };
         let is_awaited = own.voters.iter().any(may_return)
             || voters().any(|it| is_serving_voter(it) && reach(it) >= own.index);
-        return Ok(if is_awaited { Confirmation::Awaited } else { Confirmation::Impossible });
+        if is_awaited {
+            return Ok(Confirmation::Awaited);
+        }
     }
     demand_proofs(compared.iter().copied().chain([own]))?;
-    let adoption = adoption_in(&own.adoption).filter(|_| own.finding() == Finding::Unadopted);
-    let Some(adoption) = adoption else { return Ok(Confirmation::Awaited) };
+    if own.finding() != Finding::Unadopted {
+        return Ok(Confirmation::Awaited);
+    }
+    let surplus = adoption_in(&own.adoption).map(|it| it.surplus);
+    let Some(surplus) = surplus.filter(|_| !compared.is_empty()) else {
+        return Ok(Confirmation::Impossible(surplus));
+    };
     let (alike, unlike): (Vec<_>, Vec<_>) =
         compared.into_iter().chain([own]).partition(|it| it.adoption == own.adoption);
     let independent = alike.iter().filter(|it| is_independent(it, others.iter().chain([own])));
     let is_given =
         independent.count() >= 2 || alike.len() >= 2 && !unlike.into_iter().any(is_serving_voter);
-    Ok(if is_given { Confirmation::Given(adoption.surplus) } else { Confirmation::Denied })
+    Ok(if is_given { Confirmation::Given(surplus) } else { Confirmation::Denied })
 }
 
 #[cfg(test)]
@@ -95,17 +102,11 @@ mod tests {
 
     #[test]
     fn a_copy_goes_unconfirmed_only_if_no_other_could_ever_be_compared() {
-        let is_third = |it| it == id(3);
+        let (is_third, alone) = (|it| it == id(3), Ok(Impossible(Some(adoption(7).surplus))));
         assert_eq!(beside(&[laggard(2)]), Ok(Awaited));
         assert_eq!(beside(&[laggard(2), CopyReport { logged: 9, ..laggard(3) }]), Ok(Awaited));
-        assert_eq!(
-            beside(&[laggard(2), standing(Standing::Condemned, unadopted(3))]),
-            Ok(Impossible)
-        );
-        assert_eq!(confirm(7, &unadopted(1), &[laggard(2)], is_third), Ok(Impossible));
-        assert_eq!(
-            confirm(METADATA_GROUP, &unadopted(1), &[laggard(2)], |_| false),
-            Ok(Impossible)
-        );
+        assert_eq!(beside(&[laggard(2), standing(Standing::Condemned, unadopted(3))]), alone);
+        assert_eq!(confirm(7, &original(1, 7), &[laggard(2)], is_third), alone);
+        assert_eq!(confirm(METADATA_GROUP, &original(1, 7), &[laggard(2)], |_| false), alone);
     }
 }

@@ -50,12 +50,14 @@ impl Simulation {
 
     /// Whether copies may have differed on their very first entry, so that none can get a receipt.
     fn is_stuck_unmeasured(&self, leader: NodeId, group: GroupId) -> bool {
-        let is_damaged = |&id: &ReplicaId| {
-            self.describe_copy(id.node(), group).is_some() && !self.is_sound(group, id)
-        };
         let own = self.describe_copy(leader, group);
         own.is_some_and(|it| !it.has_receipt && it.logged > it.index + 1)
-            && self.members(group).iter().any(is_damaged)
+            && self.has_damaged_copy(group)
+    }
+
+    fn has_damaged_copy(&self, group: GroupId) -> bool {
+        let is_shown = |id: &ReplicaId| self.describe_copy(id.node(), group).is_some();
+        self.members(group).into_iter().filter(is_shown).any(|id| !self.is_sound(group, id))
     }
 
     /// `quillmark cluster mend --accept --node`, by an operator who has looked at the copies.
@@ -105,16 +107,21 @@ impl Simulation {
         trace!(self, "node {node} seeks to have its copy of group {group} confirmed: {ruling:?}");
         let (name, surplus) = match ruling.ok_or(())? {
             Confirmation::Given(surplus) => ("unadopted copies: confirmed", Ok(Some(surplus))),
-            Confirmation::Impossible if self.is_last_and_damaged(group, applied.replica) => {
+            Confirmation::Impossible(_) if self.is_last_and_damaged(group, applied.replica) => {
                 ("unadopted copies: the last, and damaged", Err(()))
             }
-            Confirmation::Impossible => ("unadopted copies: sent unconfirmed", Ok(None)),
+            Confirmation::Impossible(surplus) => {
+                ("unadopted copies: sent unconfirmed", Ok(surplus))
+            }
             Confirmation::Denied => {
                 self.accept_sound_copy(node, group);
                 ("unadopted copies: denied", Err(()))
             }
             Confirmation::Awaited => {
                 self.declare_lost_members(group);
+                if self.is_over && self.has_damaged_copy(group) {
+                    self.accept_sound_copy(node, group);
+                }
                 ("unadopted copies: held back for a voter", Err(()))
             }
         };

@@ -12,8 +12,6 @@ pub(super) struct Agreement {
     opinions: SmallVec<[(Source, Opinion); 2]>,
     /// The receipt of the last draft that is being made again.
     pub(super) superseded: Option<Receipt>,
-    /// Whether to tell of no draft, until the next comes back.
-    tells_stored: bool,
     /// Drafts are careful until this entry is stored.
     pub(super) careful_through: u64,
     /// When the drafts are next to be made again, if they are still contradicted.
@@ -91,13 +89,14 @@ impl Agreement {
     /// never learn that they differ if it had none to show then.
     pub(super) fn told(&self) -> Option<Receipt> {
         let receipts = self.superseded.into_iter().chain(self.latest());
-        receipts.max_by_key(|it| it.position.index).filter(|_| !self.tells_stored)
+        receipts.max_by_key(|it| it.position.index).filter(|_| !self.tells_stored())
     }
 
-    /// A member that is contradicted answers with its stored receipt every other time. Only that can outvote
-    /// a leader which has stored less.
-    pub(super) fn note_question(&mut self) {
-        self.tells_stored = self.redraft.is_some() && !self.tells_stored;
+    /// A member that stays contradicted tells of no draft after every other try, but of what it has stored.
+    /// Only that can outvote a copy which has stored less.
+    fn tells_stored(&self) -> bool {
+        self.redraft.is_some_and(|it| it.count > 1 && it.count % 2 == 1)
+            && self.contradiction().is_some()
     }
 
     pub(super) fn receipt_at(&self, index: u64) -> Option<Receipt> {
@@ -121,7 +120,7 @@ impl Agreement {
 
     pub(super) fn fill(&mut self, drafted: Drafted) {
         if let Some(slot) = self.slots.iter_mut().find(|it| it.position.index == drafted.index) {
-            (slot.drafted, self.tells_stored) = (Some(drafted), false);
+            slot.drafted = Some(drafted);
         }
     }
 

@@ -28,7 +28,7 @@ const DOUBLINGS: u8 = 4;
 
 impl Retry {
     fn after(earlier: Option<Retry>, now: Moment) -> Retry {
-        let count = earlier.map_or(0, |it| it.count.saturating_add(1));
+        let count = earlier.map_or(0, |it| it.count.checked_add(1).unwrap_or(DOUBLINGS));
         Retry { at: now + FIRST_RETRY * (1 << count.min(DOUBLINGS)), count }
     }
 }

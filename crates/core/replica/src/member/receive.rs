@@ -31,7 +31,6 @@ impl<T> Member<T> {
             Body::Doubt => return self.answer_doubt(from, term, turn),
             Body::AskReceipt => {
                 self.lasting.salvaged.iter_mut().for_each(|guesses| guesses.reverse());
-                self.lasting.agreement.iter_mut().for_each(|it| it.note_question());
                 return turn.send(self.id(), from, term, Body::Receipt, Urgency::Quiet);
             }
             Body::Receipt if envelope.opinion.is_some_and(|it| !it.is_agreed) => {

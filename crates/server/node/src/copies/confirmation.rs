@@ -96,12 +96,12 @@ async fn ask_others(
     let rule = |own: &_, others: &[_]| confirm(group, own, others, |id| is_destroyed(view, id));
     match survey.decide(node, rule).await.unwrap_or(Confirmation::Awaited) {
         Confirmation::Given(surplus) => Ok(Some(surplus)),
-        Confirmation::Impossible => {
+        Confirmation::Impossible(surplus) => {
             tracing::warn!(
                 group,
                 "a copy without sums goes unchecked, as no other can be compared"
             );
-            Ok(None)
+            Ok(surplus)
         }
         Confirmation::Awaited => {
             Err("it has no sums yet, and no second copy is here to confirm it")
