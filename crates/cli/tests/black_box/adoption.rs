@@ -3,29 +3,29 @@
 use crate::{
     backup_recovery::{declare_destroyed, destroy},
     formats::{exported_from, start_on_sample},
-    harness::{Cluster, GROUPS, quillmark, run, until},
-    scrub::{alter, await_all_alike, hashes, total},
+    harness::{Cluster, GROUPS, account_in, quillmark, run, scratch, until},
+    scrub::{alter, await_all_alike, hashes, holders, total},
 };
-use quillmark_proto::group_of;
+use quillmark_proto::{ChangeRequest, change_request::Change, group_of};
 
 const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0"];
 const NODES: [u32; 3] = [1, 2, 3];
 
-/// Returns the group of `alice`, and its nodes, the leader first.
+async fn start_late(sample: &str, more: &[&str]) -> Cluster {
+    start_on_sample(sample, &[&FLAGS[..], &["--inject-late-adoption"], more].concat()).await
+}
+
+/// The leader first.
+async fn nodes_of(cluster: &Cluster, group: u64) -> [u32; 3] {
+    let span = cluster.map(1).await.spans.into_iter().find(|it| group < it.end).unwrap();
+    cluster.await_leader(span.nodes[0], group).await;
+    span.nodes.try_into().unwrap()
+}
+
+/// Returns the group of `alice`, and its nodes.
 async fn start_unadopted() -> (Cluster, u64, [u32; 3]) {
-    let flags = [&FLAGS[..], &["--inject-late-adoption"]].concat();
-    let (cluster, group) = (start_on_sample("disks-8", &flags).await, group_of(b"alice", GROUPS));
-    let nodes: [u32; 3] = cluster
-        .map(1)
-        .await
-        .spans
-        .into_iter()
-        .find(|it| group < it.end)
-        .unwrap()
-        .nodes
-        .try_into()
-        .unwrap();
-    cluster.await_leader(nodes[0], group).await;
+    let (cluster, group) = (start_late("disks-8", &[]).await, group_of(b"alice", GROUPS));
+    let nodes = nodes_of(&cluster, group).await;
     assert!(await_all_alike(&cluster, &NODES, group).await.iter().all(|it| !it.is_adopted));
     (cluster, group, nodes)
 }
@@ -81,6 +81,7 @@ async fn an_operator_names_the_right_copy_of_a_group_whose_three_copies_differ()
     let named = format!("the copies of these groups differ: {group};");
     until("`status` says so", async || cluster.shell("status").await.stdout().contains(&named))
         .await;
+    assert!(cluster.shell("status").await.stdout().contains("1 are short of a copy"));
     let mend = format!("cluster mend {group}");
     cluster.shell(&mend).await.fails_with("has no sums yet");
     cluster.shell(&format!("{mend} --accept --yes")).await.fails_with("name one with --node");
@@ -135,4 +136,96 @@ async fn neither_a_laggard_nor_a_newcomer_gets_an_unadopted_copy_that_differs_fr
         assert_eq!(cluster.shell("get alice sample").await.succeeds(), "8\n");
         assert_eq!(cluster.shell("get alice count").await.succeeds(), "1\n");
     }
+}
+
+/// Has `laggard` miss a write to `account`, and return while `third` is paused.
+async fn trade_places(cluster: &mut Cluster, account: &str, [leader, laggard, third]: [u32; 3]) {
+    cluster.pause(laggard).await;
+    until("it is missed", async || cluster.count(leader, "peers_down").await == 1).await;
+    let add = format!("add {account} count 1 --timeout 30s --address {}", cluster.address(leader));
+    run(&mut quillmark(&add)).await.succeeds();
+    cluster.pause(third).await;
+    until("both are missed", async || cluster.count(leader, "peers_down").await == 2).await;
+    cluster.nodes.resume(laggard).unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_leader_sends_no_unadopted_copy_while_the_third_is_away() {
+    let (mut cluster, group, nodes @ [leader, laggard, third]) = start_unadopted().await;
+    cluster.garble(leader, group).await;
+    trade_places(&mut cluster, "alice", nodes).await;
+    let at_leader =
+        |line| quillmark(&format!("{line} --timeout 4s --address {}", cluster.address(leader)));
+    let named = format!("the copies of these groups differ: {group};");
+    until("it is sent, or `status` says why not", async || {
+        cluster.copy(laggard, group).await.shelved > 0
+            || run(&mut at_leader("status")).await.stdout().contains(&named)
+    })
+    .await;
+    let read = run(&mut at_leader("get alice sample")).await;
+    assert!(!read.is_success(), "{read:?}");
+
+    cluster.nodes.resume(third).unwrap();
+    let accept = format!("cluster mend {group} --accept --node {third} --yes");
+    until("it is accepted", async || cluster.shell(&accept).await.is_success()).await;
+    assert!(await_all_alike(&cluster, &NODES, group).await.iter().all(|it| it.is_adopted));
+    assert_eq!(cluster.shell("get alice sample").await.succeeds(), "8\n");
+}
+
+#[tokio::test]
+async fn a_copy_that_inherited_its_damage_confirms_no_export_or_backup() {
+    let (cluster, directory) = (start_late("disks-8-shelved", &[]).await, scratch());
+    cluster.shell("export").await.fails_with("it lacks groups [2]");
+    let backup = format!("backup {}", directory.path().display());
+    cluster.shell(&backup).await.fails_with("wrong values in groups [2]");
+}
+
+#[tokio::test]
+async fn a_node_that_was_given_up_on_shelves_its_unadopted_copies() {
+    let mut cluster = start_late("disks-8-stopped", &["--repair-after=3s"]).await;
+    let away = nodes_of(&cluster, 7).await[2];
+    cluster.kill(away).await;
+    cluster.reconnect().await;
+    let spare = (1..=4).filter(|&it| it != away);
+    for node in spare {
+        until("it is repaired", async || {
+            let copy = cluster.copy(node, 7).await;
+            copy.voters.contains(&copy.replica) && copy.voters.len() == 3
+        })
+        .await;
+    }
+    cluster.restart(away).await;
+    until("they are shelved", async || cluster.count(away, "state_shelved_copies").await > 0).await;
+    cluster.shell(&format!("cluster retire {away} --no-wait")).await.fails_with("discard-shelved");
+}
+
+#[tokio::test]
+async fn a_retirement_that_has_begun_waits_for_a_shelved_copy() {
+    let mut cluster = start_late("disks-8-stopped", &[]).await;
+    let nodes @ [leader, retiring, third] = nodes_of(&cluster, 7).await;
+    await_all_alike(&cluster, &nodes, 7).await;
+    trade_places(&mut cluster, &account_in(7, "late"), nodes).await;
+    until("it is shelved", async || cluster.copy(retiring, 7).await.shelved == 1).await;
+    cluster.nodes.resume(third).unwrap();
+    cluster.shell("cluster wait").await.succeeds();
+    // The command would not begin it.
+    for change in [Change::PauseRebalancer(false), Change::Retire(retiring)] {
+        let request = ChangeRequest { change: Some(change), ..<_>::default() };
+        cluster.connect(leader).await.admin().change(request).await.unwrap();
+    }
+    until("the groups with no shelved copy have left", async || {
+        let spans = cluster.map(leader).await.spans;
+        let mut waits = false;
+        for group in 0..GROUPS {
+            let span = spans.iter().find(|it| group < it.end).unwrap();
+            waits |=
+                span.nodes.contains(&retiring) && cluster.copy(retiring, group).await.shelved == 0;
+        }
+        !waits
+    })
+    .await;
+    assert!(holders(&cluster, 7).await.contains(&retiring));
+    cluster.shell(&format!("cluster discard-shelved {retiring} --yes")).await.succeeds();
+    let spare = (1..=4).find(|it| !nodes.contains(it)).unwrap();
+    until("it moves", async || cluster.copy(spare, 7).await.index > 0).await;
 }
