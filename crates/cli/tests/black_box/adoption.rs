@@ -174,7 +174,9 @@ async fn a_damaged_leader_sends_no_unadopted_copy_while_the_third_is_away() {
 
 #[tokio::test]
 async fn a_copy_that_inherited_its_damage_confirms_no_export_or_backup() {
-    let (cluster, directory) = (start_late("disks-8-shelved", &[]).await, scratch());
+    // With its spool, the third copy catches up and is not replaced.
+    let flags = [FLAGS[0], FLAGS[1], "--inject-late-adoption"];
+    let (cluster, directory) = (start_on_sample("disks-8-shelved", &flags).await, scratch());
     cluster.shell("export").await.fails_with("it lacks groups [2]");
     let backup = format!("backup {}", directory.path().display());
     cluster.shell(&backup).await.fails_with("wrong values in groups [2]");

@@ -58,11 +58,10 @@ async fn nothing_takes_a_group_for_sound_while_all_its_copies_are_damaged() {
     assert_eq!(export(&cluster).await, sound.replacen("\"100\"", "\"101\"", 1));
 }
 
-/// The disks of format 8, whose group of `alice` is returned too. None is adopted.
-async fn start_unadopted() -> (Cluster, u64) {
+/// No group is adopted. This one is on the first three nodes.
+async fn start_unadopted(sample: &str, group: u64) -> Cluster {
     let cluster =
-        start_on_sample("disks-8", &[&FLAGS[..], &["--inject-late-adoption"]].concat()).await;
-    let group = group_of(b"alice", GROUPS);
+        start_on_sample(sample, &[&FLAGS[..], &["--inject-late-adoption"]].concat()).await;
     await_sound(&cluster, group).await;
     let groups = vec![WantedGroup { group, ..<_>::default() }];
     let request = ReadGroupsRequest { groups, ..<_>::default() };
@@ -70,16 +69,18 @@ async fn start_unadopted() -> (Cluster, u64) {
     let pieces: Vec<_> = pieces.into_inner().try_collect().await.unwrap();
     let last = pieces.into_iter().rev().find_map(|piece| piece.kind);
     assert!(matches!(last, Some(Kind::End(it)) if it.surplus.is_some()), "it is adopted: {last:?}");
-    (cluster, group)
+    cluster
 }
 
 #[tokio::test]
 async fn a_damaged_copy_of_an_unadopted_group_is_outvoted() {
-    let ((cluster, group), directory) = (start_unadopted().await, scratch());
-    let (backup, sound) =
-        (format!("backup {}", directory.path().display()), exported_from("disks-8"));
-    for op in ["put alice new key", "delete alice new"] {
-        cluster.shell(op).await.succeeds();
+    // None of its copies was made from another.
+    let (sample, group) = ("disks-8-stopped", 6);
+    let (cluster, directory) = (start_unadopted(sample, group).await, scratch());
+    let (backup, sound) = (format!("backup {}", directory.path().display()), exported_from(sample));
+    let account = account_in(group, "still");
+    for op in [format!("put {account} new key"), format!("delete {account} new")] {
+        cluster.shell(&op).await.succeeds();
     }
     await_sound(&cluster, group).await;
     for node in 1..=3 {
@@ -96,7 +97,9 @@ async fn a_damaged_copy_of_an_unadopted_group_is_outvoted() {
 
 #[tokio::test]
 async fn an_unadopted_group_is_not_confirmed_while_only_two_copies_that_differ_are_there() {
-    let ((mut cluster, group), directory) = (start_unadopted().await, scratch());
+    let group = group_of(b"alice", GROUPS);
+    // Only the third node has copies that were made from others.
+    let (mut cluster, directory) = (start_unadopted("disks-7", group).await, scratch());
     let backup = format!("backup {}", directory.path().display());
     cluster.kill(3).await;
     cluster.shell(&backup).await.succeeds();
@@ -111,5 +114,5 @@ async fn an_unadopted_group_is_not_confirmed_while_only_two_copies_that_differ_a
     cluster.shell(&backup).await.succeeds();
     let cluster = replace(cluster, 3, GROUPS).await;
     cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
-    assert_eq!(export(&cluster).await, exported_from("disks-8"));
+    assert_eq!(export(&cluster).await, exported_from("disks-7"));
 }

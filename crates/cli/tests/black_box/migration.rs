@@ -72,7 +72,9 @@ async fn a_damaged_copy_that_has_missed_its_groups_adoption_is_replaced_when_it_
 /// In both groups, version 0.2 had already sent the leader's damage to a second copy.
 #[tokio::test]
 async fn the_last_right_copy_stays_on_the_shelf_or_keeps_its_group_from_being_adopted() {
-    let mut cluster = start_on_sample("disks-8-shelved", &FLAGS).await;
+    let mut cluster = stopped_on_sample("disks-8-shelved", &FLAGS).await;
+    cluster.restart_all().await;
+    cluster.reconnect().await;
     let right = exported_from("disks-8-shelved");
     let is_right = |exported: &str| {
         exported.lines().count() > 0

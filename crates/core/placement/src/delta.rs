@@ -57,6 +57,11 @@ impl Delta {
         self.runs.len() as u64
     }
 
+    /// The sum of the map that it makes, unless version 0.2 planned it.
+    pub fn sum(&self) -> Option<Sum> {
+        self.sum
+    }
+
     /// Has every node that applies it check that it comes to the same as `next`.
     pub fn leading_to(self, next: &Map) -> Delta {
         Delta { sum: Some(next.sum()), ..self }

@@ -90,6 +90,22 @@ fn a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns() {
 }
 
 #[test]
+fn a_leaders_wrong_map_that_adds_up_does_not_spread_to_its_only_neighbour() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 1);
+        let [leader, other, away] = simulation.nodes_of(METADATA_GROUP)[..] else { panic!() };
+        simulation.halt(away);
+        simulation.run_for(seed % 2 * 5 * SECOND);
+        simulation.damage_map(leader, Damage::Edit(0));
+        simulation.edit_map(other, Change::PauseRebalancer(true).into());
+        simulation.edit_map(other, Change::PauseRebalancer(false).into());
+        simulation.start(away);
+        simulation.demand_right_maps();
+        assert!(simulation.latest_map().spans_in(0..1).all(|it| it.pins.is_empty()));
+    }
+}
+
+#[test]
 fn a_leader_with_a_damaged_map_makes_no_edit_from_it() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 4, 4);
