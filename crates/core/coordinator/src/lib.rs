@@ -31,7 +31,7 @@ pub use interface::{Action, Counts, Event, Settings};
 pub use joining::boots::next_boot;
 pub use message::Committed;
 pub use metadata::job::{Computed, Job};
-pub use metadata::layout::is_damaged_record;
+pub use metadata::layout::holds_map;
 pub use quillmark_liveness::{DiskReport, Gate, Health, StoreReport, StrainGauge, TimeOfDay};
 pub use removals::{RemovalReport, RemovalWatch, Word};
 pub use view::View;

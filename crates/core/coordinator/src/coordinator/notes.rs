@@ -78,6 +78,7 @@ impl Coordinator {
                 unbootstrapped.answer(from, (boot, terms), now, outbox);
             }
             (Body::Blank(blank), Some(unbootstrapped)) => unbootstrapped.count(from, blank, outbox),
+            (Body::Destroyed(disks), _) if disks.contains(&self.disk) => self.banish(),
             (_, Some(_)) | (Body::Announce | Body::Blank(_), _) => {}
 
             (Body::Heartbeat(heartbeat, sum), _) if self.monitor.watches(from) => {
@@ -165,7 +166,6 @@ impl Coordinator {
                 self.recovery.hear_witness(disk, boots);
             }
             (Body::VoteFloors(..) | Body::Witness(..), _) => outbox.counts.notes_ignored += 1,
-            (Body::Destroyed(disks), _) if disks.contains(&self.disk) => self.banish(),
             (Body::Destroyed(disks), _) => self.recovery.destroyed.declare(disks, None),
         }
     }

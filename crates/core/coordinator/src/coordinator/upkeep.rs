@@ -135,6 +135,9 @@ impl Coordinator {
     }
 
     fn publish(&mut self, liveness_snapshot: LivenessSnapshot) {
+        if self.map_store.is_void() {
+            return;
+        }
         let Some(map) = self.map_store.durable().filter(|map| map.state_of(self.disk).is_some())
         else {
             return;

@@ -1,7 +1,8 @@
 //! Finds out whether the map in this node's memory has gone wrong.
 //!
 //! A flipped bit shows when the map is added up anew, which is done a part at a time. A wrong edit, or a
-//! wrong map from the disk, adds up. It shows in the sums that the neighbours send with their heartbeats.
+//! wrong map from the disk, adds up. It shows against the sum that its last edit stated, or else in those that
+//! the neighbours send with their heartbeats.
 
 use crate::{
     joining::addresses::Addresses,
@@ -51,6 +52,7 @@ impl MapCheck {
         if !map.is_head_sound() || !map.are_spans_sound(start..end.unwrap_or(GroupId::MAX)) {
             map_store.condemn("fails its proof");
         }
+        map_store.check_sum();
     }
 
     /// Takes in a neighbour's sum. The map here is condemned if more nodes agree on that than on its own.

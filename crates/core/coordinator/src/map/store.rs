@@ -8,11 +8,13 @@ use crate::{
     outbox::{Actions, Storing},
 };
 use quillmark_model::MapVersion;
-use quillmark_placement::{Damage, Delta, Map};
+use quillmark_placement::{Damage, Delta, Map, Sum};
 use std::{collections::VecDeque, mem, sync::Arc};
 
 /// How many deltas are kept for lagging neighbours, unless a lap is shorter.
 const MAX_RECENT_DELTAS: u64 = 128;
+/// The version and the sum of the last map that was stored whole.
+const SUM_KEY: &str = "map-sum";
 
 #[derive(Debug, Default)]
 pub(crate) struct MapStore {
@@ -29,6 +31,10 @@ pub(crate) struct MapStore {
     /// The deltas that lead up to `latest`, without a gap.
     recent: VecDeque<Arc<Delta>>,
     standing: Standing,
+    /// What `latest` must add up to, by the edit that made it or the node that sent it. Version 0.2 stated none.
+    stated: Option<Sum>,
+    /// Whether the map on the disk did not. Any part of it may be wrong, and would pass its proof.
+    is_void: bool,
 }
 
 /// The steps by which a damaged map is replaced. Only a sound one is edited, or sent whole.
@@ -61,15 +67,52 @@ impl MapStore {
         let Some((side, map)) = records::restore(recovered)? else {
             return Ok(MapStore { strays: records::page_keys(recovered), ..MapStore::default() });
         };
-        let mut recent = VecDeque::new();
+        let mut recent = VecDeque::<Arc<Delta>>::new();
         for version in (1..=map.version()).rev().take(MAX_RECENT_DELTAS as usize) {
             let Some(delta) = codec::recover(recovered, &records::delta_key(version))? else {
                 break;
             };
             recent.push_front(delta);
         }
-        let latest = Some(Arc::new(map));
-        Ok(MapStore { durable: latest.clone(), latest, side, recent, ..MapStore::default() })
+        let whole = codec::recover::<(MapVersion, Sum)>(recovered, SUM_KEY)?;
+        let whole = whole.filter(|it| it.0 == map.version()).map(|it| it.1);
+        let (stated, latest) = (whole.or_else(|| recent.back()?.sum()), Some(Arc::new(map)));
+        let mut store = MapStore {
+            durable: latest.clone(),
+            latest,
+            side,
+            recent,
+            stated,
+            ..MapStore::default()
+        };
+        store.is_void = !store.check_sum();
+        Ok(store)
+    }
+
+    /// Condemns a map that adds up, but not to what was stated. Returns whether it may be built on.
+    pub(crate) fn check_sum(&mut self) -> bool {
+        if self.latest().zip(self.stated).is_some_and(|(map, sum)| map.sum() != sum) {
+            self.condemn("is not the one that was committed");
+        }
+        !self.is_condemned()
+    }
+
+    /// Whether nothing but this node's disk says that the map is right.
+    pub(crate) fn is_unconfirmed(&self) -> bool {
+        self.stated.is_none() && self.version() > 1
+    }
+
+    /// Takes the word of the metadata group, which has this map.
+    pub(crate) fn confirm(&mut self, committed: &Map) {
+        if committed.version() == self.version() {
+            self.stated = Some(committed.sum());
+            self.check_sum();
+        }
+    }
+
+    /// Whether the durable map must not be acted on until it has been replaced.
+    pub(crate) fn is_void(&self) -> bool {
+        self.is_void
     }
 
     /// The newest map known. The metadata group has committed it, but it may not be acted on yet.
@@ -134,6 +177,7 @@ impl MapStore {
         if self.recent.len() as u64 >= records::lap(latest).min(MAX_RECENT_DELTAS) {
             self.recent.pop_front();
         }
+        self.stated = delta.sum();
         self.recent.push_back(delta);
         true
     }
@@ -146,7 +190,7 @@ impl MapStore {
         };
         let taken = self.latest().is_none_or(succeeds);
         if taken {
-            self.latest = Some(map);
+            (self.stated, self.latest) = (Some(map.sum()), Some(map));
             self.recent.clear();
             if self.is_condemned() {
                 (self.standing, self.rewrite) = (Standing::Replaced, None);
@@ -216,7 +260,10 @@ impl MapStore {
         if !is_last {
             return Some((values, None));
         }
-        values.push(side.head(&map));
+        values.extend([
+            side.head(&map),
+            records::record(SUM_KEY.into(), &(map.version(), map.sum())),
+        ]);
         if let Some(old) = self.durable() {
             let deltas = (1..=old.version()).rev().take(records::lap(old) as usize);
             values.extend(deltas.map(|version| (records::delta_key(version), None)));
@@ -233,7 +280,7 @@ impl MapStore {
         if self.standing != Standing::Rewriting {
             return Stored::Newer;
         }
-        self.standing = Standing::Sound;
+        (self.standing, self.is_void) = (Standing::Sound, false);
         Stored::Repair
     }
 }

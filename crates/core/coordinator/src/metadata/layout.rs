@@ -8,7 +8,8 @@ use crate::{
     codec::{self, Recovered},
     map::batch::batch_of,
     map::records::{
-        HEAD_KEY, Record, Side, delta_key, delta_version, head_version, is_piece_sound, lap, record,
+        HEAD_KEY, Record, Side, delta_key, delta_version, head_version, is_piece_sound, lap,
+        record, restore,
     },
 };
 use bytes::Bytes;
@@ -105,13 +106,14 @@ pub(crate) fn version_in(aborted: &Aborted) -> Result<Found, Damaged> {
     aborted.current.as_deref().map_or(Ok(Found::Checked(1)), decode_version)
 }
 
-/// Whether `bytes` cannot be what was written to `key` in the metadata group.
-pub fn is_damaged_record(key: &[u8], bytes: &[u8]) -> bool {
-    if key == VERSION_KEY.as_bytes() {
-        decode_version(bytes).is_err()
-    } else {
-        codec::is_damaged(key, bytes)
-    }
+/// Whether these `records`, which are all that a copy of the metadata group has, hold just `map`. A record's own
+/// checksum cannot show that another is lost, or that it is an older one.
+pub fn holds_map(records: &Recovered, map: &Map) -> bool {
+    let version = records.get(VERSION_KEY).map_or(Ok(Found::Checked(1)), |it| decode_version(it));
+    let is_whole = |(key, bytes): (&String, &Bytes)| !codec::is_damaged(key.as_bytes(), bytes);
+    version == Ok(Found::Checked(map.version()))
+        && records.iter().all(is_whole)
+        && restore(records).ok().flatten().is_some_and(|(_, held)| held == *map)
 }
 
 fn decode_version(bytes: &[u8]) -> Result<Found, Damaged> {

@@ -36,6 +36,8 @@ pub(crate) struct PlacementDriver {
     leap: Option<MapVersion>,
     /// Whether a record was found damaged, with no leap and no successful round since.
     has_met_damage: bool,
+    /// Whether this boot has read the metadata group's records whole.
+    has_read_map: bool,
     /// The member that it found leading instead, or 0.
     other_leader: NodeId,
     waiting: Vec<Waiting>,
@@ -271,7 +273,11 @@ impl PlacementDriver {
             self.next_routine = self.absences.gathers_until().unwrap_or(now + ROUTINE_INTERVAL);
         }
         let version = map.version();
-        if self.leads {
+        // The metadata group's own records decide, since a single neighbour cannot.
+        let is_unconfirmed = desk.map_store.is_unconfirmed() && !self.has_read_map;
+        if self.leads && (!desk.map_store.check_sum() || is_unconfirmed) {
+            self.read_map(Reading::default(), &mut desk);
+        } else if self.leads {
             let metadata_requests = round_size(self.waiting.iter().map(|it| it.command.as_ref()));
             let work = self.next_work(map, metadata_requests, &mut desk);
             self.compute(
@@ -340,6 +346,8 @@ impl PlacementDriver {
             (Some(_), Output::Unsound) => desk.map_store.condemn("fails its proof"),
             (Some(_), Output::Restored(Err(Damaged))) => self.reject_copy(&mut desk),
             (Some(_), Output::Restored(Ok(map))) => {
+                self.has_read_map = true;
+                map.iter().for_each(|map| desk.map_store.confirm(map));
                 self.caught_up(map.is_some_and(|map| desk.map_store.replace(map)), desk.now);
             }
             _ => {}

@@ -2,10 +2,11 @@
 
 use crate::harness::{Cluster, SECOND};
 use bytes::Bytes;
-use quillmark_coordinator::Event;
+use quillmark_coordinator::{Event, holds_map};
 use quillmark_ledger::MemoryData;
 use quillmark_model::{CopyId, Data, METADATA_GROUP};
 use quillmark_placement::{Change, Command, NodeState};
+use std::collections::BTreeMap;
 
 const VERSION: &str = "version";
 
@@ -135,4 +136,60 @@ fn a_disk_whose_map_differs_from_all_others_of_its_version_is_outvoted_and_writt
     cluster.start(3);
     cluster.run_until(SECOND, |it| it.view(3).is_some());
     assert_eq!(maps(&cluster)[2], right[2]);
+}
+
+#[test]
+fn a_copy_with_a_lost_or_an_older_record_does_not_pass_for_one_that_was_written_over() {
+    let mut cluster = Cluster::bootstrapped(3);
+    let [(older, _), (records, map)] = [(); 2].map(|()| {
+        let from = cluster.view(1).unwrap().map().version();
+        cluster.give(1, Event::Leap { from, is_last: false });
+        cluster.run_for(5 * SECOND);
+        let name = |key: &[u8]| Some(String::from_utf8_lossy(key).split_once("map\0")?.1.into());
+        let contents = cluster.metadata.contents(METADATA_GROUP, CopyId::BOOTSTRAP).into_iter();
+        let records = contents.filter_map(|(key, value)| Some((name(&key)?, value)));
+        (BTreeMap::<String, Bytes>::from_iter(records), cluster.view(1).unwrap().map().clone())
+    });
+    assert!(holds_map(&records, &map));
+    let page = records.keys().find(|key| key.starts_with("page/")).unwrap();
+    for key in [VERSION, "map", page] {
+        let mut damaged = records.clone();
+        damaged.remove(key);
+        assert!(!holds_map(&damaged, &map), "{key} is lost");
+        damaged.insert(key.into(), older[key].clone());
+        assert!(!holds_map(&damaged, &map), "{key} is older");
+    }
+}
+
+#[test]
+fn a_map_from_the_disk_that_lacks_its_stated_sum_is_never_published() {
+    let [mut cluster, mut twin] = [false, true].map(|paused| {
+        let mut cluster = Cluster::bootstrapped(3);
+        cluster.command(1, Change::PauseRebalancer(paused).into()).unwrap();
+        cluster.settle();
+        cluster.give(1, Event::Leap { from: 2, is_last: false });
+        cluster.run_for(5 * SECOND);
+        cluster
+    });
+    let mut disk = cluster.unmount(3);
+    disk.values.insert("map".into(), twin.unmount(3).values["map"].clone());
+    cluster.kill(2);
+    cluster.start_on(3, disk);
+    cluster.run_until(10 * SECOND, |it| it.view(3).is_some());
+    assert!(!cluster.view(3).unwrap().map().is_paused());
+}
+
+#[test]
+fn an_empty_disk_that_is_declared_destroyed_before_it_has_a_map_stops() {
+    let mut cluster = Cluster::bootstrapped(3);
+    (1..=3).for_each(|node| cluster.kill(node));
+    cluster.start_on(3, <_>::default());
+    cluster.run_for(SECOND);
+    let empty = cluster.unmount(3);
+    (1..=2).for_each(|node| cluster.start(node));
+    cluster.run_for(SECOND);
+    cluster.command(1, Command::Destroy(vec![empty.identity.unwrap()])).unwrap();
+    cluster.run_for(SECOND);
+    cluster.start_on(3, empty);
+    cluster.run_until(10 * SECOND, |it| it.process(3).is_none());
 }

@@ -78,12 +78,13 @@ fn a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns() {
         simulation.halt(away);
         simulation.run_for(5 * SECOND);
         simulation.damage_map(wrong, Damage::Edit(0));
+        assert!(!simulation.has_right_map(wrong));
         simulation.run_for(3 * SECOND);
-        assert!(simulation.has_right_map(leader) && !simulation.has_right_map(wrong));
+        assert!(simulation.has_right_map(leader) && simulation.has_right_map(wrong));
         for edit in 0..4 {
             simulation.edit_map(leader, Change::PauseRebalancer(edit % 2 == 0).into());
         }
-        simulation.await_state("the edits have shown it", |it| it.has_right_map(wrong));
+        simulation.await_state("it has the edits", |it| it.has_right_map(wrong));
         simulation.start(away);
         simulation.demand_right_maps();
     }

@@ -7,8 +7,9 @@ use super::{
     survey::{self, Survey},
 };
 use crate::Node;
+use bytes::Bytes;
 use futures::future::join_all;
-use quillmark_coordinator::is_damaged_record;
+use quillmark_coordinator::holds_map;
 use quillmark_copies::{
     CopyReport, Finding, Standing, adoption_in, encode_adoption, has_failed,
     mend::{acceptance, objection},
@@ -18,7 +19,7 @@ use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId};
 use quillmark_proto::{MendReply, MendRequest, mend_request::Step};
 use quillmark_store::SnapshotReader;
 use quillmark_wiring::snapshots;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     task::block_in_place,
     time::{Instant, sleep, timeout},
@@ -125,7 +126,7 @@ async fn propose_at(node: &Node, group: GroupId, replica: ReplicaId, adoption: A
     peers::ask(node, replica, |it| async move { it.admin().mend(request).await }).await;
 }
 
-/// Accepts the copy of the metadata group's only voter, once each record passes its own checksum again.
+/// Accepts the copy of the metadata group's only voter, once it holds just this node's map again.
 ///
 /// The coordinator writes the nodes' map over a damaged one, but that leaves the damage in the sums, and
 /// no newcomer would take the copy.
@@ -134,7 +135,8 @@ pub(super) async fn accept_if_written_over(node: &Node, group: GroupId) {
     let copy = block_in_place(|| {
         (group == METADATA_GROUP && is_alone()).then(|| node.state.snapshot(group))
     });
-    let Some(mut copy) = copy.flatten().filter(|it| block_in_place(|| passes_checksums(it))) else {
+    let Some(mut copy) = copy.flatten().filter(|it| block_in_place(|| has_own_map(node, it)))
+    else {
         return;
     };
     let Some(own) = proof::read(node, group, &mut copy, Pace::Awaited, |_, _| ()).await else {
@@ -150,12 +152,13 @@ pub(super) async fn accept_if_written_over(node: &Node, group: GroupId) {
 }
 
 /// May block.
-fn passes_checksums(copy: &SnapshotReader) -> bool {
-    let (mut cursor, mut is_sound) = (Cursor::at(0), true);
+fn has_own_map(node: &Node, copy: &SnapshotReader) -> bool {
+    let (mut cursor, mut records) = (Cursor::at(0), BTreeMap::new());
     // A read that fails will fail again in the proof.
     cursor.visit(&|start, end, visit| _ = copy.scan(start, end, visit), |_, key, value| {
-        is_sound = !is_damaged_record(key, value);
-        is_sound
+        records.insert(String::from_utf8_lossy(key).into(), Bytes::copy_from_slice(value));
+        true
     });
-    is_sound && !cursor.has_met_damage()
+    let view = node.view.load_full().filter(|_| !cursor.has_met_damage());
+    view.is_some_and(|view| holds_map(&records, view.map()))
 }
