@@ -111,6 +111,8 @@ async fn an_unadopted_group_is_not_confirmed_while_only_two_copies_that_differ_a
     cluster.shell_within("export", "3s").await.fails_with(&format!("it lacks groups [{group}]"));
     cluster.restart(3).await;
     cluster.shell("cluster wait").await.succeeds();
+    cluster.shell(&backup).await.fails_with(&format!("wrong values in groups [{group}]"));
+    cluster.shell(&format!("cluster mend {group} --accept --node 2 --yes")).await.succeeds();
     cluster.shell(&backup).await.succeeds();
     let cluster = replace(cluster, 3, GROUPS).await;
     cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();

@@ -95,8 +95,7 @@ impl Agreement {
     /// A member that stays contradicted tells of no draft after every other try, but of what it has stored.
     /// Only that can outvote a copy which has stored less.
     fn tells_stored(&self) -> bool {
-        self.redraft.is_some_and(|it| it.count > 1 && it.count % 2 == 1)
-            && self.contradiction().is_some()
+        self.redraft.is_some_and(|it| it.count % 2 == 1) && self.contradiction().is_some()
     }
 
     pub(super) fn receipt_at(&self, index: u64) -> Option<Receipt> {
