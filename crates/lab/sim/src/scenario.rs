@@ -5,6 +5,7 @@
 
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
+    payments::Trade,
     rng::Rng,
     space::GROUP_BYTES,
     world::{Damage, Fault},
@@ -50,6 +51,8 @@ pub(crate) struct Scenario {
     pub(crate) has_heritage: bool,
     /// Whether, during the storms, they are adopted only for the sake of a snapshot, and are damaged before that.
     pub(crate) adopts_late: bool,
+    /// Present if the clients make payments.
+    pub(crate) trade: Option<Trade>,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -70,6 +73,8 @@ pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
 pub(crate) const VICTIM: NodeId = 1;
 /// These seeds have clusters in which a node is not every other's neighbour.
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
+/// In these, clients make payments, amid the faults of any of the other ranges.
+pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 /// In these, disks fill up and empty again.
@@ -87,6 +92,39 @@ impl Scenario {
         self.add_laggards();
         self.faults.extend(vec![Fault::Damage; self.faults.len() / 2]);
         self.fault_gap /= 2;
+    }
+
+    pub(crate) fn add_payments(&mut self, rng: &mut Rng) {
+        self.groups += 1;
+        self.operation_gap = rng.pick(&[150, 400, 400, 1_000]) * MILLISECOND;
+        match rng.within(0..12) {
+            0 | 1 => self.add_damage(rng),
+            2 => self.add_small_disks(),
+            3 => self.add_surrenders(),
+            4 => self.add_bad_copies(),
+            5 => self.add_disaster(),
+            6 => self.enlarge(rng),
+            // Leaders come and go, and little else goes wrong, so that many payments get far.
+            7..10 => {
+                use Fault::*;
+                self.faults = vec![
+                    Pause,
+                    Pause,
+                    Isolate,
+                    SlowDisk,
+                    Terminate,
+                    Crash,
+                    ClockJump,
+                    Rollback,
+                    AllClocksJump,
+                ];
+                (self.limits, self.fault_gap, self.ambushes) = (Limits::default(), 4 * SECOND, 2);
+                (self.scheduling, self.sync) = (100, 500);
+            }
+            _ => {}
+        }
+        self.trade = Some(Trade::draw(rng));
+        self.limits.keeps_history = rng.percent(50);
     }
 
     pub(crate) fn add_small_disks(&mut self) {
@@ -182,6 +220,7 @@ impl Scenario {
             has_heritage: false,
             adopts_late: false,
             scrubbing: 0,
+            trade: None,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),
