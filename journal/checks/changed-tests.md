@@ -1542,3 +1542,13 @@ Someone who wrote none of them read these edits: the four sections above, the me
 | Test | Change |
 |---|---|
 | `a_copy_goes_on_after_its_receiver_was_cut_off_and_restarted` | It took the leader for the sender, which a leader that is leaving no longer is. Its followers now withhold snapshots, so that the leader sends, and the faults and demands are as they were. `a_copy_that_a_follower_sends_goes_on_too` demands the same of a follower. |
+
+## When the ledger began to work on borrowed bytes
+
+| Test | Change |
+|---|---|
+| `the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere` | It was wrong. Its first recovery ends by pausing the rebalancer, and its second demanded that the rebalancer had finished. So it failed whenever the second storm left that any work. It now resumes the rebalancer in between. That is stricter, since the second recovery's last edit of the map was skipped while it was paused. |
+| The simulator's oracle of deposits | Replies now have a ledger time, which it does not model. It compares all the rest, as before. |
+| The ledger's own tests | They draft signed entries, where they applied unsigned ones. Those that damage a summary still use the unsigned format, so that the decoder must find each fault by itself. |
+| `a_write_beyond_its_allowance_has_no_effect_until_it_is_given_more` | It leaves out the summary's signature, which every entry changes. |
+| `a_prefetch_succeeds_only_if_nothing_would_wait_and_changes_nothing` | Reads are no longer rehearsed. `a_read_in_memory_succeeds_only_if_nothing_would_wait` has the same four cases. A read has no way left to return changes. |

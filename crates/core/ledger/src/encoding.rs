@@ -2,6 +2,13 @@
 //!
 //! A varint is the same in Protocol Buffers and in postcard, so these read and write parts of both.
 
+/// The bits of eight bytes of a varint that say that another byte follows.
+const CONTINUATIONS: u64 = 0x8080_8080_8080_8080;
+/// Those eight are converted at once, since every deadline takes as many. These are the bits in the
+/// lower halves of their pairs, of their fours and of all, each with the gap above them.
+const HALVES: [(u64, u32); 3] =
+    [(0x007f_007f_007f_007f, 1), (0x0000_3fff_0000_3fff, 2), (0x0fff_ffff, 4)];
+
 /// What is left to read. Each method returns `None` if that is malformed.
 #[derive(Clone, Copy)]
 pub(crate) struct Reader<'a>(pub(crate) &'a [u8]);
@@ -40,7 +47,14 @@ impl<'a> Reader<'a> {
     }
 
     fn long_varint(&mut self) -> Option<u64> {
-        prost::encoding::decode_varint(&mut self.0).ok()
+        let word = self.0.first_chunk().map_or(CONTINUATIONS, |it| u64::from_le_bytes(*it));
+        let ends = !word & CONTINUATIONS;
+        if ends == 0 {
+            return prost::encoding::decode_varint(&mut self.0).ok();
+        }
+        self.0 = self.0.get(ends.trailing_zeros() as usize / 8 + 1..)?;
+        let close_up = |bits: u64, (low, by): (u64, u32)| bits & low | (bits & !low) >> by;
+        Some(HALVES.into_iter().fold(word & (ends ^ (ends - 1)) & !CONTINUATIONS, close_up))
     }
 
     #[inline]
@@ -90,16 +104,13 @@ impl Writer for Vec<u8> {
     }
 }
 
-fn push_long_varint(out: &mut Vec<u8>, mut value: u64) {
-    let (mut bytes, mut length) = ([0; 16], 0);
-    while value >= 0x80 {
-        bytes[length] = value as u8 | 0x80;
-        (value, length) = (value >> 7, length + 1);
-    }
-    bytes[length] = value as u8;
-    let end = out.len() + length + 1;
-    out.extend_from_slice(&bytes);
-    out.truncate(end);
+fn push_long_varint(out: &mut Vec<u8>, value: u64) {
+    let length @ 2..=8 = prost::encoding::encoded_len_varint(value) else {
+        return prost::encoding::encode_varint(value, out);
+    };
+    let spread = |bits: u64, (low, by): (u64, u32)| bits & low | (bits & !low) << by;
+    out.word(HALVES.into_iter().rfold(value, spread) | CONTINUATIONS >> (8 * (9 - length)));
+    out.truncate(out.len() - 8 + length);
 }
 
 /// The key of a field of Protocol Buffers that holds a varint.
@@ -158,4 +169,27 @@ pub(crate) fn zigzag(number: i64) -> u64 {
 #[inline]
 pub(crate) fn unzigzag(number: u64) -> i64 {
     (number >> 1) as i64 ^ -((number & 1) as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::vec, prelude::*};
+
+    proptest! {
+        #[test]
+        fn varints_are_those_of_prost(bits: u64, noise in vec(any::<u8>(), 0..12)) {
+            for shift in 0..64 {
+                let (mut own, mut theirs) = (Vec::new(), Vec::new());
+                own.varint(bits >> shift);
+                prost::encoding::encode_varint(bits >> shift, &mut theirs);
+                prop_assert_eq!(&own, &theirs);
+                for bytes in [[&own[..], &noise].concat(), noise.clone()] {
+                    let (mut own, mut theirs) = (Reader(&bytes), &bytes[..]);
+                    let expected = prost::encoding::decode_varint(&mut theirs).ok();
+                    prop_assert_eq!(own.varint().zip(Some(own.0)), expected.zip(Some(theirs)));
+                }
+            }
+        }
+    }
 }

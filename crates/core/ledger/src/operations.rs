@@ -140,7 +140,7 @@ impl<'a> Attempt<'a, '_, '_> {
     }
 
     fn locate(&mut self, key: &'a [u8]) -> Slot {
-        if let Some((_, slot)) = self.last.filter(|it| std::ptr::eq(it.0, key) || it.0 == key) {
+        if let Some((_, slot)) = self.last.filter(|it| it.0 == key) {
             return slot;
         }
         self.overlay.edits.release();

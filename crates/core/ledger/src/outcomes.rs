@@ -7,6 +7,7 @@
 //! A quiet group's few outcomes ride in its summary. A busy group spills each entry's outcomes into
 //! one record, and finds them again through an index in memory.
 
+mod directory;
 mod distant;
 mod forgotten;
 mod index;

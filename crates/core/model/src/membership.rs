@@ -26,7 +26,7 @@ impl Assignment {
 }
 
 /// What a group's own log says about its members.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     /// Those who vote.
     pub voters: Replicas,
@@ -40,6 +40,19 @@ pub struct Membership {
     pub sealed: bool,
     /// No replica of a later version than this has ever been a voter.
     pub newest_voter: MapVersion,
+}
+
+/// Every draft needs one, and a derived clone would copy the replicas one by one.
+impl Clone for Membership {
+    #[inline]
+    fn clone(&self) -> Membership {
+        Membership {
+            voters: Replicas::from_slice(&self.voters),
+            outgoing: Replicas::from_slice(&self.outgoing),
+            learners: Replicas::from_slice(&self.learners),
+            ..*self
+        }
+    }
 }
 
 impl Membership {

@@ -212,7 +212,7 @@ fn begin(kind: u8, length: usize, out: &mut Vec<u8>) {
     out.varint(length as u64);
 }
 
-#[inline]
+#[inline(always)]
 fn string_field<'a>(message: &mut Reader<'a>, field: u8) -> Option<Option<&'a [u8]>> {
     if message.skip(string_key(field)) { message.string().map(Some) } else { Some(None) }
 }

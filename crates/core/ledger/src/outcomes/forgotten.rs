@@ -99,7 +99,10 @@ impl Forgotten {
         let [first, last, latest, now] = [*deadlines.start(), *deadlines.end(), self.latest, now]
             .map(|micros| micros / MICROS_PER_SECOND);
         self.latest = self.latest.max(*deadlines.end());
-        while let Some(gap) = self.take_gap(|gap| gap.start <= last && first < gap.end) {
+        // No gap is beyond `latest`.
+        while first <= latest
+            && let Some(gap) = self.take_gap(|gap| gap.start <= last && first < gap.end)
+        {
             self.open(gap.start..first);
             self.open(last + 1..gap.end);
         }
@@ -107,8 +110,7 @@ impl Forgotten {
             self.extra_gaps = self.extra_gaps.saturating_sub(1);
         }
         while self.gaps.len() > USUAL_GAPS + self.extra_gaps {
-            let returned = self.returned;
-            let worth = |gap: &Range<u64>| worth(gap, now).max(worth(gap, returned));
+            let worth = |gap: &Range<u64>| worth(gap, [now, self.returned]);
             let least = self.gaps.iter().map(worth).enumerate().min_by_key(|&(_, worth)| worth);
             self.gaps.remove(least.expect("there are gaps").0);
         }
@@ -128,13 +130,13 @@ impl Forgotten {
     }
 }
 
-/// A gap's length, against its distance from `now`.
+/// A gap's length, against its distance from the nearer of two times.
 ///
 /// The gap that a jump of the clock leaves holds the true time for as long as the gap is long.
 /// Until then it is longer than it is distant, which few of a quiet group's other gaps can be.
-fn worth(gap: &Range<u64>, now: u64) -> u64 {
-    let distance = now.saturating_sub(gap.end).max(gap.start.saturating_sub(now));
-    ((gap.end - gap.start) << 16) / (distance + 1)
+fn worth(gap: &Range<u64>, times: [u64; 2]) -> u64 {
+    let [one, other] = times.map(|it| it.saturating_sub(gap.end) | gap.start.saturating_sub(it));
+    ((gap.end - gap.start) << 16) / (one.min(other) + 1)
 }
 
 #[cfg(test)]

@@ -2,11 +2,11 @@
 
 use super::{
     NEAR_MICROS,
+    directory::Directory,
     distant::{Distant, Outline},
     list::List,
 };
 use crate::keys::Record;
-use hashbrown::HashTable;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
@@ -17,8 +17,7 @@ const MAX_LIGHT_OUTCOMES: usize = 4 << 10;
 #[derive(Default)]
 pub(crate) struct Index {
     pub(super) records: BTreeMap<Record, Contents>,
-    /// The fingerprint of an id, and the serial and deadline of the record to look in.
-    pub(super) outcomes: HashTable<(u32, u32, u64)>,
+    pub(super) outcomes: Directory,
     /// The other records. Where one is held has no bearing on any answer.
     pub(super) distant: Distant,
 }
@@ -40,9 +39,9 @@ impl Index {
         self.insert(record, contents);
     }
 
-    pub(super) fn insert(&mut self, record @ (latest, serial): Record, contents: Contents) {
+    pub(super) fn insert(&mut self, record: Record, contents: Contents) {
         for &print in &contents.fingerprints {
-            self.outcomes.insert_unique(spread(print), (print, serial, latest), |it| spread(it.0));
+            self.outcomes.insert(print, record);
         }
         self.records.insert(record, contents);
     }
@@ -76,14 +75,9 @@ impl Index {
         }
     }
 
-    fn unhash(&mut self, record @ (latest, serial): Record, contents: &Contents) -> Outline {
+    fn unhash(&mut self, record: Record, contents: &Contents) -> Outline {
         for &print in &contents.fingerprints {
-            let outcome =
-                self.outcomes.find_entry(spread(print), |&it| it == (print, serial, latest));
-            outcome.expect("a record's outcomes are indexed").remove();
-        }
-        if self.outcomes.len() < self.outcomes.capacity() / 8 {
-            self.outcomes.shrink_to_fit(|it| spread(it.0));
+            self.outcomes.remove(print, record);
         }
         Outline::new(
             record,
@@ -95,8 +89,7 @@ impl Index {
 
     /// The records that may hold the outcome with this fingerprint.
     pub(super) fn candidates(&self, print: u32) -> impl Iterator<Item = Record> {
-        let alike = self.outcomes.iter_hash(spread(print)).filter(move |it| it.0 == print);
-        alike.map(|&(_, serial, latest)| (latest, serial)).chain(self.distant.candidates(print))
+        self.outcomes.candidates(print).chain(self.distant.candidates(print))
     }
 
     fn first(&self) -> Option<Record> {
@@ -112,16 +105,11 @@ impl Index {
     /// Roughly the memory that it holds. The nodes of a tree are about half full.
     pub(crate) fn bytes(&self) -> usize {
         let records = (self.records.len() + 8) * 2 * size_of::<(Record, Contents)>();
-        let outcomes = self.outcomes.allocation_size() + self.outcomes.len() * size_of::<u32>();
+        let outcomes = self.outcomes.bytes() + self.outcomes.len() * size_of::<u32>();
         records + outcomes + self.distant.bytes()
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.first().is_none()
     }
-}
-
-/// A hash table looks at both the highest bits and the lowest.
-fn spread(fingerprint: u32) -> u64 {
-    u64::from(fingerprint) * ((1 << 32) + 1)
 }

@@ -81,7 +81,8 @@ impl Edits {
     #[inline]
     pub(super) fn find(&self, key: &[u8], hash: u64) -> Option<Slot> {
         let is_it = |it: &Key| it.hash == hash && self.own[it.bytes.clone()] == *key;
-        let hashed = || self.table.find(hash, |&it| is_it(&self.keys[it as usize])).copied();
+        let table = Some(&self.table).filter(|it| !it.is_empty());
+        let hashed = || table?.find(hash, |&it| is_it(&self.keys[it as usize])).copied();
         let first = self.keys.iter().take(UNHASHED_KEYS).position(is_it);
         first.or_else(|| Some(hashed()? as usize)).map(Slot)
     }

@@ -35,6 +35,9 @@ fn the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere() {
         simulation.run_for(15 * SECOND);
         assert_eq!(simulation.latest_map().cluster_version(), Versions::BUILD.newest, "{seed}");
 
+        // A recovery ends by pausing the rebalancer, and the next demands that it has finished.
+        simulation.command("commands: resume", Change::PauseRebalancer(false).into());
+        simulation.await_state("the rebalancer runs", |it| !it.latest_map().is_paused());
         simulation.nodes().for_each(|node| simulation.install(node, NEW));
         simulation.weather(10 * SECOND, Simulation::ask_for_upgrade);
         simulation.recover_unaided();
