@@ -141,6 +141,7 @@ impl<'a> Ledger<'a> {
         if is_whole {
             outcomes.check(self.index, &self.overlay);
         }
+        self.index.iter().for_each(|index| index.warm(writes));
         self.run_writes(writes, answer);
         match self.overlay.has_missed() {
             true => self.summary.outcomes.undo(self.index),

@@ -173,7 +173,7 @@ impl Outcomes {
         index: &CachedIndex,
         overlay: &Overlay<'_>,
     ) -> Recall {
-        let print = write.fingerprint();
+        let print = list::fingerprint(&write.id);
         let find = |among: &List| {
             let (kept, reply) = among.find(&write.id, print)?;
             if kept != *write {

@@ -4,11 +4,11 @@ use super::{
     NEAR_MICROS,
     directory::Directory,
     distant::{Distant, Outline},
-    list::List,
+    list::{List, fingerprint},
 };
-use crate::keys::Record;
+use crate::{entry::Writes, keys::Record};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, hint::black_box};
 
 /// A table of this many grows in about 50 µs.
 const MAX_LIGHT_OUTCOMES: usize = 4 << 10;
@@ -63,6 +63,15 @@ impl Index {
     /// Whether no change to it takes long, and each can be undone.
     pub(super) fn is_light(&self) -> bool {
         self.outcomes.len() <= MAX_LIGHT_OUTCOMES && self.distant.len() == 0
+    }
+
+    /// Looks up all of an entry's ids in one short loop, so that their misses of the processor's cache overlap.
+    pub(crate) fn warm(&self, writes: Writes<'_>) {
+        if !self.is_light() {
+            let prints: SmallVec<[u32; 256]> =
+                writes.filter_map(|it| it?.id.map(fingerprint)).collect();
+            black_box(prints.iter().flat_map(|&print| self.outcomes.candidates(print)).count());
+        }
     }
 
     /// Shrinks what a jump of the clocks has left, or is leaving, given an entry's time.

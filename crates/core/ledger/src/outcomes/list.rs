@@ -27,11 +27,11 @@ impl Identity {
         let (id, deadline) = (*write.id?, write.deadline);
         Some(Identity { id, deadline, digest: xxh3_64_with_seed(write.encoded_ops, account.hash) })
     }
+}
 
-    #[inline]
-    pub(super) fn fingerprint(&self) -> u32 {
-        xxh3_64(&self.id) as u32
-    }
+#[inline]
+pub(super) fn fingerprint(id: &[u8; ID_BYTES]) -> u32 {
+    xxh3_64(id) as u32
 }
 
 /// Outcomes that stay encoded.
@@ -73,7 +73,7 @@ impl List {
     #[inline]
     fn note(&mut self, write: &Identity, place: Range<usize>) {
         self.places.push((write.deadline, place));
-        self.fingerprints.push(write.fingerprint());
+        self.fingerprints.push(fingerprint(&write.id));
     }
 
     /// Removes the first whose deadline is before this time, and returns that deadline.
