@@ -150,3 +150,30 @@ fn packing_changes_no_answer_through_any_jumps() {
     }
     assert!(sent.len() > 1000);
 }
+
+/// The sample is a log that version 0.2's own ledger ran, with its replies and all that it stored.
+/// Its last entry resends the ten writes before it.
+#[test]
+fn a_log_of_version_0_2_stores_the_same_bytes_and_its_stored_outcomes_are_recalled() {
+    type Log = Vec<(Bytes, Vec<Option<Vec<u8>>>)>;
+    let (log, summary, contents): (Log, Bytes, _) =
+        postcard::from_bytes(include_bytes!("samples/log-2")).unwrap();
+    let mut replaying = Group::default();
+    for (entry, replies) in &log {
+        let results = replaying.apply_entry(entry.clone()).into_iter();
+        assert_eq!(Vec::from_iter(results.map(|it| Some(it.ok()?.encode_to_vec()))), *replies);
+    }
+    assert!(
+        replaying.summary == summary && replaying.data.contents(0, CopyId::BOOTSTRAP) == contents
+    );
+
+    let mut upgraded = Group { summary, ..Group::default() };
+    upgraded.data.stage(0, CopyId::BOOTSTRAP, contents);
+    let (entry, replies) = log.last().unwrap();
+    let Batch { unix_micros, requests, .. } = decode(entry.clone()).unwrap();
+    for (write, first) in requests.into_iter().zip(replies).filter(|it| !it.0.request_id.is_empty())
+    {
+        assert_eq!(Some(upgraded.apply(unix_micros, vec![write])[0].encode_to_vec()), *first);
+    }
+    assert!(upgraded.findings.receipt.is_some(), "nothing was resent");
+}
