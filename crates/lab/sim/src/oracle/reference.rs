@@ -17,9 +17,10 @@ pub(super) struct Reference {
     cache: Cache,
     /// The head at each index from the bootstrap's on, with a digest of the contents.
     states: Vec<(Applied, u64)>,
-    /// For the metadata group, whose answers nothing else can tell: each state, and each write's reply.
+    /// For the metadata group, whose answers nothing else can tell: each state.
     past: Vec<MemoryData>,
-    replies: Vec<(Request, Reply)>,
+    /// Each write, and its reply.
+    pub(super) replies: Vec<(Request, Reply)>,
 }
 
 impl Reference {
@@ -44,8 +45,7 @@ impl Reference {
         let desk =
             Stack { data, group, stored, drafts: &[], is_careful: false }.open(&mut self.cache);
         let drafted = desk.draft(stored.position.index + 1, entry, |write, reply| {
-            let kept = reply.ok().filter(|_| group == METADATA_GROUP);
-            self.replies.extend(kept.map(|reply| (write.to_request(), reply.decode())));
+            self.replies.extend(reply.ok().map(|reply| (write.to_request(), reply.decode())));
         });
         let (draft, _) = drafted.expect("a committed entry decodes");
         self.applied = draft.applied.clone();
