@@ -13,12 +13,8 @@ use tokio::io::{Interest, unix::AsyncFd};
 
 /// A sender of quiet writes wakes at most once in this long. The wait counts as latency.
 pub(crate) const QUIET_INTERVAL: Duration = Duration::from_micros(100);
-
-/// Other senders wake less often, to leave the cores to the nodes. The client gathers the requests
-/// of a hot group for a millisecond anyway.
-pub(crate) fn coarse_interval(per_second: f64) -> Duration {
-    Duration::from_micros(if per_second < 20_000.0 { 250 } else { 1_000 })
-}
+/// Other senders wake less often, to leave the cores to the nodes.
+pub(crate) const COARSE_INTERVAL: Duration = Duration::from_micros(250);
 
 /// The time from one Poisson arrival to the next.
 pub(crate) fn next_arrival(per_second: f64) -> Duration {

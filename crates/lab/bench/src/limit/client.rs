@@ -4,7 +4,7 @@ use super::{
     latencies::{Latencies, WARM_UP},
     link::{Kind, Link},
 };
-use crate::pacing::{self, QUIET_INTERVAL, Timer};
+use crate::pacing::{self, COARSE_INTERVAL, QUIET_INTERVAL, Timer};
 use anyhow::{Context, Result};
 use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 use std::{
@@ -39,8 +39,7 @@ impl Client {
         if self.is_quiet {
             quillmark_priority::Priority::Prompt.adopt();
         }
-        let interval =
-            if self.is_quiet { QUIET_INTERVAL } else { pacing::coarse_interval(self.per_second) };
+        let interval = if self.is_quiet { QUIET_INTERVAL } else { COARSE_INTERVAL };
         let (mut poll, timer) = (Poll::new()?, Timer::new()?);
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
         let socket =

@@ -6,7 +6,7 @@ use super::recorder::{Fate, Recorder, SeriesChoice};
 use crate::{
     answer::Answer,
     ledger::Books,
-    pacing::{self, QUIET_INTERVAL, Timer},
+    pacing::{self, COARSE_INTERVAL, QUIET_INTERVAL, Timer},
     scenario::{Bursts, Load, Pace, Sends},
     target::Target,
 };
@@ -75,7 +75,7 @@ impl Sender {
         if is_quiet {
             quillmark_priority::Priority::Prompt.adopt();
         }
-        let interval = if is_quiet { QUIET_INTERVAL } else { pacing::coarse_interval(rate) };
+        let interval = if is_quiet { QUIET_INTERVAL } else { COARSE_INTERVAL };
         let timer = Timer::new()?.into_async()?;
         let (mut due, lag) = (Instant::now(), self.shared.recorder.new_lag());
         while rate > 0.0 && self.running.load(Relaxed) {
