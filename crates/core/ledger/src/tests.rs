@@ -4,6 +4,7 @@ mod encodings;
 mod history;
 mod outcomes;
 mod scans;
+mod transactions;
 
 use crate::{
     Batch, Cache, Command, Cursor, EncodedReply, Findings, Heading, Ledger, MemoryData, Oversized,
