@@ -1567,3 +1567,18 @@ Someone who wrote none of them read these edits: the four sections above, the me
 | `a_failed_read_of_the_log_at_start_up` | It fails reads of 128 KiB, which is the new size. |
 | The two of earlier stores, now in `migration.rs` | They open a real earlier log, where they gave a new one an old number. |
 | How many spares a lane keeps, and the tests of a commit's encoding | Replaced by `a_ring_keeps_no_more_spares_than_it_may`, and by those in `commit.rs` and `records.rs`. |
+
+## Unadopted copies, and the map's stated sum
+
+[Entry 81](../81-unadopted-copies.md) has the reasons. These have had no second reader yet.
+
+| Test | Change |
+|---|---|
+| `a_damaged_copy_of_an_unadopted_group_is_outvoted` | Its sample's second and third copies were made from the first, so it demanded that offspring confirm a backup. It now runs on three independent copies, with the same steps. |
+| `an_unadopted_group_is_not_confirmed_while_only_two_copies_that_differ_are_there` | For the same reason it runs on a sample whose first two copies are independent. When the third returns, which is offspring, the backup must now still fail, and succeed once a copy is accepted. |
+| `the_last_right_copy_stays_on_the_shelf_or_keeps_its_group_from_being_adopted` | It no longer waits for a healthy cluster before it settles the dispute, since a disputed group is now short of a copy. |
+| `a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns` | It demanded that the map be still wrong after 3 s, and now demands that it be right. |
+| `the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere` | Its first recovery pauses the rebalancer, and its second demands that the rebalancer finish. Seed 13 failed on that after a change of timing. It now resumes it in between. |
+| The simulator's demand for service | **One new excuse,** only in seeds that begin with data of version 0.2: the group is not adopted, no two sound copies at hand can be compared, and a voter is away or damaged. |
+| The oracle of votes | A replica may tell of the very vote that it synced in an earlier boot, if it was free to vote then. |
+| The oracle of copies | A replica that the map has dropped may equal the history that a revival displaced. |
