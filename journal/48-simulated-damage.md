@@ -56,7 +56,7 @@ Each has a staged test, or a test in its crate, unless it says otherwise. A seed
 | 2 of 4,000 | A group without sums had lost one voter while another was leaving. It could not move until it was adopted, nor be adopted until a replacement had voted. | A voter that is gone, and to be replaced, is not waited for. |
 | Staged | An entry that was damaged in the spool was sent, dropped and sent again for ever. | The laggard gets a snapshot. |
 | 1 of 5,000 | A damaged leader reached only a laggard, to which it could send no snapshot. The laggard stayed loyal, though it reached the sound third member. | The leader resigns, and stays out of the election for 2 s. |
-| Staged, after 2 of 26,000 | A group with no sound copy filled its nodes' memory for entries, and the others answered `BUSY`. | Its entries count as stranded. Past one and a half times that memory, others still get [only small requests](checks/changed-tests.md) through. |
+| Staged, after 2 of 26,000 | A group with no sound copy filled its nodes' memory for entries, and the others answered `BUSY`. | Its entries count as stranded. Past one and a half times that memory, others still get only small requests through, [now scans too](checks/changed-tests.md). |
 | About 1 in 50 | A restarted replica built its log on a stored position and membership that nothing had checked. Its node then failed at every start, or acknowledged entries that it lacked. | Two bytes of the head's link check those alone, which leaves it 48 bits. If they are bad, the directory counts as damaged. |
 | 1 of 30,000 | **A wrong answer.** A sole survivor read carefully, but on top of a draft that it had made only once, from a bad filter. | It reads only what it has stored. |
 | 66 of 7,000 | Once drafts ran in the apply pool, a leader that lacked only its own draft asked for two answers before its next turn, with no timer behind them. | It asks for one. Five of the seeds that the tests run cover this, and no staged test. |
@@ -80,6 +80,8 @@ The aim was 100,000 seeds on one commit, and was missed. Each fix began the run 
 | 29c382ff | 7,000, from 800,135,000 | No wrong answer. In 66, a leader asked for two answers. |
 | 4de1e1b3 | 2,000, from 800,000,000 | None |
 | d98a024d | 62,800, from 800,200,000, in lots of 100. Four more lots each ended at a failure. | No wrong answer. **In 800205366 and 800257328 a group with a connected majority did not serve.** In the first, a leader that can supply no laggard makes way, and wins again by its longer log, for as long as a link stays cut. The second was not traced. Two look like faults of the oracle, by their traces alone: in 800228957 a replica sent, after a restart, the vote that it had stored before it, and in 800230545 an old disk held entries that `recover` had displaced. |
+
+[Entry 81](81-unadopted-copies.md#five-seeds-that-had-failed) has since traced those, but for 800205366.
 
 Of the 35,000, 284 were excused from healing for want of a sound copy. The older excuses ended 412 more: 267 disasters that left a group no copy, and 145 with two disks of a group at fault.
 Their backups were confirmed 361,216 times, all rightly, and refused 34,156 times.
@@ -107,5 +109,5 @@ Three mistakes have no patch. A snapshot has no entries to leave unchecked. A se
 - No seed damages a stored head's position or membership, since the node then sets its whole directory aside, which is a lost disk. A test of the replica covers that check.
   It is made at the start only, and misses one such fault in 65,536.
 - Terms and indexes in messages are not damaged, nor is the head of a group that was never written. Only the link's checksum covers those.
-- Stored records are not damaged before a group is adopted, nor on a sole survivor. Nothing could prove them.
-- No operator gives `cluster mend --accept`. A backup is one proved reading of a copy, and shares only the proof with the real one.
+- Stored records are not damaged on a sole survivor. Nothing could prove them. Damage before adoption has [seeds of its own](81-unadopted-copies.md).
+- An operator gives `cluster mend --accept` only for an unadopted group. A backup is one proved reading of a copy, and shares only the proof with the real one.

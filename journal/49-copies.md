@@ -53,11 +53,8 @@ Each of these tests in `black_box/wrong_values.rs` was run once against 79fb89a9
 
 ## What is left
 
-- Before adoption, a snapshot still goes unchecked if no third copy is at hand, as in version 0.2. A dispute is kept only in its leader's memory, so it holds nothing back after an election with the third away.
-- While an unadopted group's copies differ, `status` names it but may call the cluster healthy, and the alert takes 12 hours. A backup takes a copy's offspring for a second copy.
-- The metadata group's only voter also accepts a copy that has lost a record, or kept an older one, since no checksum of a record shows that.
+[Entry 81](81-unadopted-copies.md) closed the gaps before adoption and at the metadata group's only voter, and says what remains of those.
+
 - With the same damage on two copies, they agree on a wrong answer until one of them is proved.
-- A repair deletes the copy of a node that was given up on, even if the group is not adopted. Version 0.2 did the same.
-- A copy that is shelved after its node's retirement has begun holds up nothing. It stays in that node's directory.
 - A member that gets its group's first old entries only after the upgrade, and then leads before the group is adopted, learns of that from its scrubber or from a move.
 - A damaged mark is lifted only by a sound proof, so a copy that nothing can replace is read again and again, for at most a quarter of the time.

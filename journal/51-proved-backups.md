@@ -56,6 +56,6 @@ It now scans, and seeks only past an account of more than 64 KiB. A group that h
 ## What is left
 
 - The same damage on both copies that a listing reads hides an account. A lost key alone is not found by a listing, unless it was its account's last.
-- Two unadopted copies that inherited the same damage confirm each other, as they did before.
+- An unadopted copy is [not confirmed by its offspring](81-unadopted-copies.md) alone. If all three have inherited the same damage, they confirm it.
 - An unadopted group over 64 MiB is printed before it is confirmed. If that fails, the export exits 1.
 - An unchanged group is not read, so a backup no longer finds damage there. That is the scrubber's job, and the backup is right either way.

@@ -37,7 +37,7 @@ A replica that a damaged map spares must not pass the barrier that confirms its 
 
 ## Limits
 
-- Until the damage is found, the node acts on it in whatever can be undone, such as routing and liveness. A node that restarts on a wrong map that adds up acts on it wholly, until two neighbours outvote it.
-- If the metadata group's leader has such a map, and only one neighbour is there, its next edit makes its map everyone's.
+- Until the damage is found, the node acts on it in whatever can be undone, such as routing and liveness.
+- A wrong map that adds up is [held to the sum that its last edit stated](81-unadopted-copies.md#the-map). If version 0.2 made that edit, a node that restarts on such a map acts on it until it is outvoted, leads, or gets the next edit.
 - The totals that are derived from the spans, such as each node's load, have no sum.
 - A flipped bit may still make a planner panic. The node then starts from its disk.

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A group that version 0.2 stored cannot prove a copy until it is adopted. [Entry 49](49-proved-copies.md) left six ways in which that could end badly, and each had been given a mechanism or a note.
+A group that version 0.2 stored cannot prove a copy until it is adopted. [Entry 49](49-copies.md) left six ways in which that could end badly, and each had been given a mechanism or a note.
 Most had one cause: a copy could be passed on unchecked, and then agreed with its offspring in everything. The simulator damaged nothing before adoption, so none of this had met a fault.
 
 ## The rule

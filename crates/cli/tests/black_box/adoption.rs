@@ -215,17 +215,13 @@ async fn a_retirement_that_has_begun_waits_for_a_shelved_copy() {
         let request = ChangeRequest { change: Some(change), ..<_>::default() };
         cluster.connect(leader).await.admin().change(request).await.unwrap();
     }
-    until("the groups with no shelved copy have left", async || {
-        let spans = cluster.map(leader).await.spans;
-        let mut waits = false;
-        for group in 0..GROUPS {
-            let span = spans.iter().find(|it| group < it.end).unwrap();
-            waits |=
-                span.nodes.contains(&retiring) && cluster.copy(retiring, group).await.shelved == 0;
-        }
-        !waits
-    })
-    .await;
+    for group in 0..GROUPS {
+        until("it has left, unless a copy is shelved", async || {
+            let copy = cluster.copy(retiring, group).await;
+            copy.replica == 0 || copy.shelved > 0
+        })
+        .await;
+    }
     assert!(holders(&cluster, 7).await.contains(&retiring));
     cluster.shell(&format!("cluster discard-shelved {retiring} --yes")).await.succeeds();
     let spare = (1..=4).find(|it| !nodes.contains(it)).unwrap();
