@@ -39,7 +39,7 @@ Of the first 1,500, none gave a wrong answer, but 58 left a group stopped or unm
 | With all three nodes up, a damaged leader lost the vote, but could neither store the adoption nor supply the laggard whose receipt was needed. | It stops its copy. |
 | An operator's choice could not be committed without a snapshot, which the dispute held back. | That choice confirms the snapshot. |
 | Two copies differed on their very first entry, so neither got a receipt, and neither could be accepted. | An adoption that changes no sums lets the chosen copy store alone first. |
-| A copy with a bad head, or one outvoted before its first receipt, was awaited for ever. This came with the new rule. | Only a copy in service is awaited. |
+| A copy with a bad head, one outvoted before its first receipt, or one whose log had gone astray, was awaited for ever. This came with the new rule. | Only a copy in service is awaited, and never the receiver's. |
 | A last copy went unconfirmed, and one read went wrong on its way. | It is read twice, and proved against the first reading. |
 
 **A wrong guess:** that only a follower need tell its stored receipt, when asked. An accepted leader has the same trouble, and nobody asks it.

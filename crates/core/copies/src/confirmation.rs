@@ -29,7 +29,7 @@ pub enum Confirmation {
 /// A voter that does not answer is waited for, unless its disk `is_destroyed`. The metadata group waits for
 /// none: it is what records that, and its records have checksums.
 pub fn confirm(
-    group: GroupId,
+    (group, receiver): (GroupId, ReplicaId),
     own: &CopyReport,
     others: &[CopyReport],
     is_destroyed: impl Fn(ReplicaId) -> bool,
@@ -46,8 +46,10 @@ pub fn confirm(
             let is_shown = others.iter().chain([own]).any(|it| it.replica == id);
             !is_shown && !is_destroyed(ReplicaId(id)) && group != METADATA_GROUP
         };
-        let is_awaited = own.voters.iter().any(may_return)
-            || voters().any(|it| is_serving_voter(it) && reach(it) >= own.index);
+        let may_catch_up = |it: &CopyReport| {
+            it.replica != receiver.0 && is_serving_voter(it) && reach(it) >= own.index
+        };
+        let is_awaited = own.voters.iter().any(may_return) || voters().any(may_catch_up);
         if is_awaited {
             return Ok(Confirmation::Awaited);
         }
@@ -74,7 +76,7 @@ mod tests {
     use crate::report::examples::*;
 
     fn beside(others: &[CopyReport]) -> Ruling<Confirmation> {
-        confirm(7, &offspring(1, 7), others, |_| false)
+        confirm((7, id(2)), &offspring(1, 7), others, |_| false)
     }
 
     fn laggard(node: u32) -> CopyReport {
@@ -90,7 +92,7 @@ mod tests {
         assert_eq!(beside(&[offspring(2, 7), standing(Standing::Stopped, original(3, 8))]), given);
         assert_eq!(beside(&[standing(Standing::Stopped, original(3, 8))]), Ok(Denied));
         assert_eq!(
-            confirm(7, &original(1, 7), &[original(2, 7), original(3, 8)], |_| false),
+            confirm((7, id(2)), &original(1, 7), &[original(2, 7), original(3, 8)], |_| false),
             given
         );
     }
@@ -106,7 +108,12 @@ mod tests {
         assert_eq!(beside(&[laggard(2)]), Ok(Awaited));
         assert_eq!(beside(&[laggard(2), CopyReport { logged: 9, ..laggard(3) }]), Ok(Awaited));
         assert_eq!(beside(&[laggard(2), standing(Standing::Condemned, unadopted(3))]), alone);
-        assert_eq!(confirm(7, &original(1, 7), &[laggard(2)], is_third), alone);
-        assert_eq!(confirm(METADATA_GROUP, &original(1, 7), &[laggard(2)], |_| false), alone);
+        assert_eq!(confirm((7, id(2)), &original(1, 7), &[laggard(2)], is_third), alone);
+        let astray = CopyReport { logged: 12, ..laggard(2) };
+        assert_eq!(confirm((7, id(2)), &original(1, 7), &[astray], is_third), alone);
+        assert_eq!(
+            confirm((METADATA_GROUP, id(2)), &original(1, 7), &[laggard(2)], |_| false),
+            alone
+        );
     }
 }

@@ -102,8 +102,8 @@ impl Simulation {
             return Ok(Some(surplus));
         }
         let is_destroyed = |id| view.map().disk_of(id).is_none_or(|it| view.is_destroyed(it));
-        let ruling =
-            self.rule_on(node, group, |own, others| confirm(group, own, others, is_destroyed));
+        let ruling = self
+            .rule_on(node, group, |own, others| confirm((group, to), own, others, is_destroyed));
         trace!(self, "node {node} seeks to have its copy of group {group} confirmed: {ruling:?}");
         let (name, surplus) = match ruling.ok_or(())? {
             Confirmation::Given(surplus) => ("unadopted copies: confirmed", Ok(Some(surplus))),

@@ -13,7 +13,7 @@ use quillmark_copies::{
     confirmation::{Confirmation, confirm},
 };
 use quillmark_ledger::{Adoption, Head, Sums};
-use quillmark_model::{Data, GroupId, METADATA_GROUP, World};
+use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_placement::NodeState;
 use quillmark_replica::SnapshotOrder;
 use std::{collections::BTreeMap, time::Duration};
@@ -71,7 +71,7 @@ pub(crate) async fn before_sending(
     if !is_repair(group, &applied.membership, order.to, wanted, |id| is_gone(&view, id)) {
         return Err("its group moves only for repair until it is adopted");
     }
-    let surplus = ask_others(node, &view, group).await?;
+    let surplus = ask_others(node, &view, group, order.to).await?;
     node.copies.confirmed.stated.lock().insert(group, surplus);
     Ok(())
 }
@@ -85,6 +85,7 @@ async fn ask_others(
     node: &Node,
     view: &View,
     group: GroupId,
+    to: ReplicaId,
 ) -> Result<Option<Sums>, &'static str> {
     if let Some(&surplus) = node.copies.confirmed.accepted.lock().get(&group) {
         return Ok(Some(surplus));
@@ -93,7 +94,8 @@ async fn ask_others(
     if node.copies.adoptions.is_known_to_differ(&survey) {
         return Err(DISPUTED);
     }
-    let rule = |own: &_, others: &[_]| confirm(group, own, others, |id| is_destroyed(view, id));
+    let rule =
+        |own: &_, others: &[_]| confirm((group, to), own, others, |id| is_destroyed(view, id));
     match survey.decide(node, rule).await.unwrap_or(Confirmation::Awaited) {
         Confirmation::Given(surplus) => Ok(Some(surplus)),
         Confirmation::Impossible(surplus) => {
