@@ -24,7 +24,7 @@ mod writes;
 pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 pub use budget::{Budget, Limits};
 pub use consensus::{Path, is_loadable, memory_of};
-pub use replica::{Replica, redirect};
+pub use replica::{Replica, Visit, redirect};
 pub use snapshot::{Snapshot, SnapshotOrder};
 pub use spool::{Delivery, EntriesOrder, SpoolTask};
 pub use status::{Role, Status};

@@ -14,6 +14,12 @@ use quillmark_model::{
 use quillmark_proto::Refusal;
 use std::mem;
 
+/// Something to do with a value of any type, such as fetching it into the processor's cache.
+pub trait Visit {
+    /// Does it.
+    fn visit<V: ?Sized>(&self, value: &V);
+}
+
 /// One group on one node.
 pub struct Replica<T> {
     occupant: Occupant<T>,
@@ -89,6 +95,15 @@ impl<T> Replica<T> {
         match &self.occupant {
             Occupant::Awake(member) => member.answers_needed(),
             _ => 1,
+        }
+    }
+
+    /// Shows `visit` the memory that its next turn will read behind so many `pointers`, one or two.
+    pub fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
+        match &self.occupant {
+            Occupant::Awake(member) if pointers == 1 => visit.visit(&**member),
+            Occupant::Awake(member) => member.visit_memory(visit),
+            _ => {}
         }
     }
 

@@ -30,6 +30,9 @@ pub trait Handler: Send + 'static {
     /// Runs before a batch's first turn, with its groups' keys.
     fn begin_batch(&mut self, _: impl Iterator<Item = u64> + Clone) {}
 
+    /// Runs next, for each of their states: to fetch what lies behind one pointer, and then behind two.
+    fn prefetch(&self, _: &Self::State, _pointers: usize) {}
+
     /// Gives a group a turn. Returns when it wants another even if no mail comes, which replaces
     /// what it asked for last time.
     fn turn(
@@ -101,6 +104,11 @@ impl<H: Handler> Worker<H> {
         let (mut batch, mut served) = (mem::take(&mut self.batch), mem::take(&mut self.served));
         batch.iter().for_each(|ready| prefetch(&*ready.group));
         self.handler.begin_batch(batch.iter().map(|ready| ready.group.key));
+        for pointers in [1, 2] {
+            for state in batch.iter().map(|ready| ready.group.state.lock()) {
+                state.iter().for_each(|state| self.handler.prefetch(state, pointers));
+            }
+        }
         served.extend(batch.drain(..).map(|ready| self.serve(ready, began)));
         self.handler.end_batch();
         let ended = Instant::now();

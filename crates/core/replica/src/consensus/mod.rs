@@ -18,7 +18,7 @@ pub(crate) use dormant::Dormant;
 pub use log::memory_of;
 pub use membership::is_loadable;
 
-use crate::{Role, Status, budget::LogBytes};
+use crate::{Role, Status, Visit, budget::LogBytes};
 use engine::Engine;
 use membership::decode_membership;
 use quillmark_model::{
@@ -83,6 +83,11 @@ impl Consensus {
     /// Whether it has heard from its leader since it woke, and nothing unusual.
     pub(crate) fn follows_steadily(&self) -> bool {
         matches!(&self.engine, Engine::Steady(steady) if steady.leader.is_some())
+    }
+
+    pub(crate) fn visit_memory(&self, visit: &impl Visit) {
+        let log = self.engine.log();
+        log.get(log.last()).into_iter().for_each(|entry| visit.visit(entry));
     }
 
     fn library(&mut self) -> &mut spares::Machine {

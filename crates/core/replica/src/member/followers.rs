@@ -1,7 +1,7 @@
 //! How a leader keeps its followers supplied, without heartbeats.
 
 use super::laggard::{Laggard, Situation};
-use crate::{Budget, Turn, consensus::Consensus};
+use crate::{Budget, Turn, Visit, consensus::Consensus};
 use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Replicas, Urgency};
 
 #[derive(Default)]
@@ -41,6 +41,10 @@ impl Followers {
     /// How many bytes a second the group may write, if a follower needs it to go slowly.
     pub(super) fn ceiling(&self) -> Option<u64> {
         self.laggards.iter().filter_map(Laggard::ceiling).min()
+    }
+
+    pub(super) fn visit_memory(&self, visit: &impl Visit) {
+        visit.visit(&self.laggards[..]);
     }
 
     fn laggard(&self, member: ReplicaId) -> Option<&Laggard> {

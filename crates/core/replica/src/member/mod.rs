@@ -28,7 +28,7 @@ mod voice;
 mod waiting;
 
 use crate::{
-    Delivery, Revival, Status, Turn,
+    Delivery, Revival, Status, Turn, Visit,
     apply::PREPAID_REPLY_BYTES,
     consensus::{Consensus, Dormant},
     writes::Writes,
@@ -183,6 +183,13 @@ impl<T> Member<T> {
             && !expects_commit
     }
 
+    pub(crate) fn visit_memory(&self, visit: &impl Visit) {
+        self.lasting.agreement.iter().for_each(|agreement| visit.visit(&**agreement));
+        self.lasting.followers.visit_memory(visit);
+        self.requests.visit_memory(visit);
+        self.consensus.visit_memory(visit);
+    }
+
     pub(crate) fn park(self) -> Parked {
         Parked { consensus: self.consensus.park(), lasting: self.lasting }
     }
@@ -260,14 +267,15 @@ impl<T> Member<T> {
         if self.consensus.is_leader() || self.consensus.is_candidate() {
             self.lasting.election.stand();
         }
-        if self.consensus.is_leader() && self.must_resign(turn) {
+        let is_shaken = self.consensus.is_leader() && !self.is_well_followed(turn);
+        if is_shaken && self.must_resign(turn) {
             self.resign(turn);
-        } else if self.consensus.is_leader() && self.must_make_way(turn) {
+        } else if is_shaken && self.must_make_way(turn) {
             self.resign(turn);
             self.lasting.election.make_way(turn.now);
         }
         let timer = if self.consensus.is_leader() {
-            self.lead(reviewing, turn)
+            self.lead(reviewing, is_shaken, turn)
         } else {
             self.follow(reviewing, writes, turn)
         };

@@ -10,7 +10,7 @@ use super::{
     sweep::entry_time,
     waiting::Waiting,
 };
-use crate::{Turn, consensus::Consensus};
+use crate::{Turn, Visit, consensus::Consensus};
 use quillmark_ledger::{Batch, Command, Heading};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position};
 use quillmark_proto::{Refusal, refusal::Reason};
@@ -74,6 +74,10 @@ impl<T> Requests<T> {
 
     pub(super) fn has_only_proposals(&self) -> bool {
         self.queue.is_empty() && self.rounds.is_empty()
+    }
+
+    pub(super) fn visit_memory(&self, visit: &impl Visit) {
+        visit.visit(self.proposals.as_slices().0);
     }
 
     pub(super) fn timer(&self) -> Option<Moment> {

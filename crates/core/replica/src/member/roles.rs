@@ -18,13 +18,19 @@ use std::{mem, time::Duration};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl<T> Member<T> {
-    pub(super) fn lead(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
+    pub(super) fn lead(
+        &mut self,
+        reviewing: bool,
+        is_shaken: bool,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
         self.lasting.election.lead();
-        self.lasting.followers.suspend_absent(&mut self.consensus, turn);
+        if is_shaken {
+            self.lasting.followers.suspend_absent(&mut self.consensus, turn);
+        }
         let is_condemned = self.lasting.is_condemned;
-        let fit = turn.is_present(self.id())
-            && !is_condemned
-            && self.consensus.membership().has_quorum(|id| turn.is_present(id));
+        let has_quorum = || self.consensus.membership().has_quorum(|id| turn.is_present(id));
+        let fit = !is_condemned && (!is_shaken || turn.is_present(self.id()) && has_quorum());
         let (mut resume, mut move_at, mut sweep_at) = (None, None, None);
         if !fit {
             let successor =
@@ -113,6 +119,14 @@ impl<T> Member<T> {
         }
         self.lasting.seek_at = Some(if is_due { next_reminder(turn) } else { seek_at });
         self.lasting.seek_at
+    }
+
+    /// Whether every member is present and has been for a while, and this leader keeps its vote. That is
+    /// the usual case, and answers several questions at once.
+    pub(super) fn is_well_followed(&self, turn: &Turn<'_, T>) -> bool {
+        let is_settled =
+            |id| turn.world.presence(id).is_some_and(|it| it.willingness != Willingness::Settling);
+        self.consensus.membership().members().all(is_settled) && !self.consensus.is_losing_vote()
     }
 
     /// A leader that is alive but useless would keep those who see it from voting for another.

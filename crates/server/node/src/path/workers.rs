@@ -3,7 +3,7 @@
 use super::{Waiter, priority::priority_for};
 use crate::Node;
 use quillmark_model::{GroupId, METADATA_GROUP};
-use quillmark_replica::{Effects, Input, Replica};
+use quillmark_replica::{Effects, Input, Replica, Visit};
 use quillmark_scheduler::{Duty, Handler, Inbox};
 use quillmark_telemetry::Stage;
 use quillmark_wiring as wiring;
@@ -25,6 +25,14 @@ impl Worker {
     }
 }
 
+struct Prefetch;
+
+impl Visit for Prefetch {
+    fn visit<V: ?Sized>(&self, value: &V) {
+        quillmark_scheduler::prefetch(value);
+    }
+}
+
 impl Handler for Worker {
     type State = Replica<Waiter>;
     type Message = Input<Waiter>;
@@ -42,6 +50,10 @@ impl Handler for Worker {
     fn begin_batch(&mut self, groups: impl Iterator<Item = GroupId> + Clone) {
         self.node.state.prefetch(groups.clone());
         self.node.appliers.prefetch(groups);
+    }
+
+    fn prefetch(&self, replica: &Replica<Waiter>, pointers: usize) {
+        replica.visit_memory(pointers, &Prefetch);
     }
 
     fn turn(
