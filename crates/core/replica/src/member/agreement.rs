@@ -88,7 +88,14 @@ impl Agreement {
     /// What to tell the others. A leader asks for their receipts just as it drafts again, and they would
     /// never learn that they differ if it had none to show then.
     pub(super) fn told(&self) -> Option<Receipt> {
-        self.superseded.into_iter().chain(self.latest()).max_by_key(|it| it.position.index)
+        let receipts = self.superseded.into_iter().chain(self.latest());
+        receipts.max_by_key(|it| it.position.index).filter(|_| !self.tells_stored())
+    }
+
+    /// A member that stays contradicted tells of no draft after every other try, but of what it has stored.
+    /// Only that can outvote a copy which has stored less.
+    fn tells_stored(&self) -> bool {
+        self.redraft.is_some_and(|it| it.count % 2 == 1) && self.contradiction().is_some()
     }
 
     pub(super) fn receipt_at(&self, index: u64) -> Option<Receipt> {
