@@ -66,3 +66,5 @@ The metadata group's sole voter accepts its copy only if the records restore to 
 - Two copies to which version 0.2 gave the same damage still answer reads together. They are adopted if the third is given up on, or replaced for its lag. It is then shelved.
 - Nothing covers a head that has no receipt, and no seed damages one. The simulator takes no backup of an unadopted group.
 - The comparison of a map from version 0.2 with the metadata group's has no test in which they differ.
+- `crashes_throughout_the_migration_let_no_damaged_copy_win` passed 24 runs of 24 on a crowded machine. By reading, it can still time out: a crash just after an adoption can keep the outvoted copy from being proved.
+  That copy gives no wrong answer, but waits for the scrubber, which the test turns off.

@@ -163,9 +163,9 @@ fn a_copy_with_a_lost_or_an_older_record_does_not_pass_for_one_that_was_written_
 
 #[test]
 fn a_map_from_the_disk_that_lacks_its_stated_sum_is_never_published() {
-    let [mut cluster, mut twin] = [false, true].map(|paused| {
+    let [mut cluster, mut twin] = [2, 3].map(|drained| {
         let mut cluster = Cluster::bootstrapped(3);
-        cluster.command(1, Change::PauseRebalancer(paused).into()).unwrap();
+        cluster.command(1, Change::Drain(drained).into()).unwrap();
         cluster.settle();
         cluster.give(1, Event::Leap { from: 2, is_last: false });
         cluster.run_for(5 * SECOND);
@@ -173,10 +173,13 @@ fn a_map_from_the_disk_that_lacks_its_stated_sum_is_never_published() {
     });
     let mut disk = cluster.unmount(3);
     disk.values.insert("map".into(), twin.unmount(3).values["map"].clone());
-    cluster.kill(2);
+    (1..=2).for_each(|node| cluster.kill(node));
     cluster.start_on(3, disk);
+    cluster.run_for(SECOND);
+    assert!(cluster.view(3).is_none());
+    cluster.start(1);
     cluster.run_until(10 * SECOND, |it| it.view(3).is_some());
-    assert!(!cluster.view(3).unwrap().map().is_paused());
+    assert_eq!(cluster.view(3).unwrap().map().node(2).unwrap().standing, NodeState::Drained);
 }
 
 #[test]
@@ -188,7 +191,9 @@ fn an_empty_disk_that_is_declared_destroyed_before_it_has_a_map_stops() {
     let empty = cluster.unmount(3);
     (1..=2).for_each(|node| cluster.start(node));
     cluster.run_for(SECOND);
-    cluster.command(1, Command::Destroy(vec![empty.identity.unwrap()])).unwrap();
+    for node in 1..=2 {
+        cluster.command(node, Command::Destroy(vec![empty.identity.unwrap()])).unwrap();
+    }
     cluster.run_for(SECOND);
     cluster.start_on(3, empty);
     cluster.run_until(10 * SECOND, |it| it.process(3).is_none());
