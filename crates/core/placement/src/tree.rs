@@ -98,10 +98,22 @@ impl Tree {
         }
     }
 
+    /// Every write asks this a score of times, and a wave cuts the map into thousands of spans. Halving a
+    /// node would wait for five lines of memory, one after another, where a guess needs one or two.
     pub(crate) fn get(&self, group: GroupId) -> Option<&Span> {
-        match &self.node {
-            Node::Leaf(spans) => spans_from(spans, group).first(),
-            Node::Branch(children) => children_from(children, group).first()?.get(group),
+        let (mut tree, mut start) = (self, 0);
+        loop {
+            let groups = start..tree.end;
+            match &tree.node {
+                Node::Leaf(spans) => {
+                    return spans.get(place_of(group, groups, spans, |it| it.groups.end));
+                }
+                Node::Branch(children) => {
+                    let place = place_of(group, groups, children, |it| it.end);
+                    start = children[..place].last().map_or(start, |before| before.end);
+                    tree = children.get(place)?;
+                }
+            }
         }
     }
 
@@ -190,6 +202,25 @@ impl Tree {
     }
 }
 
+/// The first of `items` that ends after `group`. It begins where that would be if they shared `groups` evenly.
+fn place_of<T>(
+    group: GroupId,
+    groups: Range<GroupId>,
+    items: &[T],
+    end: impl Fn(&T) -> GroupId,
+) -> usize {
+    let [offset, count] = [group, groups.end].map(|it| it.wrapping_sub(groups.start));
+    let guess = offset.wrapping_mul(items.len() as u64) / count.max(1);
+    let mut place = guess.min(items.len() as u64) as usize;
+    while items[..place].last().is_some_and(|it| end(it) > group) {
+        place -= 1;
+    }
+    while items.get(place).is_some_and(|it| end(it) <= group) {
+        place += 1;
+    }
+    place
+}
+
 fn spans_from(spans: &[Span], group: GroupId) -> &[Span] {
     match spans.first() {
         Some(first) if first.groups.end > group => spans,
@@ -241,4 +272,23 @@ fn divide<T>(items: Vec<T>) -> impl Iterator<Item = Arc<[T]>> {
     (1..=parts).rev().map(move |left| {
         (0..items.len().div_ceil(left)).map(|_| items.next().expect("they were counted")).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::btree_set, prelude::*};
+
+    proptest! {
+        #[test]
+        fn a_guess_leads_to_the_same_place_as_halving_however_wrong_its_range(
+            ends in btree_set(0..200_u64, 0..=FANOUT),
+            group in prop_oneof![0..210_u64, any::<u64>()],
+            (start, end) in prop_oneof![(0..200_u64, 0..200_u64), any::<(u64, u64)>()],
+        ) {
+            let ends = Vec::from_iter(ends);
+            let place = place_of(group, start..end, &ends, |&it| it);
+            prop_assert_eq!(place, ends.partition_point(|&it| it <= group));
+        }
+    }
 }
