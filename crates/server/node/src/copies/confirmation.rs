@@ -5,7 +5,7 @@ use super::{
     peers::{self, is_destroyed, is_gone},
     survey::Survey,
 };
-use crate::Node;
+use crate::{Node, snapshots::reading_head};
 use parking_lot::Mutex;
 use quillmark_coordinator::View;
 use quillmark_copies::{
@@ -17,10 +17,7 @@ use quillmark_model::{Data, GroupId, METADATA_GROUP, World};
 use quillmark_placement::NodeState;
 use quillmark_replica::SnapshotOrder;
 use std::{collections::BTreeMap, time::Duration};
-use tokio::{
-    task::block_in_place,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 /// How long a snapshot waits for a new leader's first entry of the present format.
 const EARLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,7 +49,9 @@ pub(crate) async fn before_sending(
     if order.is_move && retires_shelved_copy(node, &*view()?, group).await {
         return Err("the node that is being retired has shelved a copy of its group");
     }
-    let unadopted = || block_in_place(|| node.state.applied(group)).filter(|it| !is_adopted(it));
+    let unadopted = || {
+        reading_head(&node.state, group, || node.state.applied(group)).filter(|it| !is_adopted(it))
+    };
     let Some(applied) = unadopted() else { return Ok(()) };
     if Head::of(&applied).is_none() {
         node.copies.prove_soon(group);
