@@ -1543,6 +1543,16 @@ Someone who wrote none of them read these edits: the four sections above, the me
 |---|---|
 | `a_copy_goes_on_after_its_receiver_was_cut_off_and_restarted` | It took the leader for the sender, which a leader that is leaving no longer is. Its followers now withhold snapshots, so that the leader sends, and the faults and demands are as they were. `a_copy_that_a_follower_sends_goes_on_too` demands the same of a follower. |
 
+## When the ledger began to work on borrowed bytes
+
+| Test | Change |
+|---|---|
+| `the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere` | It was wrong. Its first recovery ends by pausing the rebalancer, and its second demanded that the rebalancer had finished. So it failed whenever the second storm left that any work. It now resumes the rebalancer in between. That is stricter, since the second recovery's last edit of the map was skipped while it was paused. |
+| The simulator's oracle of deposits | Replies now have a ledger time, which it does not model. It compares all the rest, as before. |
+| The ledger's own tests | They draft signed entries, where they applied unsigned ones. Those that damage a summary still use the unsigned format, so that the decoder must find each fault by itself. |
+| `a_write_beyond_its_allowance_has_no_effect_until_it_is_given_more` | It leaves out the summary's signature, which every entry changes. |
+| `a_prefetch_succeeds_only_if_nothing_would_wait_and_changes_nothing` | Reads are no longer rehearsed. `a_read_in_memory_succeeds_only_if_nothing_would_wait` has the same four cases. A read has no way left to return changes. |
+
 ## The direct log
 
 [The log's format changed](../71-direct-log.md), and the store's tests that tamper with its files followed. Their seeds, rounds and least counts are as they were. Nobody else has read these edits yet.
@@ -1557,3 +1567,18 @@ Someone who wrote none of them read these edits: the four sections above, the me
 | `a_failed_read_of_the_log_at_start_up` | It fails reads of 128 KiB, which is the new size. |
 | The two of earlier stores, now in `migration.rs` | They open a real earlier log, where they gave a new one an old number. |
 | How many spares a lane keeps, and the tests of a commit's encoding | Replaced by `a_ring_keeps_no_more_spares_than_it_may`, and by those in `commit.rs` and `records.rs`. |
+
+## Unadopted copies, and the map's stated sum
+
+[Entry 81](../81-unadopted-copies.md) has the reasons. These have had no second reader yet.
+
+| Test | Change |
+|---|---|
+| `a_damaged_copy_of_an_unadopted_group_is_outvoted` | Its sample's second and third copies were made from the first, so it demanded that offspring confirm a backup. It now runs on three independent copies, with the same steps. |
+| `an_unadopted_group_is_not_confirmed_while_only_two_copies_that_differ_are_there` | For the same reason it runs on a sample whose first two copies are independent. When the third returns, which is offspring, the backup must now still fail, and succeed once a copy is accepted. |
+| `the_last_right_copy_stays_on_the_shelf_or_keeps_its_group_from_being_adopted` | It no longer waits for a healthy cluster before it settles the dispute, since a disputed group is now short of a copy. |
+| `a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns` | It demanded that the map be still wrong after 3 s, and now demands that it be right. |
+| `the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere` | Its first recovery pauses the rebalancer, and its second demands that the rebalancer finish. Seed 13 failed on that after a change of timing. It now resumes it in between. |
+| The simulator's demand for service | **One new excuse,** only in seeds that begin with data of version 0.2: the group is not adopted, no two sound copies at hand can be compared, and a voter is away or damaged. |
+| The oracle of votes | A replica may tell of the very vote that it synced in an earlier boot, if it was free to vote then. |
+| The oracle of copies | A replica that the map has dropped may equal the history that a revival displaced. |

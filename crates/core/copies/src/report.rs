@@ -22,11 +22,12 @@ pub fn describe(applied: &Applied) -> CopyReport {
         voters: membership.members().filter(|&id| membership.votes(id)).map(|id| id.0).collect(),
         is_adopted: head.is_some_and(|it| it.is_whole()),
         has_receipt: head.is_some_and(|it| it.receipt.is_some()),
+        finding: head.map_or(Finding::Malformed, |_| Finding::Unread).into(),
         ..CopyReport::default()
     }
 }
 
-/// Whether the report has a proof that shows damage.
+/// Whether the copy's head, or its proof, shows damage.
 pub fn has_failed(report: &CopyReport) -> bool {
     matches!(report.finding(), Finding::Unsound | Finding::Malformed | Finding::Unreadable)
 }
@@ -63,6 +64,7 @@ pub(crate) fn reach(report: &CopyReport) -> u64 {
 #[cfg(test)]
 pub(crate) mod examples {
     use super::*;
+    use quillmark_ledger::Sums;
 
     /// A voter of three on that node, at index 9, with no proof.
     pub(crate) fn copy(node: u32) -> CopyReport {
@@ -91,6 +93,25 @@ pub(crate) mod examples {
 
     pub(crate) fn sound(node: u32) -> CopyReport {
         found(Finding::Sound, copy(node))
+    }
+
+    pub(crate) fn adoption(contents: u8) -> Adoption {
+        let mut surplus = Sums::default();
+        surplus.add(b"akey", &[contents]);
+        Adoption { after: 0, surplus, trusted: None }
+    }
+
+    pub(crate) fn unadopted(node: u32) -> CopyReport {
+        CopyReport { is_adopted: false, ..copy(node) }
+    }
+
+    pub(crate) fn original(node: u32, contents: u8) -> CopyReport {
+        let adoption = encode_adoption(adoption(contents));
+        found(Finding::Unadopted, CopyReport { adoption, ..unadopted(node) })
+    }
+
+    pub(crate) fn offspring(node: u32, contents: u8) -> CopyReport {
+        CopyReport { copy: 5, ..original(node, contents) }
     }
 
     pub(crate) fn unproved<T>(nodes: &[u32]) -> Ruling<T> {

@@ -78,14 +78,31 @@ fn a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns() {
         simulation.halt(away);
         simulation.run_for(5 * SECOND);
         simulation.damage_map(wrong, Damage::Edit(0));
+        assert!(!simulation.has_right_map(wrong));
         simulation.run_for(3 * SECOND);
-        assert!(simulation.has_right_map(leader) && !simulation.has_right_map(wrong));
+        assert!(simulation.has_right_map(leader) && simulation.has_right_map(wrong));
         for edit in 0..4 {
             simulation.edit_map(leader, Change::PauseRebalancer(edit % 2 == 0).into());
         }
-        simulation.await_state("the edits have shown it", |it| it.has_right_map(wrong));
+        simulation.await_state("it has the edits", |it| it.has_right_map(wrong));
         simulation.start(away);
         simulation.demand_right_maps();
+    }
+}
+
+#[test]
+fn a_leaders_wrong_map_that_adds_up_does_not_spread_to_its_only_neighbour() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 1);
+        let [leader, other, away] = simulation.nodes_of(METADATA_GROUP)[..] else { panic!() };
+        simulation.halt(away);
+        simulation.run_for(seed % 2 * 5 * SECOND);
+        simulation.damage_map(leader, Damage::Edit(0));
+        simulation.edit_map(other, Change::PauseRebalancer(true).into());
+        simulation.edit_map(other, Change::PauseRebalancer(false).into());
+        simulation.start(away);
+        simulation.demand_right_maps();
+        assert!(simulation.latest_map().spans_in(0..1).all(|it| it.pins.is_empty()));
     }
 }
 

@@ -50,11 +50,19 @@ mod tests {
             summary: Bytes::from_static(b"head"),
         };
         let stamp = Stamp { boot: BootId(5), edition: 6 };
-        let header =
-            Header { stamp, group: 7, to, leader: replica, term: 4, is_urgent: true, applied };
+        let header = Header {
+            stamp,
+            group: 7,
+            to,
+            leader: replica,
+            term: 4,
+            is_urgent: true,
+            applied,
+            surplus: None,
+        };
         let frame = encode(&Opening::Snapshot { header, is_resuming: true });
         expect_test::expect![
-            "00050607828040818040040181804009ac0204028180408280400000010101046865616401"
+            "00050607828040818040040181804009ac020402818040828040000001010104686561640001"
         ]
         .assert_eq(&format!("{frame:x}"));
     }
