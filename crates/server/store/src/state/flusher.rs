@@ -136,9 +136,9 @@ impl State {
             self.0.compaction.wait_for_levels()?;
             self.flush();
             callbacks.into_iter().for_each(|then| then());
-        } else if is_idle {
+        } else {
             drop(waiters);
-            buffer.free_spare_memory();
+            if is_idle { buffer.free_spare_memory() } else { buffer.stock_spare_memory() }
         }
         Some(())
     }

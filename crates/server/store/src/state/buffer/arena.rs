@@ -1,14 +1,15 @@
 //! Writes, one after another, in chunks that are given back all together and used again.
 
-use super::write::{Space, Write};
+use super::{
+    pool::{MAX_CHUNK_BYTES, Pool},
+    write::{Space, Write},
+};
 use bytes::Bytes;
-use parking_lot::Mutex;
 use quillmark_model::{ChangeRef, PackedChanges};
 use quillmark_scheduler::prefetch;
 use std::{iter, mem};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub(super) const MAX_CHUNK_BYTES: usize = 16 << 10;
 /// A larger value is shared with a snapshot rather than copied, if it has an allocation to share.
 const MAX_COPIED_BYTES: usize = 512;
 
@@ -24,12 +25,6 @@ pub(super) struct Place {
     /// Counts the large writes from one. With zero, `offset` is an [`Address`].
     large: u32,
     offset: u32,
-}
-
-/// Chunks that have been used. A new one would cost its writer a page fault for every few postings.
-pub(super) struct Pool {
-    chunk_bytes: usize,
-    spare: Mutex<Vec<Vec<u8>>>,
 }
 
 #[derive(Default)]
@@ -81,25 +76,6 @@ impl<'a> Stored<'a> {
     }
 }
 
-impl Pool {
-    pub(super) fn new(chunk_bytes: usize) -> Pool {
-        Pool { chunk_bytes, spare: Mutex::default() }
-    }
-
-    /// Frees chunks until it holds no more than `max_bytes`.
-    pub(super) fn trim(&self, max_bytes: usize) {
-        let mut spare = self.spare.lock();
-        let kept = spare.len().min(max_bytes / self.chunk_bytes);
-        let _freed_without_the_lock = spare.split_off(kept);
-        drop(spare);
-    }
-
-    fn take(&self) -> Vec<u8> {
-        let spare = self.spare.try_lock().and_then(|mut spare| spare.pop());
-        spare.unwrap_or_else(|| Vec::with_capacity(self.chunk_bytes))
-    }
-}
-
 impl Arena {
     /// The memory that it uses, but for the rest of its last chunk.
     pub(super) fn bytes(&self) -> usize {
@@ -112,7 +88,7 @@ impl Arena {
         let (data_bytes, record_bytes) = (length(data), length(records));
         let mut header = Header { copy, previous, large: 0, data_bytes, record_bytes };
         self.bytes += header.bytes();
-        if header.bytes() > pool.chunk_bytes / 2 {
+        if header.bytes() > pool.chunk_bytes() / 2 {
             self.large.push([mem::take(&mut data), mem::take(&mut records)].concat().into());
             header.large = self.large.len() as u32;
         }
@@ -191,11 +167,7 @@ impl Arena {
     }
 
     pub(super) fn give_back(self, pool: &Pool) {
-        let mut chunks = self.full;
-        chunks.push(self.open);
-        chunks.retain(|chunk| chunk.capacity() > 0);
-        chunks.iter_mut().for_each(Vec::clear);
-        pool.spare.lock().append(&mut chunks);
+        pool.give_back(self.full.into_iter().chain([self.open]).skip(1).collect());
     }
 
     fn at(&self, address: Address) -> &[u8] {

@@ -14,9 +14,9 @@ pub(super) struct Groups {
     taken: usize,
 }
 
-/// One cache line. A vacant one has a key of zero.
+/// A pair of cache lines. A vacant one has a key of zero.
 #[derive(Default, Clone, Copy)]
-#[repr(align(64))]
+#[repr(align(128))]
 struct Slot(u64, Group);
 
 /// All that a quiet group's read or write looks at.
@@ -45,7 +45,7 @@ impl Groups {
     }
 
     pub(super) fn prefetch(&self, id: GroupId) {
-        self.slots.get(self.home(key_of(id))).into_iter().for_each(|slot| prefetch(&slot.0));
+        self.slots.get(self.home(key_of(id))).into_iter().for_each(|slot| prefetch(&slot.1.chains));
     }
 
     /// Forgets the groups that have gone, and leaves at least half of the slots vacant.

@@ -1,12 +1,13 @@
 //! One stripe's writes between two freezes.
 //!
-//! A write is copied whole, and linked to its group's last. Most groups have one or two, and a word
-//! tells which keys they cannot hold. Only a group with many gets an index.
+//! A write is copied whole, and linked to its group's last. Most groups have one or two, and a small
+//! filter tells which keys they cannot hold. Only a group with many gets an index.
 
 use super::{
-    arena::{Address, Arena, Place, Pool},
+    arena::{Address, Arena, Place},
     index::{self, Index},
     order::Numbered,
+    pool::Pool,
     write::{Space, Span, Write, hash},
 };
 use crate::state::{
@@ -19,8 +20,9 @@ use quillmark_model::GroupId;
 use rustc_hash::FxHashMap;
 use std::iter;
 
-/// The changes of eight postings. With more, the filter would send too many searches through them all.
-const MAX_CHAINED_CHANGES: u32 = 24;
+/// The changes of sixteen postings. With more, a search would go through too many.
+const MAX_CHAINED_CHANGES: u32 = 48;
+const FILTER_WORDS: usize = 5;
 /// What a flush takes to sort each.
 const CHANGE_OVERHEAD_BYTES: usize = size_of::<Numbered>();
 
@@ -36,7 +38,7 @@ pub(in crate::state) struct Layer {
 #[derive(Default, Clone, Copy)]
 pub(super) struct Chain {
     /// A Bloom filter of their keys.
-    filter: u64,
+    filter: [u64; FILTER_WORDS],
     last: Address,
     changes: u32,
 }
@@ -73,7 +75,10 @@ impl Layer {
         chain.last = self.arena.add(write, chain.last, pool);
         for (key, _) in write.parts().into_iter().flat_map(|(_, changes)| changes) {
             chain.changes += 1;
-            chain.filter |= if chain.is_indexed() { u64::MAX } else { filter_bits(hash(key)) };
+            if !chain.is_indexed() {
+                let (word, bits) = filter_bits(hash(key));
+                chain.filter[word] |= bits;
+            }
         }
         self.overhead_bytes += (chain.changes - before.changes) as usize * CHANGE_OVERHEAD_BYTES;
         if chain.is_indexed() {
@@ -114,12 +119,10 @@ impl Layer {
 impl<'a> View<'a> {
     /// `None` if the key has not been changed.
     pub(super) fn get(self, space: Space, hash: u64, key: &[u8]) -> Option<Option<&'a [u8]>> {
-        if filter_bits(hash) & !self.chain.filter != 0 {
-            return None;
-        }
-        let arena = &self.layer.arena;
+        let (arena, (word, bits)) = (&self.layer.arena, filter_bits(hash));
         let place = match self.chain.is_indexed() {
             true => self.index(space)?.get(hash, key, arena)?,
+            false if self.chain.filter[word] & bits != bits => return None,
             false => {
                 let mut writes = arena.chain(self.chain.last);
                 writes.find_map(|it| it.keys(space).filter(|it| it.0 == key).last())?.1
@@ -176,6 +179,8 @@ impl<'a> View<'a> {
     }
 }
 
-fn filter_bits(hash: u64) -> u64 {
-    1 << (hash >> 58) | 1 << ((hash >> 52) % 64)
+/// A key has four bits of one word.
+fn filter_bits(hash: u64) -> (usize, u64) {
+    let [a, b, c, d, ..] = hash.to_le_bytes().map(|byte| 1 << (byte % 64));
+    ((hash >> 32) as usize % FILTER_WORDS, a | b | c | d)
 }

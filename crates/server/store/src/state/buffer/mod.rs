@@ -10,6 +10,7 @@ mod groups;
 mod index;
 mod layer;
 mod order;
+mod pool;
 mod stripe;
 mod write;
 
@@ -19,9 +20,9 @@ pub(super) use write::{Span, Write};
 
 use super::spin::lock_soon;
 use crate::signal::Signal;
-use arena::{MAX_CHUNK_BYTES, Pool};
 use frozen::Frozen;
 use parking_lot::{Mutex, MutexGuard};
+use pool::Pool;
 use quillmark_model::GroupId;
 use quillmark_scheduler::prefetch;
 use std::sync::{
@@ -38,7 +39,8 @@ const STRIPES: usize = 1021;
 const MAX_FLUSH_BYTES: usize = 256 << 20;
 /// The chunks that the stripes have yet to fill are not counted. They take at most one part in so many.
 const OPEN_CHUNKS_PART: usize = 16;
-const MIN_CHUNK_BYTES: usize = 1 << 10;
+/// No more than such a part of a flush is allocated before it is needed.
+const STOCKED_PART: usize = 8;
 
 pub(super) struct Buffer {
     stripes: Box<[Aligned]>,
@@ -57,8 +59,7 @@ struct Aligned(Mutex<Stripe>);
 
 impl Buffer {
     pub(super) fn new(max_bytes: usize) -> Buffer {
-        let most = (max_bytes / OPEN_CHUNKS_PART / STRIPES).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-        let pool = Arc::new(Pool::new(1 << most.ilog2()));
+        let pool = Arc::new(Pool::new(max_bytes / OPEN_CHUNKS_PART / STRIPES));
         let stripe = |_| Aligned(Mutex::new(Stripe::new(Arc::clone(&pool))));
         let stripes = (0..STRIPES).map(stripe).collect();
         let (freezes, bytes, releases, emptied) = Default::default();
@@ -178,9 +179,18 @@ impl Buffer {
         self.limit_spare_memory();
     }
 
-    /// Keeps no more than writes have yet to take. Large ones allocate their own, beside the spare.
+    /// Readies memory for as many writes as there have been since the last call, and as many again.
+    pub(super) fn stock_spare_memory(&self) {
+        self.pool.stock(self.max_spare_bytes().min(self.flush_bytes() / STOCKED_PART));
+    }
+
+    /// Large writes allocate their own memory, so the spare must give way as they fill the buffer.
     pub(super) fn limit_spare_memory(&self) {
-        self.pool.trim(self.max_bytes.saturating_sub(self.bytes()).min(self.flush_bytes()));
+        self.pool.trim(self.max_spare_bytes());
+    }
+
+    fn max_spare_bytes(&self) -> usize {
+        self.max_bytes.saturating_sub(self.bytes()).min(self.flush_bytes())
     }
 
     pub(super) fn free_spare_memory(&self) {

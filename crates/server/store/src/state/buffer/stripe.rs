@@ -1,9 +1,9 @@
 //! The writes of the groups that share one lock. Whoever holds it sees, or makes, whole writes only.
 
 use super::{
-    arena::Pool,
     groups::{Group, Groups},
     layer::{Chain, Layer, View},
+    pool::Pool,
     write::{Space, Span, Write, hash},
 };
 use crate::state::{
