@@ -7,6 +7,7 @@
 //! A quiet group's few outcomes ride in its summary. A busy group spills each entry's outcomes into
 //! one record, and finds them again through an index in memory.
 
+mod directory;
 mod distant;
 mod forgotten;
 mod index;
@@ -172,7 +173,7 @@ impl Outcomes {
         index: &CachedIndex,
         overlay: &Overlay<'_>,
     ) -> Recall {
-        let print = write.fingerprint();
+        let print = list::fingerprint(&write.id);
         let find = |among: &List| {
             let (kept, reply) = among.find(&write.id, print)?;
             if kept != *write {

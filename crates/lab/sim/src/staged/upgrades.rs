@@ -31,10 +31,16 @@ fn the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere() {
             it.ask_for_upgrade();
         });
         simulation.recover_unaided();
+        // That has paused the rebalancer, which the next recovery must see finish.
+        simulation
+            .command("commands: resume the rebalancer", Change::PauseRebalancer(false).into());
         // No copy of a command is still on its way by then.
         simulation.run_for(15 * SECOND);
         assert_eq!(simulation.latest_map().cluster_version(), Versions::BUILD.newest, "{seed}");
 
+        // A recovery ends by pausing the rebalancer, and the next demands that it has finished.
+        simulation.command("commands: resume", Change::PauseRebalancer(false).into());
+        simulation.await_state("the rebalancer runs", |it| !it.latest_map().is_paused());
         simulation.nodes().for_each(|node| simulation.install(node, NEW));
         simulation.weather(10 * SECOND, Simulation::ask_for_upgrade);
         simulation.recover_unaided();
