@@ -89,13 +89,7 @@ impl State {
                 _ = faults.hidden.lock().insert((group, copy, key))
             }
             (Fault::Miscache, Some((key, value))) => {
-                // The cache is not asked for a number that is in the buffer.
-                let (flushed, wait) = mpsc::channel();
-                self.after_flush(Duration::ZERO, move || _ = flushed.send(()));
-                _ = wait.recv_timeout(FLUSH_TIMEOUT);
-                let number: i64 = String::from_utf8_lossy(&value).parse().unwrap_or(0);
-                let wrong = number.wrapping_add(1).to_string();
-                self.0.balances.set(&Key::Data(group, copy, &key).encode(), Some(wrong.as_bytes()));
+                self.miscache(Key::Data(group, copy, &key), &value)
             }
         }
         self.after_flush(Duration::ZERO, || ());
@@ -121,6 +115,18 @@ impl State {
             PackedChanges::push(&mut rest, key, value);
         }
         Some(rest)
+    }
+
+    /// It takes a flush, since the cache is not asked for a number that is in the buffer.
+    fn miscache(&self, key: Key, value: &[u8]) {
+        let number: i64 = String::from_utf8_lossy(value).parse().unwrap_or(0);
+        let (state, key, (done, wait)) = (self.clone(), key.encode(), mpsc::channel());
+        self.after_flush(Duration::ZERO, move || {
+            let wrong = state.0.balances.get(&key).unwrap_or(number).wrapping_add(1);
+            state.0.balances.set(&key, Some(wrong.to_string().as_bytes()));
+            _ = done.send(());
+        });
+        _ = wait.recv_timeout(FLUSH_TIMEOUT);
     }
 
     fn behead(&self, group: GroupId) {

@@ -8,15 +8,15 @@ use crate::{
 use std::{
     mem,
     path::PathBuf,
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 const FLUSH: &str = "flush the state store";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The pace of each of a flush's two threads while the buffer has slack. A burst would hold up the log's syncs.
-const BYTES_PER_SECOND: f64 = 32e6;
+/// The pace of a flush while the buffer has slack. A burst would hold up the log's syncs.
+const BYTES_PER_SECOND: f64 = 64e6;
 const SLICE_KEYS: usize = 1024;
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// This much is flushed as soon as writes pause, when that disturbs nobody.
@@ -32,6 +32,8 @@ pub(super) struct Flusher {
     /// Whether an entry or a number has been deleted since a flush was last called for on that account.
     has_deletion: AtomicBool,
     deletion_timeout: Duration,
+    /// The threads that are writing a flush, and share its pace.
+    writers: AtomicU32,
 }
 
 #[derive(Default)]
@@ -181,6 +183,8 @@ impl State {
     fn drain_at_pace(&self, share: Share<'_>, mut add: impl FnMut(&[u8], Option<&[u8]>)) {
         let (buffer, table) = (&self.0.buffer, share.table as u8);
         let (mut began, mut keys, mut bytes) = (Instant::now(), 0, 0);
+        let writers = &self.0.flusher.writers;
+        writers.fetch_add(1, Relaxed);
         share.drain(|key, value| {
             add(key, value);
             (keys, bytes) = (keys + 1, bytes + key.len() + value.map_or(0, <[u8]>::len));
@@ -189,11 +193,13 @@ impl State {
                 buffer.limit_spare_memory();
                 if buffer.has_slack() {
                     let due = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
-                    thread::sleep(due.min(MAX_PAUSE).saturating_sub(began.elapsed()));
+                    let due = due.min(MAX_PAUSE) * writers.load(Relaxed);
+                    thread::sleep(due.saturating_sub(began.elapsed()));
                 }
                 (began, keys, bytes) = (Instant::now(), 0, 0);
             }
         });
+        writers.fetch_sub(1, Relaxed);
         if keys > 0 {
             self.0.compaction.note_flushed(table, bytes);
         }

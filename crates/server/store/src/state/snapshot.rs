@@ -32,6 +32,8 @@ use std::{
 
 /// Copying this many changes holds the buffer's lock for about a millisecond.
 const MAX_LOCKED_CHANGES: usize = 2_000;
+/// A smaller value is copied, or it could keep a far larger write in memory.
+const MIN_SHARED_BYTES: usize = 64 << 10;
 /// How much is read at once: a full group, or a little, for a scan that may want only one key.
 const AHEAD_BYTES: usize = 3 << 20;
 const GLANCE_BYTES: usize = 2 << 10;
@@ -126,6 +128,9 @@ impl State {
         let older = flushing.iter().flat_map(|it| it.view().walk(all, Direction::Ascending));
         let mut changes = Changes::from_iter(older);
         changes.extend(newer);
+        for value in changes.values_mut().flatten().filter(|it| it.len() < MIN_SHARED_BYTES) {
+            *value = Bytes::copy_from_slice(value);
+        }
         let (next, (chunks, windows, permit)) = (Some(Vec::new()), Default::default());
         (applied.copy == copy).then_some(SnapshotReader {
             frozen,

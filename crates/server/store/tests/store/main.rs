@@ -11,6 +11,7 @@ mod fixture;
 mod footers;
 mod full_disk;
 mod gaps;
+mod in_memory;
 mod lingering;
 mod log;
 mod manifest;

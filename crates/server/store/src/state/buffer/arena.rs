@@ -10,9 +10,6 @@ use quillmark_scheduler::prefetch;
 use std::{iter, mem};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-/// A larger value is shared with a snapshot rather than copied, if it has an allocation to share.
-const MAX_COPIED_BYTES: usize = 512;
-
 /// About what a posting takes.
 const USUAL_WRITE_BYTES: usize = 640;
 
@@ -158,9 +155,9 @@ impl Arena {
         }
     }
 
-    /// The `value` of the change at `place`, to keep.
+    /// The `value` of the change at `place`, to keep. That of a large write keeps all that write.
     pub(super) fn share(&self, place: Place, value: &[u8]) -> Bytes {
-        match place.large.checked_sub(1).filter(|_| value.len() > MAX_COPIED_BYTES) {
+        match place.large.checked_sub(1) {
             None => Bytes::copy_from_slice(value),
             Some(large) => self.large[large as usize].slice_ref(value),
         }

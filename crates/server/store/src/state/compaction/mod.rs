@@ -243,7 +243,8 @@ impl State {
             let files = &shared.files[table as usize];
             let mut claimed = shared.claimed[table as usize].clone();
             claimed.extend(self.damaged_levels(files).map(|level| level..=level));
-            let policy = if table == Table::Entries { Policy::LAZY } else { Policy::EAGER };
+            let is_lazy = matches!(table, Table::Entries | Table::Meta);
+            let policy = if is_lazy { Policy::LAZY } else { Policy::EAGER };
             let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
             Some((table, stack.pick(&claimed, policy, spare_bytes)?))
         });

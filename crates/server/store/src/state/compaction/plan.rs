@@ -38,8 +38,9 @@ pub(super) struct Policy {
 
 impl Policy {
     /// For keys that are seldom overwritten, so that a merge frees nothing and only saves probes.
+    /// And for heads, which are seldom read, and nearly all overwritten by each flush.
     pub(super) const LAZY: Policy = Policy { width: 7, growth: 3 };
-    /// For those that are, which are few.
+    /// For other keys that are overwritten, which are few.
     pub(super) const EAGER: Policy = Policy { width: 4, growth: 1 };
 }
 
