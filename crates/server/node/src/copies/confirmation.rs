@@ -5,7 +5,7 @@ use super::{
     peers::{self, is_destroyed, is_gone},
     survey::Survey,
 };
-use crate::Node;
+use crate::{Node, snapshots::reading_head};
 use parking_lot::Mutex;
 use quillmark_coordinator::View;
 use quillmark_copies::{
@@ -13,14 +13,11 @@ use quillmark_copies::{
     confirmation::{Confirmation, confirm},
 };
 use quillmark_ledger::{Adoption, Head, Sums};
-use quillmark_model::{Data, GroupId, METADATA_GROUP, World};
+use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_placement::NodeState;
 use quillmark_replica::SnapshotOrder;
 use std::{collections::BTreeMap, time::Duration};
-use tokio::{
-    task::block_in_place,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 /// How long a snapshot waits for a new leader's first entry of the present format.
 const EARLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,7 +49,9 @@ pub(crate) async fn before_sending(
     if order.is_move && retires_shelved_copy(node, &*view()?, group).await {
         return Err("the node that is being retired has shelved a copy of its group");
     }
-    let unadopted = || block_in_place(|| node.state.applied(group)).filter(|it| !is_adopted(it));
+    let unadopted = || {
+        reading_head(&node.state, group, || node.state.applied(group)).filter(|it| !is_adopted(it))
+    };
     let Some(applied) = unadopted() else { return Ok(()) };
     if Head::of(&applied).is_none() {
         node.copies.prove_soon(group);
@@ -71,7 +70,7 @@ pub(crate) async fn before_sending(
     if !is_repair(group, &applied.membership, order.to, wanted, |id| is_gone(&view, id)) {
         return Err("its group moves only for repair until it is adopted");
     }
-    let surplus = ask_others(node, &view, group).await?;
+    let surplus = ask_others(node, &view, group, order.to).await?;
     node.copies.confirmed.stated.lock().insert(group, surplus);
     Ok(())
 }
@@ -85,6 +84,7 @@ async fn ask_others(
     node: &Node,
     view: &View,
     group: GroupId,
+    to: ReplicaId,
 ) -> Result<Option<Sums>, &'static str> {
     if let Some(&surplus) = node.copies.confirmed.accepted.lock().get(&group) {
         return Ok(Some(surplus));
@@ -93,7 +93,8 @@ async fn ask_others(
     if node.copies.adoptions.is_known_to_differ(&survey) {
         return Err(DISPUTED);
     }
-    let rule = |own: &_, others: &[_]| confirm(group, own, others, |id| is_destroyed(view, id));
+    let rule =
+        |own: &_, others: &[_]| confirm((group, to), own, others, |id| is_destroyed(view, id));
     match survey.decide(node, rule).await.unwrap_or(Confirmation::Awaited) {
         Confirmation::Given(surplus) => Ok(Some(surplus)),
         Confirmation::Impossible(surplus) => {
