@@ -250,10 +250,10 @@ fn a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it() {
     simulation.run_for(SECOND);
     let mut key = entry_key(&account_in(0), b"count");
     key[0] = quillmark_model::section::NUMBERS;
-    // While an earlier intent is pending, no running balance is stored either.
+    // Behind a change that has not settled, history does not store the value either.
     simulation.withhold_steps(|_, step| matches!(step, Step::Decide(..)));
     simulation.ask(transfer(0, 1, 7, None));
-    simulation.ask(on(0, Op::add("count", 1, None)));
+    simulation.ask(whole(vec![on(0, Op::add("count", 1, None))], ""));
     simulation.run_for(50 * MILLISECOND);
     simulation.impose(leader, 0, Some(Flaw::Cache), (key, Some("100".into())));
     let post = simulation.ask(whole(vec![on(0, Op::add("count", 0, None))], ""));
