@@ -102,9 +102,9 @@ impl Applier {
                     data.spare_reserve();
                 }
             }
-            Task::Tell(envelope) => {
+            Task::Tell(envelope, urgency) => {
                 if let opinion @ Some(_) = self.opinion(envelope.from) {
-                    emit(Outcome::Tell(Envelope { opinion, ..(**envelope).clone() }));
+                    emit(Outcome::Tell(Envelope { opinion, ..(**envelope).clone() }, *urgency));
                 }
             }
             Task::Discard => self.discard(),

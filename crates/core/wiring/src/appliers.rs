@@ -30,7 +30,7 @@ pub fn apply(
                 };
                 io.post([Mail { handling, ..Mail::signal(group, Input::Drafted(drafted.into())) }]);
             }
-            Outcome::Tell(envelope) => send(io, [(envelope, Urgency::Quiet)]),
+            Outcome::Tell(envelope, urgency) => send(io, [(envelope, urgency)]),
             Outcome::Readout(it) => _ = io.post([Mail::signal(group, Input::Readout(it.into()))]),
             Outcome::Unreadable(id) => snapshots::condemn(io, group, id),
             Outcome::SendSnapshot(order) => io.send_snapshot(group, order),
@@ -42,7 +42,11 @@ pub fn apply(
 
 /// Gives an acknowledgement the receipt of the draft that was made during its sync. If that is not
 /// ready, returns the task that sends it afterwards: an acknowledgement never waits for a cold read.
-pub(crate) fn add_receipt(io: &impl Io, envelope: &mut Envelope) -> Option<Mail<Task>> {
+pub(crate) fn add_receipt(
+    io: &impl Io,
+    envelope: &mut Envelope,
+    urgency: Urgency,
+) -> Option<Mail<Task>> {
     let Envelope { group, from, to, term, body: Body::AppendAccepted { index }, .. } = *envelope
     else {
         return None;
@@ -53,7 +57,7 @@ pub(crate) fn add_receipt(io: &impl Io, envelope: &mut Envelope) -> Option<Mail<
             envelope.opinion = applier.opinion(from).or(envelope.opinion);
         });
     }
-    let late = || Task::Tell(Envelope::new(group, from, to, term, Body::Receipt).into());
+    let late = || Task::Tell(Envelope::new(group, from, to, term, Body::Receipt).into(), urgency);
     (!envelope.opinion.as_ref().is_some_and(covers)).then(|| mail((group, late())))
 }
 

@@ -4,14 +4,18 @@ use crate::{AfterSync, Handling, Io, Mail, appliers::add_receipt, peers::send};
 use quillmark_coordinator::Event;
 use quillmark_model::{Body, Envelope, GroupId, Urgency};
 use quillmark_replica::Input;
+use std::iter::repeat;
 
 /// These jobs are durable. Those of one group, and all values, must come in the order written.
 pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
     let messages = done.iter_mut().filter_map(|waiting| match waiting {
-        AfterSync::Replica { then_send, .. } => Some(then_send),
+        AfterSync::Replica { then_send, urgency, .. } => {
+            Some(then_send.iter_mut().zip(repeat(*urgency)))
+        }
         AfterSync::Coordinator(_) => None,
     });
-    let late: Vec<_> = messages.flatten().filter_map(|it| add_receipt(io, it)).collect();
+    let late: Vec<_> =
+        messages.flatten().filter_map(|(it, urgency)| add_receipt(io, it, urgency)).collect();
     if !late.is_empty() {
         io.post_tasks(late);
     }

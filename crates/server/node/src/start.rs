@@ -134,8 +134,12 @@ fn assemble(
 
     let usual = quillmark_transport::Options::default();
     let connection_limit = usual.connection_limit.min(Descriptors::now().peers());
-    let transport_options =
-        quillmark_transport::Options { tls: identity.clone(), connection_limit, ..usual };
+    let transport_options = quillmark_transport::Options {
+        tls: identity.clone(),
+        connection_limit,
+        hot_runtime: Some(start_alone("hot-links")?),
+        ..usual
+    };
     let transport = Transport::new(settings.id, transport_options, telemetry.clone(), links);
     transport.set_versions(settings.versions);
     let (control, mailbox) = Control::new(Report::of(&coordinator));

@@ -13,7 +13,7 @@ use std::{fs::File, io, path::Path};
 
 /// With fewer, what the shares leave would not be enough.
 const LEAST: usize = 1024;
-/// Every other node has a link to this one, and at times some bulk streams.
+/// Every other node has a link to this one, and at times a hot link and some bulk streams.
 const LEAST_PER_NODE: usize = 64;
 /// What a node holds open beside its tables, before it has any connection.
 const FIXED: usize = 128;

@@ -20,7 +20,7 @@ use tokio::{
     net::TcpStream,
     time::{MissedTickBehavior, interval, timeout},
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// TCP repeats a lost SYN only after a second. Overlapping attempts find a healed network sooner,
 /// and unlike a short timeout they still work over a long round trip.
@@ -28,11 +28,31 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 /// The most unsent bytes that a link leaves in its socket, where nothing can overtake them.
 const UNSENT_LIMIT: u32 = 16 << 10;
 
-pub(crate) trait Duplex: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Duplex for T {}
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Unpin + Send + Sync {
+    fn socket(&mut self) -> &mut TcpStream;
+}
+
+impl Duplex for TcpStream {
+    fn socket(&mut self) -> &mut TcpStream {
+        self
+    }
+}
+
+impl Duplex for TlsStream<TcpStream> {
+    fn socket(&mut self) -> &mut TcpStream {
+        self.get_mut().0
+    }
+}
 
 /// A connection, plain or encrypted.
 pub(crate) type Stream = Box<dyn Duplex>;
+
+/// From now on the caller's runtime watches the socket, and its packets wake no other.
+pub(crate) fn adopt(stream: &mut Stream) -> io::Result<()> {
+    let socket = stream.socket();
+    *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
+    Ok(())
+}
 
 /// Connects to `address`, and succeeds once the node that `hello` names has accepted.
 pub(crate) async fn dial(address: &str, hello: Hello, shared: &Shared) -> io::Result<Stream> {
@@ -55,6 +75,8 @@ pub(crate) async fn greet(socket: TcpStream, hello: Hello, shared: &Shared) -> i
 fn tune(socket: SockRef<'_>, purpose: Purpose, options: &Options) -> io::Result<()> {
     if purpose == Purpose::Link {
         socket.set_tcp_notsent_lowat(UNSENT_LIMIT)?;
+    }
+    if purpose != Purpose::Bulk {
         socket.set_tcp_user_timeout(Some(options.stall_timeout))?;
     }
     Ok(())
@@ -88,7 +110,7 @@ async fn introduce(socket: TcpStream, hello: Hello, shared: &Shared) -> io::Resu
             let holder = holder
                 .inspect_err(|why| audit::refusal("peer", to, why))
                 .map_err(|_| Violation::Identity)?;
-            Box::new(revocation::watch(stream, twin, to, identity.clone(), holder))
+            Box::new(revocation::watch(TlsStream::from(stream), twin, to, identity.clone(), holder))
         }
     };
     say(&mut stream, hello, shared).await?;
@@ -121,6 +143,7 @@ pub(crate) async fn identify(socket: TcpStream, shared: &Shared) -> io::Result<(
                         _ => Err(format!("{holder} is not a node")),
                     }
                 });
+            let stream = TlsStream::from(stream);
             match holder.inspect_err(|why| audit::refusal("peer", from, why)) {
                 Ok(holder) => {
                     let (role, twin) = (holder.role, twin.try_clone()?);

@@ -27,8 +27,24 @@ const TURN_BYTES: usize = 256 << 10;
 /// Has the link's task write what is due, and starts one if it has none.
 pub(crate) fn flush(link: &Arc<Link>, shared: &Arc<Shared>) {
     if link.flush() {
-        shared.runtime.spawn(run(link.clone(), shared.clone()));
+        start(link, shared);
     }
+}
+
+/// The hot link beside `main`, if it is connected. Asking often has it dialed.
+pub(crate) fn hot_link<'a>(main: &'a Link, shared: &Arc<Shared>) -> Option<&'a Arc<Link>> {
+    let hot = main.hot.as_ref().filter(|_| shared.options.hot_runtime.is_some())?;
+    if hot.is_connected() {
+        return Some(hot);
+    }
+    if hot.note_miss() {
+        start(hot, shared);
+    }
+    None
+}
+
+fn start(link: &Arc<Link>, shared: &Arc<Shared>) {
+    shared.runtime_for(link.purpose).spawn(run(link.clone(), shared.clone()));
 }
 
 /// Runs for as long as the link has traffic.
@@ -38,7 +54,9 @@ async fn run(link: Arc<Link>, shared: Arc<Shared>) {
         match dial(&link, &shared).await {
             Ok(stream) => {
                 link.note_connected();
-                if let Err(error) = carry(&link, stream, &shared).await {
+                let outcome = carry(&link, stream, &shared).await;
+                link.note_disconnected();
+                if let Err(error) = outcome {
                     recover(&link, &error, true, &shared).await;
                 }
             }
@@ -52,10 +70,14 @@ async fn run(link: Arc<Link>, shared: Arc<Shared>) {
 
 /// Connects, and tells the node if a failure casts doubt on the address.
 async fn dial(link: &Link, shared: &Shared) -> io::Result<Stream> {
-    let report = |failure| shared.inbound().dial_failed(link.peer, &link.address, failure);
+    let report = |failure| {
+        if link.purpose == Purpose::Link {
+            shared.inbound().dial_failed(link.peer, &link.address, failure);
+        }
+    };
     let socket = reach(&link.address, &shared.options).await;
     let socket = socket.inspect_err(|_| report(DialFailure::Vacant))?;
-    let hello = Hello { purpose: Purpose::Link, from: shared.node, to: link.peer };
+    let hello = Hello { purpose: link.purpose, from: shared.node, to: link.peer };
     let stream = greet(socket, hello, shared).await;
     stream.inspect_err(|it| _ = is_refusal(it).then(|| report(DialFailure::HungUp)))
 }
@@ -73,9 +95,10 @@ async fn recover(link: &Arc<Link>, error: &io::Error, is_reset: bool, shared: &S
     let in_a_row = link.abandon(&shared.metrics);
     shared.metrics.failures.add(1);
     if in_a_row == 1 {
-        tracing::info!(peer = link.peer, address = link.address, %error, "a link failed");
+        let Link { peer, address, purpose, .. } = &**link;
+        tracing::info!(peer, address, ?purpose, %error, "a link failed");
     }
-    // The fate of an address that the peer has left says nothing about the peer.
+    // The fate of a hot link, or of an address that the peer has left, says nothing about the peer.
     let is_current = shared.links.load().get(&link.peer).is_some_and(|now| Arc::ptr_eq(now, link));
     if is_reset && is_current {
         shared.inbound().reset(link.peer);

@@ -2,7 +2,7 @@
 
 use crate::{
     Bulk,
-    connection::{Stream, identify, say},
+    connection::{Stream, adopt, identify, say},
     outgoing::{ReturnPath, Writer},
     reader::read_frames,
     shared::Shared,
@@ -26,12 +26,17 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 struct Acceptor {
     shared: Arc<Shared>,
     bulk_slots: Arc<Semaphore>,
+    hot_slots: Arc<Semaphore>,
 }
 
 pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let slots = Arc::new(Semaphore::new(shared.options.connection_limit));
     let bulk_slots = Arc::new(Semaphore::new(BULK_LIMIT.min(shared.options.connection_limit)));
-    let acceptor = Acceptor { shared, bulk_slots };
+    // A peer can do without a hot link, so those never crowd out the main ones.
+    let hot_limit =
+        shared.options.hot_runtime.as_ref().map(|_| shared.options.connection_limit / 4);
+    let hot_slots = Arc::new(Semaphore::new(hot_limit.unwrap_or(0)));
+    let acceptor = Acceptor { shared, bulk_slots, hot_slots };
     let lobby = Lobby::default();
     loop {
         let (socket, address) = match listener.accept().await {
@@ -67,20 +72,29 @@ impl Acceptor {
         let options = &self.shared.options;
         let identified = guest.prove(identify(socket, &self.shared));
         let (mut stream, hello) = timeout(options.handshake_timeout, identified).await???;
-        let bulk_slot = (hello.purpose == Purpose::Bulk)
-            .then(|| self.bulk_slots.clone().try_acquire_owned())
+        let slots = match hello.purpose {
+            Purpose::Link => None,
+            Purpose::Bulk => Some(&self.bulk_slots),
+            Purpose::HotLink => Some(&self.hot_slots),
+        };
+        let slot = slots
+            .map(|slots| slots.clone().try_acquire_owned())
             .transpose()
             .map_err(|_| io::ErrorKind::ResourceBusy)?;
         timeout(options.handshake_timeout, say(&mut stream, hello.answer(), &self.shared))
             .await??;
         match hello.purpose {
             Purpose::Link => match self.serve_link(stream, hello.from).await? {},
+            Purpose::HotLink => {
+                let serving = self.clone().serve_hot_link(stream, hello.from);
+                match self.shared.runtime_for(hello.purpose).spawn(serving).await?? {}
+            }
             Purpose::Bulk => {
                 let bulk = Bulk::new(
                     stream,
                     options.bulk_timeout,
                     self.shared.metrics.bytes_received.clone(),
-                    bulk_slot,
+                    slot,
                 );
                 self.shared.inbound().bulk(hello.from, bulk);
                 Ok(())
@@ -88,10 +102,19 @@ impl Acceptor {
         }
     }
 
+    /// The dialer closes an idle link. This end only clears away those whose dialer vanished.
+    fn longest_silence(&self) -> Duration {
+        self.shared.options.idle_timeout * 3
+    }
+
+    async fn serve_hot_link(self, mut stream: Stream, from: NodeId) -> io::Result<Infallible> {
+        adopt(&mut stream)?;
+        let (incoming, _) = tokio::io::split(stream);
+        read_frames(incoming, from, self.longest_silence(), &self.shared, |_| ()).await
+    }
+
     async fn serve_link(&self, stream: Stream, from: NodeId) -> io::Result<Infallible> {
-        let shared = &*self.shared;
-        // The dialer closes an idle link. This end only clears away those whose dialer vanished.
-        let silence = shared.options.idle_timeout * 3;
+        let (shared, silence) = (&*self.shared, self.longest_silence());
         let (incoming, outgoing) = tokio::io::split(stream);
         let writer = Writer::new(outgoing);
         if from > shared.node {

@@ -5,6 +5,10 @@
 //! piece of every lane. So many groups share one packet, and a quiet message never waits for the whole of a
 //! hot group's append or of a map.
 //!
+//! A node that has many hot messages for a peer also dials a *hot link*, which carries only those, one way,
+//! and which another thread writes and reads. Whenever that is not connected they take the main link. So
+//! nothing waits for its dial, and its failure says nothing about the peer.
+//!
 //! Delivery is best effort: whatever is queued when a link fails is dropped. Within one connection
 //! and one [`Urgency`](quillmark_model::Urgency), order is kept.
 

@@ -2,6 +2,7 @@
 
 use quillmark_tls::Identity;
 use std::time::Duration;
+use tokio::runtime::Handle;
 
 /// The settings of a node's links.
 #[derive(Debug, Clone)]
@@ -21,6 +22,8 @@ pub struct Options {
     /// The most incoming connections at once. Another takes the place of one that has yet to prove
     /// who it is, or else is closed unread.
     pub connection_limit: usize,
+    /// Where hot links run. A node gives them a thread. Without one, none is dialed or accepted.
+    pub hot_runtime: Option<Handle>,
 }
 
 impl Default for Options {
@@ -35,6 +38,7 @@ impl Default for Options {
             handshake_timeout: Duration::from_secs(10),
             bulk_timeout: Duration::from_secs(15),
             connection_limit: 4096,
+            hot_runtime: None,
         }
     }
 }

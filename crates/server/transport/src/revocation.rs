@@ -1,5 +1,6 @@
 //! Ends a connection once the certificate at its other end is revoked, or runs out.
 
+use crate::connection::Duplex;
 use quillmark_tls::{Holder, Identity, audit};
 use socket2::Socket;
 use std::{
@@ -9,7 +10,10 @@ use std::{
     sync::Arc,
     task::{Context, Poll},
 };
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 /// A task does the watching and shuts the socket down, so reads and writes pay nothing for it.
@@ -34,6 +38,12 @@ pub(crate) fn watch<S>(
         drop(handle.upgrade().map(|socket| socket.shutdown(Shutdown::Both)));
     });
     Watched { stream, _socket: socket, _watcher: AbortOnDropHandle::new(watcher) }
+}
+
+impl<S: Duplex> Duplex for Watched<S> {
+    fn socket(&mut self) -> &mut TcpStream {
+        self.stream.socket()
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {

@@ -4,6 +4,7 @@ use crate::{
     Inbound, Options,
     metrics::Metrics,
     outgoing::{Link, ReturnPaths},
+    wire::hello::Purpose,
 };
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
@@ -31,6 +32,11 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    pub(crate) fn runtime_for(&self, purpose: Purpose) -> &Handle {
+        let hot = self.options.hot_runtime.as_ref();
+        hot.filter(|_| purpose == Purpose::HotLink).unwrap_or(&self.runtime)
+    }
+
     pub(crate) fn inbound(&self) -> &dyn Inbound {
         self.inbound.get().expect("nothing is queued or accepted before the start").as_ref()
     }

@@ -104,15 +104,25 @@ impl Transport {
     }
 
     /// Queues messages for the nodes that host their receivers, until the next flush at the latest.
-    /// Never blocks.
+    /// Never blocks. Returns whether any needs that flush, which those on a hot link do not.
     ///
     /// Quiet messages keep their order, so a very large one is better sent as hot.
-    pub fn queue(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
+    pub fn queue(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) -> bool {
         let (links, now) = (self.0.links.load(), Instant::now());
+        let (mut hot_links, mut needs_flush) = (SmallVec::<[_; 4]>::new(), false);
         for (envelope, urgency) in messages {
             let push = |outbox: &mut Outbox| outbox.push(Lane::of_message(urgency), &envelope, now);
-            self.post(links.get(&envelope.to.node()), push);
+            let main = links.get(&envelope.to.node());
+            let hot = main.filter(|_| urgency == Urgency::Hot);
+            if let Some(hot) = hot.and_then(|main| dialer::hot_link(main, &self.0)) {
+                hot_links.extend(hot.post(push, &self.0.metrics).then_some(hot));
+            } else {
+                self.post(main, push);
+                needs_flush = true;
+            }
         }
+        hot_links.into_iter().for_each(|link| dialer::flush(link, &self.0));
+        needs_flush
     }
 
     /// From now on, links only to peers that can run one of `versions`. At first they are this build's.

@@ -4,7 +4,7 @@ use super::Answers;
 use crate::{SnapshotOrder, consensus::memory_of};
 use bytes::Bytes;
 use quillmark_ledger::Findings;
-use quillmark_model::{Applied, Entry, Envelope, MapVersion, Position, ReplicaId};
+use quillmark_model::{Applied, Entry, Envelope, MapVersion, Position, ReplicaId, Urgency};
 
 /// Work for an [`Applier`](super::Applier). A group's tasks must run in order.
 pub enum Task {
@@ -24,7 +24,7 @@ pub enum Task {
     /// Drop the drafts that were not to be stored.
     Discard,
     /// Have this message sent, with the receipt of the last draft.
-    Tell(Box<Envelope>),
+    Tell(Box<Envelope>, Urgency),
     /// Work out some reads.
     Read(Box<Reading>),
     /// Passed on once the store holds everything before it, and names its receiver as a member.
@@ -60,7 +60,7 @@ pub enum Outcome {
     /// This replica's copy cannot be read. To be returned as [`Input::Condemn`](crate::Input::Condemn).
     Unreadable(ReplicaId),
     /// See [`Task::Tell`].
-    Tell(Envelope),
+    Tell(Envelope, Urgency),
     /// See [`Task::SendSnapshot`].
     SendSnapshot(SnapshotOrder),
     /// See [`Task::Enforced`].

@@ -96,6 +96,10 @@ impl<T> Member<T> {
                 if (hint.index + 1).min(*index).max(1) <= self.matched(from) =>
             {
                 self.assert_leadership(from, turn);
+                // If that append overtook the one before it, the library would not repeat it.
+                if (1..*index).contains(&hint.index) && self.awaits_append(from, *index, term) {
+                    return self.consensus.resend(from);
+                }
             }
             Body::TimeoutNow if self.lasting.is_condemned => return,
             // The library will not campaign while a committed membership is unapplied.
@@ -137,6 +141,13 @@ impl<T> Member<T> {
     /// How far `replica` has acknowledged, if it is a follower of this one.
     fn matched(&self, replica: ReplicaId) -> u64 {
         if self.leads(replica) { self.consensus.matched(replica) } else { 0 }
+    }
+
+    /// Whether `follower` has acknowledged just as far as `index` in `term`, and lacks entries that are at hand.
+    fn awaits_append(&self, follower: ReplicaId, index: u64, term: u64) -> bool {
+        (self.matched(follower), self.consensus.term()) == (index, term)
+            && index < self.consensus.last_index()
+            && !self.consensus.is_beyond_reach(follower)
     }
 
     /// Whether this is a candidate that should give a copy to `replica`, which has none. A data

@@ -368,7 +368,7 @@ impl Group {
             Outcome::Readout(readout) => returned.push(Input::Readout(readout.into())),
             Outcome::SendSnapshot(order) => self.orders.push(order),
             Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
-            Outcome::Tell(envelope) => self.in_flight.push_back(envelope),
+            Outcome::Tell(envelope, _) => self.in_flight.push_back(envelope),
             Outcome::Enforced(_) => {}
         });
         returned.into_iter().for_each(|input| self.turn(node, Some(input)));

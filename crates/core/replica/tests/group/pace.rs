@@ -47,3 +47,22 @@ fn a_hot_group_refuses_reads_before_writes_while_the_node_is_overbooked() {
     group.deliver_all();
     assert_eq!(reasons(&group), [Some(Reason::Busy), None, None]);
 }
+
+/// A group that turns hot or quiet changes connections.
+#[test]
+fn an_append_that_overtakes_another_waits_for_no_timer_in_whatever_order_the_answers_come() {
+    use quillmark_model::Body;
+    for is_rejection_late in [false, true] {
+        let mut group = crate::fixture::written_once();
+        group.write(1);
+        let overtaken = group.deliver(|_| false);
+        group.write(1);
+        group.in_flight.extend(overtaken);
+        let late = group
+            .deliver(|it| !(is_rejection_late && matches!(it.body, Body::AppendRejected { .. })));
+        assert_eq!(late.is_empty(), !is_rejection_late);
+        group.in_flight.extend(late);
+        group.deliver_all();
+        assert_eq!(group.versions().pop(), Some(Some(3)));
+    }
+}

@@ -103,8 +103,9 @@ impl Io for Node {
     }
 
     fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
-        self.transport.queue(messages);
-        self.wakeup.ring_for_output();
+        if self.transport.queue(messages) {
+            self.wakeup.ring_for_output();
+        }
     }
 
     fn boot(&self) -> BootId {

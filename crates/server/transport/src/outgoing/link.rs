@@ -4,28 +4,38 @@ use super::{loan::Loan, writer::Writer};
 use crate::{
     metrics::Metrics,
     shared::Shared,
-    wire::{lane::Lane, outbox::Outbox},
+    wire::{hello::Purpose, lane::Lane, outbox::Outbox},
 };
 use parking_lot::Mutex;
 use quillmark_model::NodeId;
 use std::{
     mem,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
     time::Instant,
 };
 use tokio::sync::Notify;
 
 /// After writing this much, a flush leaves the rest to the task, and goes on to the next link.
 const FLUSH_BYTES: usize = 64 << 10;
+/// A hot link is dialed once it has missed this many messages. A stray one is not worth a connection.
+const MISSES_PER_DIAL: u32 = 16;
 
 pub(crate) struct Link {
     pub(crate) peer: NodeId,
     pub(crate) address: String,
+    pub(crate) purpose: Purpose,
+    /// Of a main link, the hot link to the same address.
+    pub(crate) hot: Option<Arc<Link>>,
     pub(crate) loan: Loan,
     state: Mutex<State>,
     wake_task: Notify,
     /// Lets the sweep pass over a link without locking it.
     may_hold_lazy: AtomicBool,
+    is_connected: AtomicBool,
+    misses: AtomicU32,
 }
 
 #[derive(Default)]
@@ -41,8 +51,34 @@ struct State {
 
 impl Link {
     pub(crate) fn new(peer: NodeId, address: String) -> Link {
-        let (loan, state, wake_task, may_hold_lazy) = Default::default();
-        Link { peer, address, loan, state, wake_task, may_hold_lazy }
+        let link = |purpose, hot| {
+            let (loan, state, wake_task, may_hold_lazy, is_connected, misses) = Default::default();
+            let address = address.clone();
+            Link {
+                peer,
+                address,
+                purpose,
+                hot,
+                loan,
+                state,
+                wake_task,
+                may_hold_lazy,
+                is_connected,
+                misses,
+            }
+        };
+        link(Purpose::Link, Some(Arc::new(link(Purpose::HotLink, None))))
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        self.is_connected.load(Relaxed)
+    }
+
+    /// Notes a message that went another way. Returns whether the caller must start the task.
+    #[must_use]
+    pub(crate) fn note_miss(&self) -> bool {
+        self.misses.fetch_add(1, Relaxed) % MISSES_PER_DIAL == MISSES_PER_DIAL - 1
+            && !mem::replace(&mut self.state.lock().has_task, true)
     }
 
     /// Has `push` queue something. Returns whether the caller must see to a [`flush`](Self::flush).
@@ -107,6 +143,11 @@ impl Link {
 impl Link {
     pub(crate) fn note_connected(&self) {
         self.state.lock().failures_in_a_row = 0;
+        self.is_connected.store(true, Relaxed);
+    }
+
+    pub(crate) fn note_disconnected(&self) {
+        self.is_connected.store(false, Relaxed);
     }
 
     /// Makes the next frame. False if none is due.

@@ -12,6 +12,7 @@ const MAGIC: u32 = u32::from_le_bytes(*b"QMRK");
 pub(crate) enum Purpose {
     Link = 0,
     Bulk = 1,
+    HotLink = 2,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,6 +52,7 @@ impl Hello {
         let purpose = match bytes.get_u8() {
             0 => Purpose::Link,
             1 => Purpose::Bulk,
+            2 => Purpose::HotLink,
             _ => return Err(Violation::Malformed),
         };
         match (bytes.get_u32_le(), bytes.get_u32_le()) {

@@ -26,6 +26,8 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Record {
     pub(crate) messages: Mutex<Vec<(Stamp, Envelope)>>,
+    /// The name of the thread that delivered the last of them.
+    pub(crate) thread: Mutex<String>,
     pub(crate) notes: Mutex<Vec<(NodeId, Bytes)>>,
     pub(crate) resets: Mutex<Vec<NodeId>>,
     pub(crate) bulks: Mutex<Vec<(NodeId, Bulk)>>,
@@ -41,6 +43,7 @@ impl Inbound for Record {
 
     fn messages(&self, _: NodeId, stamp: Stamp, messages: Vec<Envelope>) {
         drop(self.gate.lock());
+        *self.thread.lock() = std::thread::current().name().unwrap().into();
         self.messages.lock().extend(messages.into_iter().map(|message| (stamp, message)));
     }
 
