@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-/// Credits let no more than this in anyway.
+/// Far beyond what credits let in. It bounds how long the way back takes.
 const MAX_FACTOR: f64 = 4.0;
-/// These settle where about one reading in eight is slow.
-const GROWTH: f64 = 1.03;
-const CUT: f64 = 0.8;
+/// These settle where about one reading in four is slow, as the share does.
+const GROWTH: f64 = 1.04;
+const CUT: f64 = 0.88;
 const UNNOTICED_OVER_UNLOADED: f64 = 1.1;
 
 /// What hot groups ask for.
