@@ -59,6 +59,6 @@ The client touches its table of leaders only once it has had a redirect. The gen
 
 ## Wrong guesses
 
-- That encoding and allocating were the links' cost. They are at the peak. In the calm a frame holds about four messages.
+- That encoding and allocating were the links' cost. They are at the peak. In the calm a frame holds about seven messages.
 - That something in the gateway would stand out. With two postings to a batch it runs 26,000 instructions for each, and the largest function, `memcpy`, has 5%.
 - That bare acknowledgements were many. A calm node sends 9,000 packets a second, and 1,200 of them carry no data. With its clients' that is 2.1 packets a write.

@@ -19,7 +19,8 @@ The controller's share now reaches 1.85, or 46 MB/s, by the rule that it had. It
 
 Beyond that is a *surplus* (`governor/surplus.rs`). It grows only while hot groups book nine tenths of their time, no move is held back, and the store keeps up. It fades while it is unused.
 Several groups get it only while quiet p99 is within a tenth of what it was before they were hot, since they can be spread over nodes. A lone group cannot be, so it gets it up to the target.
-An operator's `--hot-bandwidth` stays a limit, as it was. The storm now offers 150,000 hot postings a second, so that its groups stay saturated.
+An operator's `--hot-bandwidth` stays a limit, as it was. The storm now offers 150,000 hot postings a second, so that its groups stay saturated. The probe of the machine's limit
+still carries 60,000, or the aims that are multiples of that limit would have become easier.
 
 ## What else capped one account
 
@@ -32,6 +33,6 @@ With `--hot-bandwidth=1000`, and only 2,000 quiet writes a second beside it, one
 | The apply thread, which was 84% busy | 3.3 µs a posting, mostly cache misses in turn | The ledger's and the buffer's |
 
 **Neither cure's gain was measured.** Runs with them served 74,000 and 224,000, and one between them without, 141,000, at loads of 41 to 48.
-Larger entries were preferred to more of them, because five other bounds are multiples of that eight.
+Larger entries were preferred to more of them, because several other bounds follow that eight.
 
 None of the governor's older rules was removed, since no run could show that one is needless.

@@ -77,6 +77,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 63. [Full groups on RocksDB](63-full-groups-on-rocksdb.md). Balances are loaded, workers never wait for its mutex, and a sparse removal lingers.
 71. [A direct log](71-direct-log.md). Whole pages in one ring of files, in place of raft-engine, on a disk whose power tests can cut.
 72. [Ripe commits](72-ripe-commits.md). The checkpointer waits 50 ms, and then passes over what has been applied.
+73. [Sockets to replicas](73-sockets-to-replicas.md). Fixed records, a flush that writes, and why packets are what is left.
+74. [Hot bandwidth](74-hot-bandwidth.md). Hot groups get what the machine can spare.
 
 ## Checks
 

@@ -11,9 +11,9 @@ const SHORT_CLEANUP: Duration = Duration::from_secs(15);
 const LEAST_GROUPS: u64 = 2_000;
 
 const LIMIT_DURATION: Duration = Duration::from_secs(5);
-/// The probe serves all that it is offered. It is offered what five saturated groups should serve,
-/// for every 125,000 that they are offered.
-const LIMIT_HOT_SHARE: f64 = 60.0 / 125.0;
+/// The probe serves all that it is offered. So it is offered only this much of the hot load, which in
+/// the storm is 60,000 a second.
+const LIMIT_HOT_SHARE: f64 = 0.4;
 
 /// Changes to a scenario.
 #[derive(Debug, Clone, Default)]
