@@ -79,6 +79,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 72. [Ripe commits](72-ripe-commits.md). The checkpointer waits 50 ms, and then passes over what has been applied.
 73. [Sockets to replicas](73-sockets-to-replicas.md). Fixed records, a flush that writes, and why packets are what is left.
 74. [Hot bandwidth](74-hot-bandwidth.md). Hot groups get what the machine can spare.
+81. [Unadopted copies](81-unadopted-copies.md). One is passed on only once a second has confirmed it, and a map is held to its stated sum.
 
 ## Checks
 
