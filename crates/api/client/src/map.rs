@@ -50,8 +50,11 @@ impl Map {
 
     /// The nodes of `group` in order of preference for leadership; none if there is no such group.
     pub fn nodes_of(&self, group: u64) -> &[u32] {
-        let index = self.map.spans.partition_point(|span| span.end <= group);
-        self.map.spans.get(index).map_or(&[], |span| &span.nodes)
+        self.span_of(group).map_or(&[], |span| &span.nodes)
+    }
+
+    pub(crate) fn span_of(&self, group: u64) -> Option<&Span> {
+        self.map.spans.get(self.map.spans.partition_point(|span| span.end <= group))
     }
 
     /// The client address of `node`.
@@ -66,7 +69,7 @@ mod tests {
     use super::*;
 
     fn map(groups: u64, spans: &[(u64, u64, u32)]) -> Option<Map> {
-        let span = |&(start, end, node)| Span { start, end, nodes: vec![node] };
+        let span = |&(start, end, node)| Span { start, end, nodes: vec![node], interim_leader: 0 };
         Map::new(ClusterMap { groups, spans: spans.iter().map(span).collect(), ..<_>::default() })
     }
 

@@ -5,7 +5,7 @@ use tokio::time::Instant;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Route {
-    /// The hinted leader, or else the first of the group's nodes that answers.
+    /// The hinted or interim leader, or else the first of the group's nodes that answers.
     Leader,
     /// The group's next node after this one, which was no help.
     After(u32),
@@ -23,10 +23,11 @@ impl Route {
         links: &mut Links,
         now: Instant,
     ) -> Option<(u32, bool)> {
-        let nodes = map.nodes_of(group);
+        let span = map.span_of(group)?;
+        let (nodes, interim) = (&span.nodes, Some(span.interim_leader).filter(|&node| node != 0));
         let (hint, skipped) = match self {
             Route::Through(node) => return links.usable(node, map, now).then_some((node, true)),
-            Route::Leader => (hints.get(group), 0),
+            Route::Leader => (hints.get(group).or(interim), 0),
             Route::After(node) => {
                 (None, nodes.iter().position(|&other| other == node).map_or(0, |at| at + 1))
             }

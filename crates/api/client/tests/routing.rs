@@ -363,7 +363,12 @@ async fn a_failure_to_connect_names_its_cause() {
 async fn a_map_too_large_for_a_message_arrives_in_pages() {
     const GROUPS: u64 = 4_800_000;
     let (cluster, _) = cluster(|_, _| Act::Ignore);
-    let span = |start| Span { start, end: start + 1, nodes: vec![1 + start as u32 % 3, 4, 5] };
+    let span = |start| Span {
+        start,
+        end: start + 1,
+        nodes: vec![1 + start as u32 % 3, 4, 5],
+        interim_leader: 0,
+    };
     cluster.map.lock().groups = GROUPS;
     cluster.map.lock().spans = (0..GROUPS).map(span).collect();
     let map = cluster.client(Options::default()).await.map();
@@ -438,4 +443,15 @@ async fn a_mistyped_seed_is_refused_even_beside_a_good_one() {
             format!("cannot reach `{bad}`: it is not of the form host:port")
         );
     }
+}
+
+#[tokio::test]
+async fn a_write_goes_straight_to_the_interim_leader_and_follows_its_redirect_later() {
+    let (cluster, seen) = cluster(|node, count| led_by(if count == 0 { 3 } else { 1 }, node));
+    cluster.name_interim_leader(3);
+    let client = cluster.client(patient()).await;
+    for leader in [3, 1, 1] {
+        assert_eq!(write(&client).await, Ok(leader));
+    }
+    assert_eq!(seen.nodes(), [3, 3, 1, 1]);
 }

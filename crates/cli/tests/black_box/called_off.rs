@@ -28,7 +28,7 @@ impl cluster_server::Cluster for Scripted {
 
     async fn get_map(&self, _: tonic::Request<GetMapRequest>) -> Answer<ClusterMap> {
         let nodes = (1..=4).map(|id| Node { id, client_address: self.address.clone() }).collect();
-        let spans = vec![Span { start: 0, end: 2, nodes: vec![1, 2, 3] }];
+        let spans = vec![Span { start: 0, end: 2, nodes: vec![1, 2, 3], interim_leader: 0 }];
         Ok(Response::new(ClusterMap { version: 1, groups: 2, nodes, spans, ..<_>::default() }))
     }
 

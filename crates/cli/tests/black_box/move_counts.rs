@@ -1,6 +1,7 @@
 //! What a move may cost on real nodes, by their metrics.
 
 use crate::harness::*;
+use quillmark_proto::GetMapRequest;
 
 /// Over the four nodes, with the leader leaving in one move of three. A change that lowers a count lowers its ceiling too.
 const CEILINGS: [(&str, f64); 4] = [
@@ -53,4 +54,22 @@ async fn a_move_stays_under_its_ceilings_and_the_node_that_it_leaves_sends_nothi
         assert!(each <= ceiling, "{name} is over its ceiling of {ceiling}");
         assert!(total > 0, "{name} counts nothing");
     }
+}
+
+#[tokio::test]
+async fn the_map_sends_clients_to_a_leader_that_is_leaving_until_its_successor_has_a_copy() {
+    let cluster = Cluster::start_with(4, &["--allow-fault-injection"]).await;
+    let group = cluster.group_led_by(1);
+    cluster.withhold_snapshots(&[1, 2, 3], true).await;
+    let moving = tokio::spawn(Move::new(&[group], 1, 4).insist(cluster.connect(1).await));
+    let leaders = async || {
+        let map = cluster.connect(2).await.cluster().get_map(GetMapRequest::default()).await;
+        let span = map.unwrap().into_inner().spans.into_iter().find(|it| it.end > group).unwrap();
+        (span.nodes[0], span.interim_leader)
+    };
+    until("the map names the move", async || leaders().await == (4, 1)).await;
+
+    cluster.withhold_snapshots(&[1, 2, 3], false).await;
+    moving.await.unwrap();
+    until("the map names its end", async || leaders().await == (4, 0)).await;
 }

@@ -58,7 +58,7 @@ pub fn next_step(own: &CopyReport, others: &[CopyReport], prospects: Prospects) 
 
 /// How long a stopped copy waits for a snapshot to begin.
 ///
-/// Only a leader sends one, and may have many to send. A copy that does not come to lead soon may have
+/// Only a leader orders one, and there may be many to send. A copy that does not come to lead soon may have
 /// lost its vote without knowing, and the group may have no other in service.
 pub fn patience(others: &[CopyReport]) -> Duration {
     let has_sender = others.iter().any(|it| it.leads && is_serving_voter(it));

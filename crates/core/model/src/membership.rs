@@ -23,6 +23,14 @@ impl Assignment {
     pub fn replicas(&self) -> impl Iterator<Item = ReplicaId> + '_ {
         self.wanted.iter().chain(&self.leaving).copied()
     }
+
+    /// Those that may lead while the preferred leader is a newcomer, the likeliest first. A newcomer
+    /// takes the place of the replica that leaves, which leads until the move is nearly done.
+    pub fn interim_leaders(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        let is_new = |id: &ReplicaId| Some(id.version()) == self.moving;
+        let is_awaited = self.wanted.first().is_some_and(is_new);
+        self.leaving.iter().chain(&self.wanted).copied().filter(move |id| is_awaited && !is_new(id))
+    }
 }
 
 /// What a group's own log says about its members.

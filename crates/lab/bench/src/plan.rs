@@ -226,6 +226,7 @@ mod tests {
             start: u64::from(index) * groups_each,
             end: u64::from(index + 1) * groups_each,
             nodes: (0..3).map(|step| (index + step) % nodes + 1).collect(),
+            interim_leader: 0,
         };
         let spans = (0..nodes).map(span).collect();
         ClusterMap { groups: u64::from(nodes) * groups_each, spans, ..ClusterMap::default() }

@@ -157,7 +157,7 @@ mod tests {
     use quillmark_proto::Span;
 
     fn map(nodes: [u32; 3]) -> ClusterMap {
-        let spans = vec![Span { start: 0, end: 10, nodes: nodes.into() }];
+        let spans = vec![Span { start: 0, end: 10, nodes: nodes.into(), interim_leader: 0 }];
         ClusterMap { version: 5, spans, ..ClusterMap::default() }
     }
 

@@ -74,7 +74,12 @@ impl FakeCluster {
     pub(crate) fn place(&self, nodes: [u32; 3]) {
         let mut map = self.map.lock();
         map.version += 1;
-        map.spans = vec![Span { start: 0, end: map.groups, nodes: nodes.into() }];
+        map.spans =
+            vec![Span { start: 0, end: map.groups, nodes: nodes.into(), interim_leader: 0 }];
+    }
+
+    pub(crate) fn name_interim_leader(&self, node: u32) {
+        self.map.lock().spans[0].interim_leader = node;
     }
 
     pub(crate) async fn client(&self, options: Options) -> Client {

@@ -91,7 +91,11 @@ impl Cluster {
     /// etcd is one group, so its leader leads every account.
     pub(crate) fn map(&self, groups: u64) -> ClusterMap {
         let nodes = (1..=self.members.len() as u32).collect();
-        ClusterMap { groups, spans: vec![Span { start: 0, end: groups, nodes }], ..<_>::default() }
+        ClusterMap {
+            groups,
+            spans: vec![Span { start: 0, end: groups, nodes, interim_leader: 0 }],
+            ..<_>::default()
+        }
     }
 
     pub(crate) async fn stop(mut self) -> Result<()> {

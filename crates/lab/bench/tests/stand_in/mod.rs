@@ -204,6 +204,7 @@ impl Cluster for StandIn {
             start: u64::from(index) * GROUPS_EACH,
             end: u64::from(index + 1) * GROUPS_EACH,
             nodes: (0..3).map(|step| (index + step) % NODES + 1).collect(),
+            interim_leader: 0,
         };
         let (nodes, spans) = ((1..=NODES).map(node).collect(), (0..NODES).map(span).collect());
         let groups = u64::from(NODES) * GROUPS_EACH;

@@ -4,9 +4,9 @@ use super::SEEDS;
 use crate::{
     event_queue::{Micros, SECOND},
     simulation::Simulation,
-    world::{Absence, Damage, Event, Packet},
+    world::{Absence, Damage, Event, Packet, Step},
 };
-use quillmark_model::{Body, NodeId, section};
+use quillmark_model::{Body, NodeId, ReplicaId, section};
 use quillmark_placement::Command;
 use std::{cell::RefCell, mem, rc::Rc};
 
@@ -144,4 +144,29 @@ fn a_copy_comes_though_the_sender_restarts_or_is_cut_off_from_the_leader_or_the_
         }
         stage.finish(15 * SECOND);
     }
+}
+
+#[test]
+fn a_copy_from_a_replica_that_the_map_has_dropped_is_refused_though_the_leader_ordered_it() {
+    let mut stage = Stage::new(0);
+    stage.simulation.starve(0, stage.newcomer);
+    stage.release();
+    let Stage { mut simulation, leader, sender, other, newcomer } = stage;
+    let sent = |it: &Simulation| {
+        it.network.withheld.iter().find_map(|(_, _, packet)| match packet {
+            Packet::Snapshot(transfer) => Some(transfer.clone()),
+            _ => None,
+        })
+    };
+    simulation.await_state("it is sent", |it| sent(it).is_some());
+    let outsider = (1..=5).find(|it| ![leader, sender, other, newcomer].contains(it)).unwrap();
+    for from in [outsider, sender] {
+        let mut transfer = sent(&simulation).unwrap();
+        transfer.header.applied.replica = ReplicaId::new(from, 1);
+        simulation.step(newcomer, Step::StageSnapshot(transfer));
+        let is_taken =
+            simulation.run_until(SECOND, |it| it.latest_membership(newcomer, 0).is_some());
+        assert_eq!(is_taken, from == sender);
+    }
+    simulation.recover_unaided();
 }

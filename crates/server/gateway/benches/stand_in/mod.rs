@@ -42,7 +42,7 @@ impl<F: Fn(Vec<Admitted>) + Send + Sync + 'static> Backend for StandIn<F> {
     }
     fn map(&self, _: quillmark_proto::GetMapRequest) -> Option<ClusterMap> {
         let nodes = vec![Node { id: 1, client_address: self.1.to_string() }];
-        let spans = vec![Span { start: 0, end: self.groups(), nodes: vec![1] }];
+        let spans = vec![Span { start: 0, end: self.groups(), nodes: vec![1], interim_leader: 0 }];
         Some(ClusterMap {
             version: 1,
             groups: self.groups(),

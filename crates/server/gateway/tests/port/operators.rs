@@ -316,9 +316,13 @@ async fn a_request_without_pages_gets_the_exact_map_or_an_error_that_names_them(
     let port = Port::open().await;
     // One group in every four has moved.
     let spans = (0..GROUPS).step_by(4).flat_map(|start| {
-        let stayed =
-            Span { start, end: start + 3, nodes: vec![1, 2, 3 + (start * 2 / GROUPS) as u32] };
-        [stayed, Span { start: start + 3, end: start + 4, nodes: vec![5, 2, 3] }]
+        let stayed = Span {
+            start,
+            end: start + 3,
+            nodes: vec![1, 2, 3 + (start * 2 / GROUPS) as u32],
+            interim_leader: 0,
+        };
+        [stayed, Span { start: start + 3, end: start + 4, nodes: vec![5, 2, 3], interim_leader: 0 }]
     });
     *port.node.spans.lock() = spans.collect();
     let mut usual = ClusterClient::new(port.channel());

@@ -2,7 +2,7 @@
 
 use crate::{Node, space};
 use quillmark_coordinator::View;
-use quillmark_model::{Condition, Disk, NodeId, Strain};
+use quillmark_model::{Condition, Disk, NodeId, Strain, Willingness, World};
 use quillmark_placement::{Map, NodeRecord, NodeState};
 use quillmark_proto::{
     self as proto, Census, ClusterMap, DiskView, GetMapRequest, Inspection, NodeStatus, NodeView,
@@ -109,11 +109,17 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
         let is_full = request.max_spans != 0 && spans.len() >= request.max_spans as usize;
         let start = span.groups.start.max(request.start);
         let nodes: Vec<_> = span.assignment.wanted.iter().map(|replica| replica.node()).collect();
+        let is_willing =
+            |&id: &_| view.presence(id).is_some_and(|it| it.willingness != Willingness::Unwilling);
+        let interim_leader =
+            span.assignment.interim_leaders().find(is_willing).map_or(0, |id| id.node());
         // Clients need not know what tells two spans on the same nodes apart.
         match spans.last_mut() {
-            Some(last) if last.nodes == nodes => last.end = span.groups.end,
+            Some(last) if last.nodes == nodes && last.interim_leader == interim_leader => {
+                last.end = span.groups.end
+            }
             _ if is_full => break,
-            _ => spans.push(proto::Span { start, end: span.groups.end, nodes }),
+            _ => spans.push(proto::Span { start, end: span.groups.end, nodes, interim_leader }),
         }
     }
     Some(ClusterMap {
