@@ -1,15 +1,15 @@
 //! Reading a copy as it was at one moment.
 
+mod freezing;
+
 use super::{
-    Current, Key, READ, State,
-    buffer::Span,
+    State,
     caching::uncached,
     changes::{Changes, SortKey, Value},
     chunk::ChunkBuilder,
     cleanup::Pin,
-    decode,
     detour::Moment,
-    keys::{COPY_PREFIX_BYTES, TABLES, Table, number_of},
+    keys::{COPY_PREFIX_BYTES, TABLES, Table},
     merge::{Direction, Visit},
     window::{Window, furthest_end},
 };
@@ -19,26 +19,20 @@ use crate::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Applied, CopyId, Data, GroupId};
+use quillmark_model::{Applied, Data};
 use rocksdb::Snapshot;
 use std::{
     collections::VecDeque,
     mem,
     ops::Range,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
-    thread,
-    time::{Duration, Instant},
 };
 
-/// Copying this many changes holds the buffer's lock for about a millisecond.
-const MAX_LOCKED_CHANGES: usize = 2_000;
 /// A smaller value is copied, or it could keep a far larger write in memory.
 const MIN_SHARED_BYTES: usize = 64 << 10;
 /// How much is read at once: a full group, or a little, for a scan that may want only one key.
 const AHEAD_BYTES: usize = 3 << 20;
 const GLANCE_BYTES: usize = 2 << 10;
-const FREEZE_TIMEOUT: Duration = Duration::from_secs(20);
-const FREEZE_POLL: Duration = Duration::from_millis(2);
 
 self_cell::self_cell! {
     /// RocksDB, as it was at one moment.
@@ -66,84 +60,6 @@ pub struct SnapshotReader {
     /// By table.
     windows: Mutex<[Window; TABLES]>,
     permit: OnceLock<Arc<()>>,
-}
-
-impl State {
-    /// Starts reading the group's current copy, if it has one.
-    pub fn snapshot(&self, group: GroupId) -> Option<SnapshotReader> {
-        loop {
-            let copy = self.applied(group)?.copy;
-            self.freeze_if_busy(group, copy);
-            if let Some(reader) = self.try_snapshot(group, copy, None) {
-                return Some(reader);
-            }
-        }
-    }
-
-    /// Whether [`Data::applied`] would find the group's head without the disk. It never waits.
-    pub fn has_head_in_memory(&self, group: GroupId) -> bool {
-        self.look_up_cached(group, &Key::Current(group).encode(), &mut Vec::new()).is_some()
-    }
-
-    /// A hot group may have most of the buffer. Once that is frozen, it is copied without the lock.
-    fn freeze_if_busy(&self, group: GroupId, copy: CopyId) {
-        let stripe = self.0.buffer.stripe(group);
-        if stripe.active(group).count(Span::whole(number_of(group, copy))) <= MAX_LOCKED_CHANGES {
-            return;
-        }
-        let (freezes, began) = (stripe.freezes(), Instant::now());
-        drop(stripe);
-        self.after_flush(Duration::ZERO, || ());
-        while self.0.buffer.stripe(group).freezes() == freezes && began.elapsed() < FREEZE_TIMEOUT {
-            thread::sleep(FREEZE_POLL);
-        }
-    }
-
-    /// `None` if `copy` is neither current nor `shelved`, or if a flush came between the two halves.
-    /// RocksDB's is not taken under the buffer's lock, because it may have to wait.
-    pub(super) fn try_snapshot(
-        &self,
-        group: GroupId,
-        copy: CopyId,
-        shelved: Option<Applied>,
-    ) -> Option<SnapshotReader> {
-        let (number, current_key) = (number_of(group, copy), Key::Current(group).encode());
-        let pin = self.pin(number);
-        let stripe = self.0.buffer.stripe(group);
-        let (freezes, current) = (stripe.freezes(), stripe.get(group, &current_key));
-        let (all, flushing) = (Span::whole(number), stripe.flushing(group));
-        let current = current.map(|value| value.map(<[u8]>::to_vec));
-        let newer = Vec::from_iter(stripe.active(group).walk(all, Direction::Ascending));
-        drop(stripe);
-        let frozen = Frozen::new(self.clone(), |state| state.0.database.snapshot());
-        let moment = Moment::now(self);
-        if self.0.buffer.stripe(group).freezes() != freezes {
-            return None;
-        }
-        let stored = || frozen.borrow_dependent().get(&current_key).or_fatal(READ);
-        let applied = match shelved {
-            Some(applied) => applied,
-            None => decode::<Current>(&current.unwrap_or_else(stored)?).or_fatal(READ).applied,
-        };
-        let older = flushing.iter().flat_map(|it| it.view().walk(all, Direction::Ascending));
-        let mut changes = Changes::from_iter(older);
-        changes.extend(newer);
-        for value in changes.values_mut().flatten().filter(|it| it.len() < MIN_SHARED_BYTES) {
-            *value = Bytes::copy_from_slice(value);
-        }
-        let (next, (chunks, windows, permit)) = (Some(Vec::new()), Default::default());
-        (applied.copy == copy).then_some(SnapshotReader {
-            frozen,
-            moment,
-            changes,
-            pin,
-            applied,
-            next,
-            chunks,
-            windows,
-            permit,
-        })
-    }
 }
 
 /// The keys of the copy with this number, in each table.
