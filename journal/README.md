@@ -77,6 +77,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 63. [Full groups on RocksDB](63-full-groups-on-rocksdb.md). Balances are loaded, workers never wait for its mutex, and a sparse removal lingers.
 71. [A direct log](71-direct-log.md). Whole pages in one ring of files, in place of raft-engine, on a disk whose power tests can cut.
 72. [Ripe commits](72-ripe-commits.md). The checkpointer waits 50 ms, and then passes over what has been applied.
+77. [A follower sends the snapshot](77-followers-send.md). The leader picks the least stressed voter, and goes on to the next if that fails.
+78. [What a move costs](78-cost-of-a-move.md). Fewer switches of threads, a cheaper search of the map, no redirects, and no bursts.
 81. [Unadopted copies](81-unadopted-copies.md). One is passed on only once a second has confirmed it, and a map is held to its stated sum.
 
 ## Checks

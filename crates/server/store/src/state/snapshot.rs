@@ -13,13 +13,10 @@ use super::{
     merge::{Direction, Visit},
     window::{Window, furthest_end},
 };
-use crate::{
-    error::{OrFatal, Unreadable},
-    files::REQUEST_BYTES,
-};
+use crate::{error::Unreadable, files::REQUEST_BYTES};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Applied, Data};
+use quillmark_model::Applied;
 use rocksdb::Snapshot;
 use std::{
     collections::VecDeque,
@@ -28,8 +25,6 @@ use std::{
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
-/// A smaller value is copied, or it could keep a far larger write in memory.
-const MIN_SHARED_BYTES: usize = 64 << 10;
 /// How much is read at once: a full group, or a little, for a scan that may want only one key.
 const AHEAD_BYTES: usize = 3 << 20;
 const GLANCE_BYTES: usize = 2 << 10;
