@@ -87,6 +87,11 @@ struct Arguments {
     /// Replace entries instead of adding them. The fill needs it too
     #[arg(long)]
     overwrite: bool,
+    // Gains the cost of history, which journal/68-history.md has. Off because no node keeps any yet.
+    // Turn it on to measure a change to what history stores.
+    /// Have postings make history
+    #[arg(long)]
+    history: bool,
 }
 
 fn main() {

@@ -6,8 +6,8 @@ use crate::{
 };
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use quillmark_ledger::{Batch, Cache, Ledger};
-use quillmark_model::{Applied, Data, GroupId};
+use quillmark_ledger::{Batch, Cache, Command, Heading, Stack};
+use quillmark_model::{Applied, Data, Entry, GroupId};
 use quillmark_proto::{Op, Reply, Request, reply::Outcome, unix_micros};
 use quillmark_store::State;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -77,17 +77,19 @@ fn post(
     for count in (thread..arguments.rate * arguments.seconds).step_by(arguments.threads as usize) {
         let place = random.random_range(0..own.len());
         let group = own[place];
-        let batch = posting(group, arguments, &mut random);
+        let entry = posting(group, arguments, &mut random);
         let due = started + Duration::from_secs_f64(count as f64 / arguments.rate as f64);
         sleep_until(due);
 
         let (reads, began) = (thread_reads(), thread_cpu());
         let (applied, cache) = &mut appliers[place];
-        let mut ledger = Ledger::open(state, group, applied.copy, &applied.summary, cache);
-        ledger.apply(&batch, |reply| check(reply.unwrap()));
-        let (summary, changes) = ledger.close();
-        (applied.summary, applied.position.index) = (summary, applied.position.index + 1);
-        state.write(group, applied, &changes);
+        let stack = Stack { data: state, group, stored: applied, drafts: &[], is_careful: false };
+        let drafted = stack.open(cache).draft(applied.position.index + 1, &entry, |_, reply| {
+            check(reply.unwrap().decode());
+        });
+        let (draft, _) = drafted.expect("the entry is whole");
+        state.write_packed(group, &draft.applied, draft.changes());
+        *applied = draft.applied;
 
         let (ended, mut tally) = (thread_cpu(), tally.lock());
         tally.micros += due.elapsed().as_micros() as u64;
@@ -98,7 +100,7 @@ fn post(
 }
 
 /// Half of a group's postings go to an eighth of its accounts.
-fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Batch {
+fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Entry {
     let mut number = (random.random::<f64>().powi(3) * ACCOUNTS as f64) as u64;
     let (mut key, unix_micros) = (noise(random, arguments.key_bytes), unix_micros());
     let mut check = Op::expect_missing(key.clone());
@@ -120,7 +122,9 @@ fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Batch {
         request_id: noise(random, 16),
         restore_epoch: 0,
     };
-    Batch::new(unix_micros, vec![request])
+    let heading =
+        Heading { agreed: None, time: unix_micros * 1000, keeps_history: arguments.history };
+    Command::Writes(Batch::new(unix_micros, vec![request])).to_entry(1, heading)
 }
 
 fn check(reply: Reply) {
