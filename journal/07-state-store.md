@@ -12,7 +12,7 @@ move inserted 9,000 keys one by one, and a removal wrote as many tombstones.
 
 | Part | What it does | Instead of |
 |---|---|---|
-| Write buffer | Small hash tables over arenas, each shared by a few groups, and [sorted only when needed](investigations/cpu-of-a-write.md). A flush turns all writes before one moment into files, ingested in one step. | The memtable, whose writers all stop during an ingestion. That had ruled out ingesting snapshots. |
+| Write buffer | Small hash tables over arenas, each shared by a few groups, and [sorted only when needed](investigations/cpu-of-a-write.md). It now [takes drafts whole](69-whole-drafts.md). A flush turns all writes before one moment into files, ingested in one step. | The memtable, whose writers all stop during an ingestion. That had ruled out ingesting snapshots. |
 | Tables | Entries, numbers, outcomes and the store's own records never share a file. A key that was last written by `Add` is a number. | Column families, which the Rust crate cannot ingest into atomically. Sorting by the size of a value, which a read does not know. |
 | Compaction | Seven runs of a like size become one, in steps of at most half of the disk's reserve. All are merged when the newer runs are three times the oldest, or half of the spare room. Tables other than entries merge sooner. | Levels, which had [written 13 bytes for each one flushed](superseded/tiered-compaction.md). RocksDB's tiers, which need room for the whole store. A database for each range, whose room still grows with a merchant's group. |
 | Balances | The latest values of recent numbers are kept in a hash table, which every write passes through. | The block cache, where each flush and merge made them cold again. Four nodes then read up to 20,000 blocks a second. |

@@ -75,6 +75,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 61. [Small frames](61-small-frames.md). The gateway drives h2 itself, so that it can join them and still hold a client back.
 62. [The wave on 16 cores](62-wave-on-16-cores.md). The pollers wait for cores, and no setting that was tried cures it.
 63. [Full groups on RocksDB](63-full-groups-on-rocksdb.md). Balances are loaded, workers never wait for its mutex, and a sparse removal lingers.
+69. [Whole drafts](69-whole-drafts.md). The write buffer appends a draft under one lock, and never makes the poller wait.
+70. [The flush](70-flush.md). Two threads and quicker compression, and how much of the store's cost is RocksDB's.
 71. [A direct log](71-direct-log.md). Whole pages in one ring of files, in place of raft-engine, on a disk whose power tests can cut.
 72. [Ripe commits](72-ripe-commits.md). The checkpointer waits 50 ms, and then passes over what has been applied.
 77. [A follower sends the snapshot](77-followers-send.md). The leader picks the least stressed voter, and goes on to the next if that fails.
