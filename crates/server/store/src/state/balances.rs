@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use std::{
     hash::{BuildHasher, RandomState},
     iter, mem,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 /// So many that growing one holds its lock only for a moment.
@@ -40,6 +41,8 @@ pub(super) struct Balances {
     shards: Box<[Mutex<Shard>]>,
     /// Of one shard.
     max_sets: usize,
+    /// Of all shards.
+    sets: AtomicUsize,
 }
 
 /// It grows whenever a number finds no room, so a small store takes little memory.
@@ -47,12 +50,15 @@ pub(super) struct Balances {
 struct Shard(Vec<Set>);
 
 impl Balances {
-    /// Returns it, and the part of `max_bytes` that it may come to use.
-    pub(super) fn within(max_bytes: usize) -> (Balances, usize) {
+    pub(super) fn within(max_bytes: usize) -> Balances {
         let max_sets = max_bytes / SHARDS / size_of::<Set>();
         let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
-        let balances = Balances { hashers: Default::default(), shards, max_sets };
-        (balances, max_sets * SHARDS * size_of::<Set>())
+        Balances { hashers: Default::default(), shards, max_sets, sets: AtomicUsize::new(0) }
+    }
+
+    /// The memory that it has taken. That never falls.
+    pub(super) fn bytes(&self) -> usize {
+        self.sets.load(Relaxed) * size_of::<Set>()
     }
 
     /// The most numbers that it can hold.
@@ -76,7 +82,7 @@ impl Balances {
         match (shard.find(name), number) {
             (Some((set, way)), Some(number)) => set.slots[way].1 = number,
             (Some((set, way)), None) => set.tags[way] = 0,
-            (None, Some(number)) => shard.insert(name, number, self.max_sets),
+            (None, Some(number)) => self.insert(&mut shard, name, number),
             (None, None) => {}
         }
     }
@@ -87,7 +93,15 @@ impl Balances {
         let (name, shard) = self.find(key);
         let mut shard = shard.lock();
         if shard.find(name).is_none() {
-            shard.insert(Name { tag: name.tag & !USED, ..name }, number, self.max_sets);
+            self.insert(&mut shard, Name { tag: name.tag & !USED, ..name }, number);
+        }
+    }
+
+    fn insert(&self, shard: &mut Shard, name: Name, number: i64) {
+        let before = shard.0.len();
+        shard.insert(name, number, self.max_sets);
+        if shard.0.len() > before {
+            self.sets.fetch_add(shard.0.len() - before, Relaxed);
         }
     }
 
@@ -125,7 +139,7 @@ impl Shard {
     /// It must not hold `name` already.
     fn insert(&mut self, name: Name, number: i64, max_sets: usize) {
         if self.0.len() < max_sets && self.roomier(name).is_none_or(|(_, vacant)| vacant == 0) {
-            let larger = vec![Set::default(); (2 * self.0.len()).clamp(1, max_sets)];
+            let larger = vec![Set::default(); (self.0.len() * 4 / 3 + 1).min(max_sets)];
             for Set { tags, slots } in mem::replace(&mut self.0, larger) {
                 for (tag, (rest, number)) in iter::zip(tags, slots).filter(|it| it.0 != 0) {
                     self.push(Name { tag, rest }, number);
@@ -175,7 +189,7 @@ mod tests {
 
     #[test]
     fn it_gives_the_latest_value_or_none() {
-        let (balances, _) = Balances::within(SHARDS * size_of::<Set>());
+        let balances = Balances::within(SHARDS * size_of::<Set>());
         let texts = ["0", "-7", "07", "12", "+1", "-0", "x", "", "9223372036854775808"];
         let mut latest = std::collections::HashMap::new();
         for _ in 0..300_000 {
@@ -193,17 +207,17 @@ mod tests {
 
     #[test]
     fn numbers_that_fill_nine_tenths_of_it_stay_however_often_they_are_written() {
-        let (balances, bytes) = Balances::within(64 << 20);
+        let balances = Balances::within(64 << 20);
         let keys = || (0..balances.capacity() / 10 * 9).map(usize::to_be_bytes);
         keys().chain(keys()).for_each(|key| balances.set(&key, Some(b"1")));
         assert!(keys().filter(|key| balances.get(key).is_none()).count() < keys().count() / 1000);
         let sets: usize = balances.shards.iter().map(|it| it.lock().0.capacity()).sum();
-        assert!(sets * size_of::<Set>() <= bytes && bytes <= 64 << 20);
+        assert!(sets * size_of::<Set>() == balances.bytes() && balances.bytes() <= 64 << 20);
     }
 
     #[test]
     fn numbers_in_use_outlast_those_that_are_only_loaded() {
-        let (balances, _) = Balances::within(SHARDS * size_of::<Set>());
+        let balances = Balances::within(SHARDS * size_of::<Set>());
         let used = || (0..balances.capacity() / 8).map(usize::to_be_bytes);
         used().for_each(|key| balances.set(&key, Some(b"1")));
         let others = (balances.capacity()..5 * balances.capacity()).map(usize::to_be_bytes);

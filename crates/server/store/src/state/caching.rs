@@ -1,9 +1,10 @@
 //! Divides the store's cache among the numbers in `balances`, the filters in the `sieve`, and RocksDB's blocks.
 //!
-//! The blocks get what the others leave. Where those of numbers would not all fit, few of them are let in, or
-//! they would push out the indexes.
+//! Each takes what it needs of what those before it leave. A posting needs its balance, which takes as much as the
+//! filters of ten entries, and most accounts have more. Where the blocks of numbers would not all fit, few
+//! of them are let in, or they would push out the indexes.
 
-use super::keys::Table;
+use super::{State, keys::Table};
 use rocksdb::{Cache, ReadOptions};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
@@ -13,7 +14,7 @@ const NUMBER_BYTES: u64 = 56;
 const ADMISSION_INTERVAL: u32 = 16;
 
 pub(super) struct Caching {
-    /// For blocks and filters together.
+    /// For all three.
     capacity: usize,
     blocks: Cache,
     block_bytes: AtomicUsize,
@@ -34,16 +35,9 @@ impl Caching {
         self.blocks.clone()
     }
 
-    /// The most that filters may take. They spare far more reads than blocks do.
-    pub(super) fn share_of_filters(&self) -> usize {
-        self.capacity / 8 * 7
-    }
-
-    /// Leaves the blocks what `filter_bytes` do.
-    pub(super) fn make_room(&self, filter_bytes: usize) {
-        let bytes = self.capacity - filter_bytes.min(self.share_of_filters());
-        self.block_bytes.store(bytes, Relaxed);
-        self.blocks().set_capacity(bytes);
+    /// The most that numbers may take.
+    pub(super) fn share_of_balances(&self) -> usize {
+        self.capacity / 8 * 5
     }
 
     /// Takes in how many numbers the files have.
@@ -62,9 +56,20 @@ impl Caching {
     }
 }
 
-/// A third of the cache. With 45 entries to an account, its balance takes about half as much as their filters.
-pub(super) fn share_of_balances(cache_bytes: usize) -> usize {
-    cache_bytes / 3
+impl State {
+    /// The most that filters may take now.
+    pub(super) fn share_of_filters(&self) -> usize {
+        (self.0.caching.capacity - self.0.balances.bytes()) / 16 * 15
+    }
+
+    /// Gives the blocks what is left. It must follow any growth of the others.
+    pub(super) fn fit_blocks(&self) {
+        let (caching, filter_bytes) =
+            (&self.0.caching, self.0.sieve.bytes().min(self.share_of_filters()));
+        let bytes = caching.capacity.saturating_sub(self.0.balances.bytes() + filter_bytes);
+        caching.block_bytes.store(bytes, Relaxed);
+        caching.blocks().set_capacity(bytes);
+    }
 }
 
 /// For reads that would only push useful blocks out of the cache.

@@ -32,7 +32,7 @@ impl<'a> Ingestion<'a> {
     pub(super) fn add(&mut self, key: &[u8], value: Option<&[u8]>) {
         if self.open.as_ref().is_none_or(|(_, table)| *table != key[0]) {
             self.cut();
-            self.state.0.sieve.prepare_for(key[0], BOTTOM..=BOTTOM);
+            self.state.choose_filters(key[0], BOTTOM..=BOTTOM);
             self.open = Some((self.create(), key[0]));
         }
         let (writer, _) = self.open.as_mut().expect("it has just been opened");

@@ -158,10 +158,7 @@ impl State {
         Descriptors::claim().check_tables(directory.state())?;
         let filters = Filters::default();
         let is_direct = files::allows_direct_io(&directory.state_marker());
-        let (balances, balance_bytes) =
-            Balances::within(caching::share_of_balances(sizes.cache_bytes));
-        let cache_bytes = sizes.cache_bytes.saturating_sub(balance_bytes);
-        let caching = Caching::new(cache_bytes);
+        let caching = Caching::new(sizes.cache_bytes);
         let mut options = tuning::options(&caching.blocks(), filters.clone(), is_direct)?;
         options.create_if_missing(directory.is_new);
         listener::stop_if_manifest_fails(&mut options);
@@ -174,8 +171,8 @@ impl State {
             options,
             flush_options: tuning::flush_options(),
             is_direct,
-            balances,
-            sieve: Sieve::new(caching.share_of_filters()),
+            balances: Balances::within(caching.share_of_balances()),
+            sieve: Sieve::default(),
             caching,
             gaps: Gaps::default(),
             buffer,

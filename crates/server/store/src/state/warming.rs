@@ -72,6 +72,8 @@ impl State {
             let capacity = state.0.balances.capacity();
             state.load_side_by_side(&copies, capacity);
             drop(copies);
+            // Some filters may have to make room.
+            state.list_files();
             state.0.warming.is_warm.store(true, Relaxed);
             while let Some(mut arrived) = state.0.warming.arrived.wait(|it| !it.is_empty()) {
                 let copies = mem::take(&mut *arrived);
@@ -108,6 +110,7 @@ impl State {
                 ControlFlow::Continue(key) => Some(key),
                 ControlFlow::Break(copy) => first_from(copy + 1),
             };
+            self.fit_blocks();
             let mut room = room.lock();
             *room = room.saturating_sub(before - left);
         }

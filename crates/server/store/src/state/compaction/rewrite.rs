@@ -26,7 +26,7 @@ impl State {
         drop(shared);
 
         pace::SPEED.set(speed);
-        self.0.sieve.prepare_for(files[0].first[0], files[0].level..=level);
+        self.choose_filters(files[0].first[0], files[0].level..=level);
         let names = files.iter().map(|file| &file.name[..]);
         let steering = Steering {
             room: Arc::clone(&self.0.room),

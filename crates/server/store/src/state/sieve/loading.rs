@@ -54,15 +54,15 @@ impl State {
             let properties = slot.properties.get_or_init(|| self.properties_of(slot));
             // With a margin, or the last would be read again after every flush.
             if slot.filter.get().is_none()
-                && bytes + properties.filter_bytes <= sieve.max_bytes / 32 * 31
+                && bytes + properties.filter_bytes <= self.share_of_filters() / 64 * 63
             {
                 (!sieve.outdated.is_closed()).then_some(())?;
-                let more = properties.filter_bytes;
-                self.0.caching.make_room(sieve.bytes.fetch_add(more, Relaxed) + more);
+                sieve.bytes.fetch_add(properties.filter_bytes, Relaxed);
+                self.fit_blocks();
                 slot.filter.get_or_init(|| Filter::read(&self.0.database, slot.number));
             }
             let own = slot.filter().map_or(0, Filter::bytes);
-            if bytes + own > sieve.max_bytes {
+            if bytes + own > self.share_of_filters() {
                 slot.evict();
                 has_evicted = true;
             } else {
@@ -70,7 +70,7 @@ impl State {
             }
         }
         sieve.bytes.store(bytes, Relaxed);
-        self.0.caching.make_room(bytes);
+        self.fit_blocks();
         Some(has_evicted)
     }
 

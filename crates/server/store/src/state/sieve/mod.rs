@@ -36,7 +36,6 @@ pub(super) struct Sieve {
     tables: ArcSwapOption<Tables>,
     /// What a renewal has replaced. The loader drops those, so that no worker has to.
     outdated: Signal<Vec<Arc<Tables>>>,
-    max_bytes: usize,
     bytes: AtomicUsize,
     /// Whether the filters that the start found have been read.
     is_loaded: AtomicBool,
@@ -75,10 +74,6 @@ struct Properties {
 }
 
 impl Sieve {
-    pub(super) fn new(max_bytes: usize) -> Sieve {
-        Sieve { max_bytes, ..Sieve::default() }
-    }
-
     pub(super) fn close(&self) {
         self.outdated.close();
     }
