@@ -5,6 +5,7 @@
 
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
+    payments::Trade,
     rng::Rng,
     space::GROUP_BYTES,
     world::{Damage, Fault},
@@ -48,6 +49,10 @@ pub(crate) struct Scenario {
     pub(crate) scrubbing: u64,
     /// Whether the groups begin with data that has no sums.
     pub(crate) has_heritage: bool,
+    /// Whether, during the storms, they are adopted only for the sake of a snapshot, and are damaged before that.
+    pub(crate) adopts_late: bool,
+    /// Present if the clients make payments.
+    pub(crate) trade: Option<Trade>,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -68,14 +73,60 @@ pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
 pub(crate) const VICTIM: NodeId = 1;
 /// These seeds have clusters in which a node is not every other's neighbour.
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
+/// In these, clients make payments, amid the faults of any of the other ranges.
+pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 /// In these, disks fill up and empty again.
 pub const SEEDS_WITH_SMALL_DISKS: Range<u64> = 600_000_000..700_000_000;
 /// In these, copies, caches, results and messages are damaged on any node, and no read reports it.
 pub const SEEDS_WITH_DAMAGE: Range<u64> = 800_000_000..900_000_000;
+/// In these, the same befalls groups that have no sums yet.
+pub const SEEDS_WITH_UNADOPTED_DAMAGE: Range<u64> = 900_000_000..950_000_000;
 
 impl Scenario {
+    pub(crate) fn add_unadopted_damage(&mut self, rng: &mut Rng) {
+        self.damages = Damage::ALL.into_iter().filter(|_| rng.percent(30)).collect();
+        self.damages.push(Damage::Record);
+        (self.has_heritage, self.adopts_late) = (true, true);
+        self.add_laggards();
+        self.faults.extend(vec![Fault::Damage; self.faults.len() / 2]);
+        self.fault_gap /= 2;
+    }
+
+    pub(crate) fn add_payments(&mut self, rng: &mut Rng) {
+        self.groups += 1;
+        self.operation_gap = rng.pick(&[150, 400, 400, 1_000]) * MILLISECOND;
+        match rng.within(0..12) {
+            0 | 1 => self.add_damage(rng),
+            2 => self.add_small_disks(),
+            3 => self.add_surrenders(),
+            4 => self.add_bad_copies(),
+            5 => self.add_disaster(),
+            6 => self.enlarge(rng),
+            // Leaders come and go, and little else goes wrong, so that many payments get far.
+            7..10 => {
+                use Fault::*;
+                self.faults = vec![
+                    Pause,
+                    Pause,
+                    Isolate,
+                    SlowDisk,
+                    Terminate,
+                    Crash,
+                    ClockJump,
+                    Rollback,
+                    AllClocksJump,
+                ];
+                (self.limits, self.fault_gap, self.ambushes) = (Limits::default(), 4 * SECOND, 2);
+                (self.scheduling, self.sync) = (100, 500);
+            }
+            _ => {}
+        }
+        self.trade = Some(Trade::draw(rng));
+        self.limits.keeps_history = rng.percent(50);
+    }
+
     pub(crate) fn add_small_disks(&mut self) {
         self.has_small_disks = true;
         self.groups += 4;
@@ -103,12 +154,16 @@ impl Scenario {
         self.fault_gap /= 2;
     }
 
-    /// Only a member that lags beyond the log and the spool gets a snapshot in place of its copy.
     pub(crate) fn add_surrenders(&mut self) {
+        self.add_laggards();
+        self.has_surrenders = true;
+    }
+
+    /// Only a member that lags beyond the log and the spool gets a snapshot in place of its copy.
+    fn add_laggards(&mut self) {
         self.faults.extend([Fault::Crash, Fault::Isolate, Fault::Starve]);
         (self.spool_bytes, self.limits.group_log_bytes) = (0, 500);
         self.operation_gap = self.operation_gap.min(100 * MILLISECOND);
-        self.has_surrenders = true;
     }
 
     pub(crate) fn add_bad_copies(&mut self) {
@@ -163,7 +218,9 @@ impl Scenario {
             damages: Vec::new(),
             ruin: 0,
             has_heritage: false,
+            adopts_late: false,
             scrubbing: 0,
+            trade: None,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),

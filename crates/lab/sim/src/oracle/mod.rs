@@ -1,6 +1,7 @@
 //! Sees everything, remembers everything, and panics at the first broken promise.
 
 mod account;
+mod books;
 mod clocks;
 mod consensus;
 mod copies;
@@ -13,12 +14,14 @@ mod restarts;
 mod revivals;
 
 pub(crate) use account::NAME as ACCOUNT;
+pub(crate) use books::{KEYS, MONEY};
 #[cfg(test)]
 pub(crate) use consensus::decode as membership_in;
 pub(crate) use heritage::Heritage;
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
 use crate::Counts;
+use books::Books;
 use clocks::Clocks;
 use consensus::Group;
 use copies::Copies;
@@ -35,6 +38,7 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(crate) struct Oracle {
+    pub(crate) books: Books,
     pub(crate) clocks: Clocks,
     pub(crate) copies: Copies,
     pub(crate) history: History,
@@ -98,6 +102,7 @@ impl Oracle {
     pub(crate) fn synced(&mut self, group: GroupId, record: &LogRecord) {
         if let LogRecord::Tail(tail) = record {
             self.group(group).synced(tail);
+            self.restarts.note_vote(group, tail.replica, tail.hard_state);
         }
     }
 
@@ -112,7 +117,8 @@ impl Oracle {
         let group = &self.groups[&id];
         self.restarts.check_may_speak(id, group, from, &self.maps);
         if is_new_vote {
-            self.restarts.check_term(id, from, term);
+            let candidate = if matches!(envelope.body, Body::Vote { .. }) { to } else { from };
+            self.restarts.check_term(id, from, (term, candidate));
             if matches!(envelope.body, Body::Vote { .. }) {
                 group
                     .campaigned_with(to, term)

@@ -7,17 +7,19 @@ use super::{
     survey::{self, Survey},
 };
 use crate::Node;
+use bytes::Bytes;
 use futures::future::join_all;
-use quillmark_coordinator::is_damaged_record;
+use quillmark_coordinator::holds_map;
 use quillmark_copies::{
-    CopyReport, Finding, Standing, adoption_in, encode_adoption, has_failed, mend::objection,
+    CopyReport, Finding, Standing, adoption_in, encode_adoption, has_failed,
+    mend::{acceptance, objection},
 };
 use quillmark_ledger::{Adoption, Cursor};
 use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId};
 use quillmark_proto::{MendReply, MendRequest, mend_request::Step};
 use quillmark_store::SnapshotReader;
 use quillmark_wiring::snapshots;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     task::block_in_place,
     time::{Instant, sleep, timeout},
@@ -36,11 +38,9 @@ pub(crate) async fn answer(node: &Arc<Node>, request: MendRequest) -> Result<Men
     match Step::try_from(request.step).map_err(|_| Status::invalid_argument("no such step"))? {
         Step::Propose => {
             let adoption = adoption_in(&request.adoption);
-            snapshots::adopt(
-                &**node,
-                group,
-                adoption.ok_or_else(|| Status::invalid_argument("no such adoption"))?,
-            );
+            let adoption = adoption.ok_or_else(|| Status::invalid_argument("no such adoption"))?;
+            node.copies.confirmed.accept(group, adoption);
+            snapshots::adopt(&**node, group, adoption);
             Ok(MendReply::default())
         }
         step => in_background(node, async move { mend(&shared, group, step).await }).await,
@@ -89,10 +89,7 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
 /// The other voters whose disks are not destroyed.
 fn awaited(node: &Node, group: GroupId, own: &CopyReport) -> Vec<ReplicaId> {
     let (view, mut members) = (node.view.load(), survey::members(node, group));
-    let exists = |id| {
-        view.as_ref()
-            .is_none_or(|view| view.map().disk_of(id).is_some_and(|it| !view.is_destroyed(it)))
-    };
+    let exists = |id| view.as_ref().is_none_or(|view| !peers::is_destroyed(view, id));
     members.retain(|&id| id.0 != own.replica && own.voters.contains(&id.0) && exists(id));
     members
 }
@@ -104,20 +101,20 @@ async fn accept(node: &Node, group: GroupId, mut own: CopyReport) -> bool {
     }
     let (until, replica, copy) = (Instant::now() + PATIENCE, ReplicaId(own.replica), own.copy);
     while Instant::now() < until && own.copy == copy {
-        if let Some(adoption) = adoption_in(&own.adoption) {
-            let adoption = Adoption { trusted: Some(replica), ..adoption };
-            let others = survey::members(node, group).into_iter().filter(|&id| id != replica);
-            join_all(others.map(|id| timeout(RETRY, propose_at(node, group, id, adoption)))).await;
-            if adoption::propose(node, group, adoption, RETRY).await {
-                return true;
-            }
-        } else if own.finding() == Finding::Sound {
+        if own.finding() == Finding::Sound {
             return true;
-        } else if block_in_place(|| report::describe(node, group)).is_some_and(|it| it.has_receipt)
+        }
+        let adoption = acceptance(&own);
+        node.copies.confirmed.accept(group, adoption);
+        let others = survey::members(node, group).into_iter().filter(|&id| id != replica);
+        join_all(others.map(|id| timeout(RETRY, propose_at(node, group, id, adoption)))).await;
+        if adoption::propose(node, group, adoption, RETRY).await {
+            return true;
+        }
+        if !own.has_receipt
+            && block_in_place(|| report::describe(node, group)).is_some_and(|it| it.has_receipt)
         {
             own = proof::prove(node, group, Pace::Awaited).await.unwrap_or_default();
-        } else {
-            sleep(RETRY).await;
         }
     }
     false
@@ -129,7 +126,7 @@ async fn propose_at(node: &Node, group: GroupId, replica: ReplicaId, adoption: A
     peers::ask(node, replica, |it| async move { it.admin().mend(request).await }).await;
 }
 
-/// Accepts the copy of the metadata group's only voter, once each record passes its own checksum again.
+/// Accepts the copy of the metadata group's only voter, once it holds just this node's map again.
 ///
 /// The coordinator writes the nodes' map over a damaged one, but that leaves the damage in the sums, and
 /// no newcomer would take the copy.
@@ -138,7 +135,8 @@ pub(super) async fn accept_if_written_over(node: &Node, group: GroupId) {
     let copy = block_in_place(|| {
         (group == METADATA_GROUP && is_alone()).then(|| node.state.snapshot(group))
     });
-    let Some(mut copy) = copy.flatten().filter(|it| block_in_place(|| passes_checksums(it))) else {
+    let Some(mut copy) = copy.flatten().filter(|it| block_in_place(|| has_own_map(node, it)))
+    else {
         return;
     };
     let Some(own) = proof::read(node, group, &mut copy, Pace::Awaited, |_, _| ()).await else {
@@ -154,12 +152,13 @@ pub(super) async fn accept_if_written_over(node: &Node, group: GroupId) {
 }
 
 /// May block.
-fn passes_checksums(copy: &SnapshotReader) -> bool {
-    let (mut cursor, mut is_sound) = (Cursor::at(0), true);
+fn has_own_map(node: &Node, copy: &SnapshotReader) -> bool {
+    let (mut cursor, mut records) = (Cursor::at(0), BTreeMap::new());
     // A read that fails will fail again in the proof.
     cursor.visit(&|start, end, visit| _ = copy.scan(start, end, visit), |_, key, value| {
-        is_sound = !is_damaged_record(key, value);
-        is_sound
+        records.insert(String::from_utf8_lossy(key).into(), Bytes::copy_from_slice(value));
+        true
     });
-    is_sound && !cursor.has_met_damage()
+    let view = node.view.load_full().filter(|_| !cursor.has_met_damage());
+    view.is_some_and(|view| holds_map(&records, view.map()))
 }

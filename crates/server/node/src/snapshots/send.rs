@@ -1,15 +1,16 @@
 //! The sender's side of a snapshot.
 
 use super::{
-    STRIDE_BYTES, cost_of,
+    STRIDE_BYTES, blocking_if,
     frame::{self, LastKey, Opening},
     lanes::Lane,
     outbox::Kind,
+    reading_head,
     resumption::{Interrupted, RESUME_POLL, RESUME_TIMEOUT},
 };
 use crate::{
     Node,
-    copies::{adoption, marks},
+    copies::{confirmation, marks},
 };
 use bytes::Bytes;
 use quillmark_copies::Standing;
@@ -99,15 +100,20 @@ async fn check_and_freeze(
 ) -> io::Result<SnapshotReader> {
     // It may have gone while the order waited.
     check_receiver(&**node, order).map_err(io::Error::other)?;
-    adoption::before_sending(node, group, order).await.map_err(io::Error::other)?;
-    block_in_place(|| node.state.snapshot(group))
-        .ok_or_else(|| io::Error::other("the sender has been removed"))
+    confirmation::before_sending(node, group, order).await.map_err(io::Error::other)?;
+    block_in_place(|| {
+        let reader = node.state.snapshot(group);
+        let mut reader = reader.ok_or_else(|| io::Error::other("the sender has been removed"))?;
+        check_copy(node, group, order, reader.applied())?;
+        let read = reader.read_ahead(CHUNK_BYTES);
+        read.map_err(|error| unreadable(node, group, reader.applied(), io::Error::other(error)))?;
+        Ok(reader)
+    })
 }
 
-/// May block.
 fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: io::Error) -> io::Error {
     tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-    marks::note_damage(node, group, applied.copy);
+    block_in_place(|| marks::note_damage(node, group, applied.copy));
     error
 }
 
@@ -124,26 +130,30 @@ impl Sending {
         let mut stream = lane.take_stream(node).await?;
         let pacer = node.snapshots.sending.of(order.is_urgent);
         pacer.begin().await;
-        let header = Header::new(node, group, order, applied.clone());
+        let surplus = confirmation::surplus(node, group);
+        let header = Header { surplus, ..Header::new(node, group, order, applied.clone()) };
         let is_resuming = self.is_resumable;
-        stream.send(frame::encode(&Opening::Snapshot { header, is_resuming })).await?;
+        let opening = frame::encode(&Opening::Snapshot { header, is_resuming });
         if is_resuming {
+            stream.send(opening).await?;
             let last_key: LastKey = frame::decode(&stream.receive().await?)?;
             node.metrics.snapshots_resumed.add(last_key.is_some().into());
             self.reader.seek(&last_key.map_or_else(Vec::new, |key| [&key[..], &[0]].concat()));
+        } else {
+            stream.feed(opening).await?;
         }
         let Sending { reader, is_resumable, has_advanced } = self;
         let mut read = || {
-            let chunk = reader.next_chunk(CHUNK_BYTES).map_err(io::Error::other);
-            chunk.map_err(|error| unreadable(node, group, applied, error)).transpose()
+            let chunk = blocking_if(!reader.is_chunk_at_hand(), || reader.next_chunk(CHUNK_BYTES));
+            chunk.map_err(|error| unreadable(node, group, applied, io::Error::other(error)))
         };
         let mut sent = 0;
         while sent <= STRIDE_BYTES
-            && let Some(chunk) = block_in_place(&mut read).transpose()?
+            && let Some(chunk) = read()?
         {
+            pacer.spend_on(&chunk, sent).await;
             sent += chunk.len();
-            pacer.spend(chunk.len()).await;
-            stream.send(chunk).await?;
+            stream.feed(chunk).await?;
         }
         if sent > STRIDE_BYTES {
             (*is_resumable, *has_advanced) = (true, true);
@@ -156,14 +166,16 @@ impl Sending {
                         check_copy(node, group, order, applied)?;
                         check_still_wanted(node, group, order).map_err(io::Error::other)?;
                     }
-                    pacer.spend(cost_of(&chunk, sent)).await;
+                    pacer.spend_on(&chunk, sent).await;
                     sent += chunk.len();
                     stream.send(chunk).await?;
                 }
                 io::Result::Ok(())
             };
             // Taking turns at reading and at sending would halve the rate.
-            let read_rest = move || iter::from_fn(read).try_for_each(|it| sender.blocking_send(it));
+            let read_rest = move || {
+                iter::from_fn(|| read().transpose()).try_for_each(|it| sender.blocking_send(it))
+            };
             block_in_place(|| {
                 thread::scope(|scope| {
                     scope.spawn(read_rest);
@@ -190,7 +202,7 @@ fn check_copy(
     if marks::standing(node, group, applied.copy) == Standing::Damaged {
         return Err(io::Error::other("its copy has failed its proof"));
     }
-    block_in_place(|| check_sender(node, &node.state, group, order, applied))
+    reading_head(&node.state, group, || check_sender(node, &node.state, group, order, applied))
         .map_err(io::Error::other)
 }
 
