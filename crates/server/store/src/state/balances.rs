@@ -12,7 +12,7 @@ use quillmark_scheduler::prefetch;
 use std::{
     collections::VecDeque,
     hash::{BuildHasher, RandomState},
-    iter, mem,
+    mem,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -182,9 +182,15 @@ impl Shard {
     fn insert(&mut self, name: Name, number: i64, max_sets: usize) {
         if self.0.len() < max_sets && self.roomier(name).is_none_or(|(_, vacant)| vacant == 0) {
             let larger = vec![Set::default(); (self.0.len() * 4 / 3 + 1).min(max_sets)];
-            for Set { tags, slots } in mem::replace(&mut self.0, larger) {
-                for (tag, (rest, number)) in iter::zip(tags, slots).filter(|it| it.0 != 0) {
-                    self.push(Name { tag, rest }, number);
+            let smaller = mem::replace(&mut self.0, larger);
+            // Taken set by set, they would crowd the last of the new sets.
+            for way in 0..WAYS {
+                for Set { tags, slots } in smaller.iter().filter(|set| set.tags[way] != 0) {
+                    self.insert(
+                        Name { tag: tags[way], rest: slots[way].0 },
+                        slots[way].1,
+                        max_sets,
+                    );
                 }
             }
         }
