@@ -34,6 +34,19 @@ fn once_it_has_warmed_up_a_store_knows_every_balance_without_reading_the_disk() 
 }
 
 #[test]
+fn many_small_accounts_may_take_half_of_the_cache_for_their_balances() {
+    let (directory, groups) = (tempdir().unwrap(), 1..=40);
+    let node = Node::open(&directory);
+    groups.clone().for_each(|group| set_balances(&node, group, 10_000, "7"));
+    node.flush();
+    drop(node);
+
+    let node = Node::open_with(&directory, Options { cache_bytes: 16 << 20, ..small() }).unwrap();
+    eventually(|| !node.state.is_warming());
+    assert!(groups.map(|group| in_memory(&node, group, 10_000, "7")).sum::<u32>() > 399_000);
+}
+
+#[test]
 fn the_balances_of_a_copy_that_arrives_are_loaded() {
     let directory = tempdir().unwrap();
     let node = Node::open(&directory);
