@@ -20,8 +20,8 @@ Every entry has a field for it. A write gets its entry's time, or one more than 
 | A record for each key of each change | 3 | About 47% more bytes, estimated |
 | **The same, but each page brings `balance` forward** | 2, and little over 1 in a hot account | Chosen. A payment that has only a memo adds no record but its page. |
 
-Only the last was built. A *page* holds one entry's changes to one account, with values of up to 24 bytes. A *mark* holds what one change replaced in one key.
-A key's value at a time is in its first later mark, or else is the settled one. That also finds a change's long values, so each is stored once.
+Only the last was built. A *page* holds one entry's changes to one account, with values of up to 24 bytes. A *preimage* holds what one change replaced in one key.
+A key's value at a time is in its first later preimage, or else is the settled one. That also finds a change's long values, so each is stored once.
 
 A write that would move over 1 KiB to history counts that against its allowance, and is proposed again with more. Otherwise one entry of deletes could draft 400 MB.
 
@@ -47,11 +47,11 @@ The first two rows and the last are from the ledger's example `drafts`. The thir
 The nodes ran `bench calm` at 15,000 a second for 25 s. The machine was crowded, and no run was long enough for deep merges.
 
 So the CPU is 6 to 9% of the 120 µs that a write should cost. **The bytes just miss on the disk,** where an entry's key cannot be compressed and is stored three times.
-A hash of the key in each mark would save about 24 bytes of the 122, but a mark would then be only a hint.
+A hash of the key in each preimage would save about 24 bytes of the 122, but a preimage would then be only a hint.
 
 ## Room for expiry
 
-The head has one time after which every change is kept, and a statement obeys it. Pages and marks end in their time, are never rewritten, and have a sum of their own.
+The head has one time after which every change is kept, and a statement obeys it. Pages and preimages end in their time, are never rewritten, and have a sum of their own.
 
 ## What is left
 

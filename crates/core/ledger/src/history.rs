@@ -1,14 +1,14 @@
 //! What each write did to an account, in the order of ledger time.
 //!
 //! An account's changes are kept in [pages](page), one or more for each entry. A long value is stored
-//! once: under its own key while it is current, and afterwards in the [mark](marks) of the change that
-//! replaced it. Pages and marks are written once, under keys that end in their time, and have a sum of
+//! once: under its own key while it is current, and afterwards in the [preimage](preimages) of the change that
+//! replaced it. Pages and preimages are written once, under keys that end in their time, and have a sum of
 //! their own. No operation can name them.
 //!
 //! Decisions arrive out of order. So while a group has intents, its changes wait until they [settle](settling).
 
-mod marks;
 mod page;
+mod preimages;
 mod settling;
 mod statement;
 mod trail;
@@ -30,7 +30,7 @@ use std::thread::LocalKey;
 
 /// What may be found malformed or missing.
 const RECORD: &str = "a record of its history";
-/// Nearly every change names this key. So each page brings its value forward, and it needs no marks.
+/// Nearly every change names this key. So each page brings its value forward, and it needs no preimages.
 const BALANCE: &[u8] = b"balance";
 
 /// What a group's head says of its history, once the group has had a part in a transaction.
@@ -92,7 +92,7 @@ impl Recorder {
         }
         page::append(page, label, trail);
         for change in trail.keys().filter(|it| it.key != BALANCE || page::is_long(it.before)) {
-            marks::add(account, change.key, label.time, change.before, group.overlay);
+            preimages::add(account, change.key, label.time, change.before, group.overlay);
         }
     }
 

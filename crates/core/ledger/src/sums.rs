@@ -8,7 +8,7 @@ use crate::{
     keys::Account,
 };
 use quillmark_model::section::{
-    BACKLOG, HISTORY, MARKS, NUMBERS, OUTCOMES, STANDINGS, TRANSACTIONS,
+    BACKLOG, HISTORY, NUMBERS, OUTCOMES, PREIMAGES, STANDINGS, TRANSACTIONS,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -34,7 +34,7 @@ impl Sums {
         let sum = match key.first() {
             Some(&NUMBERS) => &mut self.0[1],
             Some(&(OUTCOMES | STANDINGS | TRANSACTIONS | BACKLOG)) => &mut self.0[2],
-            Some(&(HISTORY | MARKS)) => &mut self.0[3],
+            Some(&(HISTORY | PREIMAGES)) => &mut self.0[3],
             _ => &mut self.0[0],
         };
         *sum = sum.wrapping_add(weight);

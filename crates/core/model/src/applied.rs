@@ -37,7 +37,7 @@ pub mod section {
     /// Pages of accounts' changes. Each is written once, and only ever scanned.
     pub const HISTORY: u8 = b'h';
     /// The values that those changes replaced. They are used in the same way.
-    pub const MARKS: u8 = b'm';
+    pub const PREIMAGES: u8 = b'm';
     /// What clients add to: small, and read and changed by every posting.
     pub const NUMBERS: u8 = b'n';
     /// The outcomes of recent writes. Each key is set only once, and deleted soon after.

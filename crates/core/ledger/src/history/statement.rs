@@ -1,9 +1,9 @@
 //! Answers a `Statement`.
 
 use super::{
-    BALANCE, Group, RECORD, marks,
+    BALANCE, Group, RECORD,
     page::{self, Line, Page, Value},
-    time_of,
+    preimages, time_of,
 };
 use crate::{
     keys::Account,
@@ -109,7 +109,7 @@ impl Past<'_, '_> {
             }
             for place in long {
                 change.keys[place].value =
-                    self.marked_value_at(&change.keys[place].key, change.time);
+                    self.unpaged_value_at(&change.keys[place].key, change.time);
             }
             bytes += change.encoded_len();
             changes.push(change);
@@ -154,7 +154,7 @@ impl Past<'_, '_> {
 
     fn value_at(&mut self, key: &[u8], time: u64) -> Option<Bytes> {
         let paged = (key == BALANCE).then(|| self.balance_at(time)).flatten();
-        paged.unwrap_or_else(|| self.marked_value_at(key, time))
+        paged.unwrap_or_else(|| self.unpaged_value_at(key, time))
     }
 
     /// `None` if it is long, or if the account has no later change.
@@ -171,9 +171,9 @@ impl Past<'_, '_> {
         found
     }
 
-    fn marked_value_at(&mut self, key: &[u8], time: u64) -> Option<Bytes> {
+    fn unpaged_value_at(&mut self, key: &[u8], time: u64) -> Option<Bytes> {
         let has_backlog = self.group.settlement.first_unsettled.is_some();
-        match marks::first_after(self.account, key, time, self.group.overlay) {
+        match preimages::first_after(self.account, key, time, self.group.overlay) {
             Some(replaced) => replaced.map(Bytes::from),
             None => {
                 self.group.settled_value(self.account, key, has_backlog).map(Bytes::copy_from_slice)

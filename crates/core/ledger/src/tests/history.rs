@@ -4,7 +4,7 @@ mod replay;
 
 use super::*;
 use crate::{Answer, Attempt, Counted, Prepare, Proof, Role, Step, Sums, Work, prove};
-use quillmark_model::section::{ENTRIES, HISTORY, MARKS, NUMBERS};
+use quillmark_model::section::{ENTRIES, HISTORY, NUMBERS, PREIMAGES};
 use quillmark_proto::{Leg, Statement, StatementResult, Transact, op::Kind};
 
 /// Its first write has the time 100.
@@ -174,7 +174,7 @@ fn history_is_hidden_from_operations_and_covered_by_the_sums() {
     let mut group = keeping();
     group.run([Op::put("note", "1"), Op::add("balance", 1, None)]);
     assert_eq!(last_result(group.run([Op::scan("", "", 0)])).entries.len(), 2);
-    assert_eq!(group.sections(), [ENTRIES, HISTORY, MARKS, NUMBERS]);
+    assert_eq!(group.sections(), [ENTRIES, HISTORY, PREIMAGES, NUMBERS]);
     let weights = ["note", "balance"].map(|it| crate::weight_of(b"shop", it.as_bytes(), b"1"));
     let sums = crate::Head::of(&group.head()).unwrap().sums;
     assert_eq!(sums.contents(), weights[0].wrapping_add(weights[1]));

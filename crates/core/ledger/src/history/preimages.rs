@@ -1,15 +1,15 @@
 //! What each change replaced, under its account, its key and its time.
 //!
-//! So one seek finds what a key held at any time, however much has happened since. A mark's value is
+//! So one seek finds what a key held at any time, however much has happened since. A preimage's value is
 //! empty if the key was missing, and otherwise is the old value and one more byte.
 
 use crate::{
     keys::Account,
     overlay::{Overlay, Span, Value},
 };
-use quillmark_model::section::MARKS;
+use quillmark_model::section::PREIMAGES;
 
-/// Of several changes at one time, only the first leaves a mark.
+/// Of several changes at one time, only the first leaves a preimage.
 pub(super) fn add(
     account: Account<'_>,
     key: &[u8],
@@ -24,7 +24,7 @@ pub(super) fn add(
     }
 }
 
-/// What was replaced by the first change of a key after `time` that has a mark, if there is one.
+/// What was replaced by the first change of a key after `time` that has a preimage, if there is one.
 pub(super) fn first_after(
     account: Account<'_>,
     key: &[u8],
@@ -42,7 +42,7 @@ pub(super) fn first_after(
 }
 
 fn write_key(account: Account<'_>, key: &[u8], time: u64, out: &mut Vec<u8>) {
-    account.write_key(MARKS, &(key.len() as u16).to_be_bytes(), out);
+    account.write_key(PREIMAGES, &(key.len() as u16).to_be_bytes(), out);
     out.extend_from_slice(key);
     out.extend_from_slice(&time.to_be_bytes());
 }
