@@ -40,5 +40,9 @@ The new thread took 8% of a core on the leader, and 3 to 4% on each follower. Th
 means fewer and larger rounds, which is why a ratio can be under 1, and the two calms differ by as much as the gain. Latency could not be
 judged there, and the parts were not measured one by one.
 
-At full size and 46 MB/s, that machine served the quiet load with neither build. Hot groups got 1,400 writes a second after, and 10,600 before.
-The governor slows them when quiet writes are late, which probably explains both figures.
+A second pair had 20,000 quiet writes a second, and a load average of 60. After: the pollers were 56% busy in the calm and 55% beside 99,000 hot
+writes a second, while the new thread took 35% on the leader and 9 to 17% on followers. Before: 55% and 56%, beside 79,000.
+
+At full size, hot groups got 1,400 (capped at 46 MB/s), 7,200 and 18,100 writes a second after, and by turns 10,600 (capped too), 3,700 and 28,700 before. The quiet p99
+was beyond the deadline in the first two pairs, and then 26 ms after and 15 before. The load average swung from 80 to 146, and the governor slows
+hot groups when quiet writes are late, so these runs show neither a gain nor that there is no loss.
