@@ -10,7 +10,6 @@
 
 #include "file/random_access_file_reader.h"
 #include "table/block_based/block_based_table_factory.h"
-#include "table/block_based/block_based_table_reader.h"
 #include "table/table_builder.h"
 #include "table/table_reader.h"
 #include "tables.h"
@@ -35,7 +34,7 @@ struct Salvage {
 thread_local std::span<const Salvage> salvages;
 
 // The keys of the wanted copies in one file. Each copy is sought by itself, and read no further than its end.
-class SalvageIterator : public InternalIterator {
+class SalvageIterator : public quillmark::ForwardIterator {
  public:
   using Source = std::function<InternalIterator*(const ReadOptions&)>;
 
@@ -60,12 +59,6 @@ class SalvageIterator : public InternalIterator {
     copy_->Next();
     Settle();
   }
-
-  // A compaction does none of these.
-  void SeekToLast() override { status_ = Status::NotSupported(); }
-  void Seek(const Slice&) override { status_ = Status::NotSupported(); }
-  void SeekForPrev(const Slice&) override { status_ = Status::NotSupported(); }
-  void Prev() override { status_ = Status::NotSupported(); }
 
  private:
   // Moves on to a key to keep. After a failure it reads all the rest, to find each copy that fails.
@@ -108,7 +101,6 @@ class SalvageIterator : public InternalIterator {
   ReadOptions plain_, filtered_;
   size_t next_ = 0;
   std::unique_ptr<InternalIterator> copy_;
-  Status status_;
 };
 
 // The store has no deletions of ranges, so `TableReader` is left to say that there are none.

@@ -2,19 +2,25 @@
 
 #pragma once
 
-#include <rocksdb/slice.h>
-
 #include <cstdint>
 #include <optional>
 
-namespace rocksdb {
-class BlockBasedTable;
-class TableReader;
-template <class Value>
-class InternalIteratorBase;
-}  // namespace rocksdb
+#include "table/block_based/block_based_table_reader.h"
+#include "table/internal_iterator.h"
 
 namespace quillmark {
+
+// It can only go from the first key to the last, which is all that a compaction does.
+class ForwardIterator : public rocksdb::InternalIterator {
+ public:
+  void SeekToLast() override { status_ = rocksdb::Status::NotSupported(); }
+  void Seek(const rocksdb::Slice&) override { SeekToLast(); }
+  void SeekForPrev(const rocksdb::Slice&) override { SeekToLast(); }
+  void Prev() override { SeekToLast(); }
+
+ protected:
+  rocksdb::Status status_;
+};
 
 // The table behind the reader of one of the store's files, unless it could not be opened.
 const rocksdb::BlockBasedTable* Unwrap(const rocksdb::TableReader* reader);
@@ -26,6 +32,6 @@ std::optional<bool> VerdictOn(uint64_t file);
 bool IsWeeded(uint64_t file);
 
 // Takes over an iterator of that file, and passes those by.
-rocksdb::InternalIteratorBase<rocksdb::Slice>* Weed(rocksdb::InternalIteratorBase<rocksdb::Slice>* all);
+rocksdb::InternalIterator* Weed(rocksdb::InternalIterator* all);
 
 }  // namespace quillmark

@@ -2,7 +2,7 @@ use crate::fixture::*;
 use quillmark_model::*;
 use quillmark_store::{Options, deletions_passed};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, path::PathBuf, time::Duration};
 use tempfile::{TempDir, tempdir};
 
 fn open(directory: &TempDir) -> Node {
@@ -104,6 +104,31 @@ fn a_queue_above_a_large_run_loses_its_deletions_but_for_those_that_hide_a_value
     let passed = deletions_passed();
     assert_eq!(scan(&node, 0..JOBS.start, false, 2), [0, 1_000]);
     assert_eq!(deletions_passed() - passed, 999, "the large run has been left alone");
+}
+
+#[test]
+fn a_deletion_is_not_dropped_alone_from_a_file_in_which_a_snapshot_has_kept_its_value() {
+    let directory = tempdir().unwrap();
+    let node = with_a_large_run(&directory);
+    let before = table_bytes(&directory);
+    // Seven runs of a like size, which overlap.
+    let write_runs = |runs: u32, bytes| {
+        for first in JOBS.take(36_000).step_by(36_000 / runs as usize) {
+            write(&node, first..first + 36_000 / runs, bytes);
+            [0, JOBS.end].into_iter().for_each(|key| write(&node, key..key + 1, Some(1)));
+            node.flush();
+        }
+    };
+    write_runs(3, Some(1));
+    let snapshot = node.state.snapshot(1);
+    write_runs(4, None);
+    let is_large = |path: &&PathBuf| path.metadata().is_ok_and(|it| it.len() > 250_000);
+    eventually(|| {
+        files(directory.path().join("state"), ".sst").iter().filter(is_large).count() == 2
+    });
+    drop(snapshot);
+    eventually(|| table_bytes(&directory) < before + 100_000);
+    assert_eq!(scan(&node, JOBS, false, 1), []);
 }
 
 #[test]

@@ -17,7 +17,7 @@ struct Weeding {
 
 thread_local const Weeding* weeding = nullptr;
 
-class WeedingIterator : public InternalIterator {
+class WeedingIterator : public quillmark::ForwardIterator {
  public:
   explicit WeedingIterator(InternalIterator* all) : all_(all) {}
 
@@ -38,12 +38,6 @@ class WeedingIterator : public InternalIterator {
     Settle();
   }
 
-  // A compaction does none of these.
-  void SeekToLast() override { status_ = Status::NotSupported(); }
-  void Seek(const Slice&) override { status_ = Status::NotSupported(); }
-  void SeekForPrev(const Slice&) override { status_ = Status::NotSupported(); }
-  void Prev() override { status_ = Status::NotSupported(); }
-
  private:
   // Moves on to a record to keep.
   void Settle() {
@@ -60,7 +54,6 @@ class WeedingIterator : public InternalIterator {
   std::unique_ptr<InternalIterator> all_;
   // A deletion that `all_` has passed already.
   std::string held_;
-  Status status_;
 };
 
 }  // namespace
