@@ -85,6 +85,8 @@ Dropping a deletion at the flush, if the filters say that its key is in no file,
 
 ## Not done
 
+[The sieve](75-sieve.md) has since dealt with all of these.
+
 - Deletions above a large run stay until a merge takes them down. So a busy queue on a full node is still slow.
 - The planner takes a deletion to hide an average entry, and an overwrite to hide its own size. Large values that small ones replace, or a few among many small ones, keep their space until room is short or a merge comes.
 - Filters keep their 16 bits. Ribbon filters of 20 cut entries' reads from 0.31% to 0.12% in an earlier trial, but cost the poller CPU, and a full node of 8 GiB has no room for them.

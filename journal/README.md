@@ -83,6 +83,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 72. [Ripe commits](72-ripe-commits.md). The checkpointer waits 50 ms, and then passes over what has been applied.
 73. [Sockets to replicas](73-sockets-to-replicas.md). Fixed records, a flush that writes, and why packets are what is left.
 74. [Hot bandwidth](74-hot-bandwidth.md). Hot groups get what the machine can spare.
+75. [The sieve](75-sieve.md). Filters stay in memory, and also tell which bytes are dead and which deletions hide nothing.
+76. [RocksDB or segments](76-rocksdb-or-segments.md). The rule for choosing, the targets for full groups, and why RocksDB stays.
 77. [A follower sends the snapshot](77-followers-send.md). The leader picks the least stressed voter, and goes on to the next if that fails.
 78. [What a move costs](78-cost-of-a-move.md). Fewer switches of threads, a cheaper search of the map, no redirects, and no bursts.
 81. [Unadopted copies](81-unadopted-copies.md). One is passed on only once a second has confirmed it, and a map is held to its stated sum.
