@@ -18,7 +18,7 @@ The runs had five nodes, 40,000 groups and 200 quiet writes a second, and moved 
 | About 70 copies share their files, and so became durable at once. Each then had three entries to commit with the stressed node. | Each is handed to its replica 460 ms after it came. | That time swung between 12 and 71 ms in each 40 ms | 43 to 60 |
 
 **The last two cost CPU on an idle cluster,** since fewer moves share a sync or a wake-up: 2.8 s outside the kernel for the wave, against 2.1. They also make it about 0.35 s longer.
-Under load the moves should ride on the quiet writes' rounds. Eight runs at 12,000 writes a second, with each on and off, were lost in the noise.
+Under load the moves should ride on the quiet writes' rounds. Eight runs at 12,000 writes a second, with each on and off, were lost in the noise. [This patch](78-bursts-on-the-poller.patch) turns both off.
 
 A move takes 51 turns, 39 messages and 7.4 rebuilds of Raft's state. A full one reads 1.9 to 2.05 MiB and writes 2.2, where the group has 2.2 with its keys.
 Tests hold those to ceilings: `black_box/move_counts.rs` and `a_move_reads_and_stores_hardly_more_than_its_group`.
