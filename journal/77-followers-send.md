@@ -35,7 +35,8 @@ One run of each, with five nodes on a crowded machine. The emptied node's snapsh
 ## What went wrong
 
 - Any transfer that broke off at first earned its sender 20 s. A staged test found a newcomer waiting that long for a sender that was cut off after half a second.
-- `has_hot_work` was true in a node's first second, so every leader thought itself busy.
+- `has_hot_work` was true in a node's first second, so every leader thought itself busy. It also stayed true for a second after a burst. A damaged leader then had a follower send, so that nothing exposed its
+  copy before the scrubber did, and two tests in `spread.rs` failed. A node is now busy only for 50 ms after hot work. A leader that is really spared still learns of its damage that much later.
 - **Seed 800205366 was not what it seemed.** [It was taken](48-simulated-damage.md) for a leader that makes way and wins again, which followers that send were to cure. They cannot, since that leader does not reach the sound follower.
   Nor did it ever make way. Its copy stopped and resumed 42 times, and each time it resigned, won at once, and lost the count of failures by which it would have made way.
   A leader whose copy resumes now keeps the lead.

@@ -340,8 +340,12 @@ impl Budget {
 
     /// Whether a hot group has had a slot in the last second.
     pub fn has_hot_work(&self, now: Moment) -> bool {
+        self.has_hot_work_within(Duration::from_secs(1), now)
+    }
+
+    pub(crate) fn has_hot_work_within(&self, period: Duration, now: Moment) -> bool {
         let until = self.hot_work.booked_until.load(Relaxed);
-        until > 0 && Moment(until) + Duration::from_secs(1) > now
+        until > 0 && Moment(until) + period > now
     }
 
     /// Whether one group has had all the large slots lately.

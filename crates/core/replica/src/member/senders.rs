@@ -21,6 +21,8 @@ const TRIES_TO_RESUME: u8 = 3;
 const MAX_TRIES: u8 = 8;
 /// A leader that need not be spared fails this often before it asks a follower. Most failures are the receiver's.
 const OWN_TRIES: u8 = 2;
+/// A saturated group has a slot every few milliseconds. A burst that is over leaves nothing to spare.
+const BUSY_FOR: Duration = Duration::from_millis(50);
 
 /// The attempts to bring one laggard a snapshot.
 #[derive(Default)]
@@ -145,7 +147,9 @@ fn stress<T>(member: ReplicaId, leader: ReplicaId, turn: &Turn<'_, T>) -> Stress
     match turn.world.presence(member).filter(|_| stays).map(|it| it.willingness) {
         None | Some(Willingness::Unwilling) => Stress::Shedding,
         Some(Willingness::Settling) if member != leader => Stress::Busy,
-        _ if member == leader && turn.budget.has_hot_work(turn.now) => Stress::Busy,
+        _ if member == leader && turn.budget.has_hot_work_within(BUSY_FOR, turn.now) => {
+            Stress::Busy
+        }
         _ => Stress::None,
     }
 }
