@@ -281,6 +281,22 @@ fn a_group_that_outruns_its_snapshot_is_slowed_until_one_arrives_in_time() {
 }
 
 #[test]
+fn a_leader_that_stays_sends_the_snapshot_unless_it_is_busy_with_a_hot_group() {
+    for (rest, sender) in [(Duration::ZERO, 2), (Duration::from_secs(1), 1)] {
+        let mut group = written_once();
+        for _ in 0..10 {
+            group.wait(Duration::from_millis(10));
+            group.write_bytes(1, 20_000);
+            group.deliver_all();
+        }
+        group.wait(rest);
+        group.move_away(3);
+        group.deliver_all();
+        assert_eq!(group.take_snapshot().from, id(sender));
+    }
+}
+
+#[test]
 fn a_leader_is_moved_away_with_writes_in_flight() {
     let mut group = written_once();
     group.move_away(1);
