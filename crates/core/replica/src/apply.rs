@@ -10,7 +10,7 @@ pub(crate) use answers::{Answer, Answers, PREPAID_REPLY_BYTES};
 pub(crate) use task::Question;
 pub use task::{Beside, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 
-use crate::{Budget, SnapshotOrder};
+use crate::{Budget, SnapshotOrder, Visit};
 use evaluate::Reach;
 use quillmark_ledger::{Cache, Draft, Stack, receipt_of};
 use quillmark_model::{Applied, Data, Envelope, GroupId, Opinion, ReplicaId};
@@ -60,6 +60,12 @@ impl Applier {
             self.run(context, &task, emit);
         }
         self.account(cached_bytes, context.budget);
+    }
+
+    /// Shows `visit` the memory beyond its own that its next draft or reading will read first.
+    pub fn visit_memory(&self, visit: &impl Visit) {
+        self.stored.iter().for_each(|head| visit.visit(&head.summary[..]));
+        visit.visit(&self.drafts[..self.drafts.len().min(1)]);
     }
 
     /// The receipt of the last draft, or of the stored copy, if that is `replica`'s and in service.

@@ -31,7 +31,7 @@ pub trait Handler: Send + 'static {
     fn begin_batch(&mut self, _: impl Iterator<Item = u64> + Clone) {}
 
     /// Runs next, for each of their states: to fetch what lies behind one pointer, and then behind two.
-    fn prefetch(&self, _: &Self::State, _pointers: usize) {}
+    fn prefetch(&self, _key: u64, _: &Self::State, _pointers: usize) {}
 
     /// Gives a group a turn. Returns when it wants another even if no mail comes, which replaces
     /// what it asked for last time.
@@ -105,8 +105,9 @@ impl<H: Handler> Worker<H> {
         batch.iter().for_each(|ready| prefetch(&*ready.group));
         self.handler.begin_batch(batch.iter().map(|ready| ready.group.key));
         for pointers in [1, 2] {
-            for state in batch.iter().map(|ready| ready.group.state.lock()) {
-                state.iter().for_each(|state| self.handler.prefetch(state, pointers));
+            for Ready { group, .. } in &batch {
+                let state = group.state.lock();
+                state.iter().for_each(|state| self.handler.prefetch(group.key, state, pointers));
             }
         }
         served.extend(batch.drain(..).map(|ready| self.serve(ready, began)));

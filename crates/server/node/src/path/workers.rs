@@ -52,8 +52,11 @@ impl Handler for Worker {
         self.node.appliers.prefetch(groups);
     }
 
-    fn prefetch(&self, replica: &Replica<Waiter>, pointers: usize) {
+    fn prefetch(&self, group: GroupId, replica: &Replica<Waiter>, pointers: usize) {
         replica.visit_memory(pointers, &Prefetch);
+        if pointers == 2 {
+            self.node.appliers.with_idle(group, |applier| applier.visit_memory(&Prefetch));
+        }
     }
 
     fn turn(
