@@ -7,15 +7,22 @@ use crate::{
     report::{demand_proofs, is_serving_voter},
 };
 
-/// Whether a full node may delete its `own` copy, which lags, to make room for a snapshot at `committed`.
+/// Whether a full node may delete its `own` copy, which lags, to make room for `snapshot`.
 ///
 /// It must say that it [yields](CopyReport::is_yielding) before it asks the `others`. So of two that ask
 /// at once, at least one sees that it cannot count on the other.
 ///
 /// A leader's copy may be ahead of its own disk. Only an entry that was committed without this replica
 /// shows that a majority of the others have all earlier ones durably.
-pub fn may_surrender(own: &CopyReport, committed: u64, others: &[CopyReport]) -> Ruling<bool> {
-    Ok(committed > own.logged && are_two_sound(others, |it| it.index >= own.index)?)
+pub fn may_surrender(
+    own: &CopyReport,
+    snapshot: &CopyReport,
+    others: &[CopyReport],
+) -> Ruling<bool> {
+    // A copy may never learn that it has been voted out.
+    let newest = others.iter().chain([snapshot]).max_by_key(|it| it.index).unwrap_or(snapshot);
+    let is_as_good = |it: &CopyReport| it.index >= own.index && newest.voters.contains(&it.replica);
+    Ok(snapshot.index > own.logged && are_two_sound(others, is_as_good)?)
 }
 
 /// Whether a group can do without the data that was set aside from an earlier disk.
@@ -53,17 +60,29 @@ mod tests {
         ]
     }
 
+    fn at(index: u64) -> CopyReport {
+        CopyReport { index, ..copy(1) }
+    }
+
+    #[test]
+    fn a_copy_that_does_not_know_that_it_was_voted_out_spares_no_other() {
+        let voters = [1, 3, 4].map(|node| copy(node).replica).into();
+        let snapshot = CopyReport { voters, ..at(10) };
+        assert_eq!(may_surrender(&copy(3), &snapshot, &[sound(1), sound(2)]), Ok(false));
+    }
+
     #[test]
     fn a_copy_is_surrendered_only_beside_two_that_are_proved_and_as_far() {
-        let beside = |other| may_surrender(&copy(3), 10, &[sound(1), other]);
+        let beside = |other| may_surrender(&copy(3), &at(10), &[sound(1), other]);
         assert_eq!([beside(sound(2)), beside(copy(2))], [Ok(true), unproved(&[2])]);
         unfit().into_iter().for_each(|other| assert_eq!(beside(other), Ok(false)));
     }
 
     #[test]
     fn a_copy_is_not_surrendered_while_its_log_may_be_all_that_makes_a_majority() {
-        let with_log_to =
-            |logged| may_surrender(&CopyReport { logged, ..copy(3) }, 12, &[sound(1), sound(2)]);
+        let with_log_to = |logged| {
+            may_surrender(&CopyReport { logged, ..copy(3) }, &at(12), &[sound(1), sound(2)])
+        };
         assert_eq!([11, 12, 13].map(with_log_to), [true, false, false].map(Ok));
     }
 

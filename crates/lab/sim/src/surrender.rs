@@ -17,8 +17,8 @@ impl Simulation {
             return false;
         }
         let Some(own) = self.sound_copy(header.to, group) else { return false };
-        let committed = header.applied.position.index;
-        if self.rule_on(node, group, |own, others| may_surrender(own, committed, others))
+        let snapshot = quillmark_copies::describe(&header.applied);
+        if self.rule_on(node, group, |own, others| may_surrender(own, &snapshot, others))
             != Some(true)
         {
             return false;

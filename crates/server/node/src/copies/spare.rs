@@ -27,18 +27,19 @@ impl Drop for Yielding<'_> {
     }
 }
 
-/// Deletes the copy that `applied` describes, if its group, which is known to have `committed` that
-/// index, can do without it. Returns whether it did.
+/// Deletes the copy that `applied` describes, if its group, which has got as far as
+/// `snapshot`, can do without it. Returns whether it did.
 pub(crate) async fn surrender(
     node: &Node,
     group: GroupId,
     applied: &Applied,
-    committed: u64,
+    snapshot: &Applied,
 ) -> bool {
+    let snapshot = quillmark_copies::describe(snapshot);
     node.copies.yielding.lock().push(group);
     let _yielding = Yielding(node, group);
     let Some(mut survey) = Survey::take(node, group).await else { return false };
-    if survey.decide(node, |own, others| may_surrender(own, committed, others)).await != Some(true)
+    if survey.decide(node, |own, others| may_surrender(own, &snapshot, others)).await != Some(true)
     {
         return false;
     }
@@ -46,7 +47,7 @@ pub(crate) async fn surrender(
     let current = block_in_place(|| node.state.applied(group)).filter(|it| it.copy == applied.copy);
     let is_spare = |own: &Applied| {
         let report = report::describe_copy(node, group, own).filter(|it| it.logged > 0);
-        report.is_some_and(|it| may_surrender(&it, committed, &survey.others) == Ok(true))
+        report.is_some_and(|it| may_surrender(&it, &snapshot, &survey.others) == Ok(true))
     };
     let Some(own) = block_in_place(|| current.filter(is_spare)) else { return false };
     let (stored, is_stored) = oneshot::channel();
