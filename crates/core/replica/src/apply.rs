@@ -10,7 +10,7 @@ pub(crate) use answers::{Answer, Answers, PREPAID_REPLY_BYTES};
 pub(crate) use task::Question;
 pub use task::{Beside, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 
-use crate::{Budget, SnapshotOrder};
+use crate::{Budget, SnapshotOrder, Visit};
 use evaluate::Reach;
 use quillmark_ledger::{Cache, Draft, Stack, receipt_of};
 use quillmark_model::{Applied, Data, Envelope, GroupId, Opinion, ReplicaId};
@@ -62,6 +62,12 @@ impl Applier {
         self.account(cached_bytes, context.budget);
     }
 
+    /// Shows `visit` the memory beyond its own that its next draft or reading will read first.
+    pub fn visit_memory(&self, visit: &impl Visit) {
+        self.stored.iter().for_each(|head| visit.visit(&head.summary[..]));
+        visit.visit(&self.drafts[..self.drafts.len().min(1)]);
+    }
+
     /// The receipt of the last draft, or of the stored copy, if that is `replica`'s and in service.
     pub fn opinion(&self, replica: ReplicaId) -> Option<Opinion> {
         let head = self.drafts.last().map(|draft| &draft.applied).or(self.stored.as_ref());
@@ -102,9 +108,9 @@ impl Applier {
                     data.spare_reserve();
                 }
             }
-            Task::Tell(envelope) => {
+            Task::Tell(envelope, urgency) => {
                 if let opinion @ Some(_) = self.opinion(envelope.from) {
-                    emit(Outcome::Tell(Envelope { opinion, ..(**envelope).clone() }));
+                    emit(Outcome::Tell(Envelope { opinion, ..(**envelope).clone() }, *urgency));
                 }
             }
             Task::Discard => self.discard(),
