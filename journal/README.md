@@ -75,9 +75,20 @@ Older entries name files and flags as they were then, and `inf` in a table means
 61. [Small frames](61-small-frames.md). The gateway drives h2 itself, so that it can join them and still hold a client back.
 62. [The wave on 16 cores](62-wave-on-16-cores.md). The pollers wait for cores, and no setting that was tried cures it.
 63. [Full groups on RocksDB](63-full-groups-on-rocksdb.md). Balances are loaded, workers never wait for its mutex, and a sparse removal lingers.
+67. [The ledger on borrowed bytes](67-ledger-on-borrowed-bytes.md). A draft reads its entry in place, and takes little over a third of the instructions.
+68. [History](68-history.md). Pages of changes that settle behind intents, with each long value stored once.
+69. [Whole drafts](69-whole-drafts.md). The write buffer appends a draft under one lock, and never makes the poller wait.
+70. [The flush](70-flush.md). Two threads and quicker compression, and how much of the store's cost is RocksDB's.
 71. [A direct log](71-direct-log.md). Whole pages in one ring of files, in place of raft-engine, on a disk whose power tests can cut.
 72. [Ripe commits](72-ripe-commits.md). The checkpointer waits 50 ms, and then passes over what has been applied.
+73. [Sockets to replicas](73-sockets-to-replicas.md). Fixed records, a flush that writes, and why packets are what is left.
+74. [Hot bandwidth](74-hot-bandwidth.md). Hot groups get what the machine can spare.
+75. [The sieve](75-sieve.md). Filters stay in memory, and also tell which bytes are dead and which deletions hide nothing.
+76. [RocksDB or segments](76-rocksdb-or-segments.md). The rule for choosing, the targets for full groups, and why RocksDB stays.
+77. [A follower sends the snapshot](77-followers-send.md). The leader picks the least stressed voter, and goes on to the next if that fails.
+78. [What a move costs](78-cost-of-a-move.md). Fewer switches of threads, a cheaper search of the map, no redirects, and no bursts.
 81. [Unadopted copies](81-unadopted-copies.md). One is passed on only once a second has confirmed it, and a map is held to its stated sum.
+82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 
 ## Checks
 
