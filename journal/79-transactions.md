@@ -49,6 +49,8 @@ A group without intents looks nothing up. In a hot group, on one thread of a bus
   The receipt of an entry with steps now covers its changes.
 - **A read of several hot accounts starved.** Each gate kept back what was born after its own shutting. So a payment passed one gate, was kept behind another, and its intent blocked the read until both opened.
   The gates' rests also fell out of phase. A reader now names one time for all, 5 ms ahead, and may borrow one rest.
+- **A bad cache could stop a copy for good.** A malformed record stops its copy, which resumed and read the same cache again. Before history and intents, hardly any record was both looked up and decoded.
+  With two copies so stopped and the third behind, a group never served again, in one seed of 5,000. A copy that resumes now makes its next 255 drafts past its caches.
 - **Held writes woke one another.** Each try is an entry with steps, which counted as progress. Only the end of an intent does now.
 - A held read was at first passed on from one copy, since to wait is never wrong. But a statement takes its time from that reply, and a deposed leader's is too old.
 

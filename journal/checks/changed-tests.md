@@ -1582,3 +1582,11 @@ Someone who wrote none of them read these edits: the four sections above, the me
 | The simulator's demand for service | **One new excuse,** only in seeds that begin with data of version 0.2: the group is not adopted, no two sound copies at hand can be compared, and a voter is away or damaged. |
 | The oracle of votes | A replica may tell of the very vote that it synced in an earlier boot, if it was free to vote then. |
 | The oracle of copies | A replica that the map has dropped may equal the history that a revival displaced. |
+
+## Payments
+
+This has had no second reader yet.
+
+| Test | Change |
+|---|---|
+| The simulator's client for steps | It followed refusals about every 40 ms, for up to 12 s. In seed 400004356 of 1cb3d308, 12,000 calls became 850,000 requests, which passed the limit on events. Its pause now doubles from 4 ms to a second. No check has changed. |

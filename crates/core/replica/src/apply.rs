@@ -32,6 +32,8 @@ pub struct Applier {
     /// The last entry that was to be stored. Only a condemned copy falls short of it, and keeps those drafts.
     agreed: u64,
     is_condemned: bool,
+    /// How many more drafts read past the store's caches, since one of those may be what stopped the copy.
+    wary_drafts: u8,
     /// Orders for receivers that the stored membership does not name yet.
     early_orders: Vec<SnapshotOrder>,
 }
@@ -89,7 +91,9 @@ impl Applier {
             }
             Task::Draft(order) if self.is_in_service(context, emit) => {
                 let Applier { stored, drafts, cache, .. } = self;
-                let stack = stack(context, stored, drafts);
+                let is_careful = self.wary_drafts > 0;
+                self.wary_drafts -= u8::from(is_careful);
+                let stack = Stack { is_careful, ..stack(context, stored, drafts) };
                 let result = evaluate::draft(stack, cache, order, Reach::Disk, budget);
                 // A read that failed has found less than there is.
                 if self.is_in_service(context, emit)
@@ -117,7 +121,10 @@ impl Applier {
             Task::Read(reading) => {
                 let mut readout = None;
                 if self.is_in_service(context, emit) {
-                    let stack = stack(context, &self.stored, &self.drafts);
+                    let stack = Stack {
+                        is_careful: self.wary_drafts > 0,
+                        ..stack(context, &self.stored, &self.drafts)
+                    };
                     readout = evaluate::read(stack, reading, Reach::Disk, budget, unix_micros);
                 }
                 let readout = readout.filter(|_| self.is_in_service(context, emit));
@@ -141,7 +148,7 @@ impl Applier {
             }
             Task::Resume => {
                 data.set_unreadable(group, false);
-                (self.stored, self.is_condemned) = (None, false);
+                (self.stored, self.is_condemned, self.wary_drafts) = (None, false, u8::MAX);
                 self.discard();
                 self.store(context, emit);
             }

@@ -26,7 +26,7 @@ pub(super) fn draft(
     budget: &Budget,
 ) -> Option<(Draft, Drafted)> {
     let &DraftOrder { index, ref entry, generation, is_careful, is_awaited, beside } = order;
-    let mut desk = Stack { is_careful, ..stack }.open(cache);
+    let mut desk = Stack { is_careful: is_careful || stack.is_careful, ..stack }.open(cache);
     if reach == Reach::Memory {
         desk.stay_in_memory();
     }
@@ -55,7 +55,7 @@ pub(super) fn read(
     let drafts = count.and_then(|count| stack.drafts.get(..count as usize));
     let requests = RequestBatch::decode(requests.clone()).ok().map(|batch| batch.requests);
     let (Some(drafts), Some(requests)) = (drafts, requests) else { return Some(readout) };
-    let stack = Stack { drafts, is_careful, ..stack };
+    let stack = Stack { drafts, is_careful: is_careful || stack.is_careful, ..stack };
     if stack.head().position != position || requests.iter().any(|request| request.writes()) {
         return Some(readout);
     }

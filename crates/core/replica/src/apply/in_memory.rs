@@ -52,9 +52,10 @@ impl Applier {
         true
     }
 
-    /// Whether the head is loaded, and the copy in service.
+    /// Whether the head is loaded, the copy in service, and its caches trusted.
     fn is_ready(&self, Context { group, data, .. }: Context<'_>) -> bool {
         !self.is_condemned
+            && self.wary_drafts == 0
             && self.stored.as_ref().is_some_and(|it| !data.is_condemned(group, it.copy))
     }
 }

@@ -15,7 +15,8 @@ use std::{mem, time::Duration};
 impl ManagerIo for &Host<'_> {
     fn call(&mut self, group: GroupId, step: Request, token: Token, timeout: Duration) {
         let boot = self.simulation().process(self.node).boot;
-        let call = StepCall { boot, token, group, step, is_redirected: false };
+        let call =
+            StepCall { boot, token, group, step, is_redirected: false, pause: 2 * MILLISECOND };
         self.simulation().begin_call(self.node, call, timeout.as_micros() as Micros);
     }
 
@@ -112,8 +113,9 @@ impl Simulation {
             return self.end_call(node, id, reply);
         };
         if !mem::replace(&mut call.is_redirected, true) {
+            call.pause = SECOND.min(2 * call.pause);
+            let pause = self.rng.within(call.pause..2 * call.pause);
             let hint = if leader == 0 { self.any_node() } else { leader };
-            let pause = self.rng.duration(4 * MILLISECOND..200 * MILLISECOND);
             self.later(node, pause, Step::Dial(id, Some(hint)));
         }
     }

@@ -10,7 +10,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_ledger::{Flaw, Step, entry_key};
-use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
+use quillmark_model::{GroupId, METADATA_GROUP, NodeId, section};
 use quillmark_proto::{Leg, Op, Statement, group_of, op::Kind, reply::Outcome};
 
 const GROUPS: u64 = 10;
@@ -249,7 +249,7 @@ fn a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it() {
     simulation.ask(on(0, Op::add("count", 1, None)));
     simulation.run_for(SECOND);
     let mut key = entry_key(&account_in(0), b"count");
-    key[0] = quillmark_model::section::NUMBERS;
+    key[0] = section::NUMBERS;
     // Behind a change that has not settled, history does not store the value either.
     simulation.withhold_steps(|_, step| matches!(step, Step::Decide(..)));
     simulation.ask(transfer(0, 1, 7, None));
@@ -280,5 +280,21 @@ fn a_cut_covers_a_write_that_of_those_who_answer_only_an_old_disk_has_had() {
     simulation.await_state("it has its floors", |it| it.speaks_everywhere(forgetful));
     simulation.run_for(2 * SECOND);
     assert!(simulation.ask_for_time(&without(&[leader])) > Some(u64::MAX / 2));
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn copies_that_bad_caches_have_stopped_get_past_them_when_they_resume() {
+    let mut simulation = market(0);
+    simulation.scenario.damages = vec![Damage::Store(Flaw::Cache)];
+    simulation.withhold_steps(|_, step| matches!(step, Step::Decide(..)));
+    simulation.ask(transfer(0, 1, 7, None));
+    simulation.run_for(SECOND);
+    for node in simulation.nodes_of(1) {
+        let (_, contents) = simulation.read_copy(node, 1).unwrap();
+        let intent = contents.into_keys().find(|key| key[0] == section::TRANSACTIONS).unwrap();
+        simulation.process(node).data.allow_malformed();
+        simulation.impose(node, 1, Some(Flaw::Cache), (intent, Some(node.to_string().into())));
+    }
     simulation.demand_balanced_books();
 }

@@ -33,6 +33,8 @@ pub(crate) struct StepCall {
     pub(crate) step: Request,
     /// Whether it is about to follow a refusal. Those are repeated too, and must not multiply.
     pub(crate) is_redirected: bool,
+    /// The least that it waits for that. It doubles each time.
+    pub(crate) pause: Micros,
 }
 
 pub(crate) struct ManagerSeat {
