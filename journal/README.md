@@ -88,7 +88,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 77. [A follower sends the snapshot](77-followers-send.md). The leader picks the least stressed voter, and goes on to the next if that fails.
 78. [What a move costs](78-cost-of-a-move.md). Fewer switches of threads, a cheaper search of the map, no redirects, and no bursts.
 79. [Transactions, and where they wait](79-transactions.md). One manager for each node, which repeats no step, and locks that hold totals.
-80. [Payments in the simulator](80-payments-in-the-simulator.md). The API's rules as the oracle, and 28 planted mistakes.
+80. [Payments in the simulator](80-payments-in-the-simulator.md). The API's rules as the oracle, and 29 planted mistakes.
 81. [Unadopted copies](81-unadopted-copies.md). One is passed on only once a second has confirmed it, and a map is held to its stated sum.
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 

@@ -22,9 +22,14 @@ fn account_in(group: GroupId) -> Bytes {
 
 /// Five calm nodes, with an account in each group.
 fn market(seed: u64) -> Simulation {
+    market_with(seed, &[])
+}
+
+/// Only nodes that start with some kind of damage in store care for their copies.
+fn market_with(seed: u64, damages: &[Damage]) -> Simulation {
     let mut trade = Trade::draw(&mut Rng::new(seed));
     (trade.accounts, trade.stretch) = ((0..GROUPS).map(account_in).collect(), 1);
-    let mut simulation = Simulation::calm(seed, 5, GROUPS);
+    let mut simulation = Simulation::calm_with(seed, 5, GROUPS, |it| it.damages = damages.into());
     (simulation.scenario.trade, simulation.oracle.history.has_only_probes) = (Some(trade), true);
     simulation
 }
@@ -243,8 +248,7 @@ fn a_failed_condition_is_not_told_while_a_resend_could_still_succeed() {
 
 #[test]
 fn a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it() {
-    let mut simulation = market(0);
-    simulation.scenario.damages = vec![Damage::Store(Flaw::Cache)];
+    let mut simulation = market_with(0, &[Damage::Store(Flaw::Cache)]);
     let leader = simulation.nodes_of(0)[0];
     simulation.ask(on(0, Op::add("count", 1, None)));
     simulation.run_for(SECOND);
@@ -285,15 +289,13 @@ fn a_cut_covers_a_write_that_of_those_who_answer_only_an_old_disk_has_had() {
 
 #[test]
 fn copies_that_bad_caches_have_stopped_get_past_them_when_they_resume() {
-    let mut simulation = market(0);
-    simulation.scenario.damages = vec![Damage::Store(Flaw::Cache)];
+    let mut simulation = market_with(0, &[Damage::Store(Flaw::Cache)]);
     simulation.withhold_steps(|_, step| matches!(step, Step::Decide(..)));
     simulation.ask(transfer(0, 1, 7, None));
     simulation.run_for(SECOND);
     for node in simulation.nodes_of(1) {
         let (_, contents) = simulation.read_copy(node, 1).unwrap();
         let intent = contents.into_keys().find(|key| key[0] == section::TRANSACTIONS).unwrap();
-        simulation.process(node).data.allow_malformed();
         simulation.impose(node, 1, Some(Flaw::Cache), (intent, Some(node.to_string().into())));
     }
     simulation.demand_balanced_books();
