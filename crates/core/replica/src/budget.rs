@@ -284,8 +284,7 @@ impl Budget {
         self.recent_sync_micros.store(time.as_micros() as usize, Relaxed);
     }
 
-    /// What was last said of that.
-    pub fn recent_sync(&self) -> Duration {
+    pub(crate) fn recent_sync(&self) -> Duration {
         Duration::from_micros(self.recent_sync_micros.load(Relaxed) as u64)
     }
 

@@ -22,8 +22,8 @@ impl<H: Handler> Poller<H> {
         self.worker.router.0.dispatcher.has_work_for_poller()
     }
 
-    /// Runs one batch, if it has groups to run. It never waits. Returns how many had a turn.
-    pub fn run_batch(&mut self) -> usize {
-        self.worker.poll(|time| self.busy.add(0, time))
+    /// Runs one batch, if it has groups to run. It never waits.
+    pub fn run_batch(&mut self) {
+        self.worker.poll(|time| self.busy.add(0, time));
     }
 }

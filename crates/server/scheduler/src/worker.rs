@@ -85,17 +85,15 @@ impl<H: Handler> Worker<H> {
         }
     }
 
-    /// Runs the poller's next batch, if there is one, and returns its size.
-    pub(crate) fn poll(&mut self, worked: impl Fn(Duration)) -> usize {
+    /// Runs the poller's next batch, if there is one.
+    pub(crate) fn poll(&mut self, worked: impl Fn(Duration)) {
         self.router.0.dispatcher.take_for_poller(&mut self.batch);
-        let size = self.batch.len();
-        if size > 0 {
+        if !self.batch.is_empty() {
             worked(self.run_batch());
         }
         if !self.unfinished.is_empty() {
             self.router.0.dispatcher.push(self.unfinished.drain(..));
         }
-        size
     }
 
     /// Returns how long it took.

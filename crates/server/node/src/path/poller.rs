@@ -2,21 +2,17 @@
 //!
 //! So a quiet write meets no other thread on its way through a node, except the one that syncs it.
 
-use super::{
-    Worker,
-    beat::{Beat, Round},
-    synced,
-};
+use super::{Worker, beat::Beat, synced};
 use crate::Node;
 use quillmark_priority::Priority;
 use quillmark_scheduler::Poller;
-use std::{mem, ops::Range, time::Instant};
+use std::{thread, time::Instant};
 use tokio::task::yield_now;
 
 /// Must be the main future of the runtime that the links run on, which has no other thread.
 pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
     Priority::Prompt.adopt();
-    let (mut beat, mut last_began) = (Beat::default(), Instant::now());
+    let mut beat = Beat::default();
     loop {
         let mut began = Instant::now();
         read_sockets().await;
@@ -25,18 +21,17 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
             began = Instant::now();
         }
         synced::pass_on(node);
-        let turns = poller.run_batch();
-        let gap = began - mem::replace(&mut last_began, began);
-        let round = Round { turns, gap, time_to_sync: began.elapsed() };
+        poller.run_batch();
+        // A sync that has ended meanwhile need not wait a round to be acknowledged.
+        synced::pass_on(node);
 
+        let writing = Instant::now();
         node.wakeup.clear_output();
         node.log.flush();
         node.transport.flush();
         yield_now().await;
         // Asleep and not polling, it costs those who send it packets or mail no wake-up.
-        if let Some(Range { start, end }) = beat.next(round, node.budget.recent_sync()) {
-            node.wakeup.rest(began + start..began + end);
-        }
+        thread::sleep(beat.next(writing.elapsed()).saturating_sub(began.elapsed()));
     }
 }
 

@@ -76,7 +76,7 @@ impl Sink<AfterSync> for Synced {
     fn synced(&self, done: Vec<AfterSync>) {
         if let Some(node) = self.node.upgrade() {
             let hot = node.durable.divide(done);
-            node.wakeup.ring_for_sync();
+            node.wakeup.ring();
             if !hot.is_empty() {
                 wiring::synced(&*node, hot);
             }
