@@ -54,7 +54,7 @@ pub trait Io {
     /// Puts tasks in appliers' mailboxes.
     fn post_tasks(&self, mail: impl IntoIterator<Item = Mail<Task>>);
 
-    /// Calls `run` with the group's applier and the state store, unless the applier has tasks.
+    /// Calls `run` with the group's applier and the state store, unless the applier has tasks or is in use.
     fn with_idle_applier(&self, group: GroupId, run: impl FnOnce(&mut Applier, &dyn Data));
 
     /// Queues an event for the coordinator.

@@ -51,12 +51,12 @@ impl<S, M> Router<S, M> {
     }
 
     /// Lends a group's state to the caller, in place of a message and a turn. It does nothing unless
-    /// the group has had a turn, and has no mail and no turn due. To keep its place in the order of
-    /// the group's mail, the caller must be the only sender.
+    /// the group has had a turn, has no mail and no turn due, and is not in use, so it never waits for a
+    /// turn. To keep its place in the order of the group's mail, the caller must be the only sender.
     pub fn with_idle(&self, key: u64, work: impl FnOnce(&mut S)) {
         let Some(group) = self.0.find(key) else { return };
         let is_idle = group.mailbox.lock().is_idle();
-        if is_idle && let Some(state) = group.state.lock().as_mut() {
+        if is_idle && let Some(Some(state)) = group.state.try_lock().as_deref_mut() {
             work(state);
         }
     }

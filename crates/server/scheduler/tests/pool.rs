@@ -202,3 +202,24 @@ fn a_reserved_worker_stays_free_for_quiet_groups_however_many_are_hot() {
     router.send(0, 1, 1);
     assert_eq!(take(&turns, 1), [0]);
 }
+
+/// A turn could get it first, and may then wait for the disk while the poller or the log waits for that turn.
+#[test]
+fn a_borrower_does_not_wait_for_a_state_that_is_in_use() {
+    let router = Router::new(Config::default());
+    let _pool = start(&router, 1, |_, _, _| None);
+    router.wake(1);
+    let mut was_lent = false;
+    while !was_lent {
+        router.with_idle(1, |_| {
+            let (other, (returned, done)) = (router.clone(), mpsc::channel());
+            thread::spawn(move || {
+                other.with_idle(1, |_| ());
+                returned.send(())
+            });
+            take(&done, 1);
+            was_lent = true;
+        });
+        thread::yield_now();
+    }
+}
