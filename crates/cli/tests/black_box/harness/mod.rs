@@ -153,7 +153,8 @@ impl Drop for Cluster {
 
 /// On the build's disk, since `/tmp` may be small or in memory.
 pub(crate) fn scratch() -> TempDir {
-    TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+    // Messages name files by their real paths, and `target` may be a symbolic link.
+    TempDir::new_in(std::fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap()).unwrap()
 }
 
 /// Polls until `probe` finds something.

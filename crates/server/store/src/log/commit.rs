@@ -1,4 +1,4 @@
-//! What one sync writes: a label, some [records](super::records), and zeros to the end of a page.
+//! What one sync writes: a label, some [records], and zeros to the end of a page.
 
 use super::{
     Write,
