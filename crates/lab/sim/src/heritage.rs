@@ -63,6 +63,10 @@ impl Simulation {
     /// `quillmark cluster mend --accept --node`, by an operator who has looked at the copies.
     fn accept_sound_copy(&mut self, leader: NodeId, group: GroupId) {
         self.counts.note("adoptions: disputed");
+        // Where no stored copy is damaged before its adoption, a group must do without an operator.
+        if !self.scenario.adopts_late {
+            return;
+        }
         let mut sound = self.members(group);
         sound.retain(|&id| self.is_sound(group, id));
         let proofs =

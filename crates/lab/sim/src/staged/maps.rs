@@ -81,6 +81,9 @@ fn a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns() {
         assert!(!simulation.has_right_map(wrong));
         simulation.run_for(3 * SECOND);
         assert!(simulation.has_right_map(leader) && simulation.has_right_map(wrong));
+        // This time, edits reach it before it looks.
+        simulation.damage_map(wrong, Damage::Edit(0));
+        assert!(!simulation.has_right_map(wrong));
         for edit in 0..4 {
             simulation.edit_map(leader, Change::PauseRebalancer(edit % 2 == 0).into());
         }

@@ -31,9 +31,6 @@ fn the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere() {
             it.ask_for_upgrade();
         });
         simulation.recover_unaided();
-        // That has paused the rebalancer, which the next recovery must see finish.
-        simulation
-            .command("commands: resume the rebalancer", Change::PauseRebalancer(false).into());
         // No copy of a command is still on its way by then.
         simulation.run_for(15 * SECOND);
         assert_eq!(simulation.latest_map().cluster_version(), Versions::BUILD.newest, "{seed}");

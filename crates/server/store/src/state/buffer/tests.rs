@@ -115,6 +115,22 @@ fn outcomes_that_come_and_go_are_not_flushed_unless_a_file_may_hold_them() {
 }
 
 #[test]
+fn a_key_that_is_overwritten_again_and_again_is_flushed_once_and_then_takes_no_memory() {
+    let (buffer, key) = (Buffer::new(1 << 20), vec![section::ENTRIES, 1]);
+    let value = |step: usize| Some(step.to_be_bytes().repeat(50));
+    let last = buffer.flush_bytes() / 400;
+    for step in 0..=last {
+        advance(&buffer, 1, 1, &Model::from([(key.clone(), value(step))]), &mut Model::new());
+    }
+    // The old values count against its limit, so they cannot pile up.
+    assert!(buffer.needs_flush() && buffer.has_room(), "{}", buffer.bytes());
+    let (frozen, key) = (buffer.freeze(), Table::Entries.key(1, &key));
+    assert!(drained(&frozen).into_iter().filter(|it| it.0 == key).map(|it| it.1).eq([value(last)]));
+    buffer.release(frozen);
+    assert_eq!(buffer.bytes(), 0);
+}
+
+#[test]
 fn a_freeze_takes_a_prefix_of_the_writes_whichever_stripes_they_go_to() {
     let (buffer, is_done, mut next) = (Buffer::new(8 << 20), AtomicBool::new(false), 0);
     let mut are_prefixes = true;
