@@ -44,6 +44,17 @@ Of the first 1,500, none gave a wrong answer, but 58 left a group stopped or unm
 
 **A wrong guess:** that only a follower need tell its stored receipt, when asked. An accepted leader has the same trouble, and nobody asks it.
 
+## A crash between adoption and proof
+
+An outvoted copy is replaced once it fails a proof. Two crashes left that to the scrubber, though neither led to a wrong answer.
+
+| Crash | Why no proof came | Now |
+|---|---|---|
+| The copy's own node, once the adoption was flushed | A start listed only the copies whose heads were not adopted. | The list is stored, a record to a group. `a_damaged_copy_whose_node_crashes_between_adoption_and_proof_is_replaced` fails without that. |
+| The leader, before it had asked for the proof | A copy that was read in the present term was left to its leader, and a quiet group may keep its term for long. | A reading counts only if it came to the sums that the copy has now. This was found by reading, and has no test. |
+
+So a group that is written between its vote and that comparison is read twice. One record for the whole store was the alternative, but every start would then read all copies while one group is disputed.
+
 ## The map
 
 The same holds for [the map](54-map-sum.md): a sum that it computes itself proves nothing. Each edit already stated the sum that it leads to, but only the nodes that applied it looked.
@@ -66,5 +77,3 @@ The metadata group's sole voter accepts its copy only if the records restore to 
 - Two copies to which version 0.2 gave the same damage still answer reads together. They are adopted if the third is given up on, or replaced for its lag. It is then shelved.
 - Nothing covers a head that has no receipt, and no seed damages one. The simulator takes no backup of an unadopted group.
 - The comparison of a map from version 0.2 with the metadata group's has no test in which they differ.
-- `crashes_throughout_the_migration_let_no_damaged_copy_win` passed 24 runs of 24 on a crowded machine. By reading, it can still time out: a crash just after an adoption can keep the outvoted copy from being proved.
-  That copy gives no wrong answer, but waits for the scrubber, which the test turns off.

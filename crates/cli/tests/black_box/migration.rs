@@ -8,6 +8,7 @@ use crate::{
     scrub::{await_all_alike, holders, total},
 };
 use quillmark_model::{METADATA_GROUP, Versions};
+use quillmark_proto::copy_report::{Finding, Standing};
 use std::{collections::BTreeMap, fs, time::Duration};
 use tokio::time::sleep;
 
@@ -56,14 +57,37 @@ async fn a_silently_damaged_leader_gives_no_wrong_answer_before_its_group_is_ado
     assert_holds(&cluster, "disks-8-damaged").await;
 }
 
-#[tokio::test]
-async fn a_damaged_copy_that_has_missed_its_groups_adoption_is_replaced_when_it_returns() {
+/// That node is down, and its copy of group 30 is damaged.
+async fn adopted_without_node_2() -> Cluster {
     let mut cluster = start_on_sample("disks-8-damaged", &LATE).await;
     cluster.kill(2).await;
     cluster.nodes.set_node_arguments(FLAGS.map(Into::into).into());
     assert!(cluster.nodes.terminate(3, TIMEOUT).await.unwrap().success());
     cluster.restart(3).await;
     until("it is adopted", async || cluster.copy(3, 30).await.is_adopted).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_damaged_copy_that_has_missed_its_groups_adoption_is_replaced_when_it_returns() {
+    let mut cluster = adopted_without_node_2().await;
+    cluster.restart(2).await;
+    await_all_alike(&cluster, &[1, 2, 3], 30).await;
+    assert_holds(&cluster, "disks-8-damaged").await;
+}
+
+#[tokio::test]
+async fn a_damaged_copy_whose_node_crashes_between_adoption_and_proof_is_replaced() {
+    let mut cluster = adopted_without_node_2().await;
+    // In this boot it never gets as far as the proof.
+    cluster.nodes.set_node_arguments(LATE.map(Into::into).into());
+    cluster.restart(2).await;
+    until("it has stored the adoption", async || cluster.copy(2, 30).await.is_adopted).await;
+    let own = cluster.hashed_copy(2, 30).await;
+    assert_eq!((own.standing(), own.finding()), (Standing::Serving, Finding::Unsound));
+    cluster.flush(2).await;
+    cluster.kill(2).await;
+    cluster.nodes.set_node_arguments(FLAGS.map(Into::into).into());
     cluster.restart(2).await;
     await_all_alike(&cluster, &[1, 2, 3], 30).await;
     assert_holds(&cluster, "disks-8-damaged").await;

@@ -49,7 +49,8 @@ impl Sums {
         out.varint(self.0[3]);
     }
 
-    pub(crate) fn plus(self, other: Sums) -> Sums {
+    /// What the records of both add up to.
+    pub fn plus(self, other: Sums) -> Sums {
         Sums(std::array::from_fn(|at| self.0[at].wrapping_add(other.0[at])))
     }
 

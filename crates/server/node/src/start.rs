@@ -118,7 +118,7 @@ fn assemble(
     recovered: Recovered,
     links: Handle,
 ) -> Result<(Arc<Node>, Coordinator, Mailbox), Error> {
-    let Recovered { groups, values } = recovered;
+    let Recovered { groups, values, unproved } = recovered;
     let clock = Clock::start();
     let boot = next_boot(settings.id, &values, quillmark_proto::unix_micros(), rand::random());
     let coordinator_settings = quillmark_coordinator::Settings {
@@ -147,7 +147,8 @@ fn assemble(
     let snapshots = Snapshots::new(bulk_runtime.clone());
     let expected_groups = settings.replicas() as usize;
     let is_inherited = store.state().is_inherited();
-    let copies = Copies::new(Adoptions::new(groups.iter().filter(|_| is_inherited)));
+    let inherited = groups.iter().filter(|_| is_inherited);
+    let copies = Copies::new(Adoptions::new(&store.state(), inherited, unproved));
     let node = Arc::new_cyclic(|this| Node {
         this: this.clone(),
         budget: Budget::new(Limits {

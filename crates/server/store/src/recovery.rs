@@ -20,6 +20,8 @@ pub struct Recovered {
     pub groups: FxHashMap<GroupId, Stored>,
     /// The node's own values.
     pub values: BTreeMap<String, Bytes>,
+    /// The groups that [`State::set_unproved`] has listed.
+    pub unproved: Vec<GroupId>,
 }
 
 #[derive(Default)]
@@ -61,6 +63,7 @@ pub(crate) fn recover(
     let mut found = recovery.finish(state, checkpointer)?;
 
     state.resume_legacy(&mut found.values)?;
+    found.unproved = state.unproved()?;
     state.resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
     destroy_tombstoned(state, &mut found);
     state.resume_marks(&mut found.groups)?;

@@ -15,8 +15,9 @@ use quillmark_copies::{
     adoption::{Vote, is_outvoted, vote},
     adoption_in,
 };
-use quillmark_ledger::{Adoption, Head};
-use quillmark_model::{Data, GroupId, LogRecord, ReplicaId, Stored, World};
+use quillmark_ledger::{Adoption, Head, Sums};
+use quillmark_model::{Applied, CopyId, Data, GroupId, LogRecord, ReplicaId, Stored, World};
+use quillmark_store::State;
 use quillmark_wiring::snapshots;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,38 +42,67 @@ type Dispute = ((Names, usize), Instant);
 
 #[derive(Default)]
 pub(crate) struct Adoptions {
-    /// The groups whose copies here may not be adopted.
+    /// The groups whose copies here may not be adopted, or not proved since.
     pending: Mutex<BTreeSet<GroupId>>,
-    /// The term in which each of those was last read in this boot, as for a vote.
-    read_in: Mutex<BTreeMap<GroupId, u64>>,
+    /// What each of those added up to when it was last read in this boot, as for a vote.
+    readings: Mutex<BTreeMap<GroupId, (CopyId, Sums)>>,
     disputes: Mutex<BTreeMap<GroupId, Dispute>>,
 }
 
 impl Adoptions {
-    /// For the groups that a starting node has found in a store that version 0.2 has used.
+    /// For the `groups` that a starting node has found in a store that version 0.2 has used, and those that
+    /// an earlier boot has left `unproved`.
     pub(crate) fn new<'a>(
+        state: &State,
         groups: impl IntoIterator<Item = (&'a GroupId, &'a Stored)>,
+        unproved: Vec<GroupId>,
     ) -> Adoptions {
-        let is_pending = |(_, stored): &(_, &Stored)| {
-            let (arriving, has_entries) = match &stored.record {
-                Some(LogRecord::Tail(tail)) => (tail.restore.as_deref(), !tail.entries.is_empty()),
-                _ => (None, false),
-            };
-            let head = arriving.or(stored.applied.as_ref()).map(quillmark_copies::describe);
-            may_need_adoption(&head.unwrap_or_default(), has_entries)
-        };
-        let pending = groups.into_iter().filter(is_pending).map(|(&group, _)| group).collect();
-        Adoptions { pending: Mutex::new(pending), ..Adoptions::default() }
+        let pending = Mutex::new(BTreeSet::from_iter(unproved));
+        let adoptions = Adoptions { pending, ..Adoptions::default() };
+        for (&group, _) in groups.into_iter().filter(|it| is_pending(it.1)) {
+            adoptions.note(state, group);
+        }
+        adoptions
     }
 
-    pub(crate) fn note(&self, group: GroupId) {
-        self.pending.lock().insert(group);
+    /// For a copy that is not adopted. The store is told, since a crash may come between adoption and proof.
+    pub(crate) fn note(&self, state: &State, group: GroupId) {
+        let mut pending = self.pending.lock();
+        if pending.insert(group) {
+            state.set_unproved(group, true);
+        }
     }
 
-    /// For a copy that has just been read, and found not adopted.
-    pub(super) fn note_reading(&self, node: &Node, group: GroupId) {
-        self.note(group);
-        self.read_in.lock().extend(term(node, group).map(|term| (group, term)));
+    /// For one that has just been read, with the head `applied`.
+    pub(super) fn note_reading(
+        &self,
+        state: &State,
+        group: GroupId,
+        applied: &Applied,
+        proof: &CopyReport,
+    ) {
+        self.note(state, group);
+        if let Some((head, adoption)) = Head::of(applied).zip(adoption_in(&proof.adoption)) {
+            self.readings.lock().insert(group, (applied.copy, head.sums.plus(adoption.surplus)));
+        }
+    }
+
+    fn forget(&self, state: &State, group: GroupId) {
+        self.readings.lock().remove(&group);
+        self.disputes.lock().remove(&group);
+        let mut pending = self.pending.lock();
+        if pending.remove(&group) {
+            state.set_unproved(group, false);
+        }
+    }
+
+    /// Whether a copy whose group is adopted has yet to be proved. A reading before that counts, if it came to
+    /// the very sums that the copy has now. May block.
+    fn lacks_proof(&self, state: &State, group: GroupId) -> bool {
+        let due = || state.applied(group).and_then(|it| Some((it.copy, Head::of(&it)?.sums)));
+        let reading = self.readings.lock().get(&group).copied();
+        let is_pending = self.pending.lock().contains(&group);
+        is_pending && (reading.is_none() || reading != due())
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -112,23 +142,28 @@ pub(super) async fn run(node: Arc<Node>) {
     }
 }
 
+fn is_pending(stored: &Stored) -> bool {
+    let (arriving, has_entries) = match &stored.record {
+        Some(LogRecord::Tail(tail)) => (tail.restore.as_deref(), !tail.entries.is_empty()),
+        _ => (None, false),
+    };
+    let head = arriving.or(stored.applied.as_ref()).map(quillmark_copies::describe);
+    may_need_adoption(&head.unwrap_or_default(), has_entries)
+}
+
 /// A copy that was never written needs none, unless entries of version 0.2 are yet to be replayed on it.
 fn may_need_adoption(copy: &CopyReport, has_entries: bool) -> bool {
     copy.index > 0 && !copy.is_adopted || has_entries && !copy.has_receipt
 }
 
 pub(super) async fn attempt(node: &Node, group: GroupId) -> Vote {
-    let Adoptions { pending, read_in, disputes } = &node.copies.adoptions;
     let own = block_in_place(|| report::describe(node, group)).unwrap_or_default();
     if !may_need_adoption(&own, own.logged > own.index) {
         // The leader exposes a copy that it has outvoted, but not one that was away, or if either crashes.
-        let has_voted =
-            read_in.lock().remove(&group).is_some_and(|it| Some(it) == term(node, group));
-        if !has_voted && pending.lock().contains(&group) {
+        if block_in_place(|| node.copies.adoptions.lacks_proof(&node.state, group)) {
             proof::prove(node, group, Pace::Awaited).await;
         }
-        pending.lock().remove(&group);
-        disputes.lock().remove(&group);
+        node.copies.adoptions.forget(&node.state, group);
         return Vote::Needless;
     }
     if !own.leads || own.is_adopted {
@@ -168,10 +203,6 @@ fn parties(survey: &Survey) -> (Names, usize) {
     (survey.names(), survey.others.iter().filter(|it| it.has_receipt).count())
 }
 
-fn term(node: &Node, group: GroupId) -> Option<u64> {
-    node.replicas.inspect(group, |it| it.status().term)
-}
-
 /// Shows which copies are alike.
 fn describe(report: &CopyReport) -> String {
     let node = ReplicaId(report.replica).node();
@@ -193,7 +224,7 @@ pub(super) async fn propose(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quillmark_model::{Applied, CopyId, Entry, EntryKind, Membership, Position, Tail};
+    use quillmark_model::{Entry, EntryKind, Membership, Position, Tail};
 
     #[test]
     fn a_group_whose_first_writes_are_only_in_the_log_is_listed() {
@@ -210,8 +241,8 @@ mod tests {
             let (entries, hard_state) = (vec![entry; entries], <_>::default());
             let tail = Tail { replica, hard_state, restore: None, first_index: 2, entries };
             let (applied, record) = (Some(never_written.clone()), Some(LogRecord::Tail(tail)));
-            Adoptions::new([(&7, &Stored { applied, is_condemned: false, record })]).count()
+            is_pending(&Stored { applied, is_condemned: false, record })
         };
-        assert_eq!([0, 1].map(listed), [0, 1]);
+        assert_eq!([0, 1].map(listed), [false, true]);
     }
 }

@@ -3,7 +3,7 @@
 use super::{marks, report::describe_copy};
 use crate::Node;
 use quillmark_copies::{CopyReport, Finding, Standing, Tally};
-use quillmark_model::{GroupId, METADATA_GROUP};
+use quillmark_model::{Applied, GroupId, METADATA_GROUP};
 use quillmark_store::{SnapshotReader, Unreadable};
 use tokio::task::block_in_place;
 
@@ -21,14 +21,19 @@ pub(super) enum Pace {
 pub(super) async fn prove(node: &Node, group: GroupId, pace: Pace) -> Option<CopyReport> {
     let mut copy = block_in_place(|| node.state.snapshot(group))?;
     let report = read(node, group, &mut copy, pace, |_, _| ()).await?;
-    Some(note(node, group, report))
+    Some(note(node, group, copy.applied(), report))
 }
 
 /// Marks a copy by its proof, and returns that with the copy's new standing.
-pub(super) fn note(node: &Node, group: GroupId, mut report: CopyReport) -> CopyReport {
+pub(super) fn note(
+    node: &Node,
+    group: GroupId,
+    applied: &Applied,
+    mut report: CopyReport,
+) -> CopyReport {
     node.metrics.scrub.proved.add(u64::from(group != METADATA_GROUP));
     if report.finding() == Finding::Unadopted {
-        node.copies.adoptions.note_reading(node, group);
+        node.copies.adoptions.note_reading(&node.state, group, applied, &report);
     }
     block_in_place(|| marks::note_proof(node, group, &mut report));
     report

@@ -69,7 +69,7 @@ async fn inspect(
         Depth::Hash => {
             CopyReport { hash: hasher.digest128().to_le_bytes().to_vec().into(), head, ..report }
         }
-        _ => proof::note(node, group, report),
+        _ => proof::note(node, group, copy.applied(), report),
     })
 }
 

@@ -113,7 +113,7 @@ async fn receive_snapshot(
         return Ok(frame::REFUSED);
     }
     if !is_adopted(&header.applied) {
-        node.copies.adoptions.note(header.group);
+        node.copies.adoptions.note(&node.state, header.group);
     }
     finish(node.clone(), header, staging, replacement);
     node.metrics.snapshots_received.add(1);

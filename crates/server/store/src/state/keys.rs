@@ -27,6 +27,7 @@ pub(crate) enum Records {
     Entries,
     Current,
     Marks,
+    Unproved,
     Garbage,
 }
 
@@ -56,6 +57,8 @@ pub(crate) enum Key<'a> {
     Agreed(GroupId),
     /// That a copy has this mark.
     Mark(GroupId, CopyId, Mark),
+    /// That a group's copy is to be proved, once that group is adopted.
+    Unproved(GroupId),
     /// A copy that is not current: one being staged, or one that waits for cleanup.
     Garbage(GroupId, CopyId),
     /// A key within a copy.
@@ -120,6 +123,7 @@ impl Records {
             Records::Current => &[Table::Meta as u8, 3],
             Records::Entries => &[Table::Meta as u8, 4],
             Records::Marks => &[Table::Meta as u8, 9],
+            Records::Unproved => &[Table::Meta as u8, 10],
             Records::Garbage => &[Table::Garbage as u8, 0],
         }
     }
@@ -155,6 +159,7 @@ impl Key<'_> {
                 };
                 Records::Marks.key(&[&number_of(group, copy).to_be_bytes()[..], kind].concat())
             }
+            Key::Unproved(group) => Records::Unproved.key(&group.to_be_bytes()),
             Key::Garbage(group, copy) => {
                 Records::Garbage.key(&number_of(group, copy).to_be_bytes())
             }
@@ -170,13 +175,14 @@ impl Key<'_> {
             | Key::Current(group)
             | Key::Agreed(group)
             | Key::Mark(group, ..)
+            | Key::Unproved(group)
             | Key::Garbage(group, _)
             | Key::Data(group, ..) => group,
             _ => 0,
         }
     }
 
-    /// The group in an encoded [`Key::Record`], [`Key::Entry`] or [`Key::Current`].
+    /// The group in an encoded [`Key::Record`], [`Key::Entry`], [`Key::Current`] or [`Key::Unproved`].
     pub(crate) fn group(key: &[u8]) -> GroupId {
         u64::from_be_bytes(*key[2..].first_chunk().expect("the key holds a group"))
     }

@@ -6,7 +6,7 @@
 //! The earlier release also left records of each copy's descent. They are read, and never changed.
 
 use super::{
-    Key, Mark, SnapshotReader, State, decode,
+    Key, Mark, Records, SnapshotReader, State, decode,
     garbage::{Garbage, Reason},
     setting,
 };
@@ -110,6 +110,23 @@ impl State {
     pub(crate) fn note_inherited(&self) {
         self.set(Key::Inherited, &());
         self.flush();
+    }
+
+    /// Lists a group whose copy is to be proved after its adoption, or strikes it off. It never waits for room.
+    ///
+    /// A crash that keeps any later write to the group keeps this one.
+    pub fn set_unproved(&self, group: GroupId, is_unproved: bool) {
+        match is_unproved {
+            true => self.commit(group, [setting(Key::Unproved(group), &())]),
+            false => self.delete(Key::Unproved(group)),
+        }
+    }
+
+    /// Reads that list at start-up.
+    pub(crate) fn unproved(&self) -> Result<Vec<GroupId>, OpenError> {
+        let mut groups = Vec::new();
+        self.read_all(Records::Unproved, |key, ()| groups.push(Key::group(key)))?;
+        Ok(groups)
     }
 
     /// What becomes of the `old` copy of a replica that gets a `new` one, or with `None` is removed.
