@@ -1555,7 +1555,7 @@ Someone who wrote none of them read these edits: the four sections above, the me
 
 ## The direct log
 
-[The log's format changed](../71-direct-log.md), and the store's tests that tamper with its files followed. Their seeds, rounds and least counts are as they were. Nobody else has read these edits yet.
+[The log's format changed](../71-direct-log.md), and the store's tests that tamper with its files followed. Their seeds, rounds and least counts are as they were.
 
 | Test | Edit |
 |---|---|
@@ -1570,7 +1570,7 @@ Someone who wrote none of them read these edits: the four sections above, the me
 
 ## Unadopted copies, and the map's stated sum
 
-[Entry 81](../81-unadopted-copies.md) has the reasons. These have had no second reader yet.
+[Entry 81](../81-unadopted-copies.md) has the reasons.
 
 | Test | Change |
 |---|---|
@@ -1582,3 +1582,42 @@ Someone who wrote none of them read these edits: the four sections above, the me
 | The simulator's demand for service | **One new excuse,** only in seeds that begin with data of version 0.2: the group is not adopted, no two sound copies at hand can be compared, and a voter is away or damaged. |
 | The oracle of votes | A replica may tell of the very vote that it synced in an earlier boot, if it was free to vote then. |
 | The oracle of copies | A replica that the map has dropped may equal the history that a revival displaced. |
+
+## The second reading of the edits since followers began to send snapshots
+
+Someone who wrote none of them read the four sections above, and compared each test that had been changed or deleted with what it had been. The verdicts are model-labelled, and rest on reading. No planted mistake was run for them.
+
+**Where strictness had been lost, and is back.** These edits are the reader's own.
+
+| Test | What was lost | Now |
+|---|---|---|
+| The simulator's operator, which no section listed | It settled a dispute in any seed with data of version 0.2, so a false dispute would have passed. | It does so only in the seeds that damage unadopted copies. |
+| `a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns` | The old demand was outdated. But the map was now right before the edits came, so none met a wrong one. | It is damaged again just before them. |
+| `a_key_that_is_overwritten_again_and_again_takes_little_memory`, deleted and not listed | It was outdated: [the buffer now keeps old values until its flush](../69-whole-drafts.md). Nothing took its place. | A test demands that those values call for a flush, that only the last is written, and that all are freed. The old bound of 4 KiB is gone with the design. |
+
+**Where less is demanded, since less is promised.**
+
+| Test | Verdict |
+|---|---|
+| The excuse `awaits_confirmation`, and the operator who declares a lost disk destroyed when a snapshot waits for it | The first is as narrow as the rule, and judges soundness by the oracle. Both apply only before adoption. |
+| `is_last_and_damaged` | The simulator withholds a snapshot that a node would send. No earlier seed damaged such a copy, so nothing is lost, but that case is not tested. |
+| The two of `backup_unproved.rs` | The old ones were wrong to let offspring confirm a copy. The first still has a third copy decide with no operator, and the second has one more refusal. |
+
+**As strict, or more.**
+
+| Test | Verdict |
+|---|---|
+| The oracle of votes | The old one was wrong. It passes only the same term and candidate, stored while voting was allowed, and the candidate's log is still checked. |
+| The oracle of copies | The old one was wrong. The copy must equal the displaced history exactly, and be out of the map. |
+| The oracle of deposits | It leaves out only the new field. It stands aside only in the new seeds with payments, where the books judge. |
+| `the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere` | It was wrong. It had been mended twice, and the mend that waits for the rebalancer is kept. |
+| `only_the_second_acknowledgement_of_a_write_is_awaited`, now `the_first_acknowledgement_of_a_write_waits_for_the_second`, and a row of the mailbox's test | Outdated: the third acknowledgement is now read at once. That no reply comes before the second is demanded as before. |
+| The ceiling of bytes allocated | It was raised from 23,000 to 25,000 when drafts moved into the turn, and is now 13,000. No ceiling ends higher than it was. |
+| `a_calm_posting_stays_under_its_ceilings`, on real nodes | Three counts are now rightly 0 in a calm round, so each must only have counted at some time. A dead counter still fails it. |
+| `resumption.rs`, and `the_last_right_copy_stays_on_the_shelf_or_keeps_its_group_from_being_adopted` | The same faults and demands. The second awaits health once the dispute is settled. |
+| `gaps.rs`, `damage.rs`, `fatal.rs`, and the two of earlier stores | The same seeds, rounds and least counts. The crash while a start mends the log has moved to the log's simulated disk, which can die in any call. |
+| `a_checkpoint_cut_short_is_not_replayed_into` | It had come to stage what no crash can leave: a file freed by a checkpoint that never finished. Its demand is unchanged. |
+| The ledger's own tests, and the read in memory | The same cases. |
+| `a_copy_is_compared_with_any_other_at_hand_before_it_is_sent` | It went with its rule. The three in `confirmation.rs` test the stricter one. |
+| The buffer as an ordered map, the cache of balances, and a message that is too large | Each has a successor that demands as much. The cache is filled to 90% and not 50%. |
+| The poller's beat | It went with its formula, and staged no fault. |
