@@ -1587,10 +1587,11 @@ Someone who wrote none of them read these edits: the four sections above, the me
 
 Someone who wrote none of them read the four sections above, and compared each test that had been changed or deleted with what it had been. The verdicts are model-labelled, and rest on reading. No planted mistake was run for them.
 
-**Where strictness had been lost, and is back.** These edits are the reader's own.
+**Where strictness had been lost, and is back.** These edits are the reader's own, and nobody else has read them.
 
 | Test | What was lost | Now |
 |---|---|---|
+| `a_thousand_seeds_with_damage_before_adoption_give_no_wrong_answer`, which no section listed | Its 500 seeds once denied no more than 30 snapshots, and the demand was lowered to one. | It is more than 30 again. That count varies widely with timing, so the next 500 seeds run too, and no more may be excused than before. |
 | The simulator's operator, which no section listed | It settled a dispute in any seed with data of version 0.2, so a false dispute would have passed. | It does so only in the seeds that damage unadopted copies. |
 | `a_wrong_map_goes_neither_to_the_disk_nor_to_a_node_that_returns` | The old demand was outdated. But the map was now right before the edits came, so none met a wrong one. | It is damaged again just before them. |
 | `a_key_that_is_overwritten_again_and_again_takes_little_memory`, deleted and not listed | It was outdated: [the buffer now keeps old values until its flush](../69-whole-drafts.md). Nothing took its place. | A test demands that those values call for a flush, that only the last is written, and that all are freed. The old bound of 4 KiB is gone with the design. |

@@ -116,19 +116,19 @@ fn a_thousand_seeds_with_damage_give_no_wrong_answer_and_heal_unaided() {
 }
 
 #[test]
-fn five_hundred_seeds_with_damage_before_adoption_give_no_wrong_answer() {
+fn a_thousand_seeds_with_damage_before_adoption_give_no_wrong_answer() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::SEEDS_WITH_UNADOPTED_DAMAGE.start;
-    let report = quillmark_sim::run_all(first..first + 500, threads);
+    let report = quillmark_sim::run_all(first..first + 1_000, threads);
     assert_eq!(report.failures, []);
     for name in [
         "adoptions: disputed",
         "unadopted copies: confirmed",
+        "unadopted copies: denied",
         "unadopted copies: held back for a voter",
     ] {
         assert!(report.counts.get(name) > 30, "few seeds reached `{name}`");
     }
-    assert!(report.counts.get("unadopted copies: denied") > 0, "no snapshot was denied");
     let excused = report.counts.get("seeds: ended with no sound copy that has the writes");
     assert!(excused <= 25, "{excused} seeds ended early");
 }
