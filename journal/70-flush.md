@@ -38,3 +38,12 @@ This is a profile of three real nodes with 240,000 groups, offered 40,000 writes
 So RocksDB's code is a third of the store's cost, and has all but left the poller. But flushes and merges are two thirds, and follow from keeping all groups in shared, sorted files:
 each flush rewrites the head of nearly every group, and merges then rewrite all heads and numbers again. A store that only appends a quiet group's changes would spare most of those 19 µs.
 Writing RocksDB's files with code of our own would spare under 2, and was not built.
+
+## Debt with no merge due
+
+After a disk had been filled and emptied three times, an idle node kept 18 runs in 5 MB of files, and a debt of 10. That holds bulk writes to 1 MB/s
+in place of 32, and slows hot groups and repairs. Debt begins at 8 runs, but below 20 a lazy table was merged only if 7 neighbours were of a like size.
+We did not see which table it was. The likely one is that of the heads, whose flushes now and then hold a checkpoint's entries.
+
+A table that is in debt, with no merge under way or due, now takes the widest merge that it has, down to two runs. Lowering the 20 instead would also
+have changed the merges of a full node, which has no debt at that height.

@@ -15,6 +15,7 @@ mod in_memory;
 mod lingering;
 mod log;
 mod manifest;
+mod merges;
 mod model;
 mod recovery;
 mod salvage;

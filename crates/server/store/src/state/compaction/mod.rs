@@ -36,6 +36,7 @@ use parking_lot::Mutex;
 use plan::{Levels, Policy, Stack};
 use std::{
     collections::BTreeSet,
+    iter,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -246,7 +247,11 @@ impl State {
             let is_lazy = matches!(table, Table::Entries | Table::Meta);
             let policy = if is_lazy { Policy::LAZY } else { Policy::EAGER };
             let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
-            Some((table, stack.pick(&claimed, policy, spare_bytes)?))
+            // Debt holds back hot groups and repairs, so some merge must be paying it off.
+            let is_owing = compaction.filters.pace.debts[table as usize].load(Relaxed) > 0
+                && shared.claimed[table as usize].is_empty();
+            let mut policies = iter::once(policy).chain(policy.narrower().filter(|_| is_owing));
+            Some((table, policies.find_map(|it| stack.pick(&claimed, it, spare_bytes))?))
         });
         let Some((table, levels)) = due else {
             let seen = shared.version;

@@ -42,6 +42,11 @@ impl Policy {
     pub(super) const LAZY: Policy = Policy { width: 7, growth: 3 };
     /// For other keys that are overwritten, which are few.
     pub(super) const EAGER: Policy = Policy { width: 4, growth: 1 };
+
+    /// The same, with ever fewer runs to a merge.
+    pub(super) fn narrower(self) -> impl Iterator<Item = Policy> {
+        (2..self.width).rev().map(move |width| Policy { width, ..self })
+    }
 }
 
 /// One of RocksDB's files.

@@ -1,0 +1,25 @@
+//! Heavy work gives way to merges only while there are some to do.
+
+use crate::fixture::*;
+use quillmark_model::Data;
+use tempfile::tempdir;
+
+#[test]
+fn runs_of_unlike_sizes_do_not_leave_a_store_behind_with_nothing_to_merge() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    let full_rate = node.state.bulk_bytes_per_second();
+    for run in 0..18 {
+        let bytes = match run {
+            0 => 2_000_000,
+            3 | 9 | 15 => 200_000,
+            _ => 1,
+        };
+        let value = (0..bytes).map(|_| rand::random::<u8>()).collect();
+        let changes = [(vec![0, run], Some(payload(0, 1))), (vec![1, run], Some(value))];
+        node.state.write(1, &applied(2), &changes);
+        node.flush();
+    }
+    eventually(|| !node.state.is_behind());
+    eventually(|| node.state.bulk_bytes_per_second() == full_rate);
+}
