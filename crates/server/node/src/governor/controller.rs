@@ -26,6 +26,8 @@ const STEP_DOWN: f64 = 3.0 * STEP_UP;
 const HEADROOM: f64 = 1.0 + STEP_DOWN;
 /// How far the promise lies above the target.
 const MARGIN: Duration = Duration::from_millis(3);
+/// Hot groups get more than a whole share only while quiet requests have this much to spare.
+const SPARE: Duration = Duration::from_micros(1_250);
 const TOLERATED_OVER_CALM: f64 = 1.15;
 const CALM_READINGS: usize = 8;
 /// So that measuring takes little from the least share.
@@ -109,7 +111,8 @@ impl Controller {
             calm.better_readings = if is_better { calm.better_readings + 1 } else { 0 };
             now - calm.measured_at >= CALM_LIFETIME || calm.better_readings == 2 * CALM_READINGS
         });
-        let step = if p99 > self.tolerated(target) { -STEP_DOWN } else { STEP_UP };
+        let spare = if self.level > HEADROOM { SPARE } else { Duration::ZERO };
+        let step = if p99 + spare > self.tolerated(target) { -STEP_DOWN } else { STEP_UP };
         let step = step * self.share().max(1.0);
         let is_fresh = |calm: &Calm| now - calm.measured_at < MEASURING_INTERVAL;
         if self.level + step < MIN_SHARE && !self.calm.as_ref().is_some_and(is_fresh) {
@@ -157,6 +160,16 @@ mod tests {
             }
             sum / f64::from(seconds * 10)
         }
+    }
+
+    #[test]
+    fn more_than_a_whole_share_is_not_bought_with_the_last_of_the_target() {
+        let share_at = |millis| {
+            let mut host = Host { controller: Controller::new(2.0), ..Host::new() };
+            host.run(60, |share| if share > HEADROOM { millis } else { 4.0 })
+        };
+        assert!(share_at(4.0) > 1.9);
+        assert!((1.0..1.3).contains(&share_at(6.2)));
     }
 
     #[test]
