@@ -1,6 +1,6 @@
 # Drafts and receipts
 
-**Status:** in use (21e48fb5, 38aa2422). It replaces corroboration. What happens on a proof is in the entries that follow this one.
+**Status:** in use (21e48fb5, 38aa2422). It replaces corroboration. Small drafts have since [moved back into the turn](64-steady-path.md). What happens on a proof is in the entries that follow this one.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Why the wave collapses on 16 cores
 
-**Status:** open, and nothing was changed. The wave's quiet p99 on 16 cores is 28 to 78 ms, against 12.4 to 12.7 for 7c70588. No setting that was tried restored it.
+**Status:** cured by [a cheaper write](64-steady-path.md). The wave's quiet p99 on 16 cores was 28 to 78 ms, against 12.4 to 12.7 for 7c70588. No setting that was tried restored it.
 [The patch](62-wave-switches.patch), for 51d1091e, has the code of them all.
 
 ## The problem

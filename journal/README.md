@@ -75,6 +75,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 61. [Small frames](61-small-frames.md). The gateway drives h2 itself, so that it can join them and still hold a client back.
 62. [The wave on 16 cores](62-wave-on-16-cores.md). The pollers wait for cores, and no setting that was tried cures it.
 63. [Full groups on RocksDB](63-full-groups-on-rocksdb.md). Balances are loaded, workers never wait for its mutex, and a sparse removal lingers.
+64. [The steady path](64-steady-path.md). A second Raft under the one member, compared with the library at each step.
+65. [The poller's round](65-the-pollers-round.md). Latency is six rounds and a sync, and no hand-off made them shorter.
 67. [The ledger on borrowed bytes](67-ledger-on-borrowed-bytes.md). A draft reads its entry in place, and takes little over a third of the instructions.
 68. [History](68-history.md). Pages of changes that settle behind intents, with each long value stored once.
 69. [Whole drafts](69-whole-drafts.md). The write buffer appends a draft under one lock, and never makes the poller wait.
