@@ -26,7 +26,7 @@ of the replay, money must sum to zero, no intent, lock or decision may be left, 
 
 | Commit | Seeds | Failures |
 |---|---|---|
-| 1cb3d308 | 5,000, from 400,001,000, with 377,000 writes done and 82,000 statements | No wrong answer. 400003888 found the copies that a bad cache stops for good. In 400004356 [the simulator's own client](checks/changed-tests.md) did not back off. In 400001046 **a full node with a stale map surrendered its copy,** beside one that had just been voted out. That has nothing of payments in it, and is **not fixed**. |
+| 1cb3d308 | 5,000, from 400,001,000, with 377,000 writes done and 82,000 statements | No wrong answer. 400003888 found the copies that a bad cache stops for good. In 400004356 [the simulator's own client](checks/changed-tests.md) did not back off. In 400001046 **a full node with a stale map surrendered its copy,** beside one that had just been voted out. That has nothing of payments in it. Only the newest copy's voters count now. |
 | c067a2e9, with the changes of others up to then | 2,000, from 400,010,000 | None |
 
 The books of 4,859 and 1,955 of those were balanced in the end. The rest had lost entries, or kept a stranded group.

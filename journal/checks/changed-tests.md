@@ -1610,7 +1610,7 @@ Someone who wrote none of them read the four sections above, and compared each t
 |---|---|
 | The oracle of votes | The old one was wrong. It passes only the same term and candidate, stored while voting was allowed, and the candidate's log is still checked. |
 | The oracle of copies | The old one was wrong. The copy must equal the displaced history exactly, and be out of the map. |
-| The oracle of deposits | It leaves out only the new field. It stands aside only in the new seeds with payments, where the books judge. |
+| The oracle of deposits | In all earlier seeds it leaves out only the new field. For those with payments, see below. |
 | `the_version_stays_down_while_one_node_is_old_and_then_rises_everywhere` | It was wrong. It had been mended twice, and the mend that waits for the rebalancer is kept. |
 | `only_the_second_acknowledgement_of_a_write_is_awaited`, now `the_first_acknowledgement_of_a_write_waits_for_the_second`, and a row of the mailbox's test | Outdated: the third acknowledgement is now read at once. That no reply comes before the second is demanded as before. |
 | The ceiling of bytes allocated | It was raised from 23,000 to 25,000 when drafts moved into the turn, and is now 13,000. No ceiling ends higher than it was. |
@@ -1621,12 +1621,18 @@ Someone who wrote none of them read the four sections above, and compared each t
 | The ledger's own tests, and the read in memory | The same cases. |
 | `a_copy_is_compared_with_any_other_at_hand_before_it_is_sent` | It went with its rule. The three in `confirmation.rs` test the stricter one. |
 | The buffer as an ordered map, the cache of balances, and a message that is too large | Each has a successor that demands as much. The cache is filled to 90% and not 50%. |
-| The poller's beat | It went with its formula, and staged no fault. |
+| The poller's beat | It follows its formula, and stages no fault. |
 
 ## Payments
-
-This has had no second reader yet.
 
 | Test | Change |
 |---|---|
 | The simulator's client for steps | It followed refusals about every 40 ms, for up to 12 s. In seed 400004356 of 1cb3d308, 12,000 calls became 850,000 requests, which passed the limit on events. Its pause now doubles from 4 ms to a second. No check has changed. |
+
+The same reader read this, and two more.
+
+| Test | Verdict |
+|---|---|
+| That client | It is the simulator's own, and no node runs it, so the test was wrong. The limit on events and all timeouts are as they were, and a slower client makes those no easier. It still guesses a leader every 100 to 400 ms. A node's client for steps must back off too, which no test demands yet. |
+| The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
+| `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
