@@ -58,3 +58,101 @@ So they get more than 25 MB/s only while quiet requests are 1.25 ms under the go
 ## What to try next
 
 Two pollers, each with half of the groups and its own links, would halve a round's work with no sharing. By the model above that gains little in the calm, and about 2 ms in the wave, for twice the packets.
+
+## The release build's runs
+
+Release builds of 6d304a7f and 79fb89a9 took turns on a 32-core EPYC, with `--short --scale 1`, and 6d304a7f's generator for both. These are all of those runs, and [the manual](../docs/benchmarks.md#the-storm) sets them against the aims.
+`half.toml` is `storm-full` with 2,000 groups and a wave of 1,000. It was interrupted at its limit of 400 s, and how far it had come was not recorded.
+
+A `wave` line has the window's seconds, the stressed node's p99 and worst second, all nodes' p99, the share served, hot writes a second, and µs a write.
+In `figures`, the first `hot` is a p99 in ms, and the second is writes a second in the worst window. Verdicts are cut short, and a run without one passed.
+
+79fb89a9, round 1, from which the host withheld 1.68 s:
+
+    == storm, on 32 cores
+    answers: 3174290 checked, 0 wrong, 0 of unknown outcome
+     wave 5.9 8.70 9.60 8.70 100% 33690 238
+    figures: calm=6.21 hot=6.72 wave=8.70 cleanup=7.42 limit=2.98 worst_second_ms=9.60 cpu_us_per_write=299 quiet=33303 lag=0.264 lag_max_ms=3.71 generator_cores=1.93 hot=33690 hot_slowest_group=6733
+    == storm, on 16 cores
+    answers: 2221467 checked, 0 wrong, 0 of unknown outcome
+     wave 5.7 44.54 51.20 49.15 100% 11410 283
+    figures: calm=6.27 hot=9.09 wave=44.54 cleanup=11.78 limit=2.59 worst_second_ms=51.20 cpu_us_per_write=282 quiet=33384 lag=2.82 lag_max_ms=14.98 generator_cores=1.66 hot=11410 hot_slowest_group=2268
+    FAILED: the promise `stressed.p99_ms < 10` did
+
+6d304a7f, round 1, from which the host withheld 3.5 s:
+
+    == storm, on 32 cores
+    answers: 4659115 checked, 0 wrong, 0 of unknown outcome
+     wave 4.6 7.42 9.22 6.78 100% 111814 85
+    figures: calm=4.03 hot=4.99 wave=7.42 cleanup=6.34 limit=3.01 worst_second_ms=9.86 cpu_us_per_write=172 quiet=33479 lag=0.206 lag_max_ms=4.22 generator_cores=1.92 hot=111814 hot_slowest_group=22340
+    == storm, on 16 cores
+    answers: 4158390 checked, 0 wrong, 0 of unknown outcome
+     wave 5.1 8.32 8.70 7.87 100% 76024 99
+    figures: calm=4.29 hot=6.40 wave=8.32 cleanup=6.78 limit=2.59 worst_second_ms=9.47 cpu_us_per_write=173 quiet=33347 lag=0.800 lag_max_ms=4.80 generator_cores=1.93 hot=76024 hot_slowest_group=15185
+    == storm-plain, on 32 cores
+    answers: 4537865 checked, 0 wrong, 0 of unknown outcome
+     wave 4.5 7.68 9.98 8.96 100% 76900 107
+    figures: hot=6.66 wave=7.68 cleanup=6.40 limit=2.75 worst_second_ms=10.62 cpu_us_per_write=75 quiet=33356 lag=0.348 lag_max_ms=5.50 generator_cores=2.56 hot=76900 hot_slowest_group=15372
+    == storm --tls, on 32 cores
+    answers: 4451708 checked, 0 wrong, 0 of unknown outcome
+     wave 4.4 7.04 7.94 12.16 100% 74644 111
+    figures: calm=4.54 hot=7.74 wave=7.04 cleanup=6.34 limit=2.82 worst_second_ms=8.96 cpu_us_per_write=178 quiet=33343 lag=0.372 lag_max_ms=13.70 generator_cores=2.07 hot=74644 hot_slowest_group=14910
+    FAILED: the promise `quiet.p99_ms < 10` did no
+
+79fb89a9, round 2, from which the host withheld 0.8 s:
+
+    == storm, on 32 cores
+    answers: 3101639 checked, 0 wrong, 0 of unknown outcome
+     wave 5.9 9.34 11.39 9.22 100% 24818 265
+    figures: calm=5.76 hot=6.34 wave=9.34 cleanup=7.49 limit=2.91 worst_second_ms=11.39 cpu_us_per_write=282 quiet=33316 lag=0.234 lag_max_ms=4.22 generator_cores=1.89 hot=24818 hot_slowest_group=4954
+    == storm, on 16 cores
+    answers: 2606568 checked, 0 wrong, 0 of unknown outcome
+     wave 6.2 25.60 33.28 28.67 100% 18364 238
+    figures: calm=5.95 hot=9.09 wave=25.60 cleanup=12.54 limit=2.59 worst_second_ms=33.28 cpu_us_per_write=275 quiet=33361 lag=1.78 lag_max_ms=7.42 generator_cores=1.65 hot=18364 hot_slowest_group=3660
+    FAILED: the promise `stressed.p99_ms < 10` did
+
+6d304a7f, round 2, from which the host withheld 1.82 s:
+
+    == storm, on 32 cores
+    answers: 4569771 checked, 0 wrong, 0 of unknown outcome
+     wave 4.9 5.89 6.40 9.73 100% 115003 83
+    figures: calm=4.16 hot=4.99 wave=5.89 cleanup=6.14 limit=2.78 worst_second_ms=8.83 cpu_us_per_write=173 quiet=33459 lag=0.206 lag_max_ms=4.54 generator_cores=1.96 hot=109934 hot_slowest_group=21970
+    == storm, on 16 cores
+    answers: 4188615 checked, 0 wrong, 0 of unknown outcome
+     wave 5.3 7.74 8.13 7.81 100% 73532 100
+    figures: calm=4.16 hot=7.10 wave=7.74 cleanup=6.46 limit=2.72 worst_second_ms=8.58 cpu_us_per_write=174 quiet=33300 lag=0.768 lag_max_ms=3.87 generator_cores=1.93 hot=73532 hot_slowest_group=14692
+    == hot-account-250, on 32 cores
+    answers: 5496867 checked, 0 wrong, 0 of unknown outcome
+    figures: hot=7.42 limit=2.72 worst_second_ms=12.93 cpu_us_per_write=55 quiet=33312 lag=0.212 lag_max_ms=7.62 generator_cores=2.90 hot=179327 hot_slowest_group=179327
+    == quiet-reads, on 32 cores
+    answers: 1255409 checked, 0 wrong, 0 of unknown outcome
+    figures: alone=- beside=5.44 limit=2.62 worst_second_ms=6.78 cpu_us_per_write=162 quiet=- lag=0.308 lag_max_ms=4.29 generator_cores=1.50 reads_load_p50_ms=1.87 reads_load=4.29
+    == execute, on 32 cores
+    answers: 1339090 checked, 0 wrong, 0 of unknown outcome
+    figures: beside=5.31 limit=2.82 worst_second_ms=9.09 cpu_us_per_write=191 quiet=33282 lag=0.260 lag_max_ms=4.80 generator_cores=1.78 execute_load_p50_ms=3.58 execute_load=6.40
+
+79fb89a9, round 3, from which the host withheld 1.68 s:
+
+    == storm, on 32 cores
+    answers: 3022293 checked, 0 wrong, 0 of unknown outcome
+     wave 6.0 9.34 10.50 8.96 100% 21097 279
+    figures: calm=6.27 hot=7.10 wave=9.34 cleanup=7.68 limit=3.10 worst_second_ms=10.62 cpu_us_per_write=294 quiet=33289 lag=0.308 lag_max_ms=4.35 generator_cores=1.93 hot=21097 hot_slowest_group=4212
+    == storm, on 16 cores
+    answers: 2333404 checked, 0 wrong, 0 of unknown outcome
+     wave 6.0 51.71 62.98 36.35 100% 13072 266
+    figures: calm=6.40 hot=8.32 wave=51.71 cleanup=11.78 limit=2.66 worst_second_ms=62.98 cpu_us_per_write=291 quiet=33340 lag=1.70 lag_max_ms=8.13 generator_cores=1.67 hot=13072 hot_slowest_group=2569
+    FAILED: the promise `stressed.p99_ms < 10` did
+
+6d304a7f, round 3, from which the host withheld 156.91 s:
+
+    == storm, on 32 cores
+    answers: 4686140 checked, 0 wrong, 0 of unknown outcome
+     wave 5.5 6.40 10.75 6.02 100% 109152 83
+    figures: calm=4.29 hot=5.76 wave=6.40 cleanup=6.59 limit=2.72 worst_second_ms=11.26 cpu_us_per_write=173 quiet=33359 lag=0.236 lag_max_ms=4.16 generator_cores=1.96 hot=109152 hot_slowest_group=21815
+    == storm, on 16 cores
+    answers: 4092472 checked, 0 wrong, 0 of unknown outcome
+     wave 5.4 8 8.96 7.81 100% 77532 96
+    figures: calm=4.29 hot=6.72 wave=8 cleanup=6.91 limit=2.59 worst_second_ms=8.96 cpu_us_per_write=176 quiet=33334 lag=0.816 lag_max_ms=3.90 generator_cores=1.96 hot=77532 hot_slowest_group=15479
+    == half.toml, on 32 cores
+    error: interrupted
+    FAILED: interrupted
