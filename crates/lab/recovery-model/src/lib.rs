@@ -9,6 +9,7 @@
 //! disk destroyed, or it is behind a *fence* that the restarted member had *marked*, or that is older than it.
 //! A member that was stopped before the fence may have *parted* from that disk, which counts if another
 //! member has met no boot of it since.
+//! A boot that an operator has *trusted* needs no answers but those of such witnesses.
 //!
 //! A disk may also have two processes. Each node stores the latest boot that it knows of, and deals
 //! with no earlier one. Whatever it sends, the map included, brings that knowledge along.

@@ -44,6 +44,8 @@ pub(crate) struct Model {
     pub(crate) partable: Set,
     /// How often it may.
     pub(crate) partings: u8,
+    /// The disks that an operator may trust.
+    pub(crate) trustable: Set,
     /// Whether this group is the metadata group itself, which must recover without the metadata group.
     pub(crate) is_metadata: bool,
     /// Whether a leader leaves it to another to propose its removal, as the real one does.
@@ -135,6 +137,12 @@ pub(crate) enum Variant {
     MarkAfterParting,
     /// The answer in a standing mark is taken for the parting's, though that mark has an exception.
     MarkOutranksParting,
+    /// A disk is trusted though it is at fault, as by a timeout, or by a word that was given to an earlier boot.
+    TrustOldCopy,
+    /// A trusted disk does without the answer of a member that could witness its parting.
+    TrustSkipsWitness,
+    /// A parting is deleted before its witnesses have met a later boot.
+    DropPartingWhileSilent,
     /// A member may learn that a change is committed, and not of the boots that its leader knew of.
     CommitsTellNoBoots,
     /// A map does not bring the boots that the metadata group knew of.

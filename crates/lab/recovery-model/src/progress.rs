@@ -180,6 +180,7 @@ impl Attempt<'_> {
             | Step::Election(Election::Elect { .. })
             | Step::Fence(_)
             | Step::Move(Move::Start | Move::Finish | Move::Propose(_))
+            | Step::Trust(_)
             | Step::Fault(_) => false,
             _ => true,
         }

@@ -170,6 +170,8 @@ pub(crate) struct State {
     /// A bit for each term that has had a leader.
     pub(crate) elected_terms: u8,
     pub(crate) at_fault: Set,
+    /// The trustable disks that have a twin, or have gone back and not recovered, even if the group has.
+    pub(crate) gone_back: Set,
     pub(crate) destroyed: Set,
     /// The disks that have stored their own removal, and so may have acknowledged it.
     pub(crate) removed: Set,

@@ -38,6 +38,7 @@ pub fn large_checks() -> Vec<Check> {
     [
         floors(),
         partings::large(),
+        trust::large(),
         moves(),
         second_moves(),
         fences(),

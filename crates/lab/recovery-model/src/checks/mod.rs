@@ -8,6 +8,7 @@ mod newcomers;
 mod partings;
 mod revival;
 mod small;
+mod trust;
 mod twins;
 
 pub use large::large_checks;
@@ -51,6 +52,7 @@ const LEAST: Model = Model {
     parter: None,
     partable: 0,
     partings: 0,
+    trustable: 0,
     is_metadata: false,
     leaver_hands_over: false,
     promotes_empty: false,

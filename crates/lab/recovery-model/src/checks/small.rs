@@ -13,6 +13,7 @@ pub fn small_checks() -> Vec<Check> {
         moves(),
         fences(),
         partings::small(),
+        trust::small(),
         twins::small(),
         newcomers::small(),
         revival::small(),

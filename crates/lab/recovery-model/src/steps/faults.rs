@@ -71,6 +71,7 @@ impl Fault {
                 let backup = mem::take(&mut s.backups[s.rollbacks as usize]);
                 s.rollbacks += 1;
                 s.at_fault |= backup.of;
+                s.gone_back |= backup.of & model.trustable;
                 boot(model, s, backup.of.trailing_zeros() as usize, backup.disk);
             }
             Fault::Destroy(disk) => {
@@ -108,6 +109,13 @@ pub(super) fn boot(model: &Model, s: &mut State, disk: usize, mut found: Disk) {
 
 /// Ends the faults that are over.
 pub(super) fn settle(model: &Model, s: &mut State) {
+    settle_group(model, s);
+    if s.gone_back != 0 && !model.twins {
+        s.gone_back &= s.at_fault | those(|disk| s.members[disk].silent);
+    }
+}
+
+fn settle_group(model: &Model, s: &mut State) {
     if s.at_fault == 0 {
         return;
     }

@@ -8,6 +8,7 @@ mod moves;
 mod parting;
 mod raft;
 mod recovery;
+mod trust;
 mod twins;
 mod verdict;
 
@@ -18,6 +19,7 @@ pub(crate) use moves::Move;
 pub(crate) use parting::Part;
 pub(crate) use raft::Raft;
 pub(crate) use recovery::Recovery;
+pub(crate) use trust::Trust;
 pub(crate) use twins::{Twin, Twins};
 
 use crate::{
@@ -36,6 +38,7 @@ pub(crate) enum Step {
     Twin(Twin),
     Fence(Fence),
     Part(Part),
+    Trust(Trust),
     Fault(Fault),
 }
 
@@ -48,6 +51,7 @@ impl Step {
         all.extend(Twin::all(model).into_iter().map(Step::Twin));
         all.extend(Move::all(model).into_iter().map(Step::Move));
         all.extend(Recovery::all(model).into_iter().map(Step::Recovery));
+        all.extend(Trust::all(model).into_iter().map(Step::Trust));
         all.extend(Fault::all(model).into_iter().map(Step::Fault));
         all
     }
@@ -62,6 +66,7 @@ impl Step {
             Step::Recovery(step) => step.is_enabled(model, state, up),
             Step::Fence(step) => step.is_enabled(model, state, up),
             Step::Part(step) => step.is_enabled(model, state, up),
+            Step::Trust(step) => step.is_enabled(model, state, up),
             Step::Fault(step) => step.is_enabled(model, state, up),
         }
     }
@@ -79,7 +84,7 @@ impl Step {
             Step::Raft(step) => step.is_in_bounds(model, state),
             Step::Twin(_) => true,
             Step::Move(step) => step.is_in_bounds(state),
-            Step::Recovery(_) | Step::Part(_) | Step::Fault(_) => true,
+            Step::Recovery(_) | Step::Part(_) | Step::Trust(_) | Step::Fault(_) => true,
         }
     }
 
@@ -94,6 +99,7 @@ impl Step {
             Step::Recovery(step) => step.take(model, state),
             Step::Fence(step) => step.take(model, state),
             Step::Part(step) => step.take(model, state),
+            Step::Trust(step) => step.take(state),
             Step::Fault(step) => step.take(model, state),
         }
         for disk in each(model.disks()) {
@@ -125,6 +131,7 @@ impl Step {
             Step::Recovery(step) => step.describe(),
             Step::Fence(step) => step.describe(state),
             Step::Part(step) => step.describe(),
+            Step::Trust(step) => step.describe(),
             Step::Fault(step) => step.describe(state),
         }
     }

@@ -81,6 +81,7 @@ impl Twin {
                 let (of, other_removed) = (backup.of, s.removed & backup.of);
                 s.twins = Twins { of, other, other_removed, ..Twins::default() };
                 s.rollbacks += 1;
+                s.gone_back |= of & model.trustable;
                 faults::boot(model, s, disk, backup.disk);
             }
             Twin::Swap => {
