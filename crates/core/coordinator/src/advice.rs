@@ -86,7 +86,7 @@ fn awaited_disks(view: &View, mounts: &Mounts) -> Vec<String> {
     let verdict = view.verdict();
     let doubted = verdict.doubted.iter().filter(|_| verdict.silent > 0);
     let awaited: BTreeSet<Disk> = verdict.awaited.iter().chain(doubted).copied().collect();
-    let absent = awaited.into_iter().filter(|&it| running_disk(view, it) != Some(it.id));
+    let absent = awaited.iter().copied().filter(|&it| running_disk(view, it) != Some(it.id));
     let advise = |disk @ Disk { node, id }| match mounts.groups_short_without(disk) {
         0 => format!("if disk {id} of node {node} is gone for good, run {}", command(disk)),
         groups => format!(
@@ -95,7 +95,10 @@ fn awaited_disks(view: &View, mounts: &Mounts) -> Vec<String> {
              \"A lost majority\" in the manual"
         ),
     };
-    absent.take(MAX_NAMED).map(advise).collect()
+    let trust = "if no running disk has gone back in time, run `quillmark cluster trust-disks` to \
+                 serve without the absent ones, which may still return";
+    let trust = absent.clone().any(|disk| verdict.could_waive(disk)).then(|| trust.to_owned());
+    trust.into_iter().chain(absent.take(MAX_NAMED).map(advise)).collect()
 }
 
 fn command(Disk { node, id }: Disk) -> String {

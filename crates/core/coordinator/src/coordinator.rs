@@ -247,6 +247,9 @@ impl Coordinator {
             Event::DamageMap(damage) => self.map_store.damage(damage),
             Event::Leap { from, is_last } => self.leap(from, is_last),
             Event::Newest(version) => self.recovery.take_as_newest(version),
+            Event::Trust(boot) => {
+                self.publisher.view().into_iter().for_each(|view| self.recovery.trust(boot, view));
+            }
             Event::AskWord(node) => drop(self.outbox.send(node, Body::AskWord)),
             Event::ControlMessage { from, bytes } => self.read_note(from, &[], &bytes),
             Event::Called => self.monitor.note_call(),

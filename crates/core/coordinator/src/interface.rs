@@ -92,6 +92,8 @@ pub enum Event {
     /// An operator has asked every disk that is left, during this boot, and none has a later map.
     /// That stands in for the word of the metadata group.
     Newest(MapVersion),
+    /// An operator says that the disk of this boot has not gone back in time. It takes a view.
+    Trust(BootId),
     /// For tests: this happens to the map in memory.
     DamageMap(Damage),
     /// The node is shutting down, and should hand its leaderships over.

@@ -114,7 +114,9 @@ impl Simulation {
 
     pub(crate) fn mount_copy(&mut self, node: NodeId, copy: Disk) {
         let (_, found) = copy.clone().recover(self.scenario.all_groups());
-        self.oracle.rolled_back(model::Disk { node, id: copy.id.expect("it was used") }, &found);
+        let disk = model::Disk { node, id: copy.id.expect("it was used") };
+        self.oracle.rolled_back(disk, &found);
+        self.rescue.gone_back.push(disk);
         self.machine(node).disk = copy;
     }
 

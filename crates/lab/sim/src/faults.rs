@@ -35,6 +35,8 @@ impl Simulation {
             Fault::Crash => self.crash(node),
             Fault::CrashSeveral => self.some_nodes().into_iter().for_each(|node| self.crash(node)),
             Fault::CrashAll => self.nodes().for_each(|node| self.crash(node)),
+            Fault::PowerCut => self.cut_power(node),
+            Fault::Trust => self.trust_disk(node),
             Fault::Relocate => self.relocate(node),
             Fault::Terminate => self.terminate(node),
             Fault::Pause => {

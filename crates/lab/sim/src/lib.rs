@@ -54,6 +54,7 @@ mod space;
 #[cfg(test)]
 mod staged;
 mod surrender;
+mod trust;
 mod twins;
 mod waits;
 mod world;
@@ -64,5 +65,5 @@ pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
     FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
     SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS,
-    SEEDS_WITH_UNADOPTED_DAMAGE,
+    SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE,
 };

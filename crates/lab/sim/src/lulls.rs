@@ -37,6 +37,9 @@ impl Simulation {
         self.set_all_clocks(0);
         // A node counts towards a majority only once it has started.
         self.run_for(SECOND);
+        if self.scenario.has_trust {
+            self.trust_disks();
+        }
         self.demand_service(SERVICE_TIMEOUT);
         if self.rng.percent(30) {
             self.run_for(self.scenario.repair_after.min(10 * SECOND) + 2 * SECOND);

@@ -35,6 +35,8 @@ pub(crate) struct Scenario {
     /// How long each storm lasts.
     pub(crate) storms: Vec<Micros>,
     pub(crate) has_disaster: bool,
+    /// Whether the operator trusts the disks that have not gone back in time.
+    pub(crate) has_trust: bool,
     /// Whether one node often has no room for a snapshot beside the copy that it would replace.
     pub(crate) has_surrenders: bool,
     /// Whether disks are short of room during the storms.
@@ -75,6 +77,8 @@ pub(crate) const VICTIM: NodeId = 1;
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 /// In these, clients make payments, amid the faults of any of the other ranges.
 pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
+/// In these, nodes stay away after power cuts, and an operator trusts the other disks.
+pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 /// In these, disks fill up and empty again.
@@ -125,6 +129,15 @@ impl Scenario {
         }
         self.trade = Some(Trade::draw(rng));
         self.limits.keeps_history = rng.percent(50);
+    }
+
+    pub(crate) fn add_trust(&mut self, rng: &mut Rng) {
+        use Fault::*;
+        if rng.percent(10) {
+            self.enlarge(rng);
+        }
+        self.faults.extend([PowerCut, PowerCut, Trust, Rollback, Starve]);
+        self.has_trust = true;
     }
 
     pub(crate) fn add_small_disks(&mut self) {
@@ -212,6 +225,7 @@ impl Scenario {
             faults_begin,
             storms: (0..rng.within(1..5)).map(|_| rng.within(2 * SECOND..12 * SECOND)).collect(),
             has_disaster: false,
+            has_trust: false,
             has_surrenders: false,
             has_small_disks: false,
             merchant_bytes: 0,

@@ -185,6 +185,23 @@ fn three_hundred_seeds_keep_every_promise_on_eight_to_sixteen_nodes() {
 }
 
 #[test]
+fn five_hundred_seeds_keep_every_promise_though_disks_are_trusted() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_TRUST.start;
+    let report = quillmark_sim::run_all(first..first + 500, threads);
+    assert_eq!(report.failures, []);
+    for name in [
+        "disks: rolled back",
+        "faults: power cut",
+        "removals: acknowledged",
+        "trust: a stale word for an old copy",
+        "trust: a waiting node trusted",
+    ] {
+        assert!(report.counts.get(name) > 10, "few seeds reached `{name}`");
+    }
+}
+
+#[test]
 fn five_hundred_seeds_with_payments_keep_the_rules_of_ledger_time_and_balance_their_books() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::SEEDS_WITH_PAYMENTS.start;

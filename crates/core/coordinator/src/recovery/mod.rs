@@ -9,6 +9,7 @@
 //! - `marks` stand in for the answer of a disk that was fenced before the restart.
 //! - A `parting` stands in for those, if a stop could not wait for the fence.
 //! - `destroyed` keeps the operator's word that a disk will never answer.
+//! - An operator's trust in this disk stands in for the answers of absent ones, in one boot.
 
 mod answer;
 mod destroyed;
@@ -58,6 +59,7 @@ pub(crate) struct Recovery {
     verdict: Option<Arc<Verdict>>,
     has_current_map: bool,
     has_stored_parting: bool,
+    has_dropped_parting: bool,
     pub(crate) requester: Requester,
     pub(crate) marks: Marks,
     pub(crate) destroyed: Destroyed,
@@ -77,6 +79,7 @@ impl Recovery {
             verdict: None,
             has_current_map: false,
             has_stored_parting: false,
+            has_dropped_parting: false,
             requester: Requester::new(boot),
             marks: Marks::recover(recovered)?,
             destroyed: Destroyed::recover(recovered, disk)?,
@@ -94,6 +97,20 @@ impl Recovery {
         if self.evidence.has_past && self.evidence.confirmed.is_none() {
             Arc::make_mut(&mut self.evidence).confirmed = Some(version);
         }
+    }
+
+    /// Takes an operator's word that this disk has not gone back in time, if it is about this boot.
+    /// The disks that are running must answer all the same.
+    pub(crate) fn trust(&mut self, boot: BootId, view: &View) {
+        if boot != self.boot {
+            return;
+        }
+        tracing::warn!("an operator says that this disk has not gone back in time");
+        let nodes = view.map().nodes().iter();
+        let disks = nodes.flat_map(|(&node, it)| it.disks().map(move |id| Disk { node, id }));
+        let absent = disks.filter(|disk| view.running_disk(disk.node) != Some(disk.id));
+        let waived: Vec<_> = absent.filter(|&disk| self.evidence.may_waive(disk)).collect();
+        Arc::make_mut(&mut self.evidence).waived.extend(waived);
     }
 
     /// Shuts the `absent` disks out for the rest of this boot, and has that stored.
@@ -215,6 +232,11 @@ impl Recovery {
         outbox: &mut Actions,
     ) {
         self.marks.tend(view.verdict(), monitor, now, outbox);
+        // Every witness has then met this boot, so the parting could only stand in the way of trust.
+        let is_spent = self.evidence.parting.is_some() && view.vouches_for_all();
+        if is_spent && !self.has_parted() && !mem::replace(&mut self.has_dropped_parting, true) {
+            Parting::delete(outbox);
+        }
         self.has_stored_parting =
             self.has_stored_parting || Parting::store(self.boot, view.verdict(), outbox);
         self.ask(self.evidence.disk, now, outbox);

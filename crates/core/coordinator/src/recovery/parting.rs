@@ -60,6 +60,10 @@ impl Parting {
         true
     }
 
+    pub(super) fn delete(outbox: &mut Actions) {
+        outbox.store(Storing::Parting, vec![(KEY.into(), None)]);
+    }
+
     pub(super) fn answer_of(&self, disk: Disk) -> Option<&Arc<Answer>> {
         self.answers.iter().find(|answer| answer.disk == disk)
     }

@@ -38,6 +38,9 @@ pub(super) struct Evidence {
     pub(super) fences: BTreeMap<Disk, MapVersion>,
     /// The operator's word, which the map may not have yet.
     pub(super) destroyed: BTreeSet<Disk>,
+    /// The disks that were absent when an operator said that this one has not gone back in time. It
+    /// is never stored, or an old copy would have it too.
+    pub(super) waived: BTreeSet<Disk>,
     /// The last membership that this disk's replica of the metadata group knows to be committed.
     pub(super) metadata_voters: Option<Membership>,
 }
@@ -71,6 +74,7 @@ impl Evidence {
             parted,
             fences,
             destroyed,
+            waived: BTreeSet::new(),
             metadata_voters,
         }
     }
@@ -96,6 +100,12 @@ impl Evidence {
 
     pub(super) fn witnessed_parting(&self) -> Option<&Parting> {
         self.parting.as_deref().filter(|_| !self.witnesses.is_empty())
+    }
+
+    /// Whether an operator's trust can stand in for the answer of `disk`. A witness must meet every boot
+    /// that speaks, or it would later vouch for an old copy that has the parting.
+    pub(super) fn may_waive(&self, disk: Disk) -> bool {
+        disk != self.disk && self.parting.as_ref().is_none_or(|it| it.answer_of(disk).is_some())
     }
 
     /// This disk's replica, unless it has no past.
@@ -142,6 +152,9 @@ impl Evidence {
             awaited.clear();
         }
         awaited.retain(|&disk| !self.is_excused(map, assignment, disk));
+        // A replica that no other has answered would gain nothing by speaking.
+        let is_alone = || !members().any(|it| it.0 != own && has_answered(&it));
+        awaited.retain(|disk| !self.waived.contains(disk) || is_alone());
 
         // The map may lack a voter. Or it may still list this replica, whose removal was acknowledged.
         let may_be_stale = voters_until > map.version() || changes().any(|it| it.is_voted_out);

@@ -86,6 +86,11 @@ impl Verdict {
         &self.evidence.destroyed
     }
 
+    /// Whether an operator's trust would excuse `disk`, and has yet to.
+    pub(crate) fn could_waive(&self, disk: Disk) -> bool {
+        self.evidence.may_waive(disk) && !self.evidence.waived.contains(&disk)
+    }
+
     /// The disks that this boot has shut out by itself, as it is stopping.
     pub(crate) fn parted(&self) -> &BTreeSet<Disk> {
         &self.evidence.parted

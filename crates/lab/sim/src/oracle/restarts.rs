@@ -5,10 +5,11 @@
 //! 1. It is silent until every other voter has answered this boot, or is destroyed, or has a mark
 //!    whose fence still stood at the start of the boot. A fence that is older than the replica needs no mark.
 //!    A parting does as well, unless the replica has spoken in a boot between that one and this.
+//!    A boot that an operator has trusted needs no particular answer.
 //! 2. It casts no new vote in a term that one of those voters had stored.
 //! 3. It helps elect no log that lacks an entry which was committed before the boot.
 //!
-//! And if the map had dropped it before the boot, it never speaks at all.
+//! And if the map had dropped it before the boot, it never speaks at all, unless it is trusted.
 
 use super::{consensus::Group, maps::Maps};
 use quillmark_model::{BootId, Disk, GroupId, HardState, MapVersion, NodeId, Position, ReplicaId};
@@ -43,6 +44,7 @@ pub(super) struct Boot {
     parting: Option<(BootId, Vec<Disk>)>,
     /// Whether another disk has been at fault since. It may have forgotten who the members are.
     has_company: bool,
+    is_trusted: bool,
     groups: BTreeMap<GroupId, Past>,
 }
 
@@ -62,6 +64,10 @@ impl Restarts {
 
     pub(crate) fn note_fault(&mut self, disk: Disk) {
         self.boots.values_mut().for_each(|boot| boot.has_company |= boot.disk != disk);
+    }
+
+    pub(crate) fn trust(&mut self, node: NodeId) {
+        self.boots.entry(node).and_modify(|boot| boot.is_trusted = true);
     }
 
     pub(super) fn swap_twins(&mut self, node: NodeId) {
@@ -105,7 +111,8 @@ impl Restarts {
         };
         let groups = groups.iter().map(|(&id, group)| (id, past(group))).collect();
         let (id, parting) = (BootId(0), None);
-        self.boots.insert(disk.node, Boot { id, disk, map, marked, parting, has_company, groups });
+        let boot = Boot { id, disk, map, marked, parting, has_company, is_trusted: false, groups };
+        self.boots.insert(disk.node, boot);
     }
 
     /// `node` has begun the boot `id`, on a disk with this `parting`.
@@ -162,7 +169,7 @@ impl Restarts {
             own.version() <= map.version() && !listed.any(|it| it == own)
         };
         assert!(
-            boot.has_company || !boot.map.as_ref().is_some_and(has_dropped),
+            boot.has_company || boot.is_trusted || !boot.map.as_ref().is_some_and(has_dropped),
             "{own:?} spoke in group {id}, though the map had dropped it before it restarted"
         );
         self.spoken.insert((id, own, boot.id));
@@ -181,6 +188,7 @@ impl Restarts {
                 matches!(state, Some(DiskState::Fenced(it)) if it <= own.version());
             if !(may_be_unknown
                 || came_after_fence
+                || boot.is_trusted
                 || boot.marked.contains(&disk)
                 || parting.is_some_and(|(_, absent)| absent.contains(&disk))
                 || self.destroyed.contains(&disk))

@@ -26,6 +26,7 @@ mod silences;
 mod slow_disks;
 mod space;
 mod surveys;
+mod trust;
 mod twins;
 mod upgrades;
 mod zones;

@@ -10,8 +10,8 @@ use crate::{
 };
 use quillmark_model::{Body, GroupId, NodeId, Urgency};
 
-const STOPPED: NodeId = 7;
-const DEAD: NodeId = 1;
+pub(super) const STOPPED: NodeId = 7;
+pub(super) const DEAD: NodeId = 1;
 
 impl Simulation {
     fn set_all_syncs(&mut self, sync: Micros, until: Micros) {
@@ -19,7 +19,7 @@ impl Simulation {
     }
 
     /// Returns the disk as that stop leaves it, a group of the two nodes, and its third member.
-    fn part(&mut self) -> (Disk, GroupId, NodeId) {
+    pub(super) fn part(&mut self) -> (Disk, GroupId, NodeId) {
         let group = self.group_where(|nodes| nodes.contains(&STOPPED) && nodes.contains(&DEAD));
         let witness = self.nodes_of(group).into_iter().find(|it| ![STOPPED, DEAD].contains(it));
         self.set_all_syncs(700 * MILLISECOND, Micros::MAX);

@@ -37,4 +37,6 @@ pub(crate) struct Rescue {
     pub(crate) has_acted: bool,
     /// Every disk that was ever at fault, with each group that it had.
     pub(crate) blamed: Vec<(GroupId, Disk)>,
+    /// The disks that were put back or cloned, and have not been seen to recover since.
+    pub(crate) gone_back: Vec<Disk>,
 }

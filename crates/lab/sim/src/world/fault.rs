@@ -5,6 +5,10 @@ pub(crate) enum Fault {
     Crash,
     CrashSeveral,
     CrashAll,
+    /// A crash of all, which one node may not return from.
+    PowerCut,
+    /// The operator's word about a disk, at any moment.
+    Trust,
     Terminate,
     Pause,
     Isolate,
@@ -90,6 +94,8 @@ impl Fault {
             Fault::Crash => "faults: crash of one",
             Fault::CrashSeveral => "faults: crash of several",
             Fault::CrashAll => "faults: crash of all",
+            Fault::PowerCut => "faults: power cut",
+            Fault::Trust => "faults: attempt to trust a disk",
             Fault::Terminate => "faults: SIGTERM",
             Fault::Pause => "faults: pause",
             Fault::Isolate | Fault::Split => "faults: full partition",

@@ -1,0 +1,49 @@
+//! Power cuts from which some node does not return, and `quillmark cluster trust-disks`.
+
+use crate::{
+    event_queue::{MILLISECOND, SECOND},
+    simulation::Simulation,
+    world::{Event, Fault},
+};
+use quillmark_coordinator::Event as Control;
+use quillmark_model::NodeId;
+
+impl Simulation {
+    /// Every node loses its power, and `late` may stay away. The word reaches the others at any moment.
+    pub(crate) fn cut_power(&mut self, late: NodeId) {
+        self.begin_some_absence(late);
+        for node in self.nodes().filter(|&node| node != late) {
+            if self.is_awake(node) {
+                self.crash(node);
+                let start = self.rng.duration(MILLISECOND..300 * MILLISECOND);
+                let word = start + self.rng.within(0..2 * SECOND);
+                self.event_queue.after(start, Event::Start(node));
+                self.event_queue.after(word, Event::Fault(Fault::Trust, node));
+            }
+        }
+    }
+
+    pub(crate) fn trust_disks(&mut self) {
+        self.nodes().for_each(|node| self.trust_disk(node));
+    }
+
+    /// Gives `node` the word, if it is true. An old copy gets one that was meant for an earlier boot.
+    pub(crate) fn trust_disk(&mut self, node: NodeId) {
+        let Some(disk) = self.mounted(node).filter(|_| self.is_awake(node)) else { return };
+        let mut boot = self.process(node).boot;
+        self.review_accidents();
+        if self.speaks_everywhere(node) && !self.accidents.values().any(|&it| it == disk) {
+            self.rescue.gone_back.retain(|&it| it != disk);
+        }
+        if self.rescue.gone_back.contains(&disk) {
+            self.counts.note("trust: a stale word for an old copy");
+            boot.0 -= 1;
+        } else {
+            trace!(self, "node {node} is trusted");
+            let is_waiting = !self.speaks_everywhere(node);
+            self.counts.add("trust: a waiting node trusted", u64::from(is_waiting));
+            self.oracle.restarts.trust(node);
+        }
+        self.tell(node, Control::Trust(boot));
+    }
+}
