@@ -80,7 +80,7 @@ impl Standstill {
     }
 }
 
-fn explain(health: &ClusterHealth) -> String {
+pub(super) fn explain(health: &ClusterHealth) -> String {
     let lines = [Verdict::summary(health)].into_iter().chain(Verdict::details(health));
     lines.collect::<Vec<_>>().join(". ")
 }

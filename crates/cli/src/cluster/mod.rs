@@ -7,6 +7,7 @@ mod mend;
 mod reach;
 mod recover;
 mod shelf;
+mod trust;
 mod upgrade;
 
 use crate::{confirm::confirm, target::Target};
@@ -45,6 +46,18 @@ enum Action {
     PauseRebalancer,
     /// Undo pause-rebalancer
     ResumeRebalancer,
+    /// Serve without the absent disks, on your word that no running disk has gone back in time
+    ///
+    /// The absent disks may still return. If a running disk was restored or cloned, or has lost what it
+    /// had synced, acknowledged writes may be lost.
+    TrustDisks {
+        // Gains use from a script; there is nothing to measure. Off because a false word can lose
+        // acknowledged writes. Turn it on only once a person knows the disks' past, and never on a
+        // timer: journal/83-trusted-disks.md.
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
     /// Declare a node's absent disk gone for good, so that no group waits for it
     ///
     /// That disk can never return. If another disk has meanwhile lost a write that only the two of
@@ -106,6 +119,7 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Action::PauseRebalancer => (Some(Change::PauseRebalancer(true)), None),
         Action::ResumeRebalancer => (Some(Change::PauseRebalancer(false)), None),
         Action::Destroyed(arguments) => return destroyed::run(arguments, &target).await,
+        Action::TrustDisks { yes } => return trust::run(yes, no_wait, &target).await,
         Action::Recover { yes, without_metadata } => {
             return recover::run(yes, without_metadata, &target).await;
         }

@@ -81,6 +81,7 @@ mod startup;
 mod stuck_file;
 mod surrender;
 mod transfers;
+mod trust;
 mod upgrades;
 mod wrong_values;
 mod zones;

@@ -1,8 +1,8 @@
 //! `Admin.Change`: an operator's edit to the map.
 
 use crate::Node;
-use quillmark_coordinator::objection_to_destroying;
-use quillmark_model::{Disk, DiskId};
+use quillmark_coordinator::{Event, objection_to_destroying};
+use quillmark_model::{BootId, Disk, DiskId};
 use quillmark_placement::{Change, Command, CommandId, Refused, holder_at};
 use quillmark_proto::{
     ChangeReply, ChangeRequest, DiskName, Reservation, change_request::Change as Asked,
@@ -26,6 +26,7 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         Asked::Reserve(Reservation { node, client_address, peer_address }) => {
             Command::Reserve(node, holder_at(&client_address, &peer_address))
         }
+        Asked::TrustBoot(boot) => return trust(node, BootId(boot)),
         Asked::Destroyed(DiskName { node: owner, id }) => {
             let disk = Disk { node: owner, id: DiskId(id) };
             if !is_checked && !node.view.load().as_ref().is_some_and(|view| view.can_judge(disk)) {
@@ -47,4 +48,13 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         _ => Status::failed_precondition(refused.to_string()),
     })?;
     Ok(ChangeReply { map_version: committed.version })
+}
+
+fn trust(node: &Node, boot: BootId) -> Result<ChangeReply, Status> {
+    if boot != node.boot {
+        return Err(Status::failed_precondition("this node has restarted since it was inspected"));
+    }
+    let view = node.view.load_full().ok_or_else(|| Status::unavailable("this node is starting"))?;
+    node.control.tell(Event::Trust(boot));
+    Ok(ChangeReply { map_version: view.map().version() })
 }

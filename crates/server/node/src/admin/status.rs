@@ -136,6 +136,7 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
     let own = Inspection {
         id: node.settings.id,
         disk: node.disk.0,
+        boot: node.boot.0,
         oldest_version: node.settings.versions.oldest.into(),
         newest_version: node.settings.versions.newest.into(),
         listed_addresses: node.settings.cluster.nodes.iter().map(|it| it.client.clone()).collect(),
