@@ -38,7 +38,7 @@ pub(super) fn large() -> Vec<Vec<Check>> {
             &[],
         ),
         check("trust, a parting and twins", Model { twins: true, restarts: 2, ..PARTING }, &[]),
-        check("trust, a fence and twins", Model { twins: true, restarts: 2, ..FENCE }, &[]),
+        check("trust, a fence and twins", Model { twins: true, ..FENCE }, &[]),
         check(
             "trust, a fence and two backups restored",
             Model { laggards: ONLY_C, rollbacks: &[ONLY_B, ONLY_B], ..FENCE },
