@@ -32,7 +32,13 @@ impl Simulation {
         let Some(disk) = self.mounted(node).filter(|_| self.is_awake(node)) else { return };
         let mut boot = self.process(node).boot;
         self.review_accidents();
-        if self.speaks_everywhere(node) && !self.accidents.values().any(|&it| it == disk) {
+        // With an older map it may still have a replica that was dropped before it had caught up.
+        let version = self.process(node).view.as_ref().map(|view| view.map().version());
+        let has_latest_map = version == self.oracle.maps.latest().map(|map| map.version());
+        if has_latest_map
+            && self.speaks_everywhere(node)
+            && !self.accidents.values().any(|&it| it == disk)
+        {
             self.rescue.gone_back.retain(|&it| it != disk);
         }
         if self.rescue.gone_back.contains(&disk) {

@@ -44,7 +44,17 @@ pub(super) fn large() -> Vec<Vec<Check>> {
             Model { laggards: ONLY_C, rollbacks: &[ONLY_B, ONLY_B], ..FENCE },
             &[],
         ),
-        check("trust, a move", Model { rollbacks: &[ALL], ..MOVING }, &[(TrustOldCopy, Revived)]),
+        check("trust, a move", Model { restarts: 2, ..MOVING }, &[]),
+        check(
+            "trust, a leaver that goes back",
+            Model { restartable: ONLY_A, rollbacks: &[ONLY_A], ..MOVING },
+            &[(TrustOldCopy, Revived)],
+        ),
+        check(
+            "trust, a move whose leader goes back",
+            Model { restartable: ONLY_C, rollbacks: &[ONLY_B], ..MOVING },
+            &[],
+        ),
         check(
             "trust, a move of the metadata group",
             Model { is_metadata: true, checks_progress: true, ..MOVING },

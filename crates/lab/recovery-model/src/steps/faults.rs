@@ -111,8 +111,16 @@ pub(super) fn boot(model: &Model, s: &mut State, disk: usize, mut found: Disk) {
 pub(super) fn settle(model: &Model, s: &mut State) {
     settle_group(model, s);
     if s.gone_back != 0 && !model.twins {
-        s.gone_back &= s.at_fault | those(|disk| s.members[disk].silent);
+        s.gone_back &= s.at_fault | !recovered(model, s);
     }
+}
+
+fn recovered(model: &Model, s: &State) -> Set {
+    those(|disk| {
+        let me = &s.members[disk];
+        let has_stored_term = me.term == me.disk.term || model.is(OverUnstored);
+        !me.silent && !me.is_below_floor() && has_stored_term
+    })
 }
 
 fn settle_group(model: &Model, s: &mut State) {
@@ -120,11 +128,7 @@ fn settle_group(model: &Model, s: &mut State) {
         return;
     }
     let group = s.metadata.latest().listed();
-    let recovered = those(|disk| {
-        let me = &s.members[disk];
-        let has_stored_term = me.term == me.disk.term || model.is(OverUnstored);
-        !me.silent && !me.is_below_floor() && has_stored_term
-    });
+    let recovered = recovered(model, s);
     if model.is(OverAlone) {
         s.at_fault &= group & !recovered;
     } else if group & !recovered == 0 {
