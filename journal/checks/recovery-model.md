@@ -151,6 +151,10 @@ The rule holds in all of them. The largest, in which the leaver is cloned, has 3
 Only one disk parts, and from one other at a time. The searches with a move have one term and no writes, so their only entries are the changes of membership.
 With a move, any disk may restart, or any go back, but only the one that parts does both. With fences, only that one is at fault. Searches without those limits, or with laggards besides, ran out of 14 GB. They had found nothing by then.
 
+## Trusted disks
+
+`checks/trust.rs` adds the operator's word that a running disk has not gone back in time. [Entry 83](../83-trusted-disks.md) has its controls and results.
+
 ## Options
 
 - **A search of our own, or Stateright.** The first model was already written as plain states and steps. `Stranded` needs a second search
