@@ -75,6 +75,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 61. [Small frames](61-small-frames.md). The gateway drives h2 itself, so that it can join them and still hold a client back.
 62. [The wave on 16 cores](62-wave-on-16-cores.md). The pollers wait for cores, and no setting that was tried cures it.
 63. [Full groups on RocksDB](63-full-groups-on-rocksdb.md). Balances are loaded, workers never wait for its mutex, and a sparse removal lingers.
+64. [The steady path](64-steady-path.md). A second Raft under the one member, compared with the library at each step.
+65. [The poller's round](65-the-pollers-round.md). Latency is six rounds and a sync, and no hand-off made them shorter.
 67. [The ledger on borrowed bytes](67-ledger-on-borrowed-bytes.md). A draft reads its entry in place, and takes little over a third of the instructions.
 68. [History](68-history.md). Pages of changes that settle behind intents, with each long value stored once.
 69. [Whole drafts](69-whole-drafts.md). The write buffer appends a draft under one lock, and never makes the poller wait.
@@ -87,6 +89,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 76. [RocksDB or segments](76-rocksdb-or-segments.md). The rule for choosing, the targets for full groups, and why RocksDB stays.
 77. [A follower sends the snapshot](77-followers-send.md). The leader picks the least stressed voter, and goes on to the next if that fails.
 78. [What a move costs](78-cost-of-a-move.md). Fewer switches of threads, a cheaper search of the map, no redirects, and no bursts.
+79. [Transactions, and where they wait](79-transactions.md). One manager for each node, which repeats no step, and locks that hold totals.
+80. [Payments in the simulator](80-payments-in-the-simulator.md). The API's rules as the oracle, and 29 planted mistakes.
 81. [Unadopted copies](81-unadopted-copies.md). One is passed on only once a second has confirmed it, and a map is held to its stated sum.
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 83. [Trusted disks](83-trusted-disks.md). An operator's word lets one boot do without the absent disks, but never without the witness of a parting.
