@@ -93,6 +93,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 80. [Payments in the simulator](80-payments-in-the-simulator.md). The API's rules as the oracle, and 29 planted mistakes.
 81. [Unadopted copies](81-unadopted-copies.md). One is passed on only once a second has confirmed it, and a map is held to its stated sum.
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
+83. [Trusted disks](83-trusted-disks.md). An operator's word lets one boot do without the absent disks, but never without the witness of a parting.
 
 ## Checks
 

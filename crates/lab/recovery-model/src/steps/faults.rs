@@ -71,6 +71,7 @@ impl Fault {
                 let backup = mem::take(&mut s.backups[s.rollbacks as usize]);
                 s.rollbacks += 1;
                 s.at_fault |= backup.of;
+                s.gone_back |= backup.of & model.trustable;
                 boot(model, s, backup.of.trailing_zeros() as usize, backup.disk);
             }
             Fault::Destroy(disk) => {
@@ -108,15 +109,26 @@ pub(super) fn boot(model: &Model, s: &mut State, disk: usize, mut found: Disk) {
 
 /// Ends the faults that are over.
 pub(super) fn settle(model: &Model, s: &mut State) {
+    settle_group(model, s);
+    if s.gone_back != 0 && !model.twins {
+        s.gone_back &= s.at_fault | !recovered(model, s);
+    }
+}
+
+fn recovered(model: &Model, s: &State) -> Set {
+    those(|disk| {
+        let me = &s.members[disk];
+        let has_stored_term = me.term == me.disk.term || model.is(OverUnstored);
+        !me.silent && !me.is_below_floor() && has_stored_term
+    })
+}
+
+fn settle_group(model: &Model, s: &mut State) {
     if s.at_fault == 0 {
         return;
     }
     let group = s.metadata.latest().listed();
-    let recovered = those(|disk| {
-        let me = &s.members[disk];
-        let has_stored_term = me.term == me.disk.term || model.is(OverUnstored);
-        !me.silent && !me.is_below_floor() && has_stored_term
-    });
+    let recovered = recovered(model, s);
     if model.is(OverAlone) {
         s.at_fault &= group & !recovered;
     } else if group & !recovered == 0 {
