@@ -40,6 +40,12 @@ pub(crate) struct Flags {
     /// alone gets twice this [default: as much as does not slow quiet requests]
     #[arg(long, value_name = "MB/S", value_parser = clap::value_parser!(u32).range(1..))]
     hot_bandwidth: Option<u32>,
+    // Gains a node that stays under the load which it was given. Off because hot groups that share a node
+    // get a fraction of what they could. Turn it on to measure one node, as the storm does:
+    // journal/84-leaders.md.
+    /// Neither hand hot groups to other nodes for the sake of load, nor take theirs
+    #[arg(long)]
+    keep_hot_groups: bool,
     /// How long a node may be down before its replicas are rebuilt elsewhere
     #[arg(long, default_value = "5m", value_parser = crate::duration::parse)]
     repair_after: Duration,
@@ -119,6 +125,7 @@ fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
         memory,
         spool_bytes: flags.spool_size.map(|size| size.as_u64()),
         hot_bytes_per_second: flags.hot_bandwidth.map(|it| u64::from(it) * 1_000_000),
+        keeps_hot_groups: flags.keep_hot_groups,
         repair_after: flags.repair_after,
         scrub_every: flags.scrub_every,
         adopts_late: flags.inject_late_adoption,

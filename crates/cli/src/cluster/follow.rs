@@ -7,7 +7,7 @@ use crate::{
     target::{Supplanted, Target},
 };
 use anyhow::{Context, Result, ensure};
-use futures::future::select_ok;
+use futures::future::{select_ok, try_join_all};
 use quillmark_client::{Client, NodeConnection};
 use quillmark_health::Verdict;
 use quillmark_proto::{
@@ -30,6 +30,8 @@ pub(super) enum Goal {
     Drained(u32),
     Resumed(u32),
     Retired(u32),
+    /// Every node that can lead has the groups that prefer it.
+    Led,
     Settled,
 }
 
@@ -184,6 +186,11 @@ impl Goal {
                 let leaders = status(target, client, node).await?.leaders;
                 (wanted.saturating_sub(leaders), format!("node {node} leads {leaders} groups"))
             }
+            Goal::Led => {
+                let remaining =
+                    cluster.groups_unranked + leaders_awaited(target, client, &cluster).await?;
+                (remaining, format!("{remaining} groups have yet to change their leader"))
+            }
             Goal::Retired(node) => {
                 let NodeView { standing, replicas, replicas_leaving, .. } =
                     view_of(&cluster, node)?;
@@ -198,6 +205,18 @@ impl Goal {
         };
         Ok(Distance { remaining, description })
     }
+}
+
+/// How many leaderships the nodes that can lead still lack, by the map.
+async fn leaders_awaited(target: &Target, client: &Client, cluster: &Inspection) -> Result<u64> {
+    let can_lead = |it: &&NodeView| {
+        it.standing == "active" && ["healthy", "unknown"].contains(&it.health.as_str())
+    };
+    let shortfall = async |node: &NodeView| {
+        anyhow::Ok(node.leaders.saturating_sub(status(target, client, node.id).await?.leaders))
+    };
+    let nodes = cluster.nodes.iter().filter(can_lead).filter(|it| it.leaders > 0);
+    Ok(try_join_all(nodes.map(shortfall)).await?.into_iter().sum())
 }
 
 /// The view of the quickest of a few nodes that are up to date.

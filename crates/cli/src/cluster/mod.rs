@@ -14,7 +14,7 @@ use anyhow::Result;
 use follow::{Goal, follow};
 use quillmark_model::ReplicaId;
 use quillmark_proto::{
-    ChangeRequest, CondemnRequest, change_request::Change, condemn_request::Step,
+    ChangeRequest, CondemnRequest, LeaderZones, change_request::Change, condemn_request::Step,
 };
 
 #[derive(clap::Args)]
@@ -45,6 +45,17 @@ enum Action {
     PauseRebalancer,
     /// Undo pause-rebalancer
     ResumeRebalancer,
+    /// Have the groups led from these zones, such as those near the clients
+    ///
+    /// Other zones still lead a group while these cannot.
+    PreferLeaders {
+        /// They replace any that were named before
+        #[arg(value_name = "ZONE", required_unless_present = "anywhere")]
+        zones: Vec<String>,
+        /// Prefer no zone, and even the leaders out again
+        #[arg(long, conflicts_with = "zones")]
+        anywhere: bool,
+    },
     /// Declare a node's absent disk gone for good, so that no group waits for it
     ///
     /// That disk can never return. If another disk has meanwhile lost a write that only the two of
@@ -105,6 +116,9 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         }
         Action::PauseRebalancer => (Some(Change::PauseRebalancer(true)), None),
         Action::ResumeRebalancer => (Some(Change::PauseRebalancer(false)), None),
+        Action::PreferLeaders { zones, anywhere } => {
+            (Some(Change::PreferLeaders(LeaderZones { zones })), (!anywhere).then_some(Goal::Led))
+        }
         Action::Destroyed(arguments) => return destroyed::run(arguments, &target).await,
         Action::Recover { yes, without_metadata } => {
             return recover::run(yes, without_metadata, &target).await;

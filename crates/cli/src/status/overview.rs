@@ -24,6 +24,7 @@ pub(super) struct Overview {
     pub(super) cluster_version: u32,
     pub(super) groups_moving: u64,
     pub(super) rebalancer_paused: bool,
+    pub(super) leader_zones: Vec<String>,
     pub(super) metadata: Vec<u32>,
     pub(super) nodes: Vec<Node>,
     pub(super) hottest: Vec<HotSpot>,
@@ -110,6 +111,7 @@ pub(super) async fn survey(target: &Target, client: &Client) -> Overview {
         nodes: map.nodes().iter().zip(&samples).map(node).collect(),
         hottest: hottest(&answered),
         metadata: newest.metadata,
+        leader_zones: newest.leader_zones,
     }
 }
 

@@ -47,6 +47,10 @@ impl Display for Overview {
             self.map_version,
             list(&self.metadata)
         )?;
+        if !self.leader_zones.is_empty() {
+            let zones: Vec<_> = self.leader_zones.iter().map(|it| format!("{it:?}")).collect();
+            writeln!(out, "Leaders prefer zone {}.", zones.join(" or "))?;
+        }
         writeln!(out, "{}\n", versions(self))?;
         writeln!(out, "{}\n", table(&NODE_COLUMNS, self.nodes.iter().map(node_row)))?;
         if !self.hottest.is_empty() {

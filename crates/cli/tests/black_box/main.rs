@@ -43,6 +43,7 @@ mod interim_disks;
 mod laggards;
 mod lanes;
 mod last_sound_copy;
+mod leaders;
 mod ledger;
 mod listing;
 mod lost_metadata;

@@ -30,7 +30,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::{Duty, Gate, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, Disk, METADATA_GROUP, Moment, NodeId, World};
-use quillmark_placement::{Command, CommandClock, Refused, Swings};
+use quillmark_placement::{Command, CommandClock, HeatGauge, Refused, Swings};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A node's control plane. After each [`handle`](Self::handle), and after
@@ -44,6 +44,7 @@ pub struct Coordinator {
     unix_micros: u64,
     command_clock: CommandClock,
     swings: Swings,
+    heat_gauge: HeatGauge,
     outbox: Actions,
     monitor: Monitor,
     boots: Boots,
@@ -104,6 +105,7 @@ impl Coordinator {
             unix_micros: 0,
             command_clock: CommandClock::default(),
             swings: Swings::default(),
+            heat_gauge: HeatGauge::default(),
             outbox,
             recovery: Recovery::new((disk, boot), has_past, &recovered)?,
             responder: Responder::default(),
@@ -225,6 +227,7 @@ impl Coordinator {
             Event::Stored(token) => self.stored(token),
             Event::Disk(report) => self.monitor.observe_disk(report),
             Event::Space(space) => self.observe_space(space),
+            Event::HotWork(work) => self.observe_hot_work(work),
             Event::Init(cluster) => {
                 self.unbootstrapped.iter_mut().for_each(|it| it.init(cluster, self.now));
             }

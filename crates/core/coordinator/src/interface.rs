@@ -57,6 +57,9 @@ pub enum Event {
     Disk(DiskReport),
     /// What the disk holds. Give it before each tick, once there is a view.
     Space(Space),
+    /// How long each hot group has booked their bandwidth for since the last such event. Give it before each
+    /// tick. A node that never does is left out when hot groups are spread.
+    HotWork(Vec<(GroupId, Duration)>),
     /// An [`Action::Store`] is durable.
     Stored(u64),
     /// A local leader has completed the move of `epoch`.

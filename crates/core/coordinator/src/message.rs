@@ -9,7 +9,7 @@ use quillmark_liveness::{Heartbeat, Probation};
 use quillmark_model::{
     BootId, ClusterId, Disk, DiskId, GroupId, Horizon, MapVersion, NodeId, Versions,
 };
-use quillmark_placement::{Command, Delta, Head, Location, Outcome, Refused, Space, Sum};
+use quillmark_placement::{Command, Delta, Head, Heat, Location, Outcome, Refused, Space, Sum};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -100,6 +100,9 @@ pub(crate) enum Body {
     /// The sender leads the metadata group, and may have replicas to place.
     AskSpace,
     Space(Space),
+    /// The sender leads the metadata group, and may have a hot group for the receiver to lead.
+    AskHeat,
+    Heat(Heat),
 }
 
 /// A metadata request or a verdict, on its way through other nodes.
@@ -147,6 +150,8 @@ pub(crate) enum MetadataRequest {
     /// The sender's disk is filling up. It is repeated for as long as that lasts.
     Filling(Space),
     Needs(Needs),
+    /// The sender leads hot groups. It is repeated for as long as that lasts.
+    Hot(Heat),
 }
 
 /// A node's report on its missing neighbours.

@@ -1,6 +1,6 @@
 //! What can be asked of the map, and the possible answers.
 
-use crate::{CommandId, Holder, Location, Map, NodeState, Space};
+use crate::{CommandId, Heat, Holder, Location, Map, NodeState, Space};
 use quillmark_model::{
     ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId, Versions,
 };
@@ -26,6 +26,8 @@ pub struct Conditions {
     pub spaces: BTreeMap<NodeId, Space>,
     /// The nodes that are about to say it. The rebalancer waits for them.
     pub unheard: BTreeSet<NodeId>,
+    /// What the nodes have lately said of their hot groups. One that has said nothing is given none.
+    pub heats: BTreeMap<NodeId, Heat>,
     /// What nodes have lately said that they can run.
     pub versions: BTreeMap<NodeId, Versions>,
     /// The time, by a [`CommandClock`](crate::CommandClock).
@@ -88,7 +90,7 @@ pub enum Command {
 }
 
 /// What an operator can ask for, besides a move.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Prepares a node to be stopped for a while.
     Drain(NodeId),
@@ -100,6 +102,8 @@ pub enum Change {
     PauseRebalancer(bool),
     /// Raises the cluster's version to this, if every node can follow. It never lowers it.
     Upgrade(ClusterVersion),
+    /// Has the groups led from these zones, or from all alike if none is named.
+    PreferLeaders(Vec<String>),
 }
 
 impl From<Change> for Command {
@@ -201,6 +205,8 @@ pub enum Refused {
     IdTaken(NodeId),
     #[error("node {node} is down, or has not said that it can run version {version}")]
     CannotFollow { node: NodeId, version: ClusterVersion },
+    #[error("no node is in zone {0:?}")]
+    UnknownZone(String),
 }
 
 impl Refused {

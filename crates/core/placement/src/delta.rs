@@ -1,10 +1,8 @@
 //! The difference between two consecutive versions of the map.
 
 use crate::{
-    CommandId, Invalid, Map, NodeRecord, Span, Sum,
-    invalid::require,
-    map::{Rebalancer, RecentCommand},
-    span::Pins,
+    CommandId, Invalid, Map, NodeRecord, Span, Sum, invalid::require, map::RecentCommand,
+    rebalancer::Rebalancer, span::Pins,
 };
 use quillmark_model::{Assignment, ClusterVersion, GroupId, MapVersion, NodeId};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -75,7 +73,7 @@ impl Delta {
             placements: Vec::new(),
             runs: Vec::new(),
             metadata: (new.metadata != old.metadata).then(|| new.metadata.clone()),
-            rebalancer: new.rebalancer,
+            rebalancer: new.rebalancer.clone(),
             commands: changed_entries(&old.recent_commands, &new.recent_commands),
             cluster_version: Some(new.cluster_version).filter(|&it| it != old.cluster_version),
             sum: None,
@@ -157,7 +155,8 @@ impl Map {
         if delta.version != self.version + 1 {
             return Err(Invalid::OutOfOrder { map: self.version, delta: delta.version });
         }
-        let mut next = Map { version: delta.version, rebalancer: delta.rebalancer, ..self.clone() };
+        let mut next =
+            Map { version: delta.version, rebalancer: delta.rebalancer.clone(), ..self.clone() };
         next.validate_version()?;
         if let Some(version) = delta.cluster_version {
             require(version > self.cluster_version(), Invalid::ClusterVersion)?;

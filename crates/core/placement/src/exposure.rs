@@ -56,10 +56,15 @@ impl Map {
         unrepaired
     }
 
-    /// What suggests that the zone of a node which is meant to stay is missing or misspelt.
+    /// What suggests that the zone of a node which is meant to stay is missing or misspelt, or a leader zone is gone.
     pub fn zone_warnings(&self) -> Vec<String> {
         let members = self.nodes.iter().filter(|(_, record)| !record.is_outgoing());
-        zone_warnings(members.map(|(&node, record)| (node, record.location.zone.as_deref())))
+        let mut warnings =
+            zone_warnings(members.map(|(&node, record)| (node, record.location.zone.as_deref())));
+        let empty = self.leader_zones().iter().filter(|it| self.staying_in(it).next().is_none());
+        warnings
+            .extend(empty.map(|it| format!("Leaders prefer zone {it:?}, which has no node left")));
+        warnings
     }
 
     /// How many zones a group can be in, on the nodes that stay.

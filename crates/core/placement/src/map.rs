@@ -1,7 +1,8 @@
 //! The map, and the questions that it answers.
 
 use crate::{
-    DiskState, Load, NodeRecord, Span, Sum, bootstrap_record::BootstrapRecord, spans::Spans,
+    DiskState, Load, NodeRecord, Span, Sum, bootstrap_record::BootstrapRecord,
+    rebalancer::Rebalancer, spans::Spans,
 };
 use quillmark_model::{
     Assignment, ClusterId, ClusterVersion, Disk, GroupId, METADATA_GROUP, MapVersion, NodeId,
@@ -33,13 +34,6 @@ pub struct Map {
     /// The running sum of all but the spans.
     #[serde(skip)]
     pub(crate) head_sum: Sum,
-}
-
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Rebalancer {
-    pub(crate) paused: bool,
-    /// Set when a node joins, leaves or changes its zone, and cleared once the consequences are dealt with.
-    pub(crate) has_work: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use crate::{
     CommandId, MAX_GROUPS_PER_COMMAND, NodeState, Refused, Removal, Span,
     census::is_arriving,
     draft::{Draft, wanted_on},
+    leader_zones::Favoured,
     quorum::wants_majority,
     survey::{Survey, others, trio},
 };
@@ -210,9 +211,11 @@ impl Draft<'_> {
             self.map.metadata = finished(&self.map.metadata);
             self.mend_metadata();
         }
+        let favoured = Favoured::of(&self.map);
         let edit = |group| {
             let Span { assignment, pins, .. } = self.span_of(group);
-            Span { groups: group..group + 1, assignment: finished(assignment), pins: pins.clone() }
+            let assignment = favoured.rank(finished(assignment));
+            Span { groups: group..group + 1, assignment, pins: pins.clone() }
         };
         self.overwrite(groups.into_iter().map(edit).collect());
         Ok(())

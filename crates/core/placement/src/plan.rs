@@ -56,6 +56,7 @@ impl Draft<'_> {
                     Change::Retire(node) => self.retire(node)?,
                     Change::PauseRebalancer(paused) => self.map.rebalancer.paused = paused,
                     Change::Upgrade(version) => self.upgrade(version)?,
+                    Change::PreferLeaders(ref zones) => self.prefer_leaders(zones)?,
                 }
                 self.remember(*id)?;
             }

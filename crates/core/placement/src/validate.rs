@@ -11,7 +11,8 @@ pub(crate) const NODE_ID_LIMIT: NodeId = 1 << 20;
 const VERSION_LIMIT: MapVersion = 1 << 43;
 /// Keeps all arithmetic on counts of replicas far from overflow.
 pub(crate) const MAX_GROUPS: u64 = 1 << 48;
-const MAX_NAME_BYTES: usize = 300;
+/// The longest that an address, or the name of a zone, may be.
+pub const MAX_NAME_BYTES: usize = 300;
 
 pub(crate) fn is_admissible(node: NodeId, location: &Location) -> bool {
     let mut names = [&location.client, &location.peer].into_iter().chain(&location.zone);

@@ -1,7 +1,7 @@
 //! What all the replicas of a node share: memory, room on the disk, bandwidth for hot groups, and
 //! time for background tasks.
 
-use crate::headroom::Headroom;
+use crate::{Bookings, headroom::Headroom};
 use quillmark_model::{GroupId, Moment, Strain};
 use quillmark_transactions::Clock;
 use std::{
@@ -145,6 +145,8 @@ pub struct Budget {
     hot_withheld: AtomicI64,
     hot_work: RateLimiter,
     hot_micros: AtomicU64,
+    /// Which groups the hot work was for.
+    pub bookings: Bookings,
     /// The last group to book a large slot.
     last_heavy_group: AtomicU64,
     /// When it took over from another.
@@ -315,13 +317,16 @@ impl Budget {
     /// no other gets up to twice the rate, which is the first thing that a lower share takes away.
     pub(crate) fn book(&self, group: GroupId, bytes: usize, now: Moment) -> Moment {
         let mut share = (1000 - self.hot_withheld.load(Relaxed)) as u64;
+        let micros_at =
+            |share| bytes as u64 * 1_000_000_000 / (self.limits.hot_bytes_per_second * share);
+        self.bookings.add(group, micros_at(share));
         if self.last_heavy_group.load(Relaxed) == group {
             share = share.max(2 * share * share.min(1000) / 1000);
         } else if bytes >= Self::LARGE_SLOT_BYTES {
             self.last_heavy_group.store(group, Relaxed);
             self.last_heavy_change.store(now.0, Relaxed);
         }
-        let micros = bytes as u64 * 1_000_000_000 / (self.limits.hot_bytes_per_second * share);
+        let micros = micros_at(share);
         self.hot_micros.fetch_add(micros, Relaxed);
         let earliest = Moment(now.0.saturating_sub(Self::SLACK_MICROS));
         let latest = now + Self::MAX_HOT_BACKLOG;

@@ -9,6 +9,7 @@
 //! Every ticket that goes in comes out exactly once, with a reply.
 
 mod apply;
+mod bookings;
 mod budget;
 mod consensus;
 mod headroom;
@@ -22,6 +23,7 @@ mod turn;
 mod writes;
 
 pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
+pub use bookings::Bookings;
 pub use budget::{Budget, Limits};
 pub use consensus::{Path, is_loadable, memory_of};
 pub use replica::{Replica, Visit, redirect};

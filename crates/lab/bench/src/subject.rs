@@ -106,6 +106,7 @@ impl Subject {
 
     async fn launch(scenario: &mut Scenario, options: Options, setup: &Setup) -> Result<Subject> {
         let limits = limit_memory(scenario, &options.binary).await?;
+        keep_hot_groups(scenario, &options.binary).await?;
         let mut cluster = LocalCluster::start(Options {
             node_arguments: scenario.cluster.node_args.clone(),
             proxied: scenario.has_event(Event::CutOff),
@@ -290,13 +291,29 @@ async fn limit_memory(scenario: &mut Scenario, binary: &Path) -> Result<Option<M
     let Some(mib) = shape.memory_mib else { return Ok(None) };
     let limits = MemoryLimits::create(shape.nodes, mib)
         .map_err(|error| Unfit(format!("the nodes' memory cannot be limited here: {error:#}")))?;
-    let help = Command::new(binary).args(["node", "--help"]).output().await?.stdout;
-    let has_flag = String::from_utf8_lossy(&help).contains("--memory ");
+    let has_flag = has_flag(binary, "--memory").await?;
     if has_flag && !shape.node_args.iter().any(|flag| flag.starts_with("--memory=")) {
         shape.node_args.push(format!("--memory={mib}MiB"));
     }
     scenario.notes.push(format!("each node has {mib} MiB of memory, page cache included"));
     Ok(Some(limits))
+}
+
+/// Has the groups that the scenario wants led by the stressed node stay there.
+async fn keep_hot_groups(scenario: &mut Scenario, binary: &Path) -> Result<()> {
+    const FLAG: &str = "--keep-hot-groups";
+    let is_wanted = scenario.sets.values().any(|set| set.led_by_stressed);
+    let flags = &mut scenario.cluster.node_args;
+    if is_wanted && !flags.iter().any(|it| it == FLAG) && has_flag(binary, FLAG).await? {
+        flags.push(FLAG.into());
+    }
+    Ok(())
+}
+
+async fn has_flag(binary: &Path, flag: &str) -> Result<bool> {
+    let help = Command::new(binary).args(["node", "--help"]).output().await;
+    let help = help.with_context(|| format!("cannot run {}", binary.display()))?.stdout;
+    Ok(String::from_utf8_lossy(&help).split_whitespace().any(|word| word == flag))
 }
 
 fn confine(limits: Option<&MemoryLimits>, cluster: &LocalCluster, node: u32) -> Result<()> {

@@ -36,6 +36,7 @@ mod faults;
 mod founding;
 mod health;
 mod heritage;
+mod leaders;
 mod lulls;
 mod network;
 mod node;
@@ -63,6 +64,6 @@ pub use founding::{Founder, found};
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
     FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
-    SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_SURRENDERS,
-    SEEDS_WITH_UNADOPTED_DAMAGE,
+    SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
+    SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_UNADOPTED_DAMAGE,
 };

@@ -31,6 +31,7 @@ impl Simulation {
     }
 
     pub(crate) fn next_command(&mut self) {
+        self.steer_leaders();
         let node = self.any_node();
         match self.rng.within(0..100) {
             0..65 => self.move_groups(),

@@ -262,7 +262,7 @@ impl Simulation {
         self.nodes().filter_map(|node| Some((node, self.running(node)?)))
     }
 
-    fn status(&self, node: NodeId, group: GroupId) -> Option<Status> {
+    pub(crate) fn status(&self, node: NodeId, group: GroupId) -> Option<Status> {
         Some(self.running(node)?.replicas.get(&group)?.replica.status())
     }
 }

@@ -14,7 +14,7 @@ use quillmark_config::{ClusterFile, NodeEntry};
 use quillmark_ledger::Flaw;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_replica::Limits;
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 pub(crate) const MAX_NODES: NodeId = 21;
 
@@ -41,6 +41,10 @@ pub(crate) struct Scenario {
     pub(crate) has_small_disks: bool,
     /// What one large account takes.
     pub(crate) merchant_bytes: u64,
+    /// Whether groups get hot, and the operator names leader zones, during the storms.
+    pub(crate) steers_leaders: bool,
+    /// What each hot group asks for, in percent of a node's bandwidth.
+    pub(crate) hot_demands: BTreeMap<GroupId, u64>,
     /// The kinds of damage, if any.
     pub(crate) damages: Vec<Damage>,
     /// The chance in a hundred that damage does not spare a group's last sound copy.
@@ -75,6 +79,8 @@ pub(crate) const VICTIM: NodeId = 1;
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 /// In these, clients make payments, amid the faults of any of the other ranges.
 pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
+/// In these, leaderships follow load and leader zones.
+pub const SEEDS_WITH_STEERED_LEADERS: Range<u64> = 950_000_000..960_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 /// In these, disks fill up and empty again.
@@ -125,6 +131,14 @@ impl Scenario {
         }
         self.trade = Some(Trade::draw(rng));
         self.limits.keeps_history = rng.percent(50);
+    }
+
+    pub(crate) fn add_steered_leaders(&mut self, rng: &mut Rng) {
+        self.steers_leaders = true;
+        self.groups += 10;
+        self.zones = rng.pick(&[None, Some(2), Some(3)]);
+        // Groups must be hot for some seconds before they are spread.
+        self.storms[0] += 15 * SECOND;
     }
 
     pub(crate) fn add_small_disks(&mut self) {
@@ -215,6 +229,8 @@ impl Scenario {
             has_surrenders: false,
             has_small_disks: false,
             merchant_bytes: 0,
+            steers_leaders: false,
+            hot_demands: BTreeMap::new(),
             damages: Vec::new(),
             ruin: 0,
             has_heritage: false,

@@ -9,7 +9,7 @@ use crate::{
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
         SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
-        SEEDS_WITH_SURRENDERS, SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
+        SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Damages, Disaster, Event, Machine, Network, Payments,
@@ -67,6 +67,9 @@ impl Simulation {
         }
         if SEEDS_WITH_SMALL_DISKS.contains(&seed) {
             scenario.add_small_disks();
+        }
+        if SEEDS_WITH_STEERED_LEADERS.contains(&seed) {
+            scenario.add_steered_leaders(&mut rng);
         }
         if SEEDS_WITH_SURRENDERS.contains(&seed) {
             scenario.add_surrenders();

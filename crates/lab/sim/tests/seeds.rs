@@ -143,6 +143,15 @@ fn three_hundred_seeds_lose_nothing_by_a_surrender() {
 }
 
 #[test]
+fn a_hundred_seeds_keep_every_promise_while_leaders_follow_load_and_zones() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_STEERED_LEADERS.start;
+    let report = quillmark_sim::run_all(first..first + 100, threads);
+    assert_eq!(report.failures, []);
+    assert!(report.counts.get("commands: prefer leaders") > 100, "few seeds named zones");
+}
+
+#[test]
 fn three_hundred_seeds_keep_every_promise_while_disks_fill_up() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::SEEDS_WITH_SMALL_DISKS.start;

@@ -23,6 +23,8 @@ pub struct Settings {
     pub spool_bytes: Option<u64>,
     /// What the hot groups that it leads may write and read, together. By default it follows what the machine can bear.
     pub hot_bytes_per_second: Option<u64>,
+    /// Whether it is left out when hot groups are spread.
+    pub keeps_hot_groups: bool,
     /// How long a node may be down before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
     /// How often the scrubber proves each copy, or zero for never.

@@ -45,6 +45,13 @@ impl Load {
         Load::start(cluster, accounts, 16 << 10, Duration::ZERO)
     }
 
+    /// Enough to make each of `groups` hot, even on a crowded machine.
+    pub(crate) fn hot(cluster: &Cluster, groups: &[u64]) -> Load {
+        let accounts =
+            |&group| (0..8).map(move |writer| account_in(group, &format!("hot{writer}")));
+        Load::start(cluster, groups.iter().flat_map(accounts), 8 << 10, Duration::ZERO)
+    }
+
     fn start(
         cluster: &Cluster,
         accounts: impl Iterator<Item = String>,

@@ -101,6 +101,12 @@ impl Coordinator {
                 }
             }
             (Body::Space(space), _) => self.placement_driver.spaces.record(from, space, now),
+            (Body::AskHeat, _) => {
+                if let Some(heat) = self.metadata_client.heat.clone() {
+                    outbox.send(from, Body::Heat(heat));
+                }
+            }
+            (Body::Heat(heat), _) => self.placement_driver.heats.record(from, heat, now),
             (Body::AskWord, _) => self.give_word(from),
             (Body::Word(word), _) => outbox.push(Action::Word(from, word)),
             (Body::Survey(..), _) => self.announce(from),

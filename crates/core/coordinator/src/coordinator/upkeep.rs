@@ -8,8 +8,9 @@ use crate::{
     outbox::Storing,
 };
 use quillmark_liveness::{Duty, LivenessSnapshot};
+use quillmark_model::GroupId;
 use quillmark_placement::{NodeState, Space};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 impl Coordinator {
     pub(super) fn upkeep(&mut self) {
@@ -71,6 +72,12 @@ impl Coordinator {
             tracing::warn!("the disk is nearly full, so its largest accounts may add no data");
         }
         self.monitor.refuse_accounts(refused);
+    }
+
+    pub(super) fn observe_hot_work(&mut self, work: Vec<(GroupId, Duration)>) {
+        if let Some(heat) = self.heat_gauge.observe(work, self.now) {
+            self.metadata_client.set_heat(heat);
+        }
     }
 
     /// Draws the consequences of a newly durable map.

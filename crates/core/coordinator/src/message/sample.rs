@@ -9,7 +9,7 @@ use crate::{
 use expect_test::expect_file;
 use quillmark_liveness::Monitor;
 use quillmark_model::{Moment, Position, VoteFloor};
-use quillmark_placement::{AccountSize, Change, Conditions, InitialNode, Map, plan};
+use quillmark_placement::{AccountSize, Change, Conditions, HotGroup, InitialNode, Map, plan};
 
 const DISK: Disk = Disk { node: 1, id: DiskId(7) };
 const BOOT: BootId = BootId(1_000);
@@ -32,6 +32,10 @@ fn space() -> Space {
     }
 }
 
+fn heat() -> Heat {
+    Heat { is_saturated: true, groups: vec![HotGroup { group: 3, share: 400, is_lasting: true }] }
+}
+
 fn every_command() -> Vec<Command> {
     let changes = [
         Change::Drain(1),
@@ -39,6 +43,7 @@ fn every_command() -> Vec<Command> {
         Change::Retire(1),
         Change::PauseRebalancer(true),
         Change::Upgrade(10),
+        Change::PreferLeaders(vec!["a".into()]),
     ];
     let others = [
         Command::Move { groups: vec![0], from: 1, to: 4, move_id: Some([1; 16]) },
@@ -64,6 +69,7 @@ fn every_request() -> Vec<MetadataRequest> {
             overdue: vec![1],
         }),
         MetadataRequest::Filling(space()),
+        MetadataRequest::Hot(heat()),
         MetadataRequest::Needs(Needs { heard: vec![DISK], awaited: vec![] }),
     ];
     others.into_iter().chain(every_command().into_iter().map(MetadataRequest::Command)).collect()
@@ -129,6 +135,8 @@ fn every_body() -> Vec<Body> {
         Body::Unreached,
         Body::AskSpace,
         Body::Space(space()),
+        Body::AskHeat,
+        Body::Heat(heat()),
         Body::Relayed(Relayed { passed: vec![2], ahead: vec![3], note: "note".into() }),
     ];
     let requests = every_request().into_iter().map(|it| Body::MetadataRequest(PENDING, it));

@@ -1,4 +1,4 @@
-//! All that a node asks of the metadata group. An idle node that has joined, and has room, asks nothing.
+//! All that a node asks of the metadata group. A node that has joined, has room, and leads no hot group, asks nothing.
 
 use crate::{
     Action, CommandError, Committed,
@@ -12,7 +12,7 @@ use crate::{
 };
 use quillmark_liveness::{Monitor, SUSPICION};
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId, Versions};
-use quillmark_placement::{Command, DiskState, Location, Map, Refused, Space};
+use quillmark_placement::{Command, DiskState, Heat, Location, Map, Refused, Space};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -51,6 +51,9 @@ pub(crate) struct MetadataClient {
     pub(crate) reach: Reach,
     /// The disk, once it has been measured.
     pub(crate) space: Option<Space>,
+    /// The hot groups, once they have been measured.
+    pub(crate) heat: Option<Heat>,
+    is_heat_due: bool,
     /// Why the last join failed.
     pub(crate) refusal: Option<Refused>,
     /// Completed moves that the map does not show yet, and when to report each.
@@ -97,6 +100,8 @@ impl MetadataClient {
             next_absent: Moment(0),
             next_filling: Moment(0),
             space: None,
+            heat: None,
+            is_heat_due: false,
             next_destroy: Moment(0),
             next_needs: Moment(0),
             next_versions: Moment(0),
@@ -164,6 +169,7 @@ impl MetadataClient {
                 | Purpose::Done
                 | Purpose::Needs
                 | Purpose::Filling
+                | Purpose::Hot
                 | Purpose::Depart
                 | Purpose::Destroy,
             )
@@ -212,6 +218,7 @@ impl MetadataClient {
             (Purpose::Done, self.done(map, now).map(MetadataRequest::Command), TIMEOUT),
             (Purpose::Absent, absent.map(MetadataRequest::Absent), REPEAT),
             (Purpose::Filling, self.filling(now), REPEAT),
+            (Purpose::Hot, self.hot(), REPEAT),
             (Purpose::Destroy, self.destroy(destroyed, now).map(MetadataRequest::Command), TIMEOUT),
         ];
         for (purpose, metadata_request, timeout) in metadata_requests {
@@ -313,6 +320,16 @@ impl MetadataClient {
         let space = self.space.as_ref().filter(|it| it.is_filling() && now >= self.next_filling)?;
         self.next_filling = now + SPACE_INTERVAL;
         Some(MetadataRequest::Filling(space.clone()))
+    }
+
+    pub(crate) fn set_heat(&mut self, heat: Heat) {
+        self.is_heat_due = heat.lasting().next().is_some();
+        self.heat = Some(heat);
+    }
+
+    fn hot(&mut self) -> Option<MetadataRequest> {
+        let is_due = std::mem::take(&mut self.is_heat_due);
+        self.heat.as_ref().filter(|_| is_due).cloned().map(MetadataRequest::Hot)
     }
 
     /// A node that could run a later version keeps saying so, since it may be replaced by one that cannot.

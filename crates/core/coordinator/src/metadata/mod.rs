@@ -3,6 +3,7 @@
 pub(crate) mod absences;
 pub(crate) mod client;
 pub(crate) mod detours;
+mod heats;
 pub(crate) mod job;
 pub(crate) mod layout;
 pub(crate) mod pending_requests;

@@ -34,6 +34,7 @@ pub(crate) enum Purpose {
     Done,
     Absent,
     Filling,
+    Hot,
     Needs,
     Destroy,
 }

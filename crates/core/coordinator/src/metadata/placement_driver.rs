@@ -9,6 +9,7 @@ use crate::{
     map::store::MapStore,
     message::{Body, MetadataRequest, PendingId},
     metadata::absences::{Absences, Findings, GATHER, REPORT_LIFE},
+    metadata::heats::Heats,
     metadata::job::{Output, Work, attempt_at, round_size},
     metadata::layout::{self, Damaged, Found, Reading, Rewrite},
     metadata::spaces::Spaces,
@@ -47,6 +48,7 @@ pub(crate) struct PlacementDriver {
     absences: Absences,
     findings: Findings,
     pub(crate) spaces: Spaces,
+    pub(crate) heats: Heats,
     /// What each node last said that it can run, and when.
     versions: BTreeMap<NodeId, (Versions, Moment)>,
     next_round: Moment,
@@ -141,6 +143,7 @@ impl PlacementDriver {
             MetadataRequest::Absent(_)
             | MetadataRequest::Needs(_)
             | MetadataRequest::Filling(_)
+            | MetadataRequest::Hot(_)
                 if self.leads =>
             {
                 let version = desk.map_store.version();
@@ -150,7 +153,8 @@ impl PlacementDriver {
             // It is answered like a confirmation, so that the reporter finds the leader.
             MetadataRequest::Absent(_)
             | MetadataRequest::Needs(_)
-            | MetadataRequest::Filling(_) => {
+            | MetadataRequest::Filling(_)
+            | MetadataRequest::Hot(_) => {
                 report = Some(metadata_request);
                 None
             }
@@ -174,7 +178,7 @@ impl PlacementDriver {
         }
     }
 
-    /// Takes in a report on a disk, or on missing or needed nodes, from its reporter or through another member.
+    /// Takes in a report on a disk, on hot groups, or on missing or needed nodes, from its reporter or through another member.
     pub(crate) fn take_report(
         &mut self,
         (reporter, pending_id): (NodeId, PendingId),
@@ -191,6 +195,7 @@ impl PlacementDriver {
             MetadataRequest::Needs(needs) => {
                 self.absences.hear(&desk.map(), reporter, needs.clone(), desk.now);
             }
+            MetadataRequest::Hot(heat) => self.heats.record(reporter, heat.clone(), desk.now),
             MetadataRequest::Filling(space) => {
                 self.spaces.record(reporter, space.clone(), desk.now)
             }
@@ -300,6 +305,7 @@ impl PlacementDriver {
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
             unwilling: desk.monitor.unwilling(),
             now: desk.command_time.unwrap_or(Duration::from_micros(desk.unix_micros)),
+            heats: self.heats.gather(&map, desk.now, desk.outbox),
             ..self.spaces.gather(&map, desk.now, desk.outbox)
         };
         let rebalances = desk.now >= self.next_rebalance;

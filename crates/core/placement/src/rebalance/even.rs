@@ -7,11 +7,16 @@ use super::{pool::Pool, step::Step};
 use crate::{
     REPLICAS, Span,
     layout::Trio,
+    leader_zones::Favoured,
     survey::{others, trio},
     tally::Tally,
 };
 use quillmark_model::NodeId;
-use std::{cmp::Reverse, collections::VecDeque, ops::RangeInclusive};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, VecDeque},
+    ops::RangeInclusive,
+};
 
 /// How far from the mean a node may be, in percent. A newcomer to a large cluster can draw only on
 /// its few peers, so there a narrower band would mean moving replicas on to make up their loss.
@@ -55,6 +60,8 @@ impl Transfer {
 struct Goal {
     measure: Measure,
     band: RangeInclusive<u64>,
+    /// The nodes that should have equal shares.
+    among: BTreeSet<NodeId>,
 }
 
 impl Goal {
@@ -73,8 +80,8 @@ impl Step<'_> {
         // Filling the emptiest nodes relieves the fullest for free.
         for distance in [Goal::shortfall, Goal::surplus] {
             let distance = |tally: &Tally| if tally.open { distance(&goal, tally) } else { 0 };
-            let outliers = self.survey.nodes.iter().filter(|(_, tally)| distance(tally) > 0);
-            let mut outliers: Vec<NodeId> = outliers.map(|(&node, _)| node).collect();
+            let outliers = goal.among.iter().filter(|node| distance(&self.survey.nodes[node]) > 0);
+            let mut outliers: Vec<NodeId> = outliers.copied().collect();
             outliers.sort_by_key(|node| Reverse(distance(&self.survey.nodes[node])));
             if !outliers.is_empty() && !self.is_busy() {
                 self.bring_in(outliers.into(), &goal, distance);
@@ -86,12 +93,15 @@ impl Step<'_> {
         let nodes = &self.survey.nodes;
         let percent =
             if nodes.len() <= self.survey.peer_limit() + 1 { NARROW_BAND } else { WIDE_BAND };
-        let total: u64 = nodes.values().map(|tally| measure.of(tally)).sum();
-        let divisor = 100 * nodes.len().max(1) as u64;
+        let favoured = Favoured::of(&self.survey.draft.map);
+        let takes_part = |&node: &NodeId| measure == Measure::Replicas || favoured.includes(node);
+        let among: BTreeSet<NodeId> = nodes.keys().copied().filter(takes_part).collect();
+        let total: u64 = among.iter().map(|node| measure.of(&nodes[node])).sum();
+        let divisor = 100 * among.len().max(1) as u64;
         let (lowest, highest) = (total * 100 / divisor, (total * 100).div_ceil(divisor));
         let (low, high) =
             ((total * (100 - percent)).div_ceil(divisor), total * (100 + percent) / divisor);
-        Goal { measure, band: low.min(lowest)..=high.max(highest) }
+        Goal { measure, band: low.min(lowest)..=high.max(highest), among }
     }
 
     /// Gives each outlier a piece in turn, for as long as it needs one and one can be had.
@@ -168,7 +178,8 @@ impl Step<'_> {
         let harmless = measure.of(giver) >= goal.band.start() + self.survey.piece()
             && measure.of(taker) + self.survey.piece() <= *goal.band.end();
         if measure == Measure::Leaders {
-            return Some((Reverse(0), harmless, self.gap(transfer) as i64));
+            let is_allowed = goal.among.contains(&from) && goal.among.contains(&to);
+            return is_allowed.then_some((Reverse(0), harmless, self.gap(transfer) as i64));
         }
         let fit = self.survey.fit(to, others(trio, from));
         let allowed = !trio.contains(&to)

@@ -1,5 +1,5 @@
 //! The moves that nobody asked for: after a node has joined or left, to keep zones apart, and off
-//! disks that are filling up.
+//! disks that are filling up. Also which replica should lead: by count, by zone and by load.
 //!
 //! The rebalancer remembers nothing: each step is worked out from the map and the conditions,
 //! counting moves in flight as done, so any leader of the metadata group can carry on where the last one stopped.
@@ -7,12 +7,15 @@
 mod even;
 mod evict;
 mod pool;
+mod rank;
 mod relieve;
+mod spread;
 mod step;
 mod takers;
 
 use crate::{
-    Conditions, Delta, MAX_ARRIVING, Map, NodeRecord, Space, Span, draft::Draft, map::Rebalancer,
+    Conditions, Delta, MAX_ARRIVING, Map, NodeRecord, Space, Span, draft::Draft,
+    rebalancer::Rebalancer,
 };
 use even::Measure;
 use evict::Reason;
@@ -26,7 +29,7 @@ pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
     let mut draft = Draft::new(map, conditions);
     // These two depend on the conditions, which change without any edit to set `has_work`.
     draft.mend_metadata();
-    if draft.avoid_full_disks() {
+    if draft.avoid_full_disks() || draft.spread_hot_groups() {
         return draft.into_delta();
     }
     if !map.rebalancer.has_work {
@@ -73,10 +76,11 @@ pub fn needs_spaces<'a>(map: &Map, mut known: impl Iterator<Item = &'a Space>) -
 /// Works on the most urgent task that has anything to do, so edits never overlap. Returns them, and
 /// whether no task had.
 fn plan(mut step: Step<'_>) -> (Vec<Span>, bool) {
-    let Rebalancer { paused, has_work } = step.survey.draft.map.rebalancer;
-    let tasks: [(bool, Task); 7] = [
+    let Rebalancer { paused, has_work, .. } = step.survey.draft.map.rebalancer;
+    let tasks: [(bool, Task); 8] = [
         (!paused, |step| step.relieve(true)),
         (has_work, |step| step.evict(Reason::Repair)),
+        (has_work, |step| step.rank_leader_zones()),
         (!paused && has_work, |step| step.evict(Reason::Retiring)),
         (!paused && step.survey.draft.map.is_crowded(), |step| step.evict(Reason::SharedZone)),
         (!paused, |step| step.relieve(false)),

@@ -5,23 +5,29 @@ use crate::{
     layout::Trio,
     survey::{Survey, trio},
 };
-use quillmark_model::NodeId;
-use std::collections::BTreeMap;
+use quillmark_model::{GroupId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// However many spans there are, there are only a few trios to each node.
 pub(super) struct Pool(BTreeMap<Trio, Vec<Span>>);
 
 impl Pool {
     /// The groups that are healthy and not moving. None has a large account, which would be far more
-    /// to copy than it counts for.
+    /// to copy than it counts for. None is hot, or evening out would undo their spreading.
     pub(super) fn of(survey: &Survey) -> Pool {
         let draft = survey.draft;
+        let hot = draft.conditions.heats.values().flat_map(|heat| &heat.groups);
+        let hot: BTreeSet<GroupId> = hot.map(|it| it.group).collect();
         let mut pool: BTreeMap<Trio, Vec<Span>> = BTreeMap::new();
         for span in draft.map.spans().filter(|span| span.assignment.moving.is_none()) {
             let mut nodes = trio(&span.assignment);
             nodes.sort_unstable();
             let ordinary = survey.sizes.sort_out(span).filter(|(_, is_large)| !is_large);
-            pool.entry(nodes).or_default().extend(ordinary.map(|(span, _)| span));
+            let parts =
+                ordinary.flat_map(|(it, _)| it.apart_from(hot.range(it.groups.clone()).copied()));
+            pool.entry(nodes)
+                .or_default()
+                .extend(parts.filter(|it| !hot.contains(&it.groups.start)));
         }
         let healthy = |node: NodeId| draft.map.nodes[&node].stays() && !draft.is_down(node);
         pool.retain(|nodes, _| nodes.iter().copied().all(healthy));

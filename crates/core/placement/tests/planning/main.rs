@@ -3,7 +3,9 @@
 mod bootstrap;
 mod cluster;
 mod full_disks;
+mod hot_groups;
 mod invariants;
+mod leader_zones;
 mod mounts;
 mod moves;
 mod nodes;

@@ -33,7 +33,8 @@ fn a_refusal_stops_the_copies_of_that_attempt_and_of_earlier_ones_but_no_later_a
 fn a_refusal_that_the_map_has_no_room_for_is_not_given_as_final() {
     let mut cluster = five_nodes();
     let change = Change::PauseRebalancer(true);
-    let numbered = |id: u128| Command::Change { change, id: Some(id.to_be_bytes()) };
+    let numbered =
+        |id: u128| Command::Change { change: change.clone(), id: Some(id.to_be_bytes()) };
     for first in (0..1 << 16).step_by(512) {
         cluster.run_all(&(first..first + 512).map(numbered).collect::<Vec<_>>());
     }

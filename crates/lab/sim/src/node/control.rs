@@ -84,6 +84,8 @@ impl Simulation {
             self.process(node).budget.set_recent_sync(report.recent_sync);
             self.process(node).coordinator.handle(Event::Disk(report), now, unix_micros);
             self.process(node).coordinator.handle(space, now, unix_micros);
+            let hot_work = Event::HotWork(self.take_hot_work(node));
+            self.process(node).coordinator.handle(hot_work, now, unix_micros);
             self.coordinate(node, Event::Tick);
         }
     }

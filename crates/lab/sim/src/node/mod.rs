@@ -78,6 +78,7 @@ impl Simulation {
             gate: coordinator.gate(),
             coordinator,
             tick_at: None,
+            hot_work_taken_at: None,
             addresses: BTreeMap::new(),
             words: BTreeMap::new(),
             view: None,

@@ -10,6 +10,7 @@ mod entries;
 mod fences;
 mod forgetting;
 mod ghosts;
+mod leaders;
 mod maps;
 mod metadata;
 mod mounts;

@@ -50,6 +50,7 @@ pub(crate) struct Process {
     pub(crate) paused_until: Micros,
     pub(crate) coordinator: Coordinator,
     pub(crate) tick_at: Option<Micros>,
+    pub(crate) hot_work_taken_at: Option<Micros>,
     pub(crate) gate: Arc<Gate>,
     pub(crate) addresses: BTreeMap<NodeId, String>,
     pub(crate) words: BTreeMap<NodeId, Word>,

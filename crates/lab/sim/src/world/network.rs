@@ -56,6 +56,8 @@ pub(crate) struct Network {
     pub(crate) filters: Vec<Filter>,
     pub(crate) withheld: Vec<(NodeId, NodeId, Packet)>,
     pub(crate) weather: Weather,
+    /// Added to every journey in fair weather. Only staged tests have any.
+    pub(crate) delay: Micros,
     pub(crate) starved_until: [Micros; NODES],
     /// By sender, and then receiver.
     pub(crate) cut_until: [[Micros; NODES]; NODES],
@@ -89,7 +91,7 @@ impl Network {
         if weather.until <= now
             || (weather.spares_notes && matches!(packet, Packet::ControlMessage(_)))
         {
-            return [Some(rng.within(100..MILLISECOND)), None];
+            return [Some(self.delay + rng.within(100..MILLISECOND)), None];
         }
         let repeats = !matches!(packet, Packet::Snapshot(_)) && rng.percent(weather.duplication);
         [!rng.percent(weather.loss), repeats].map(|arrives| {

@@ -3,11 +3,13 @@
 use crate::Node;
 use quillmark_coordinator::objection_to_destroying;
 use quillmark_model::{Disk, DiskId};
-use quillmark_placement::{Change, Command, CommandId, Refused, holder_at};
+use quillmark_placement::{Change, Command, CommandId, MAX_NAME_BYTES, Refused, holder_at};
 use quillmark_proto::{
-    ChangeReply, ChangeRequest, DiskName, Reservation, change_request::Change as Asked,
+    ChangeReply, ChangeRequest, DiskName, LeaderZones, Reservation, change_request::Change as Asked,
 };
 use tonic::Status;
+
+const MAX_LEADER_ZONES: usize = 64;
 
 pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<ChangeReply, Status> {
     let ChangeRequest { change, id, is_checked } = request;
@@ -19,6 +21,14 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         Asked::Resume(node) => once(Change::Resume(node)),
         Asked::Retire(node) => once(Change::Retire(node)),
         Asked::PauseRebalancer(paused) => once(Change::PauseRebalancer(paused)),
+        Asked::PreferLeaders(LeaderZones { zones }) => {
+            if zones.len() > MAX_LEADER_ZONES || zones.iter().any(|it| it.len() > MAX_NAME_BYTES) {
+                return Err(Status::invalid_argument(format!(
+                    "name at most {MAX_LEADER_ZONES} zones, of {MAX_NAME_BYTES} bytes each"
+                )));
+            }
+            once(Change::PreferLeaders(zones))
+        }
         Asked::Upgrade(version) => match version.try_into() {
             Ok(version) => once(Change::Upgrade(version)),
             Err(_) => return Err(Status::invalid_argument("there is no such version")),

@@ -150,6 +150,8 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
         nodes: node_views(node, &view),
         groups_moving: groups_moving(map),
         rebalancer_paused: map.is_paused(),
+        leader_zones: map.leader_zones().iter().cloned().collect(),
+        groups_unranked: map.groups_unranked(),
         metadata: map.metadata().wanted.iter().map(|replica| replica.node()).collect(),
         ..own
     }

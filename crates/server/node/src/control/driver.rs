@@ -108,6 +108,10 @@ impl Driver {
         if let Some(space) = self.space.measure(&self.node) {
             self.handle(Event::Space(space));
         }
+        let hot_work = self.node.budget.bookings.take();
+        if !self.node.settings.keeps_hot_groups {
+            self.handle(Event::HotWork(hot_work));
+        }
         self.handle(Event::Tick);
         self.node.vigil.note_tick(self.node.clock.now());
         self.set_aside.make_way(&self.node, &self.store, &self.coordinator);
