@@ -91,6 +91,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 78. [What a move costs](78-cost-of-a-move.md). Fewer switches of threads, a cheaper search of the map, no redirects, and no bursts.
 81. [Unadopted copies](81-unadopted-copies.md). One is passed on only once a second has confirmed it, and a map is held to its stated sum.
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
+84. [Leaders](84-leaders.md). Leaderships follow zones and load, by the order of replicas in the map. Counts rule out flapping.
 
 ## Checks
 

@@ -62,3 +62,16 @@ async fn hot_groups_that_hold_each_other_back_get_a_node_each() {
     }
     load.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_keeps_its_hot_groups_if_it_is_told_to() {
+    let cluster = Cluster::start_with(3, &["--hot-bandwidth=1", "--keep-hot-groups"]).await;
+    let groups = groups_led_by(&cluster, 2, 3);
+    let (before, load) = (cluster.map(1).await.spans, Load::hot(&cluster, &groups));
+    // That is 12 MB, and so twice the time in which they would be spread.
+    for _ in 0..30 {
+        load.advance().await;
+    }
+    assert_eq!(cluster.map(1).await.spans, before);
+    load.finish().await;
+}
