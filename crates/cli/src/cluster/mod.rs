@@ -15,7 +15,7 @@ use anyhow::Result;
 use follow::{Goal, follow};
 use quillmark_model::ReplicaId;
 use quillmark_proto::{
-    ChangeRequest, CondemnRequest, change_request::Change, condemn_request::Step,
+    ChangeRequest, CondemnRequest, LeaderZones, change_request::Change, condemn_request::Step,
 };
 
 #[derive(clap::Args)]
@@ -46,6 +46,17 @@ enum Action {
     PauseRebalancer,
     /// Undo pause-rebalancer
     ResumeRebalancer,
+    /// Have the groups led from these zones, such as those near the clients
+    ///
+    /// Other zones still lead a group while these cannot.
+    PreferLeaders {
+        /// They replace any that were named before
+        #[arg(value_name = "ZONE", required_unless_present = "anywhere")]
+        zones: Vec<String>,
+        /// Prefer no zone, and even the leaders out again
+        #[arg(long, conflicts_with = "zones")]
+        anywhere: bool,
+    },
     /// Serve without the absent disks, on your word that no running disk has gone back in time
     ///
     /// The absent disks may still return. If a running disk was restored or cloned, or has lost what it
@@ -118,6 +129,9 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         }
         Action::PauseRebalancer => (Some(Change::PauseRebalancer(true)), None),
         Action::ResumeRebalancer => (Some(Change::PauseRebalancer(false)), None),
+        Action::PreferLeaders { zones, anywhere } => {
+            (Some(Change::PreferLeaders(LeaderZones { zones })), (!anywhere).then_some(Goal::Led))
+        }
         Action::Destroyed(arguments) => return destroyed::run(arguments, &target).await,
         Action::TrustDisks { yes } => return trust::run(yes, no_wait, &target).await,
         Action::Recover { yes, without_metadata } => {
