@@ -111,6 +111,7 @@ impl Subject {
             node_arguments: scenario.cluster.node_args.clone(),
             proxied: scenario.has_event(Event::CutOff),
             forwarding_proxied: false,
+            zones: scenario.cluster.zones.map(u32::from),
             tls: setup.client.tls.clone(),
             ..options
         })
@@ -230,11 +231,20 @@ impl Subject {
 
     /// Starts a local node again, and waits until it is ready.
     pub(crate) async fn restart(&self, node: u32) -> Result<()> {
+        self.restart_together(&[node]).await
+    }
+
+    pub(crate) async fn restart_together(&self, nodes: &[u32]) -> Result<()> {
         let mut cluster = self.local()?.lock().await;
-        cluster.restart(node).await?;
-        confine(self.memory_limits.as_ref(), &cluster, node)?;
-        self.follow(&cluster, node);
-        Ok(cluster.wait_node_ready(node, START_LIMIT).await?)
+        for &node in nodes {
+            cluster.restart(node).await?;
+            confine(self.memory_limits.as_ref(), &cluster, node)?;
+            self.follow(&cluster, node);
+        }
+        for &node in nodes {
+            cluster.wait_node_ready(node, START_LIMIT).await?;
+        }
+        Ok(())
     }
 
     fn follow(&self, cluster: &LocalCluster, node: u32) -> Threads {

@@ -33,6 +33,21 @@ impl Director<'_> {
         Ok(())
     }
 
+    pub(super) async fn kill_zone_of(&self, node: u32) -> Result<()> {
+        for node in self.zone_of(node).await? {
+            self.subject.local()?.lock().await.kill(node).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn zone_of(&self, node: u32) -> Result<Vec<u32>> {
+        let cluster = self.subject.local()?.lock().await;
+        let Some(own) = cluster.file().node(node) else { bail!("there is no node {node}") };
+        let nodes = cluster.file().nodes.iter();
+        let together = nodes.filter(|it| it.id == node || it.zone.is_some() && it.zone == own.zone);
+        Ok(together.map(|it| it.id).collect())
+    }
+
     pub(super) async fn wipe_stressed(&mut self) -> Result<()> {
         self.kill_stressed().await?;
         self.memory.before_absence = Volume::default();

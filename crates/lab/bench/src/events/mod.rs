@@ -70,6 +70,10 @@ impl Director<'_> {
             Event::Restart => subject.restart(stressed).await?,
             Event::CatchUp => return self.catch_up().await,
             Event::KillNode(node) => local().await?.kill(node).await?,
+            Event::KillZoneOf(node) => self.kill_zone_of(node).await?,
+            Event::RestartZoneOf(node) => {
+                subject.restart_together(&self.zone_of(node).await?).await?
+            }
             Event::StopNode(node) => self.stop_node(node).await?,
             Event::StartNode(node) => self.start_node(node).await?,
             Event::FillMib(mib) => {

@@ -22,8 +22,6 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
-/// From a request's intended send. An answer after this is a miss.
-const DEADLINE: Duration = Duration::from_secs(1);
 /// How soon a sender notices that it should stop.
 const LONGEST_SLEEP: Duration = Duration::from_millis(10);
 /// A sender that is behind lets answers be read after this many requests.
@@ -123,14 +121,15 @@ impl Sender {
             Sends::Balances => account.balance(),
             Sends::Overwrites => account.overwrite(),
         };
-        request.deadline_unix_micros = timeline.unix_micros(due + DEADLINE);
+        let deadline = self.load.deadline;
+        request.deadline_unix_micros = timeline.unix_micros(due + deadline);
         let shared = self.shared.clone();
         self.target.submit(request, move |answer| {
             let latency = due.elapsed();
             let group = &shared.books.groups[index];
             let is_right = shared.books.settle(group, stub, &answer);
             let fate = match answer {
-                _ if latency > DEADLINE => Fate::Failed,
+                _ if latency > deadline => Fate::Failed,
                 _ if is_right => Fate::Served(latency),
                 Answer::Busy => Fate::Busy,
                 _ => Fate::Failed,

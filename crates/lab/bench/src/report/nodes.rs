@@ -105,6 +105,7 @@ fn outages(record: &Record) -> Vec<Range<u64>> {
                     Event::Kill
                     | Event::Wipe
                     | Event::KillNode(_)
+                    | Event::KillZoneOf(_)
                     | Event::StopNode(_)
                     | Event::Pause
                     | Event::CutOff,
@@ -118,6 +119,7 @@ fn outages(record: &Record) -> Vec<Range<u64>> {
                     Event::Restart
                     | Event::CatchUp
                     | Event::StartNode(_)
+                    | Event::RestartZoneOf(_)
                     | Event::Resume
                     | Event::Heal,
                 ),

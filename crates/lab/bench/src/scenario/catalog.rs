@@ -17,6 +17,7 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "storm-plain", "storm-shared-plain", "overload-shared",
     "hot-account", "hot-large", "hot-reads", "move-off", "move-on", "overload-2x", "overload-5x",
     "kill", "pause", "cut-off", "slow-disk", "catch-up", "second-failure", "empty-disk",
+    "node-failures", "zone-failures",
     "merchant-restarts", "merchant-move", "cold", "soak", "peak", "grow-shrink", "rebuild", "versus",
     "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
     "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",

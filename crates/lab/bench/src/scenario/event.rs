@@ -23,6 +23,10 @@ pub(crate) enum Event {
     /// Restarts the node, and is over once every one of its replicas has caught up.
     CatchUp,
     KillNode(u32),
+    /// Kills every node in the zone of that one. Without zones, each node is one.
+    KillZoneOf(u32),
+    /// Starts them together, and is over once all are ready.
+    RestartZoneOf(u32),
     /// Asks that node to stop, with SIGTERM.
     StopNode(u32),
     /// Starts that node, and is over once `quillmark cluster wait` has succeeded.

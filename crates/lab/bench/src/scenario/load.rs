@@ -13,6 +13,9 @@ pub(crate) struct Load {
     #[serde(default)]
     pub sends: Sends,
     pub pace: Pace,
+    /// From a request's intended send. An answer after this is a miss.
+    #[serde(default = "a_second", with = "quillmark_config::duration")]
+    pub deadline: Duration,
     /// The group at rank `n * u^skew` is picked, for a uniform `u`; 1 is uniform.
     #[serde(default = "uniform")]
     pub skew: f64,
@@ -76,6 +79,10 @@ fn uniform() -> f64 {
 
 fn value_bytes() -> usize {
     VALUE_BYTES
+}
+
+fn a_second() -> Duration {
+    Duration::from_secs(1)
 }
 
 fn one() -> usize {

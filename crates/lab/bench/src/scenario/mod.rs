@@ -20,6 +20,7 @@ use std::{collections::BTreeMap, num::NonZero, time::Duration};
 pub(crate) const QUIET: &str = "quiet";
 /// The size of the value of an ordinary ledger entry.
 pub(crate) const VALUE_BYTES: usize = 200;
+const LONGEST_DEADLINE: Duration = Duration::from_secs(2);
 
 /// One benchmark. The stressed node, on which hot spots and faults land, is the first in the map.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -64,6 +65,8 @@ pub struct Scenario {
 pub(crate) struct ClusterShape {
     pub nodes: u32,
     pub groups: u64,
+    /// How many zones the nodes are dealt out to.
+    pub zones: Option<NonZero<u32>>,
     pub node_args: Vec<String>,
     /// The room that the nodes need on the disk, all together.
     #[serde(default)]
@@ -190,6 +193,8 @@ impl Scenario {
         ensure!((0.0..=1.0).contains(&load.read_share), "`read_share` must be from 0 to 1");
         ensure!(!overwrites || !self.cluster.small_entries, "small entries cannot be overwritten");
         ensure!(set.is_none_or(|set| set.accounts != Some(0)), "`{name}` needs an account");
+        let is_in_range = (Duration::from_millis(1)..=LONGEST_DEADLINE).contains(&load.deadline);
+        ensure!(is_in_range, "`deadline` must be from 1ms to {LONGEST_DEADLINE:?}");
         ensure!(load.senders > 0, "`{name}` needs a sender");
         let is_own = load.connections_of.is_none();
         ensure!(is_own || !load.unary, "`{name}` needs connections of its own to be `unary`");
