@@ -329,6 +329,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quillmark_limping{job="quillmark",instance="ill"}
+        values: 1 1 0 1 1 1 0 1x10
+      - series: quillmark_limping{job="quillmark",instance="well"}
+        values: 0x5 1 0x10
+    alert_rule_test:
+      - alertname: QuillmarkNodeLimping
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: quillmark, instance: ill }
+            exp_annotations:
+              summary: The node is much slower than its peers, or keeps going away, so it leads nothing.
+              runbook: docs/operations.md#a-limping-node
+
+  - interval: 1m
+    input_series:
       - series: quillmark_damaged_copies{job="quillmark",instance="ill"}
         values: 1x30
       - series: quillmark_damaged_copies{job="quillmark",instance="well"}

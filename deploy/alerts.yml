@@ -107,6 +107,14 @@ groups:
           summary: The node's clock disagrees with most others.
           runbook: docs/operations.md#a-wrong-clock
 
+      - alert: QuillmarkNodeLimping
+        expr: avg_over_time(quillmark_limping[10m]) > 0.25
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: The node is much slower than its peers, or keeps going away, so it leads nothing.
+          runbook: docs/operations.md#a-limping-node
+
       - alert: QuillmarkNodeOverloaded
         expr: |
           rate(quillmark_requests_shed_total{reason="node_full"}[2m])

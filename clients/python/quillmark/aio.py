@@ -247,6 +247,8 @@ class AsyncClient:
             return None, False
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
             leader = reply.refusal.leader if reply else 0
+            if reply:
+                cast(Map, self._map).note_willingness(node, reply.refusal)
             cast(Map, self._map).redirect(group, candidates[0], node, leader)
             self._suspect_stale()
             if leader and self._links.is_out_of_reach(leader):

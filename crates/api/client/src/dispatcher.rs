@@ -43,7 +43,7 @@ impl Dispatcher {
             last_flight: 0,
             paused: BinaryHeap::new(),
             next_sweep: None,
-            hints: Hints::new(),
+            hints: Hints::new(map.load().unwilling()),
             links,
             map,
             windows: Windows::default(),
@@ -112,7 +112,7 @@ impl Dispatcher {
             // A stand-in goes on leading for a while after the group's first node has returned.
             let is_first = || self.map.load().nodes_of(call.group).first() == Some(&node);
             if !Seeds::is_seed(node) && (call.was_resent() || !is_first()) {
-                self.hints.set(call.group, node);
+                self.hints.set(call.group, node, now);
             }
             self.return_credit(&mut call);
             return call.answer(reply);
@@ -135,7 +135,7 @@ impl Dispatcher {
                 let pause = call.poll_interval(now);
                 self.pause(id, call, Route::After(node), pause, now);
             }
-            Reason::NotLeader => self.redirect(node, why.leader, id, call, now),
+            Reason::NotLeader => self.redirect(node, &why, id, call, now),
             Reason::Busy if self.waits_out_busy(&call) => {
                 let asked = Duration::from_micros(why.retry_after_micros.into());
                 let pause = call.next_backoff(now).max(asked);
@@ -156,12 +156,15 @@ impl Dispatcher {
         self.options.retry_busy || call.may_have_written()
     }
 
-    fn redirect(&mut self, from: u32, leader: u32, id: u64, mut call: Call, now: Instant) {
+    fn redirect(&mut self, from: u32, why: &Refusal, id: u64, mut call: Call, now: Instant) {
+        let leader = why.leader;
+        self.hints.set_unwilling(from, why.unwilling, now);
         self.map.suspect_stale();
         let route = if leader == 0 || leader == from {
             Route::After(from)
         } else {
-            self.hints.set(call.group, leader);
+            self.hints.set_unwilling(leader, why.leader_unwilling, now);
+            self.hints.set(call.group, leader, now);
             if !self.links.usable(leader, &self.map.load(), now) {
                 if self.links.is_out_of_reach(leader, now) {
                     return self.send(id, call, Route::Through(from), now);
@@ -244,6 +247,7 @@ impl Dispatcher {
         if now >= call.deadline {
             return call.give_up();
         }
+        self.hints.expire(now);
         let chosen = route.choose(call.group, &self.map.load(), &self.hints, &mut self.links, now);
         if let Some((node, is_relayed)) = chosen {
             let may_wait = self.waits_out_busy(&call);

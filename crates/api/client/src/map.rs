@@ -57,6 +57,11 @@ impl Map {
         self.map.spans.get(self.map.spans.partition_point(|span| span.end <= group))
     }
 
+    /// The nodes that were unwilling to lead when it was fetched.
+    pub(crate) fn unwilling(&self) -> &[u32] {
+        &self.map.unwilling
+    }
+
     /// The client address of `node`.
     pub fn address_of(&self, node: u32) -> Option<&str> {
         let index = self.map.nodes.binary_search_by_key(&node, |node| node.id).ok()?;

@@ -5,7 +5,7 @@ use tokio::time::Instant;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Route {
-    /// The hinted or interim leader, or else the first of the group's nodes that answers.
+    /// The hinted or interim leader, or else the first of the group's nodes that answers, the unwilling last.
     Leader,
     /// The group's next node after this one, which was no help.
     After(u32),
@@ -32,7 +32,10 @@ impl Route {
                 (None, nodes.iter().position(|&other| other == node).map_or(0, |at| at + 1))
             }
         };
-        let mut likely = hint.into_iter().chain(rotated(nodes, skipped).copied());
+        let goes_last = |node: &u32| self == Route::Leader && hints.is_unwilling(*node);
+        let in_turn = || rotated(nodes, skipped).copied();
+        let first = hint.into_iter().chain(in_turn().filter(|node| !goes_last(node)));
+        let mut likely = first.chain(in_turn().filter(goes_last));
         if let Some(node) = likely.find(|&node| links.usable(node, map, now)) {
             return Some((node, false));
         }

@@ -455,3 +455,35 @@ async fn a_write_goes_straight_to_the_interim_leader_and_follows_its_redirect_la
     }
     assert_eq!(seen.nodes(), [3, 3, 1, 1]);
 }
+
+/// Writes to a group that nothing has been learnt of, and returns the node that committed it.
+async fn write_afresh(client: &Client, number: u32) -> u64 {
+    client.put(format!("account {number}"), "key", "value").await.unwrap()
+}
+
+#[tokio::test]
+async fn one_refusal_takes_all_groups_off_an_unwilling_node_and_one_brings_them_back() {
+    let (cluster, seen) = cluster(|node, count| match (node, count) {
+        (1, ..4) => Act::Refuse(Refusal { unwilling: true, ..Refusal::not_leader(2) }),
+        _ => led_by(if count < 4 { 2 } else { 1 }, node),
+    });
+    let client = cluster.client(patient()).await;
+    for (number, leader) in (0..).zip([2, 2, 2, 1, 1, 1]) {
+        assert_eq!(write_afresh(&client, number).await, leader);
+    }
+    assert_eq!(seen.nodes(), [1, 2, 2, 2, 2, 1, 1, 1]);
+}
+
+#[tokio::test]
+async fn a_node_that_the_map_calls_unwilling_gets_only_the_writes_that_are_redirected_to_it() {
+    let (cluster, seen) = cluster(|node, _| match node {
+        1 => Act::Commit,
+        _ => Act::Refuse(Refusal { leader_unwilling: true, ..Refusal::not_leader(1) }),
+    });
+    cluster.map.lock().unwilling = vec![1];
+    let client = cluster.client(patient()).await;
+    for number in 0..2 {
+        assert_eq!(write_afresh(&client, number).await, 1);
+    }
+    assert_eq!(seen.nodes(), [2, 1, 2, 1]);
+}

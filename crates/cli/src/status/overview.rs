@@ -13,7 +13,8 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 const WINDOW: Duration = Duration::from_secs(1);
 const HOT_SPOTS: usize = 5;
 /// From worst to best. A node is shown with the worst that it or any peer says of it.
-const HEALTH: [&str; 6] = ["down", "stalled", "slow", "wrong clock", "leaving", "healthy"];
+const HEALTH: [&str; 7] =
+    ["down", "stalled", "limping", "slow", "wrong clock", "leaving", "healthy"];
 
 #[derive(Serialize)]
 pub(super) struct Overview {

@@ -155,7 +155,7 @@ impl Coordinator {
         self.outbox.actions.pop_front()
     }
 
-    /// When to give [`Event::Tick`], if nothing else happens first. At most 100 ms ahead.
+    /// When to give [`Event::Tick`], if nothing else happens first. At most 110 ms ahead.
     pub fn next_wake(&self) -> Moment {
         if self.phase != Phase::Running {
             return self.now + HEARTBEAT_INTERVAL;

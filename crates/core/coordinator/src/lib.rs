@@ -32,7 +32,9 @@ pub use joining::boots::next_boot;
 pub use message::Committed;
 pub use metadata::job::{Computed, Job};
 pub use metadata::layout::holds_map;
-pub use quillmark_liveness::{DiskReport, Gate, Health, StoreReport, StrainGauge, TimeOfDay};
+pub use quillmark_liveness::{
+    DiskReport, Gate, Health, StoreReport, StrainGauge, Symptom, TimeOfDay,
+};
 pub use removals::{RemovalReport, RemovalWatch, Word};
 pub use view::View;
 pub use warnings::Warnings;

@@ -1,12 +1,12 @@
 //! What the rest of the node may know about the cluster.
 
 use crate::recovery::Verdict;
-use quillmark_liveness::{Health, LivenessSnapshot, Sighting, TimeOfDay};
+use quillmark_liveness::{Health, LivenessSnapshot, Sighting, Symptom, TimeOfDay};
 use quillmark_model::{
     Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId,
-    Presence, ReplicaId, VoteFloor, World,
+    Presence, ReplicaId, VoteFloor, Willingness, World,
 };
-use quillmark_placement::Map;
+use quillmark_placement::{Map, NodeState};
 use rustc_hash::FxHashMap;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -107,6 +107,18 @@ impl View {
     /// The state of any node, as far as it is known here.
     pub fn health(&self, node: NodeId) -> Health {
         self.facts.liveness_snapshot.get(node).map_or(Health::Unknown, |sighting| sighting.health)
+    }
+
+    /// Why this node limps, if it does.
+    pub fn symptom(&self) -> Option<Symptom> {
+        self.facts.liveness_snapshot.symptom()
+    }
+
+    /// Whether `node` is known to be giving up all its leaderships.
+    pub fn is_unwilling(&self, node: NodeId) -> bool {
+        let presence = self.facts.liveness_snapshot.get(node).and_then(|it| it.presence);
+        presence.is_some_and(|it| it.willingness == Willingness::Unwilling)
+            || self.map().node(node).is_some_and(|it| it.standing != NodeState::Active)
     }
 
     /// What this node takes the time to be. Every deadline is set and judged by it.

@@ -28,7 +28,7 @@ pub(crate) struct Reading {
     /// The sender's own wall clock, right or wrong.
     unix_micros: u64,
     /// Its monotonic clock.
-    moment: u64,
+    pub(crate) moment: u64,
     /// Whether its wall clock keeps to a time that others have agreed with.
     is_borne_out: bool,
     /// The `moment` of the latest heartbeat that it has heard from the receiver, and how long ago that was.

@@ -1,6 +1,6 @@
 //! How fit this node is to lead, as judged by itself.
 
-use crate::{SETTLING, client_port::ClientPort};
+use crate::{SETTLING, client_port::ClientPort, limp::Limp};
 use quillmark_model::{Moment, Willingness};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -58,6 +58,7 @@ pub enum Fitness {
     Leaving,
     Stalled,
     WrongClock,
+    Limping,
 }
 
 impl Fitness {
@@ -66,9 +67,11 @@ impl Fitness {
         match self {
             Fitness::Fit => Some(Willingness::Willing),
             Fitness::Settling => Some(Willingness::Settling),
-            Fitness::Drained | Fitness::Slow | Fitness::Leaving | Fitness::WrongClock => {
-                Some(Willingness::Unwilling)
-            }
+            Fitness::Drained
+            | Fitness::Slow
+            | Fitness::Leaving
+            | Fitness::WrongClock
+            | Fitness::Limping => Some(Willingness::Unwilling),
             Fitness::Stalled => None,
         }
     }
@@ -86,6 +89,7 @@ pub(crate) struct Condition {
     pub(crate) disk: DiskReport,
     pub(crate) is_clock_wrong: bool,
     pub(crate) client_port: ClientPort,
+    pub(crate) limp: Limp,
     lagging_since: Option<Moment>,
     slow_until: Moment,
     settling_until: Moment,
@@ -98,6 +102,7 @@ impl Condition {
             disk: DiskReport::default(),
             is_clock_wrong: false,
             client_port: ClientPort::default(),
+            limp: Limp::default(),
             lagging_since: None,
             slow_until: Moment(0),
             settling_until: Moment(0),
@@ -140,6 +145,7 @@ impl Condition {
         match self.duty {
             _ if self.disk.oldest_unsynced > self.stall() => Fitness::Stalled,
             Duty::Leaving => Fitness::Leaving,
+            _ if self.limp.verdict.is_some() => Fitness::Limping,
             _ if now < self.slow_until => Fitness::Slow,
             _ if self.is_clock_wrong => Fitness::WrongClock,
             Duty::Drained => Fitness::Drained,

@@ -1,6 +1,6 @@
-//! What neighbours tell each other ten times a second.
+//! What neighbours tell each other about ten times a second.
 
-use crate::{Fitness, clocks::Reading};
+use crate::{Fitness, Symptom, clocks::Reading, round_trips::Transit};
 use quillmark_model::{BootId, DiskId, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -18,6 +18,8 @@ pub struct Heartbeat {
     pub(crate) report: Report,
     pub(crate) echo: Option<Echo>,
     pub(crate) reading: Reading,
+    /// How long the heartbeats of the boot named in `echo` took, since the sender last said.
+    pub(crate) transit: Option<Transit>,
 }
 
 impl Heartbeat {
@@ -52,4 +54,6 @@ pub(crate) struct Echo {
     pub(crate) answers: Option<u64>,
     /// Whether the sender hears the receiver, and admits its frames.
     pub(crate) listening: bool,
+    /// What the sender finds wrong with the receiver.
+    pub(crate) symptom: Option<Symptom>,
 }

@@ -1,30 +1,35 @@
 //! Which peers are alive, and on which disks.
 //!
 //! Liveness is judged once per pair of nodes, so that no group needs a tick. The same heartbeats
-//! carry the handshake that tells a peer's present boot from its earlier ones, and compare the
-//! nodes' clocks. Nothing here reads a clock or does I/O.
+//! carry the handshake that tells a peer's present boot from its earlier ones, compare the nodes'
+//! clocks, and show which node limps. Nothing here reads a clock or does I/O.
 
+mod backoff;
 mod client_port;
 mod clocks;
 mod fitness;
+mod flaps;
 mod gate;
 mod heartbeat;
+mod limp;
 mod liveness_snapshot;
 mod monitor;
 mod peer;
+mod round_trips;
 mod strain;
 
 pub use clocks::{ClockTrouble, Probation, TimeOfDay};
 pub use fitness::{DiskReport, Duty, Fitness};
 pub use gate::Gate;
 pub use heartbeat::Heartbeat;
+pub use limp::Symptom;
 pub use liveness_snapshot::{Health, LivenessSnapshot, Sighting};
 pub use monitor::Monitor;
 pub use strain::{StoreReport, StrainGauge};
 
 use std::time::Duration;
 
-/// The time between heartbeats whose content has not changed.
+/// The time between heartbeats whose content has not changed, give or take a tenth.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a peer may be silent before it is suspected.
 pub const SUSPICION: Duration = Duration::from_millis(500);

@@ -1,6 +1,6 @@
 //! The verdicts of liveness at one moment.
 
-use crate::{Fitness, TimeOfDay};
+use crate::{Fitness, Symptom, TimeOfDay};
 use quillmark_model::{BootId, DiskId, NodeId, Presence};
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ pub struct LivenessSnapshot {
     /// Ascending by node.
     pub(crate) sightings: Vec<Sighting>,
     pub(crate) time_of_day: TimeOfDay,
+    pub(crate) symptom: Option<Symptom>,
 }
 
 /// What is held true of one node.
@@ -35,6 +36,7 @@ pub struct Sighting {
 pub enum Health {
     Healthy,
     Slow,
+    Limping,
     Stalled,
     WrongClock,
     Leaving,
@@ -55,6 +57,11 @@ impl LivenessSnapshot {
         self.time_of_day
     }
 
+    /// Why this node limps, if it does.
+    pub fn symptom(&self) -> Option<Symptom> {
+        self.symptom
+    }
+
     /// This node and its neighbours, ascending.
     pub fn iter(&self) -> impl Iterator<Item = &Sighting> {
         self.sightings.iter()
@@ -67,6 +74,7 @@ impl Health {
         match self {
             Health::Healthy => "healthy",
             Health::Slow => "slow",
+            Health::Limping => "limping",
             Health::Stalled => "stalled",
             Health::WrongClock => "wrong clock",
             Health::Leaving => "leaving",
@@ -81,6 +89,7 @@ impl From<Fitness> for Health {
         match fitness {
             Fitness::Fit | Fitness::Settling | Fitness::Drained => Health::Healthy,
             Fitness::Slow => Health::Slow,
+            Fitness::Limping => Health::Limping,
             Fitness::WrongClock => Health::WrongClock,
             Fitness::Leaving => Health::Leaving,
             Fitness::Stalled => Health::Stalled,

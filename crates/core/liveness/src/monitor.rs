@@ -1,5 +1,7 @@
 //! One node's watch over itself and all its neighbours.
 
+mod symptoms;
+
 use crate::{
     ClockTrouble, DiskReport, Duty, Gate, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
     Probation, SUSPICION, Sighting, TimeOfDay,
@@ -7,6 +9,7 @@ use crate::{
     fitness::{Condition, Fitness, lags},
     heartbeat::Report,
     peer::Peer,
+    round_trips::Times,
 };
 use quillmark_model::{BootId, Disk, MapVersion, Moment, NodeId, Presence, Willingness};
 use std::{
@@ -33,7 +36,9 @@ pub struct Monitor {
     map_version: MapVersion,
     now: Moment,
     next_beat: Moment,
+    beats: u64,
     drowsy_until: Moment,
+    own_stalls: Times,
     /// Numbers both heartbeats and sessions.
     counter: u64,
     reported: Option<Report>,
@@ -62,7 +67,9 @@ impl Monitor {
             map_version: 0,
             now,
             next_beat: now,
+            beats: 0,
             drowsy_until: Moment(0),
+            own_stalls: Times::default(),
             counter: 0,
             reported: None,
             farewell: None,
@@ -130,6 +137,7 @@ impl Monitor {
             self.peers.values_mut().filter_map(Peer::clock_mut).for_each(PeerClock::forget);
             self.beat_now();
         }
+        self.note_gap(gap);
         if gap >= PAUSE {
             // One interval still counts, so that a node that is always late suspects the dead too.
             self.peers.values_mut().for_each(|peer| peer.excuse(gap - HEARTBEAT_INTERVAL));
@@ -256,15 +264,16 @@ impl Monitor {
         self.judge();
         let due = self.now >= self.next_beat;
         if due {
-            self.next_beat = self.now + HEARTBEAT_INTERVAL;
+            self.next_beat = self.now + self.next_interval();
             self.probe_due = self.condition.needs_probing(self.now) || self.outpaces_a_slow_peer();
+            self.find_the_late_one();
         }
         let report = self.report();
         let to_all = due || self.reported.as_ref() != Some(&report);
         self.counter += 1;
         let mut heartbeats = Vec::new();
         for (&node, peer) in &mut self.peers {
-            let echo = peer.echo();
+            let echo = peer.echo(self.now);
             if peer.told.replace(echo) != Some(echo) || to_all {
                 let heartbeat = Heartbeat {
                     disk: self.disk.id,
@@ -275,6 +284,7 @@ impl Monitor {
                     report: report.clone(),
                     echo,
                     reading: self.clocks.reading(peer.clock()),
+                    transit: peer.take_transit(),
                 };
                 heartbeats.push((node, heartbeat));
             }
@@ -340,11 +350,14 @@ impl Monitor {
             .map(|peer| peer.sighting(&self.condition.client_port, self.now))
             .collect();
         sightings.insert(sightings.partition_point(|peer| peer.node < node), own);
-        LivenessSnapshot { sightings, time_of_day: self.time_of_day() }
+        let symptom = self.condition.limp.verdict;
+        LivenessSnapshot { sightings, time_of_day: self.time_of_day(), symptom }
     }
 
     fn judge(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.judge(self.now));
+        self.excuse_shared_failures();
+        self.judge_own_limp();
         let linked = self.peers.values().filter(|peer| peer.linked().is_some());
         let is_cut_off = !self.peers.is_empty() && linked.clone().next().is_none();
         self.clocks.judge(linked.filter_map(Peer::clock), is_cut_off);

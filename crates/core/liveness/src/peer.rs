@@ -1,8 +1,13 @@
 //! One neighbour: the handshake that admits its boot, and the judgement of whether it is alive.
 
 use crate::{
-    Fitness, Gate, Health, Heartbeat, SETTLING, SUSPICION, Sighting, client_port::ClientPort,
-    clocks::PeerClock, heartbeat::Echo,
+    Fitness, Gate, Health, Heartbeat, SETTLING, SUSPICION, Sighting, Symptom,
+    client_port::ClientPort,
+    clocks::PeerClock,
+    flaps::Flaps,
+    heartbeat::Echo,
+    limp::{Link, Testimony},
+    round_trips::{RoundTrips, Transit},
 };
 use quillmark_model::{BootId, Moment, NodeId, Presence, Willingness};
 use std::time::Duration;
@@ -10,12 +15,17 @@ use std::time::Duration;
 #[derive(Debug)]
 pub(crate) struct Peer {
     node: NodeId,
+    pub(crate) zone: Option<String>,
     session: Option<Session>,
     /// Only an answer to this heartbeat or a later one shows that the link works.
     proof_needed: u64,
     absent_since: Option<Moment>,
     pub(crate) was_ever_present: bool,
     settling_until: Moment,
+    /// Whether it was stopping when it was last present.
+    was_leaving: bool,
+    pub(crate) flaps: Flaps,
+    pub(crate) is_late: bool,
     /// What it was last told.
     pub(crate) told: Option<Option<Echo>>,
 }
@@ -33,17 +43,22 @@ struct Session {
     /// When it last said that it listens to this node, unless it has since said otherwise.
     confirmed_at: Option<Moment>,
     clock: PeerClock,
+    round_trips: RoundTrips,
 }
 
 impl Peer {
     pub(crate) fn new(node: NodeId, now: Moment) -> Peer {
         Peer {
             node,
+            zone: None,
             session: None,
             proof_needed: 0,
             absent_since: Some(now),
             was_ever_present: false,
             settling_until: Moment(0),
+            was_leaving: false,
+            flaps: Flaps::default(),
+            is_late: false,
             told: None,
         }
     }
@@ -72,6 +87,7 @@ impl Peer {
             heard_at: None,
             confirmed_at: None,
             clock: PeerClock::default(),
+            round_trips: RoundTrips::default(),
         });
     }
 
@@ -93,6 +109,8 @@ impl Peer {
         } else if !drowsy {
             session.confirmed_at = None;
         }
+        let transit = heartbeat.echo.and(heartbeat.transit);
+        session.round_trips.hear(Moment(heartbeat.reading.moment), transit, now);
         session.latest = heartbeat;
     }
 
@@ -120,9 +138,16 @@ impl Peer {
             session.heard_at.take_if(|at| now - *at >= SUSPICION);
             session.confirmed_at.take_if(|at| now - *at >= SUSPICION);
         }
-        if self.present().is_none() {
+        let Some(latest) = self.present() else {
+            if self.absent_since.is_none() && !self.was_leaving {
+                self.flaps.note_failure(now);
+            }
             self.absent_since.get_or_insert(now);
-        } else if self.absent_since.take().is_some() {
+            return;
+        };
+        self.was_leaving = latest.report.fitness == Fitness::Leaving;
+        if self.absent_since.take().is_some() {
+            self.flaps.note_return(now);
             if self.was_ever_present {
                 self.settling_until = now + SETTLING;
             }
@@ -168,13 +193,31 @@ impl Peer {
         self.absent_since
     }
 
-    pub(crate) fn echo(&self) -> Option<Echo> {
+    pub(crate) fn echo(&self, now: Moment) -> Option<Echo> {
+        let flapping = self.flaps.is_flapping(now).then_some(Symptom::Flapping);
         self.session.as_ref().map(|session| Echo {
             boot: session.boot(),
             session: session.number,
             answers: session.theirs,
             listening: session.is_listening(),
+            symptom: flapping.or(self.is_late.then_some(Symptom::Late)),
         })
+    }
+
+    pub(crate) fn take_transit(&mut self) -> Option<Transit> {
+        self.session.as_mut()?.round_trips.take_inbound()
+    }
+
+    /// How the link is doing, if it works and has for some seconds.
+    pub(crate) fn link(&self) -> Option<Link<'_>> {
+        let timing = self.present().and(self.session.as_ref())?.round_trips.times.timing()?;
+        Some(Link { node: self.node, zone: self.zone.as_deref(), timing })
+    }
+
+    pub(crate) fn testimony(&self) -> Option<Testimony> {
+        let latest = self.present()?;
+        let is_limping = latest.report.fitness == Fitness::Limping;
+        Some(Testimony { node: self.node, symptom: latest.echo?.symptom, is_limping })
     }
 
     pub(crate) fn acknowledged(&self) -> u64 {

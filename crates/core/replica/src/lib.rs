@@ -15,6 +15,7 @@ mod consensus;
 mod headroom;
 mod member;
 mod recovery;
+mod redirect;
 mod replica;
 mod snapshot;
 mod spool;
@@ -26,7 +27,8 @@ pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading,
 pub use bookings::Bookings;
 pub use budget::{Budget, Limits};
 pub use consensus::{Path, is_loadable, memory_of};
-pub use replica::{Replica, Visit, redirect};
+pub use redirect::redirect;
+pub use replica::{Replica, Visit};
 pub use snapshot::{Snapshot, SnapshotOrder};
 pub use spool::{Delivery, EntriesOrder, SpoolTask};
 pub use status::{Role, Status};

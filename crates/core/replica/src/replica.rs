@@ -5,13 +5,13 @@ use crate::{
     consensus::Dormant,
     member::{Member, Parked},
     recovery::{Recovered, next_reminder, recover},
+    redirect,
     writes::Writes,
 };
 use quillmark_model::{
     Assignment, Body, Condition, Envelope, GroupId, HardState, LogRecord, LogSummary, Moment,
     Position, ReplicaId, Stored, Urgency, World,
 };
-use quillmark_proto::Refusal;
 use std::mem;
 
 /// Something to do with a value of any type, such as fetching it into the processor's cache.
@@ -350,15 +350,4 @@ impl<T> Replica<T> {
         member.adopt(snapshot, &mut self.writes, turn);
         (self.occupant, self.vouched) = (Occupant::Awake(member), true);
     }
-}
-
-/// Sends a client elsewhere, by the best guess that the map alone gives. `guess` breaks ties.
-pub fn redirect(world: &dyn World, group: GroupId, guess: usize) -> Refusal {
-    let replicas = || world.assignment(group).into_iter().flat_map(Assignment::replicas);
-    let others = || replicas().filter(|replica| replica.node() != world.node());
-    // A node knows nothing of the health of nodes that are not its peers. If it always named the
-    // same one, a client that follows hints would be stuck while that one is dead.
-    let guessed = || others().nth(guess % others().count().max(1));
-    let live = others().find(|&replica| world.presence(replica).is_some());
-    Refusal::not_leader(live.or_else(guessed).map_or(0, ReplicaId::node))
 }

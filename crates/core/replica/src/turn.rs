@@ -2,11 +2,12 @@
 
 use crate::{
     Applier, Budget, Context, Delivery, Drafted, Path, Readout, Snapshot, SpoolTask, Task,
+    redirect::redirect_to,
 };
 use quillmark_ledger::{Adoption, Heading, Unfinished};
 use quillmark_model::{
-    Body, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, Position,
-    ReadRound, ReplicaId, Urgency, World,
+    Body, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, NodeId,
+    Position, ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
 
@@ -173,6 +174,11 @@ impl<T> Turn<'_, T> {
 
     pub(crate) fn refuse(&mut self, ticket: T, refusal: Refusal) {
         self.effects.replies.push((ticket, refusal.into()));
+    }
+
+    /// Sends the client to `leader`, or to any other node if that is 0.
+    pub(crate) fn redirect(&mut self, ticket: T, leader: NodeId) {
+        self.refuse(ticket, redirect_to(self.world, self.group, leader));
     }
 
     pub(crate) fn hand_to_applier(&mut self, task: Task) {

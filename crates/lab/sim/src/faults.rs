@@ -3,7 +3,7 @@
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     simulation::Simulation,
-    world::{Absence, Event, Fault, Packet, Weather},
+    world::{Absence, Event, Fault, Limp, Packet, Weather},
 };
 use quillmark_model::NodeId;
 
@@ -56,6 +56,7 @@ impl Simulation {
             }
             Fault::Starve => self.network.starved_until[node as usize] = until,
             Fault::BadWeather => self.network.weather = self.draw_weather(until),
+            Fault::Limp => self.begin_some_limp(node),
             Fault::SlowDisk => {
                 let sync = self.rng.duration(10 * MILLISECOND..400 * MILLISECOND);
                 self.machine(node).slowness = (sync, until);
@@ -129,6 +130,14 @@ impl Simulation {
             if fault == Fault::CutLinks || !outwards {
                 self.network.cut(other, node, until);
             }
+        }
+    }
+
+    /// Mostly one at a time, since only one that stands out is made to give way.
+    fn begin_some_limp(&mut self, node: NodeId) {
+        let now = self.event_queue.now();
+        if self.nodes().all(|it| self.network.limp_of(it, now).is_none()) || self.rng.percent(5) {
+            self.network.limps[node as usize] = Some((self.rng.pick(&Limp::ALL), self.storm_until));
         }
     }
 

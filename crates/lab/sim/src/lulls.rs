@@ -5,6 +5,7 @@ use crate::{
     oracle::{Deposit, OperationId},
     simulation::Simulation,
 };
+use quillmark_coordinator::Symptom;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_placement::{Change, NodeState, REPLICAS};
 use std::collections::BTreeMap;
@@ -34,6 +35,13 @@ struct Demand {
 impl Simulation {
     pub(crate) fn run_lull(&mut self) {
         trace!(self, "a lull begins, with {:?}", self.absences);
+        for node in self.nodes() {
+            match self.running(node).and_then(|it| it.view.as_ref()?.symptom()) {
+                Some(Symptom::Late) => self.counts.note("storms: ended with a node late"),
+                Some(Symptom::Flapping) => self.counts.note("storms: ended with a node flapping"),
+                None => {}
+            }
+        }
         self.set_all_clocks(0);
         // A node counts towards a majority only once it has started.
         self.run_for(SECOND);

@@ -85,6 +85,8 @@ pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
 pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, leaderships follow load and leader zones.
 pub const SEEDS_WITH_STEERED_LEADERS: Range<u64> = 950_000_000..960_000_000;
+/// In these, nodes lose packets, are slow, or keep stopping.
+pub const SEEDS_WITH_LIMPS: Range<u64> = 960_000_000..970_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 /// In these, disks fill up and empty again.
@@ -152,6 +154,16 @@ impl Scenario {
         self.zones = rng.pick(&[None, Some(2), Some(3)]);
         // Groups must be hot for some seconds before they are spread.
         self.storms[0] += 15 * SECOND;
+    }
+
+    pub(crate) fn add_limps(&mut self, rng: &mut Rng) {
+        if rng.percent(10) {
+            self.enlarge(rng);
+        }
+        self.faults.extend(vec![Fault::Limp; self.faults.len()]);
+        // A node must stand out for some seconds before it gives way.
+        self.storms[0] += 15 * SECOND;
+        (self.scheduling, self.fault_gap) = (100, self.fault_gap.max(1_500 * MILLISECOND));
     }
 
     pub(crate) fn add_small_disks(&mut self) {

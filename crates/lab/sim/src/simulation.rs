@@ -8,7 +8,7 @@ use crate::{
     rng::Rng,
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
-        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
+        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
         SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_TRUST,
         SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
     },
@@ -74,6 +74,9 @@ impl Simulation {
         }
         if SEEDS_WITH_STEERED_LEADERS.contains(&seed) {
             scenario.add_steered_leaders(&mut rng);
+        }
+        if SEEDS_WITH_LIMPS.contains(&seed) {
+            scenario.add_limps(&mut rng);
         }
         if SEEDS_WITH_SURRENDERS.contains(&seed) {
             scenario.add_surrenders();
@@ -229,10 +232,13 @@ impl Simulation {
         | Event::Order { node, .. } = event
             && let Some(process) = self.running(node)
         {
+            let now = self.event_queue.now();
+            let stop = self.network.limp_of(node, now).and_then(|it| it.stopped_until(now));
+            let paused_until = process.paused_until.max(stop.unwrap_or(0));
             if self.is_frozen(node) {
                 return self.machine(node).held.push(event);
-            } else if process.paused_until > self.event_queue.now() {
-                return self.event_queue.at(process.paused_until, event);
+            } else if paused_until > now {
+                return self.event_queue.at(paused_until, event);
             }
         }
         match event {

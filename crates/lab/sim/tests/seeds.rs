@@ -152,6 +152,17 @@ fn a_hundred_seeds_keep_every_promise_while_leaders_follow_load_and_zones() {
 }
 
 #[test]
+fn three_hundred_seeds_keep_every_promise_while_nodes_limp() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_LIMPS.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in ["storms: ended with a node late", "storms: ended with a node flapping"] {
+        assert!(report.counts.get(name) > 30, "few seeds reached `{name}`");
+    }
+}
+
+#[test]
 fn three_hundred_seeds_keep_every_promise_while_disks_fill_up() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::SEEDS_WITH_SMALL_DISKS.start;

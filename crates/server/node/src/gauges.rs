@@ -43,6 +43,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
         let Some(view) = node.view.load_full() else { return 0 };
         view.map().nodes().keys().filter(|&&peer| view.health(peer) == Health::Down).count() as u64
     });
+    watch("limping", "Whether its peers have found this node late, or flapping", |node| {
+        node.view.load().as_ref().is_some_and(|view| view.symptom().is_some()).into()
+    });
     watch("clock_wrong", "Whether this node's clock disagrees with most others", |node| {
         node.time_of_day().trouble().is_some().into()
     });

@@ -236,7 +236,9 @@ impl PlacementDriver {
     }
 
     pub(crate) fn next_wake(&self) -> Option<Moment> {
-        (!self.is_busy() && !self.waiting.is_empty()).then_some(self.next_round)
+        let is_asked = !self.waiting.is_empty();
+        let due = if is_asked { Moment(0) } else { self.next_routine.min(self.next_rebalance) };
+        (!self.is_busy() && (is_asked || self.leads)).then_some(due.max(self.next_round))
     }
 
     pub(crate) fn note_leap(&mut self, to: MapVersion) {

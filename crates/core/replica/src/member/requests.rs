@@ -268,7 +268,7 @@ impl<T> Requests<T> {
     pub(super) fn abandon(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
         self.abandon_in_flight(leader, turn);
         for Waiting { ticket, .. } in self.queue.drain(..) {
-            turn.refuse(ticket, Refusal::not_leader(leader));
+            turn.redirect(ticket, leader);
         }
     }
 

@@ -122,7 +122,7 @@ impl<T> Rounds<T> {
 
     pub(super) fn abandon(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
         for (ticket, _) in self.0.drain(..).flat_map(|round| round.tickets).flatten() {
-            turn.refuse(ticket, Refusal::not_leader(leader));
+            turn.redirect(ticket, leader);
         }
     }
 

@@ -31,7 +31,7 @@ impl Simulation {
         assert!(!writes.iter().any(|&it| self.oracle.history.is_complete(it)), "one ran late");
     }
 
-    fn leads_any(&self, node: NodeId) -> bool {
+    pub(super) fn leads_any(&self, node: NodeId) -> bool {
         let mut replicas = self.scenario.all_groups().filter_map(|it| self.replica(node, it));
         replicas.any(|it| it.status().role == Role::Leader)
     }

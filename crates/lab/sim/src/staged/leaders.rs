@@ -50,7 +50,7 @@ impl Simulation {
     }
 
     #[track_caller]
-    fn demand_no_handover(&mut self, duration: Micros) {
+    pub(super) fn demand_no_handover(&mut self, duration: Micros) {
         let before = (self.handovers(), self.latest_map().version());
         self.run_for(duration);
         assert_eq!((self.handovers(), self.latest_map().version()), before);

@@ -11,6 +11,7 @@ mod fences;
 mod forgetting;
 mod ghosts;
 mod leaders;
+mod limps;
 mod maps;
 mod metadata;
 mod mounts;

@@ -19,6 +19,8 @@ pub(crate) enum Fault {
     /// A node gets its heartbeats but no entries, as behind a full queue.
     Starve,
     BadWeather,
+    /// For the rest of the storm.
+    Limp,
     SlowDisk,
     StallDisk,
     ClockJump,
@@ -105,6 +107,7 @@ impl Fault {
             Fault::BadCopy | Fault::Damage => "faults: attempt on a copy",
             Fault::Starve => "faults: starvation",
             Fault::BadWeather => "faults: loss, delay and duplication",
+            Fault::Limp => "faults: limp",
             Fault::SlowDisk => "faults: slow disk",
             Fault::StallDisk => "faults: stalled disk",
             Fault::Relocate => "faults: attempt to relocate",

@@ -1,6 +1,6 @@
 //! Packets, and what the links do to them.
 
-use super::CallId;
+use super::{CallId, Limp};
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     rng::Rng,
@@ -59,8 +59,12 @@ pub(crate) struct Network {
     /// Added to every journey in fair weather. Only staged tests have any.
     pub(crate) delay: Micros,
     pub(crate) starved_until: [Micros; NODES],
+    /// Each with its end.
+    pub(crate) limps: [Option<(Limp, Micros)>; NODES],
     /// By sender, and then receiver.
     pub(crate) cut_until: [[Micros; NODES]; NODES],
+    /// The same. What a limp holds up holds up all that follows it.
+    held_until: [[Micros; NODES]; NODES],
 }
 
 impl Network {
@@ -69,9 +73,13 @@ impl Network {
         *cut_until = until.max(*cut_until);
     }
 
+    pub(crate) fn limp_of(&self, node: NodeId, now: Micros) -> Option<Limp> {
+        self.limps[node as usize].filter(|&(_, until)| now < until).map(|(limp, _)| limp)
+    }
+
     /// How long each copy of `packet` that arrives takes to.
     pub(crate) fn journeys(
-        &self,
+        &mut self,
         (from, to): (NodeId, NodeId),
         packet: &Packet,
         now: Micros,
@@ -91,7 +99,11 @@ impl Network {
         if weather.until <= now
             || (weather.spares_notes && matches!(packet, Packet::ControlMessage(_)))
         {
-            return [Some(self.delay + rng.within(100..MILLISECOND)), None];
+            let limps = [from, to].into_iter().filter_map(|node| self.limp_of(node, now));
+            let limping = limps.map(|limp| limp.delay(rng)).max().unwrap_or(0);
+            let held_until = &mut self.held_until[from as usize][to as usize];
+            *held_until = (now + limping).max(*held_until);
+            return [Some(self.delay + (*held_until - now) + rng.within(100..MILLISECOND)), None];
         }
         let repeats = !matches!(packet, Packet::Snapshot(_)) && rng.percent(weather.duplication);
         [!rng.percent(weather.loss), repeats].map(|arrives| {

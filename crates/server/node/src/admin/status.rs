@@ -78,6 +78,7 @@ pub(crate) fn census(node: &Node) -> Census {
     let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
     let mut census = quillmark_wiring::census(&view, condition_of);
+    census.notices.extend(view.symptom().map(|it| it.complaint().into()));
     census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::copies::notices(node));
     let damaged = [node.state.groups_marked(Mark::Damaged), node.copies.adoptions.disputed()];
@@ -101,6 +102,8 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
     let view = node.view.load_full()?;
     let map = view.map();
     let members = map.nodes().iter().filter(|(_, record)| record.standing != NodeState::Retired);
+    let unwilling =
+        members.clone().map(|(&id, _)| id).filter(|&id| view.is_unwilling(id)).collect();
     let nodes = members
         .filter_map(|(&id, _)| Some(proto::Node { id, client_address: node.client_address(id)? }))
         .collect();
@@ -129,6 +132,7 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
         spans,
         approximate: false,
         cluster: node.cluster_name(),
+        unwilling,
     })
 }
 

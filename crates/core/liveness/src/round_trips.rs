@@ -1,0 +1,103 @@
+//! How long heartbeats take to one boot of a neighbour, and back.
+//!
+//! Each end notes when a heartbeat was heard by its own clock, less when it was sent by the other's.
+//! The clocks' difference cancels in the sum of both directions. Every heartbeat is timed, so a node
+//! that is often stopped cannot hide that by answering only the last of those that waited for it.
+
+use quillmark_model::Moment;
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, time::Duration};
+
+/// How many seconds are remembered.
+const SECONDS: usize = 32;
+const RECENT_SECONDS: usize = 10;
+/// A link is as slow as it was in this many of the recent ones, so no single stall counts.
+const SLOW_SECONDS: usize = 5;
+
+/// The least and the greatest time of some heartbeats, in microseconds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Transit {
+    least: i64,
+    most: i64,
+}
+
+/// What a link's round trips have lately been.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Timing {
+    /// What even the fastest take. Distance raises this, and loss or a lack of CPU does not.
+    pub(crate) base: Duration,
+    /// What the slowest of a second takes, in most seconds.
+    pub(crate) tail: Duration,
+    /// What it takes in more than one second in eight, of the recent ones or of all.
+    pub(crate) spike: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RoundTrips {
+    /// The way here, of the heartbeats that the neighbour has yet to be told of.
+    inbound: Option<Transit>,
+    /// There and back.
+    pub(crate) times: Times,
+}
+
+/// The least and the greatest of some times, in each of the last seconds that had any.
+#[derive(Debug, Default)]
+pub(crate) struct Times {
+    seconds: VecDeque<(u64, Transit)>,
+}
+
+impl Transit {
+    fn with(self, other: Transit) -> Transit {
+        Transit { least: self.least.min(other.least), most: self.most.max(other.most) }
+    }
+}
+
+impl RoundTrips {
+    /// Times a heartbeat that was `sent` by the neighbour's clock, and tells of the `outbound` ones.
+    pub(crate) fn hear(&mut self, sent: Moment, outbound: Option<Transit>, now: Moment) {
+        let back = now.0.wrapping_sub(sent.0) as i64;
+        let inbound = Transit { least: back, most: back };
+        self.inbound = Some(self.inbound.map_or(inbound, |it| it.with(inbound)));
+        let Some(Transit { least, most }) = outbound else { return };
+        let both = Transit { least: least.wrapping_add(back), most: most.wrapping_add(back) };
+        self.times.add(both, now);
+    }
+
+    /// What the next heartbeat should tell the neighbour.
+    pub(crate) fn take_inbound(&mut self) -> Option<Transit> {
+        self.inbound.take()
+    }
+}
+
+impl Times {
+    /// Notes that this node itself may not have run for so long.
+    pub(crate) fn add_stall(&mut self, stall: Duration, now: Moment) {
+        self.add(Transit { least: 0, most: stall.as_micros() as i64 }, now);
+    }
+
+    fn add(&mut self, new: Transit, now: Moment) {
+        let second = now.0 / 1_000_000;
+        match self.seconds.back_mut() {
+            Some((last, transit)) if *last == second => *transit = transit.with(new),
+            _ => self.seconds.push_back((second, new)),
+        }
+        if self.seconds.len() > SECONDS {
+            self.seconds.pop_front();
+        }
+    }
+
+    /// `None` until enough seconds have been timed.
+    pub(crate) fn timing(&self) -> Option<Timing> {
+        let worst = |rank: usize, among: usize, of: fn(&Transit) -> i64| {
+            let mut all: Vec<_> =
+                self.seconds.iter().rev().take(among).map(|(_, it)| of(it)).collect();
+            all.sort_unstable();
+            Some(Duration::from_micros(all[all.len().checked_sub(rank)?].max(0) as u64))
+        };
+        // The seconds in which a delay begins and ends show it in their slowest trips alone.
+        let base = worst(SLOW_SECONDS - 2, RECENT_SECONDS, |it| it.least)?;
+        let tail = worst(SLOW_SECONDS, RECENT_SECONDS, |it| it.most)?;
+        let spike = |among| worst(among / 8 + 1, among, |it| it.most);
+        Some(Timing { base, tail, spike: spike(RECENT_SECONDS)?.max(spike(SECONDS)?) })
+    }
+}
