@@ -90,12 +90,11 @@ impl Coordinator {
         let map_store = MapStore::recover(&recovered)?;
         map_store.durable().map_or(Ok(()), |map| identity::check(&settings, disk, map))?;
 
-        let mut outbox = Actions::new(node);
+        let boots = Boots::recover(&recovered, (node, boot))?;
+        let mut outbox = Actions::new(node, boots.first_roll(boot));
         outbox.disk = Some(disk.id);
         outbox.header.address = Some(location.peer.clone());
         let addresses = Addresses::new(node, &settings.file, &mut outbox);
-        let boots = Boots::recover(&recovered, (node, boot))?;
-        outbox.roll = boots.first_roll(boot);
         identity::store(disk, &boots, &mut outbox);
         let unbootstrapped = || Unbootstrapped::new(&settings, location.clone(), disk.id);
         Ok(Coordinator {

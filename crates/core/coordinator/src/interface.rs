@@ -151,6 +151,8 @@ pub enum Action {
 pub struct Counts {
     /// Notes sent to other nodes, heartbeats included.
     pub notes_sent: u64,
+    /// Their size.
+    pub note_bytes_sent: u64,
     /// Notes that were malformed, or came from another cluster.
     pub notes_ignored: u64,
     /// Requests that tried to edit the map.

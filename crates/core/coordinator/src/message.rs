@@ -1,7 +1,7 @@
 //! What coordinators say to each other. Any note may be lost, delayed, repeated or reordered.
 
 use crate::{
-    joining::boots::Roll,
+    joining::rolls::Roll,
     recovery::{Answer, Page},
 };
 use bytes::Bytes;

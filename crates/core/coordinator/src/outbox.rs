@@ -2,7 +2,7 @@
 
 use crate::{
     Action, Counts, codec,
-    joining::boots::Roll,
+    joining::rolls::{Roll, Rolls},
     message::{Body, Header, Relayed},
 };
 use bytes::Bytes;
@@ -26,13 +26,13 @@ pub(crate) enum Storing {
     Probe,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Actions {
     node: NodeId,
     /// Every note ends with it.
     pub(crate) disk: Option<DiskId>,
     pub(crate) header: Header,
-    pub(crate) roll: Roll,
+    pub(crate) rolls: Rolls,
     pub(crate) counts: Counts,
     pub(crate) actions: VecDeque<Action>,
     /// Notes from this node to itself.
@@ -42,8 +42,9 @@ pub(crate) struct Actions {
 }
 
 impl Actions {
-    pub(crate) fn new(node: NodeId) -> Actions {
-        Actions { node, ..Actions::default() }
+    pub(crate) fn new(node: NodeId, rolls: Rolls) -> Actions {
+        let (disk, header, counts, actions, loopback, stores) = Default::default();
+        Actions { node, disk, header, rolls, counts, actions, loopback, stores, last_token: 0 }
     }
 
     pub(crate) fn push(&mut self, action: Action) {
@@ -56,9 +57,10 @@ impl Actions {
             self.loopback.push_back(body);
             return 0;
         }
-        let bytes = self.note(body);
+        let bytes = self.note(body, self.rolls.unread_by(to));
         let length = bytes.len();
         self.counts.notes_sent += 1;
+        self.counts.note_bytes_sent += length as u64;
         self.push(Action::Send { to, bytes });
         length
     }
@@ -66,13 +68,13 @@ impl Actions {
     /// Sends a note through the nodes of `way`, if there are any.
     pub(crate) fn send_by(&mut self, way: &[NodeId], body: Body) {
         if let Some((&first, ahead)) = way.split_first() {
-            let (ahead, note) = (ahead.to_vec(), self.note(body));
+            let (ahead, note) = (ahead.to_vec(), self.note(body, self.rolls.whole()));
             self.send(first, Body::Relayed(Relayed { passed: Vec::new(), ahead, note }));
         }
     }
 
-    fn note(&self, body: Body) -> Bytes {
-        codec::encode(&(&self.header, body, &self.roll, self.disk))
+    fn note(&self, body: Body, roll: Roll) -> Bytes {
+        codec::encode(&(&self.header, body, roll, self.disk))
     }
 
     pub(crate) fn store(&mut self, purpose: Storing, values: Vec<(String, Option<Bytes>)>) {

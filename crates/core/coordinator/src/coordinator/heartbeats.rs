@@ -1,22 +1,21 @@
 //! Which notes and heartbeats count, and what becomes of a boot that a later one has superseded.
 
 use super::{Coordinator, Phase};
-use crate::{Action, joining::boots::Roll, message::Body, outbox::Storing};
+use crate::{Action, joining::rolls::Roll, message::Body, outbox::Storing};
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{BootId, NodeId};
 
 impl Coordinator {
-    /// Takes in the boots that a node of this cluster knows of. Returns whether its note may be acted on.
+    /// Takes in a complete roll of a node of this cluster. Returns whether its note may be acted on.
     pub(super) fn read_roll(&mut self, from: NodeId, roll: &Roll) -> bool {
-        let Some(news) = self.boots.news_in(from, roll) else {
-            self.outbox.counts.notes_ignored += 1;
-            return false;
-        };
+        let news = self.boots.news_in(roll);
         news.into_iter().for_each(|(node, boot)| self.hear_of_boot(node, boot));
         if self.phase != Phase::Running {
             return false;
         }
-        self.boots.await_store(from, roll.stamp);
+        if self.outbox.rolls.note_read(from, roll.stamp) {
+            self.boots.await_store(from, roll.stamp);
+        }
         self.tell_boots();
         self.admit_what_is_stored();
         true
@@ -57,7 +56,7 @@ impl Coordinator {
     /// Stores what is new, and has it go with all that is sent from now on.
     fn tell_boots(&mut self) {
         if self.boots.begin_store(&mut self.outbox) {
-            self.monitor.gate().set_edition(self.outbox.roll.stamp.edition);
+            self.monitor.gate().set_edition(self.outbox.rolls.edition());
             self.monitor.beat_now();
         }
     }

@@ -18,6 +18,11 @@ impl Coordinator {
             self.outbox.counts.notes_ignored += 1;
             return;
         };
+        // A relayed note shows neither that its author can be reached, nor what it has read.
+        let is_direct = way.is_empty();
+        if is_direct {
+            self.outbox.rolls.hear_acknowledgement(from, &roll);
+        }
         let own_cluster = self.map_store.latest().map(|map| map.cluster());
         match header.cluster {
             Some(other) if own_cluster.is_some_and(|own| own != other) => {
@@ -32,8 +37,6 @@ impl Coordinator {
             return;
         }
         self.strangers.remove(&from);
-        // A relayed note does not show that its author can be reached.
-        let is_direct = way.is_empty();
         if let Some(address) = header.address.filter(|_| is_direct) {
             let sender = (from, roll.stamp.boot);
             self.addresses.welcome(sender, (address, header.moved), self.now, &mut self.outbox);
@@ -43,6 +46,13 @@ impl Coordinator {
         }
         // A node without a map cannot tell whose boots these are until it has taken one.
         let (is_member, had_map) = (header.cluster.is_some(), own_cluster.is_some());
+        if is_member && !self.outbox.rolls.is_complete(from, &roll) {
+            // It was meant for an earlier boot. The answer tells its sender to leave nothing out.
+            if !matches!(body, Body::Announce) {
+                self.announce(from);
+            }
+            return;
+        }
         if is_member && had_map && !self.read_roll(from, &roll) {
             return;
         }

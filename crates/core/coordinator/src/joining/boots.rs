@@ -6,18 +6,18 @@
 //!
 //! A member that did not answer can count beside the earlier process only once it has had a map that
 //! lifts its fence, or a message that changes the voters. Both come, however indirectly, from nodes
-//! that know of the later one. So every note brings its sender's [`Roll`], every frame names that
+//! that know of the later one. So every note completes its sender's [`Roll`], every frame names that
 //! roll by a [`Stamp`], and neither a map nor a frame takes effect until the roll is stored.
 
 use crate::{
     StartError,
     codec::{self, Recovered},
+    joining::rolls::{Roll, Rolls},
     outbox::{Actions, Storing},
 };
 use bytes::Bytes;
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{BootId, NodeId, Stamp};
-use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
@@ -39,29 +39,12 @@ pub fn next_boot(node: NodeId, recovered: &Recovered, unix_micros: u64, random: 
     BootId(last.max(unix_micros.saturating_mul(1_000)).saturating_add(1 + random % MAX_STEP))
 }
 
-/// The latest boot that a node knows of each node, itself included. It goes with every note.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Roll {
-    pub(crate) stamp: Stamp,
-    /// Encoded, since it is seldom news.
-    latest: Bytes,
-}
-
-impl Default for Roll {
-    fn default() -> Roll {
-        let stamp = Stamp { boot: BootId(0), edition: 0 };
-        Roll { stamp, latest: codec::encode(&Latest::new()) }
-    }
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Boots {
     /// Of this node too.
     latest: Latest,
-    /// Whether that is ahead of this node's roll.
-    has_news: bool,
-    /// The stamp of the roll that was last read from each node.
-    read: BTreeMap<NodeId, Stamp>,
+    /// What that has beyond this node's roll.
+    news: Latest,
     stored: Latest,
     /// The writes in flight, oldest first. Each boot that is learnt adds at most one.
     storing: VecDeque<Store>,
@@ -91,34 +74,31 @@ impl Boots {
     }
 
     /// The roll with which this `boot` begins.
-    pub(crate) fn first_roll(&self, boot: BootId) -> Roll {
-        Roll { stamp: Stamp { boot, edition: 0 }, latest: codec::encode(&self.latest) }
+    pub(crate) fn first_roll(&self, boot: BootId) -> Rolls {
+        let mut rolls = Rolls::new(boot);
+        rolls.add(self.latest.clone());
+        rolls
     }
 
-    /// The boots in a roll of `node` that are later than those known here. `None` if it is malformed.
-    pub(crate) fn news_in(&self, node: NodeId, roll: &Roll) -> Option<Vec<(NodeId, BootId)>> {
-        if self.read.get(&node) == Some(&roll.stamp) {
-            return Some(Vec::new());
-        }
-        let mut boots: Vec<(NodeId, BootId)> = codec::decode(&roll.latest)?;
+    /// The boots in a roll that are later than those known here.
+    pub(crate) fn news_in(&self, roll: &Roll) -> Vec<(NodeId, BootId)> {
+        let mut boots = roll.boots.clone();
         boots.retain(|(node, boot)| self.latest.get(node) < Some(boot));
-        Some(boots)
+        boots
     }
 
     /// Takes note that `node` has had this `boot`, and returns the latest that it is known to have had.
     pub(crate) fn learn(&mut self, node: NodeId, boot: BootId) -> BootId {
         if self.latest.get(&node) < Some(&boot) {
             self.latest.insert(node, boot);
-            self.has_news = true;
+            self.news.insert(node, boot);
         }
         self.latest[&node]
     }
 
     /// Takes note that the whole roll of this `stamp` has been learnt.
     pub(crate) fn await_store(&mut self, node: NodeId, stamp: Stamp) {
-        if self.read.insert(node, stamp) != Some(stamp) {
-            raise(&mut self.stamps, [(node, stamp)]);
-        }
+        raise(&mut self.stamps, [(node, stamp)]);
     }
 
     /// Those of the stamps whose rolls are stored by now.
@@ -148,12 +128,12 @@ impl Boots {
     /// If anything was learnt, puts it in the roll, begins to store it, and returns true. That waits
     /// for no earlier write, so that it is on the disk no later than any map that came with it.
     pub(crate) fn begin_store(&mut self, outbox: &mut Actions) -> bool {
-        let is_news = mem::take(&mut self.has_news);
+        let is_news = !self.news.is_empty();
         if is_news {
-            outbox.roll.stamp.edition += 1;
-            outbox.roll.latest = codec::encode(&self.latest);
+            outbox.rolls.begin_edition();
+            outbox.rolls.add(mem::take(&mut self.news));
             self.storing.push_back(Store { latest: self.latest.clone(), stamps: BTreeMap::new() });
-            outbox.store(Storing::Boots, vec![(KEY.into(), Some(outbox.roll.latest.clone()))]);
+            outbox.store(Storing::Boots, vec![self.value()]);
         }
         let awaited = self.storing.back_mut().map(|store| &mut store.stamps);
         raise(awaited.unwrap_or(&mut self.stored_stamps), mem::take(&mut self.stamps));

@@ -5,4 +5,5 @@ pub(crate) mod boots;
 pub(crate) mod bootstrap;
 pub(crate) mod identity;
 pub(crate) mod reach;
+pub(crate) mod rolls;
 mod stale;

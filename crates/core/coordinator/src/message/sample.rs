@@ -2,6 +2,7 @@
 //! released. `scripts/record-wire-samples` records them.
 
 use super::*;
+use crate::joining::rolls::Rolls;
 use crate::{
     Word,
     codec::{decode, encode},
@@ -147,7 +148,7 @@ fn every_body() -> Vec<Body> {
 fn the_wire_sample_of_every_note_is_current() {
     let header = Header { version: 2, address: Some("n1:2".into()), ..Header::default() };
     let line = |body| {
-        let bytes = encode(&(&header, body, Roll::default(), Some(DISK.id)));
+        let bytes = encode(&(&header, body, Rolls::new(BOOT).whole(), Some(DISK.id)));
         assert_eq!(encode(&decode::<Note>(&bytes).unwrap()), bytes);
         format!("{bytes:x}\n")
     };

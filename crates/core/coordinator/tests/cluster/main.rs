@@ -12,4 +12,5 @@ mod harness;
 mod host;
 mod placement_driver;
 mod removals;
+mod scale;
 mod upgrades;

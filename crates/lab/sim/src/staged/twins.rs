@@ -50,6 +50,31 @@ fn a_member_that_restarts_does_not_go_back_to_the_original_of_a_clone() {
 }
 
 #[test]
+fn a_member_whose_disk_goes_back_is_told_of_the_clone_again() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 1);
+        let copy = simulation.copy_of(2);
+        let original = simulation.supersede(1);
+        // Node 3 does not hear that node 2 has forgotten, and leaves out what that has once read.
+        simulation.begin_absence(Absence::partition(&[1], [2].into_iter()));
+        simulation.network.filters.push(Box::new(|from, _, _| from == 2));
+        assert!(simulation.roll_back(2, copy));
+        simulation.run_for(SECOND);
+        simulation.network.filters.clear();
+        simulation.run_for(SECOND);
+
+        simulation.absences.clear();
+        simulation.begin_absence(Absence::partition(&[1, 2], [3].into_iter()));
+        simulation.swap_twins();
+        let is_admitted = |it: &Simulation| it.running(2).unwrap().gate.admits(1, original);
+        simulation.await_state("it is judged", |it| is_admitted(it) || it.has_exited(1, original));
+        assert!(!is_admitted(&simulation));
+        simulation.delete_twin();
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
 fn a_member_that_never_met_the_clone_shuts_the_original_out_all_the_same() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 3, 1);

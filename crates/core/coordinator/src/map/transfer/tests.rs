@@ -116,7 +116,7 @@ impl Pair {
         let mut pair = Pair {
             map_store,
             gossip: Gossip::new(SOURCE, BootId(1), 1, now),
-            outbox: Actions::new(SOURCE),
+            outbox: outbox_of(SOURCE),
             fetcher: Coordinator::start(settings, Recovered::new(), now).unwrap(),
             disk: Recovered::new(),
             now,
@@ -129,7 +129,7 @@ impl Pair {
 
     fn store(&mut self) {
         while self.map_store.durable().map(|map| map.version()) != Some(self.map_store.version()) {
-            self.map_store.begin_store(&mut Actions::new(SOURCE));
+            self.map_store.begin_store(&mut outbox_of(SOURCE));
             self.map_store.finish_store();
         }
         self.outbox.disk = Some(DiskId(SOURCE.into()));
@@ -212,7 +212,7 @@ impl Pair {
 #[test]
 fn pages_that_a_crash_left_without_a_head_do_not_spoil_the_bootstrap_map() {
     let store_once = |disk: &mut Recovered, map: &Map| {
-        let (mut map_store, mut outbox) = (MapStore::recover(disk).unwrap(), Actions::new(FETCHER));
+        let (mut map_store, mut outbox) = (MapStore::recover(disk).unwrap(), outbox_of(FETCHER));
         map_store.replace(Arc::new(map.clone()));
         map_store.begin_store(&mut outbox);
         let Some(Action::Store { values, .. }) = outbox.actions.pop_front() else { panic!() };
@@ -228,4 +228,8 @@ fn pages_that_a_crash_left_without_a_head_do_not_spoil_the_bootstrap_map() {
     assert!(!store_once(&mut disk, &aged_map()), "it takes several batches");
     assert!(store_once(&mut disk, &bootstrap));
     assert!(**MapStore::recover(&disk).unwrap().durable().unwrap() == bootstrap);
+}
+
+fn outbox_of(node: NodeId) -> Actions {
+    Actions::new(node, crate::joining::rolls::Rolls::new(quillmark_model::BootId(1)))
 }
