@@ -207,6 +207,12 @@ pub enum Refused {
     CannotFollow { node: NodeId, version: ClusterVersion },
     #[error("no node is in zone {0:?}")]
     UnknownZone(String),
+    #[error(
+        "this would cut the map into more than {} spans; move whole spans, or groups that have \
+         been moved before",
+        crate::MAX_SPANS
+    )]
+    TooManySpans,
 }
 
 impl Refused {

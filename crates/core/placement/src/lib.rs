@@ -86,3 +86,6 @@ pub use validate::MAX_NAME_BYTES;
 
 /// How many replicas a data group has, and so the fewest nodes that a cluster can have.
 pub const REPLICAS: usize = 3;
+/// Every node holds every span, so an operator's moves may cut the map into no more than this.
+/// Repair and rebalancing, which move long runs, never wait for it.
+pub const MAX_SPANS: u64 = 5_000_000;

@@ -1,7 +1,7 @@
 //! Starting the moves that an operator asks for, and finishing moves of every kind.
 
 use crate::{
-    CommandId, MAX_GROUPS_PER_COMMAND, NodeState, Refused, Removal, Span,
+    CommandId, MAX_GROUPS_PER_COMMAND, MAX_SPANS, NodeState, Refused, Removal, Span,
     census::is_arriving,
     draft::{Draft, wanted_on},
     leader_zones::Favoured,
@@ -52,7 +52,11 @@ impl Draft<'_> {
                 edits.push(span);
             }
         }
+        let most_spans = self.map.spans.count().max(MAX_SPANS);
         self.overwrite(edits);
+        if self.map.spans.count() > most_spans {
+            return Err(Refused::TooManySpans);
+        }
         self.remember(move_id)?;
         Ok(removals)
     }

@@ -15,6 +15,7 @@ use std::{ops::Range, sync::Arc};
 #[derive(Debug, Clone)]
 pub(crate) struct Spans {
     tree: Tree,
+    count: u64,
     census: Arc<Census>,
 }
 
@@ -31,12 +32,20 @@ impl Spans {
         }
         let mut census = Census::default();
         merged.iter().for_each(|span| census.count(&span.assignment, span.count() as i64));
-        Some(Spans { tree: Tree::new(merged), census: Arc::new(census) })
+        Some(Spans {
+            count: merged.len() as u64,
+            tree: Tree::new(merged),
+            census: Arc::new(census),
+        })
     }
 
     /// One past the last group.
     pub(crate) fn end(&self) -> GroupId {
         self.tree.end()
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.count
     }
 
     pub(crate) fn sum(&self) -> Sum {
@@ -119,6 +128,7 @@ impl Spans {
             }
         }
         let old: Vec<_> = touched.iter().map(|span| span.groups.start).collect();
+        self.count = self.count + new.len() as u64 - old.len() as u64;
         self.tree.replace(&old, new);
     }
 

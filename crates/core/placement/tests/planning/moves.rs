@@ -1,7 +1,7 @@
 use crate::cluster::{Cluster, nodes_of};
 use quillmark_model::{GroupId, NodeId, ReplicaId};
 use quillmark_placement::{
-    Change, Command, MAX_GROUPS_PER_COMMAND, Outcome, Progress, Refused, Removal,
+    Change, Command, MAX_GROUPS_PER_COMMAND, MAX_SPANS, Outcome, Progress, Refused, Removal, Span,
 };
 use std::time::Duration;
 
@@ -194,4 +194,22 @@ fn a_move_is_not_finished_once_most_of_its_new_voters_are_destroyed() {
     let epoch = cluster.map.assignment(5).unwrap().moving.unwrap();
     cluster.run(Command::Done(vec![(5, epoch)])).unwrap();
     assert_eq!(cluster.map.assignment(5).unwrap().moving, Some(epoch));
+}
+
+#[test]
+fn scattered_moves_stop_at_as_many_spans_as_a_node_has_memory_for() {
+    let mut cluster = Cluster::new(4, 80_000_000, 0);
+    let is_movable = |span: &&Span| !nodes_of(&span.assignment).contains(&4);
+    let runs = Vec::from_iter(cluster.map.spans().filter(is_movable).map(|it| it.groups.clone()));
+    let mut every_other = runs.into_iter().flatten().step_by(2);
+    let mut next = || Vec::from_iter(every_other.by_ref().take(MAX_GROUPS_PER_COMMAND));
+    let (first, version) = (next(), cluster.map.version() + 1);
+    cluster.run(moving(&first, 1, 4)).unwrap();
+    let refusal = (0..30).find_map(|_| cluster.run(moving(&next(), 1, 4)).err());
+    assert_eq!(refusal, Some(Refused::TooManySpans));
+    let room = MAX_SPANS - cluster.map.spans().count() as u64;
+    assert!(room < 2 * MAX_GROUPS_PER_COMMAND as u64);
+
+    cluster.run(Command::Done(first.iter().map(|&group| (group, version)).collect())).unwrap();
+    cluster.run(moving(&first, 4, 1)).unwrap();
 }

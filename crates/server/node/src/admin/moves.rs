@@ -46,6 +46,7 @@ fn status_of(refused: &Refused) -> Status {
         _ if refused.is_retryable() => Status::unavailable(refused.to_string()),
         Refused::WrongNodeState { .. }
         | Refused::CostsMajority { .. }
+        | Refused::TooManySpans
         | Refused::Provisional { .. }
         | Refused::NowhereToPut(_) => Status::failed_precondition(refused.to_string()),
         _ => Status::invalid_argument(refused.to_string()),
