@@ -234,7 +234,8 @@ class AsyncClient:
         candidates = routes.candidates(group)
         node = self._links.first_usable(candidates)
         if node is None:
-            self._suspect_stale()
+            if not any(map(self._links.is_busy, candidates)):
+                self._suspect_stale()
             if time.monotonic() < self._supplanted_until:
                 raise errors.OtherCluster("only another cluster answers at this client's addresses")
             if not all(map(self._links.is_out_of_reach, candidates)):
@@ -248,7 +249,8 @@ class AsyncClient:
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
             leader = reply.refusal.leader if reply else 0
             cast(Map, self._map).redirect(group, candidates[0], node, leader)
-            self._suspect_stale()
+            if not self._links.is_busy(leader):
+                self._suspect_stale()
             if leader and self._links.is_out_of_reach(leader):
                 return await self._relay(group, request, candidates, call)
         return reply, attempt.was_sent

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 import time
 from collections import Counter, deque
 
@@ -24,6 +25,8 @@ PROBE_SECONDS = 1.0
 # With TLS, a connection takes three round trips before a probe can leave.
 CONNECT_SECONDS = 4.0
 RECONNECT_SECONDS = 0.1
+# The pause doubles up to this while a node has no room, since each try costs it a handshake.
+LONGEST_BUSY_SECONDS = 4.0
 # Well within the calls that a node allows a connection, so that probes get through.
 MAX_RELAYS = 128
 
@@ -38,6 +41,7 @@ class Link:
         self.patience.end_wait()
         self.is_busy = is_busy  # Whether the node had no room for the latest stream.
         self.retry_at: float | None = None  # Once it has ended.
+        self._busy_seconds = RECONNECT_SECONDS  # The least pause, should it be refused.
         self._replied_at = 0.0
         self._latest_answered = 0  # The greatest tag.
         self._tags = itertools.count(1)
@@ -59,6 +63,13 @@ class Link:
     def has_connected(self) -> bool:
         return self._connected.is_set()
 
+    def successor(self, node: Node) -> "Link":
+        """The next try, once this one has ended."""
+        link = Link(node, False, self.is_busy, self.patience)
+        if self.is_busy:
+            link._busy_seconds = min(2 * self._busy_seconds, LONGEST_BUSY_SECONDS)
+        return link
+
     def close(self) -> None:
         if self.retry_at is None:
             self._end()
@@ -70,7 +81,8 @@ class Link:
         return since + self.patience.stretch(attempt.call.patience)
 
     def _end(self) -> None:
-        self.is_trusted, self.retry_at = False, time.monotonic() + RECONNECT_SECONDS
+        pause = self._busy_seconds * random.uniform(1, 2) if self.is_busy else RECONNECT_SECONDS
+        self.is_trusted, self.retry_at = False, time.monotonic() + pause
         for attempt in itertools.chain(self._ready, self._sent.values(), *self._held.values()):
             attempt.finish(None)
         for attempt in self._relays.values():

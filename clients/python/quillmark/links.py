@@ -79,9 +79,6 @@ class Links(dict[int, Link]):
             return False
         if link is None or (link.retry_at is not None and link.retry_at <= time.monotonic()):
             connection = Node(address, self._credentials, self._cluster)
-            if link is None:
-                link = Link(connection, is_trusted=True)
-            else:
-                link = Link(connection, False, link.is_busy, link.patience)
+            link = link.successor(connection) if link else Link(connection, is_trusted=True)
             self[node] = link
         return link.is_trusted

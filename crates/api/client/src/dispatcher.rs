@@ -157,7 +157,9 @@ impl Dispatcher {
     }
 
     fn redirect(&mut self, from: u32, leader: u32, id: u64, mut call: Call, now: Instant) {
-        self.map.suspect_stale();
+        if !self.links.is_busy(leader) {
+            self.map.suspect_stale();
+        }
         let route = if leader == 0 || leader == from {
             Route::After(from)
         } else {
@@ -276,7 +278,6 @@ impl Dispatcher {
                 return self.pause(id, call, route, pause, now);
             }
         }
-        self.map.suspect_stale();
         if self.map.is_supplanted(now) {
             return call.refuse(Refusal::new(Reason::NotLeader, OTHER_CLUSTER));
         }
@@ -285,6 +286,8 @@ impl Dispatcher {
             if !self.waits_out_busy(&call) {
                 return call.refuse(Refusal::busy(0));
             }
+        } else {
+            self.map.suspect_stale();
         }
         let pause = call.poll_interval(now);
         self.pause(id, call, Route::Leader, pause, now);

@@ -10,7 +10,7 @@ use crate::{
 };
 use prost::Message;
 use quillmark_proto::ReplyBatch;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::{mem, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -20,6 +20,8 @@ pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 /// between. Counting sweeps, not time, keeps a client that was itself paused from blaming anyone.
 const SILENCE: Duration = Duration::from_millis(250);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// The pause doubles up to this while a node has no room, since each try costs it a handshake.
+const LONGEST_BUSY_PAUSE: Duration = Duration::from_secs(4);
 /// A failover takes no longer. A leader that is missed for so long may be one that others can reach.
 const RELAY_AFTER: Duration = Duration::from_millis(500);
 
@@ -52,8 +54,8 @@ pub(crate) struct Links {
     pub(crate) seeds: Seeds,
     nodes: FxHashMap<u32, State>,
     progress: FxHashMap<u32, Progress>,
-    /// The nodes that had no room for the latest link.
-    busy: FxHashSet<u32>,
+    /// The nodes that had no room for the latest link, and how long each was then left alone.
+    busy: FxHashMap<u32, Duration>,
     relay_from: FxHashMap<u32, Instant>,
     options: Arc<Options>,
     events: mpsc::Sender<(u32, Event)>,
@@ -69,7 +71,7 @@ impl Links {
             seeds,
             nodes: FxHashMap::default(),
             progress: FxHashMap::default(),
-            busy: FxHashSet::default(),
+            busy: FxHashMap::default(),
             relay_from: FxHashMap::default(),
             options,
             events,
@@ -143,13 +145,17 @@ impl Links {
     }
 
     pub(crate) fn is_busy(&self, node: u32) -> bool {
-        self.busy.contains(&node)
+        self.busy.contains_key(&node)
     }
 
     pub(crate) fn closed(&mut self, node: u32, how: &Closure, now: Instant) {
-        let as_busy = matches!(how, Closure::Busy);
-        _ = if as_busy { self.busy.insert(node) } else { self.busy.remove(&node) };
-        self.nodes.insert(node, State::Closed { retry_at: now + RECONNECT_PAUSE });
+        let (last, mut pause) = (self.busy.remove(&node), RECONNECT_PAUSE);
+        if matches!(how, Closure::Busy) {
+            let least = last.map_or(pause, |last| LONGEST_BUSY_PAUSE.min(last * 2));
+            self.busy.insert(node, least);
+            pause = least.mul_f64(rand::random_range(1.0..2.0));
+        }
+        self.nodes.insert(node, State::Closed { retry_at: now + pause });
         let patience = &mut self.progress(node).patience;
         patience.end_wait();
         if let Closure::Unanswered(limit) = *how {

@@ -4,7 +4,7 @@ use crate::{ConnectError, Map, NodeConnection, Options};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_proto::{CLUSTER_HEADER, ClusterMap, GetMapRequest, GetStatusRequest, NodeStatus};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use std::{
     pin::pin,
     sync::{
@@ -31,6 +31,8 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the other seeds are awaited after one has answered, to see whether they all agree.
 const SECOND_OPINIONS: Duration = Duration::from_millis(250);
+/// So many seeds are asked at once, and so many answers are enough. Each is a page of the map.
+const OPINIONS: usize = 32;
 /// How long the finding that only another cluster answers is trusted. It outlasts the next search.
 const VERDICT_LIFE: Duration = Duration::from_secs(3);
 
@@ -86,12 +88,17 @@ impl SharedMap {
 }
 
 async fn first_map(seeds: &[String], options: &Options) -> Result<Map, ConnectError> {
-    let attempts: FuturesUnordered<_> = seeds.iter().map(|seed| ask_seed(seed, options)).collect();
+    let mut attempts: Vec<_> = seeds.iter().map(|seed| ask_seed(seed, options)).collect();
+    if attempts.len() > OPINIONS {
+        attempts.shuffle(&mut rand::rng());
+    }
+    let attempts = futures::stream::iter(attempts).buffer_unordered(OPINIONS);
     let mut attempts = pin!(attempts.take_until(time::sleep(options.timeout)).fuse());
     let (mut reasons, mut first) = (Vec::new(), None);
     loop {
         let (mut answers, mut until) = (Vec::new(), None);
         while let Some(attempt) = match until {
+            _ if answers.len() == OPINIONS => None,
             Some(until) => time::timeout_at(until, attempts.next()).await.ok().flatten(),
             None => attempts.next().await,
         } {

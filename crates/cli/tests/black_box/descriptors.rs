@@ -1,6 +1,7 @@
 //! Nodes with a low limit on open files.
 
 use crate::harness::{Cluster, Filling, QUILLMARK, TIMEOUT, UNTHROTTLED, find, run};
+use futures::{StreamExt, stream::FuturesUnordered};
 use std::path::Path;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -35,8 +36,9 @@ async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
     while idle.len() < LIMIT / 4 {
         idle.push(TcpStream::connect(cluster.address(3)).await.unwrap());
     }
-    let closed = timeout(TIMEOUT, idle.last_mut().unwrap().read(&mut [0])).await;
-    assert!(closed.is_ok(), "a quarter of the descriptors went to idle connections");
+    let ends = idle.iter_mut().map(|socket| socket.read_u8()).collect::<FuturesUnordered<_>>();
+    let closed = timeout(TIMEOUT, ends.take(LIMIT / 8).count()).await;
+    assert!(closed.is_ok(), "over an eighth of the descriptors went to idle connections");
     Filling::write(&cluster, group, 10).await.verify(&cluster).await;
     // A silent connection is closed in the end anyway, but that does not count as a refusal.
     drop(idle);
@@ -48,7 +50,7 @@ async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
         let name = "quillmark_client_connections_refused_total ";
         page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
     };
-    assert!(find("the port has room again", refused).await > 0);
+    assert!(find("the port has room again", refused).await >= LIMIT as u64 / 8);
 
     let too_low = cluster.path("too-low");
     write_wrapper(&too_low, 256);

@@ -20,9 +20,11 @@ pub struct Options {
     pub frozen_bytes: u64,
     /// How many such calls there may be. Further ones are treated as further pipelines are.
     pub group_reads: usize,
-    /// A further connection takes the place of one whose handshake is unfinished, or whose caller
-    /// has many more, or else is closed.
+    /// A further connection turns out one that has no place yet. It takes the place of one whose caller
+    /// has many more, or else its requests are busy.
     pub connections: usize,
+    /// How many of them applications cannot take, up to a quarter.
+    pub kept_connections: usize,
     /// A further `Pipeline` call takes the place of one whose caller has many more, or else is busy.
     pub pipelines: usize,
     /// For a handshake, a connection's first request, a request's headers, or the answer to a ping.
@@ -45,7 +47,8 @@ impl Default for Options {
             unsent_bytes: 256 << 20,
             frozen_bytes: 256 << 20,
             group_reads: 256,
-            connections: 4_096,
+            connections: 65_536,
+            kept_connections: 64,
             pipelines: 4_096,
             stall_timeout: Duration::from_secs(20),
             // Gains cheaper sleeps: three runtimes of one thread took 52 to 58% of a core, where

@@ -1,6 +1,7 @@
 //! How the memory that a node may use is found, and divided among its parts.
 
 use quillmark_gateway::{Credits, Options};
+use quillmark_placement::MAX_SPANS;
 use quillmark_replica::Limits;
 use std::{fs, path::Path};
 
@@ -9,12 +10,12 @@ const MIB: u64 = 1 << 20;
 pub const MIN_MEMORY: u64 = 256 * MIB;
 /// A parked replica, with its mailboxes and its place in the tables that find it.
 const REPLICA_BYTES: u64 = 2 << 10;
-/// A client's connection without its calls, and a read of whole groups without its frozen copy.
+/// A client's connection with one idle pipeline, and a read of whole groups without its frozen copy.
 const CONNECTION_BYTES: u64 = 64 << 10;
 const GROUP_READ_BYTES: u64 = 512 << 10;
 /// Up to this a node may be given more than its machine has, as when settings are shared.
 const MAX_UNBACKED_MEMORY: u64 = 256 << 30;
-/// Every node holds the whole map, in which moves can make each group a span of its own.
+/// Every node holds the whole map, which moves can cut into a span for each group, up to [`MAX_SPANS`].
 const SPAN_BYTES: u64 = 128;
 /// What the replicas and the map must leave, for the least shares that work.
 const MIN_SPARE: u64 = 192 * MIB;
@@ -48,7 +49,7 @@ impl Shares {
             (spare / 8).min(64 * MIB + spare / 16),
             part.min(port.call_bytes),
             part.min(port.unsent_bytes),
-            part.min(port.connections as u64 * CONNECTION_BYTES),
+            part.max(spare / 16).min(port.connections as u64 * CONNECTION_BYTES),
             (part / 2).min(port.frozen_bytes),
             (part / 2).min(port.group_reads as u64 * GROUP_READ_BYTES),
             (spare / 32).min(port.credits.node_bytes),
@@ -96,11 +97,13 @@ impl Shares {
 
     /// For admitted requests, calls, unsent replies, connections, and reads of whole groups.
     pub(crate) fn client_port(self) -> Options {
+        let connections = (self.connections / CONNECTION_BYTES) as usize;
         Options {
             credits: Credits { node_bytes: self.requests, ..Credits::default() },
             call_bytes: self.calls,
             unsent_bytes: self.unsent,
-            connections: (self.connections / CONNECTION_BYTES) as usize,
+            connections,
+            pipelines: connections.max(Options::default().pipelines),
             frozen_bytes: self.frozen,
             group_reads: (self.group_reads / GROUP_READ_BYTES) as usize,
             ..Options::default()
@@ -120,7 +123,7 @@ impl Shares {
 
 /// What the replicas and the map take, whatever the load.
 fn fixed_bytes(replicas: u64, groups: u64) -> u64 {
-    replicas.saturating_mul(REPLICA_BYTES).saturating_add(groups.saturating_mul(SPAN_BYTES))
+    replicas.saturating_mul(REPLICA_BYTES).saturating_add(groups.min(MAX_SPANS) * SPAN_BYTES)
 }
 
 /// Three quarters of the machine's memory or of the control group's limit, whichever is less. The
@@ -213,6 +216,14 @@ mod tests {
         assert!(check(1024 * MIB, 240_000, 4_800_000).is_err());
     }
 
+    #[test]
+    fn a_full_node_of_a_thousand_runs_in_8_gib_much_as_one_of_sixty_does() {
+        assert!(check(8 << 30, 240_000, 80_000_000).is_ok());
+        let [small, large] = [4_800_000, 80_000_000].map(|it| Shares::new(8 << 30, 240_000, it));
+        assert!(large.store() > small.store() / 100 * 99);
+        assert!(large.client_port().connections > 7_000);
+    }
+
     /// As the parts are told it.
     fn sum_of(shares: Shares, disk: &Path) -> u64 {
         let (limits, port) = (shares.entries(), shares.client_port());
@@ -236,9 +247,10 @@ mod tests {
     fn all_shares_at_once_fit_whatever_memory_is_accepted() {
         let disk = tempfile::tempdir().unwrap();
         let sizes = (256..2048).chain((1..=256).map(|gib| gib << 10)).map(|mib| mib * MIB);
-        for (replicas, groups) in [(1, 1), (20_000, 20_000), (240_000, 4_800_000)] {
-            // In which every group has moved.
-            let map = groups * size_of::<quillmark_placement::Span>() as u64;
+        let full = [4_800_000, 80_000_000].map(|groups| (240_000, groups));
+        for (replicas, groups) in [(1, 1), (20_000, 20_000)].into_iter().chain(full) {
+            // In which as many groups have moved as may.
+            let map = MAX_SPANS.min(groups) * size_of::<quillmark_placement::Span>() as u64;
             for memory in sizes.clone().filter(|&it| check(it, replicas, groups).is_ok()) {
                 let shared = sum_of(Shares::new(memory, replicas, groups), disk.path());
                 let used = PROGRAM_BYTES + map + replicas * REPLICA_BYTES + shared;

@@ -32,6 +32,8 @@ use tokio::{
 const APPLY_THREADS: usize = 16;
 /// How many tasks a runtime runs between looks at its sockets. On the poller, any more wait a beat.
 const TASKS_PER_POLL: u32 = 256;
+/// To this one's client port: for surveys and forwarded requests, and for the steps of transactions.
+const CONNECTIONS_PER_NODE: usize = 2;
 
 /// Runs a node until it is told to stop or cannot go on.
 ///
@@ -56,7 +58,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     crate::memory::check(settings.memory, settings.replicas(), settings.cluster.groups)
         .map_err(Error::Memory)?;
     let descriptors = Descriptors::claim();
-    descriptors.check_cluster(settings.cluster.nodes.len()).map_err(Error::Limit)?;
+    let nodes = settings.cluster.nodes.len();
+    descriptors.check_cluster(nodes).map_err(Error::Limit)?;
     let telemetry = Arc::new(Telemetry::new());
     let (store, recovered) = open_store(&settings, &telemetry)?;
     let (client_port, peer_port) = (listen(&entry.client)?, listen(&entry.peer)?);
@@ -91,7 +94,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     single_threaded("admin")?.block_on(async {
         let usual = node.settings.shares().client_port();
         let options = quillmark_gateway::Options {
-            connections: usual.connections.min(descriptors.clients()),
+            connections: usual.connections.min(descriptors.clients(nodes)),
+            kept_connections: usual.kept_connections + CONNECTIONS_PER_NODE * nodes,
             tls: node.identity.clone(),
             runtimes,
             poller: Some(poller),
@@ -257,6 +261,8 @@ fn open_store(
 fn listen(address: &str) -> Result<TcpListener, Error> {
     let bind = || {
         let listener = TcpListener::bind(address)?;
+        // The kernel's own limit, for the usual 128. One of a crowd that finds no room waits a second.
+        socket2::SockRef::from(&listener).listen(i32::MAX)?;
         listener.set_nonblocking(true)?;
         Ok(listener)
     };

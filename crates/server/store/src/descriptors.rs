@@ -1,8 +1,7 @@
 //! How the process's file descriptors are shared out.
 //!
 //! A failure to open a file ends the process, so nothing that holds descriptors may grow without
-//! regard to their limit. What the shares leave, about a sixth, is for the log, for outgoing
-//! connections, and for the tables that flushes and merges add once new data is refused.
+//! regard to their limit.
 
 use crate::{OpenError, files::names};
 use rustix::{
@@ -15,6 +14,12 @@ use std::{fs::File, io, path::Path};
 const LEAST: usize = 1024;
 /// Every other node has a link to this one, and at times a hot link and some bulk streams.
 const LEAST_PER_NODE: usize = 64;
+/// In a large cluster, few have more than the link. The peer port's share is one in so many.
+const LEAST_PER_LINK: usize = 16;
+/// The most that come in at once, and as many that go out.
+const BULK_STREAMS: usize = 512;
+/// A link, and two connections to its client port.
+const OUTGOING_PER_NODE: usize = 3;
 /// What a node holds open beside its tables, before it has any connection.
 const FIXED: usize = 128;
 /// Twice the tables of a full node, which are each open twice. It takes 1 MiB in the kernel.
@@ -50,7 +55,7 @@ impl Descriptors {
 
     /// Fails unless they are enough for a node in a cluster of so many.
     pub fn check_cluster(self, nodes: usize) -> Result<(), OpenError> {
-        self.require(LEAST.max(nodes * LEAST_PER_NODE))
+        self.require((nodes * LEAST_PER_NODE).clamp(LEAST, LEAST + nodes * LEAST_PER_LINK))
     }
 
     /// Fails unless all tables in `directory` can be open. RocksDB would start without some, and
@@ -67,14 +72,17 @@ impl Descriptors {
         }
     }
 
-    /// For connections to the client port.
-    pub fn clients(self) -> usize {
-        self.0 / 8
+    /// For connections to the client port, in a cluster of so many: what the other shares leave, and
+    /// at least an eighth. Flushes and merges add some tables even once new data is refused.
+    pub fn clients(self, nodes: usize) -> usize {
+        let files = FIXED + self.tables() + self.0 / 32 + self.0 / 16 + self.segments();
+        let sockets = self.peers() + BULK_STREAMS + nodes * OUTGOING_PER_NODE;
+        self.0.saturating_sub(files + sockets).max(self.0 / 8)
     }
 
     /// For connections to the peer port, and as many again for the bulk streams that they become.
     pub fn peers(self) -> usize {
-        self.0 / 16
+        self.0 / LEAST_PER_LINK
     }
 
     /// Every table stays open. With more than this many, the disk counts as full.
@@ -98,4 +106,17 @@ impl Descriptors {
 
 fn count_tables(directory: &Path) -> io::Result<usize> {
     Ok(names(directory)?.iter().filter(|it| it.ends_with(".sst")).count())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn twenty_thousand_are_enough_for_a_thousand_nodes_or_for_five_thousand_clients() {
+        let limit = Descriptors(20_000);
+        assert!(limit.check_cluster(1_000).is_ok() && limit.peers() > 1_064);
+        assert!(limit.check_cluster(1_200).is_err());
+        assert!(limit.clients(3) > 5_500);
+    }
 }

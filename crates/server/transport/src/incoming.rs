@@ -19,6 +19,8 @@ use tokio::{
 
 /// The most incoming bulk streams at once.
 const BULK_LIMIT: usize = 256;
+/// The same for hot links.
+const HOT_LIMIT: usize = 64;
 /// A failure to accept usually means that descriptors ran out, which takes time to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -35,7 +37,7 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     // A peer can do without a hot link, so those never crowd out the main ones.
     let hot_limit =
         shared.options.hot_runtime.as_ref().map(|_| shared.options.connection_limit / 4);
-    let hot_slots = Arc::new(Semaphore::new(hot_limit.unwrap_or(0)));
+    let hot_slots = Arc::new(Semaphore::new(hot_limit.unwrap_or(0).min(HOT_LIMIT)));
     let acceptor = Acceptor { shared, bulk_slots, hot_slots };
     let lobby = Lobby::default();
     loop {

@@ -2,7 +2,7 @@
 
 use crate::{
     calls::turn_down,
-    connection::{PIPELINE_PATH, caller::Caller, cross_site::is_grpc},
+    connection::{PIPELINE_PATH, caller::Caller, cross_site::is_grpc, places::Pass},
     shared::{Shared, claim::Claim, pool::Lease},
 };
 use axum::{
@@ -22,6 +22,8 @@ use std::{
 
 /// About what an open call takes, with its task and the buffers of its codec.
 const CALL_BYTES: usize = 24 << 10;
+/// The same with ordinary headers.
+const INCLUDED_BYTES: usize = CALL_BYTES + (2 << 10);
 /// What a header, or a piece of a reply, takes beyond its own bytes.
 const HEADER_BYTES: usize = 128;
 const PIECE_BYTES: usize = 512;
@@ -39,25 +41,28 @@ pub(crate) async fn count(
     mut call: Request,
     next: Next,
 ) -> Response {
-    let lease: Arc<Lease> = call.extensions_mut().remove().expect("the listener gives a lease");
+    let (lease, pass): (Arc<Lease>, Pass) =
+        call.extensions_mut().remove().expect("the listener gives a lease");
     let claim = Arc::new(Claim::on(lease));
     let header = |(name, value): (&HeaderName, &HeaderValue)| {
         HEADER_BYTES + name.as_str().len() + value.len()
     };
     let target = call.uri().path_and_query().map_or(0, |it| it.as_str().len());
     let bytes = CALL_BYTES + target + call.headers().iter().map(header).sum::<usize>();
+    let bytes = bytes.saturating_sub(if pass == Pass::Included { INCLUDED_BYTES } else { 0 });
     let caller: &Caller = call.extensions().get().expect("the listener names the caller");
     if caller.is_admin() && SURVEYS.contains(&call.uri().path()) {
         claim.set(bytes);
-    } else if !claim.try_grow(bytes) {
+    } else if pass == Pass::Refused || !claim.try_grow(bytes) {
         if !is_grpc(call.headers()) {
             return StatusCode::SERVICE_UNAVAILABLE.into_response();
         }
+        let status = if pass == Pass::Refused { shared.no_place() } else { shared.out_of_memory() };
         // The requests of a pipeline have no end to wait for.
         if call.uri().path() == PIPELINE_PATH {
-            return shared.out_of_memory().into_http();
+            return status.into_http();
         }
-        return turn_down(call.into_body(), &claim, shared.out_of_memory()).await;
+        return turn_down(call.into_body(), &claim, status).await;
     }
     call.extensions_mut().insert(claim.clone());
     next.run(call).await.map(|body| Body::new(Counted { body, claim }))

@@ -5,11 +5,12 @@ use crate::{
     connection::absence::LOOK_INTERVAL,
     connection::backlog::Backlog,
     connection::caller::Caller,
+    connection::places::Places,
     connection::roll_call::RollCall,
     connection::round_trip::{age_of_new, is_empty},
     connection::seat::{CALL_STAY, Poller, Seat, Socket},
     connection::{EXECUTE_PATH, Failure, PIPELINE_PATH, frames::PREFACE, http1, http2::Http2},
-    shared::{Shared, pool::Pool},
+    shared::Shared,
 };
 use axum::{Router, extract::Request};
 use futures::task::AtomicWaker;
@@ -38,8 +39,6 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-/// One in so many places is kept for newcomers, who must be known before anyone gives way to them.
-const PLACES_PER_NEWCOMER: usize = 16;
 /// Failing to accept usually means no file descriptors, which retrying at once will not cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const DRAIN_TIME: Duration = Duration::from_secs(1);
@@ -65,13 +64,14 @@ pub(crate) async fn accept(
         tls: options.tls.clone(),
         stall_timeout: options.stall_timeout,
         closing,
-        places: Pool::new((options.connections - options.connections / PLACES_PER_NEWCOMER) as u64),
+        places: Arc::new(Places::new(options)),
+        lobby: Lobby::default(),
         refused: refused.clone(),
         evicted: telemetry
             .counter("client_connections_evicted_total", "Closed for holding the most"),
         shared,
     };
-    let (mut connections, lobby) = (JoinSet::new(), Lobby::default());
+    let (mut connections, lobby) = (JoinSet::new(), &server.lobby);
     let (mut runtimes, own_runtime) = (options.runtimes.iter().cycle(), Handle::current());
     let poller = options.poller.clone().map(Poller::new).map(Arc::new);
     for id in 0.. {
@@ -88,6 +88,7 @@ pub(crate) async fn accept(
             }
             Ok((socket, address)) => {
                 if connections.len() >= options.connections {
+                    refused.add(1);
                     connections.join_next().await;
                 }
                 let guest = options.tls.is_some().then(|| lobby.enter(address.ip()));
@@ -129,7 +130,8 @@ struct Server {
     tls: Option<Identity>,
     stall_timeout: Duration,
     closing: CancellationToken,
-    places: Arc<Pool>,
+    places: Arc<Places>,
+    lobby: Lobby,
     refused: Counter,
     evicted: Counter,
     shared: Arc<Shared>,
@@ -192,11 +194,8 @@ impl Server {
         seat: Seat,
     ) -> Result<(), Failure> {
         let evicted = CancellationToken::new();
-        let place = self.places.lease(caller.owner(), &evicted);
-        if !place.try_grow(1) {
-            self.refused.add(1);
-            return Ok(());
-        }
+        let (guest, place) =
+            (self.lobby.enter(caller.address.ip()), self.places.of(&caller, evicted.clone()));
         let memory = Arc::new(self.shared.calls.lease(caller.owner(), &evicted));
         let stream = caller.roll_call.attend(stream, descriptor, opened, caller.round_trip);
         let (used, backlog) = (AtomicBool::new(false), Backlog::new(memory.clone()));
@@ -204,7 +203,8 @@ impl Server {
             used.store(true, Relaxed);
             let arrived_unix_micros = caller.roll_call.last_arrival((self.clock)());
             request.extensions_mut().insert(Caller { arrived_unix_micros, ..caller.clone() });
-            request.extensions_mut().insert(memory.clone());
+            let pass = place.admit(&request);
+            request.extensions_mut().insert((memory.clone(), pass));
             if request.uri().path() == PIPELINE_PATH {
                 request.extensions_mut().insert(seat.clone());
             } else {
@@ -231,6 +231,7 @@ impl Server {
             tokio::select! {
                 () = self.closing.cancelled() => {}
                 () = never_used => {}
+                () = place.refused.cancelled() => self.refused.add(1),
             }
         };
         let http2 = Http2 {
@@ -239,7 +240,7 @@ impl Server {
             seat: seat.clone(),
             roll_call: caller.roll_call.clone(),
         };
-        let served = async {
+        let served = pin!(async {
             let (mut stream, mut stop) =
                 (BufReader::with_capacity(PREFACE.len(), stream), pin!(stop));
             let is_http2 = tokio::select! {
@@ -249,6 +250,13 @@ impl Server {
             match is_http2 {
                 true => http2.serve(stream, call, stop).await,
                 false => http1::serve(stream, self.stall_timeout, call, stop).await,
+            }
+        });
+        let served = async {
+            tokio::select! {
+                biased;
+                Err(turned_out) = guest.prove(place.taken.cancelled()) => Err(turned_out.into()),
+                ended = served => ended,
             }
         };
         evicted.run_until_cancelled(served).await.unwrap_or_else(|| {

@@ -10,6 +10,7 @@ mod http1;
 mod http2;
 mod inflow;
 pub(crate) mod listener;
+pub(crate) mod places;
 pub(crate) mod roll_call;
 pub(crate) mod round_trip;
 pub(crate) mod seat;

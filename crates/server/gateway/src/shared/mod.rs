@@ -71,6 +71,10 @@ impl Shared {
         self.refuse(Refusal { message, ..Refusal::busy(MEMORY_RETRY_MICROS) })
     }
 
+    pub(crate) fn no_place(&self) -> Status {
+        self.refuse(Refusal::new(Reason::Busy, "this node has as many clients as it may"))
+    }
+
     pub(crate) fn not_an_admin(&self) -> Status {
         self.refuse(Refusal::new(Reason::Denied, "this needs the admin role"))
     }

@@ -4,6 +4,7 @@ mod cancelled;
 mod certificates;
 mod congested;
 mod cross_site;
+mod crowds;
 mod execute;
 mod framing;
 mod greed;
