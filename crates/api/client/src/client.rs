@@ -6,12 +6,12 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_proto::{
-    CLUSTER_HEADER, ListAccountsReply, ListAccountsRequest, Op, OpResult, Refusal, Reply, Request,
-    limits, refusal::Reason,
+    CLUSTER_HEADER, ListAccountsReply, ListAccountsRequest, NowReply, NowRequest, Op, OpResult,
+    Refusal, Reply, Request, limits, refusal::Reason,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tonic::Code;
+use tonic::{Code, Response, Status};
 
 /// Nodes refuse a deadline over 60 s ahead. This leaves room for their clocks to be behind.
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(55);
@@ -149,15 +149,33 @@ impl Client {
         limit: u32,
     ) -> Result<ListAccountsReply, Error> {
         let request = ListAccountsRequest { page_token: page_token.into(), limit };
+        let list = |node: NodeConnection| {
+            let request = request.clone();
+            async move { node.accounts().list(request).await }
+        };
+        self.ask_any(list).await
+    }
+
+    /// A time for a cut: at least that of every write that was answered before this call.
+    /// It is [unavailable](Error::Unavailable) unless a majority of every group answers.
+    pub async fn now(&self) -> Result<NowReply, Error> {
+        self.ask_any(|node| async move { node.changes().now(NowRequest::default()).await }).await
+    }
+
+    /// Makes a call to one node after another, until one answers it.
+    async fn ask_any<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(NodeConnection) -> F,
+    ) -> Result<T, Error> {
         let map = self.map();
         let ask = async |id| {
             let node = self.open(self.seeds.address_of(id, &map)?).await.ok()?;
-            Some(node.accounts().list(request.clone()).await)
+            Some(call(node).await)
         };
         let (mut members, mut strangers) = (0, 0);
         for node in self.seeds.around(&map) {
             match tokio::time::timeout(self.options.timeout, ask(node)).await {
-                Ok(Some(Ok(page))) => return Ok(page.into_inner()),
+                Ok(Some(Ok(reply))) => return Ok(reply.into_inner()),
                 Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {
                     return Err(Error::Invalid(status.message().into()));
                 }

@@ -4,8 +4,8 @@ use crate::wire::Batch;
 use futures::Stream;
 use quillmark_proto::{
     ClusterName, Credentials, NamedChannel, ReplyBatch, accounts_client::AccountsClient,
-    admin_client::AdminClient, archive_client::ArchiveClient, cluster_client::ClusterClient, dial,
-    ledger_client::LedgerClient,
+    admin_client::AdminClient, archive_client::ArchiveClient, changes_client::ChangesClient,
+    cluster_client::ClusterClient, dial, ledger_client::LedgerClient,
 };
 use std::{error::Error, iter, time::Duration};
 use tonic::{
@@ -127,6 +127,11 @@ impl NodeConnection {
     /// Reading whole groups.
     pub fn archive(&self) -> ArchiveClient<NamedChannel> {
         ArchiveClient::new(self.channel())
+    }
+
+    /// `Now`.
+    pub fn changes(&self) -> ChangesClient<NamedChannel> {
+        ChangesClient::new(self.channel())
     }
 
     /// `GetMap`, `Move` and `GetStatus`.

@@ -25,6 +25,7 @@ mod clocks;
 mod commands;
 mod counts;
 mod custody;
+mod cuts;
 mod degraded;
 mod descriptors;
 mod examples;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The wrapping sums of the weights of a copy's entries, of its numbers, of its short-lived records,
-/// and of its history.
+/// and of all that tells of its past.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sums([u64; 4]);
 
@@ -33,8 +33,8 @@ impl Sums {
     pub(crate) fn add_weight(&mut self, key: &[u8], weight: u64) {
         let sum = match key.first() {
             Some(&NUMBERS) => &mut self.0[1],
-            Some(&(OUTCOMES | STANDINGS | TRANSACTIONS | BACKLOG)) => &mut self.0[2],
-            Some(&(HISTORY | PREIMAGES)) => &mut self.0[3],
+            Some(&(OUTCOMES | TRANSACTIONS | BACKLOG)) => &mut self.0[2],
+            Some(&(HISTORY | PREIMAGES | STANDINGS)) => &mut self.0[3],
             _ => &mut self.0[0],
         };
         *sum = sum.wrapping_add(weight);

@@ -3,7 +3,7 @@
 
 use crate::{Bookings, headroom::Headroom};
 use quillmark_model::{GroupId, Moment, Strain};
-use quillmark_transactions::Clock;
+use quillmark_transactions::{Clock, Holds};
 use std::{
     sync::{
         Arc,
@@ -161,6 +161,8 @@ pub struct Budget {
     pub(crate) disk: Headroom,
     /// The node's ledger time.
     pub clock: Clock,
+    /// What keeps history from expiring.
+    pub holds: Holds,
 }
 
 impl Budget {

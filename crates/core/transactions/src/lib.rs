@@ -15,6 +15,7 @@
 
 mod clock;
 mod gates;
+mod holds;
 mod interface;
 mod manager;
 mod now;
@@ -26,6 +27,7 @@ mod timers;
 mod watches;
 
 pub use clock::Clock;
+pub use holds::Holds;
 pub use interface::{Action, Event, Surroundings, Token};
 pub use manager::{Manager, is_for_manager};
 pub use now::time_for_cut;

@@ -84,8 +84,10 @@ fn a_cut_needs_all_but_one_replica_of_every_group_and_the_latest_map() {
     let groups = [on(&[1, 2, 3]), on(&[3, 4, 5, 6])];
     let cut = |version, silent: &[u64]| {
         let answer = |id: ReplicaId| Horizon { time: id.0 * 10, map_version: 7 };
-        time_for_cut(version, &groups, |id| (!silent.contains(&id.0)).then(|| answer(id)))
+        let answer_of = |id: ReplicaId| (!silent.contains(&id.0)).then(|| answer(id));
+        time_for_cut(version, &groups, answer_of, |id| [5, 6].contains(&id.0))
     };
     assert_eq!([cut(7, &[]), cut(7, &[1, 6])], [Some(60), Some(50)]);
     assert_eq!([cut(7, &[1, 2]), cut(7, &[4, 5]), cut(6, &[])], [None; 3]);
+    assert_eq!([cut(7, &[5, 6]), cut(7, &[4, 5, 6])], [Some(40), None], "5 and 6 are destroyed");
 }

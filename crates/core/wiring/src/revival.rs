@@ -216,6 +216,6 @@ fn count_destroyed(view: &View, assignment: &Assignment) -> usize {
     assignment.replicas().filter(|&id| is_destroyed(view, id)).count()
 }
 
-fn is_destroyed(view: &View, replica: ReplicaId) -> bool {
+pub(crate) fn is_destroyed(view: &View, replica: ReplicaId) -> bool {
     view.map().disk_of(replica).is_some_and(|disk| view.is_destroyed(disk))
 }

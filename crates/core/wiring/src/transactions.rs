@@ -3,6 +3,7 @@
 use crate::{
     Io, Waiter,
     clients::{is_withdrawn, reply, submit_to_replicas},
+    revival::is_destroyed,
 };
 use quillmark_model::{Disk, GroupId, Horizon, Moment};
 use quillmark_proto::{Refusal, Request};
@@ -73,7 +74,9 @@ pub fn now(io: &impl Io, answers: &BTreeMap<Disk, Horizon>) -> Result<u64, Refus
     let time = io.view().and_then(|view| {
         let (map, now) = (view.map(), io.now());
         let answer_of = |replica| answers.get(&map.disk_of(replica)?).copied();
-        let latest = time_for_cut(map.version(), map.spans().map(|it| &it.assignment), answer_of)?;
+        let assignments = map.spans().map(|it| &it.assignment);
+        let latest =
+            time_for_cut(map.version(), assignments, answer_of, |it| is_destroyed(&view, it))?;
         // It moves on even if nothing is written.
         let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
         io.budget().clock.hear(latest);

@@ -3,17 +3,17 @@
 use crate::{
     Backend, Options, Removals, archive::Destinations, connection::caller::Caller,
     group_reads::GroupReads, monitoring::latency_history::LatencyHistory, monitoring::process,
-    monitoring::surveyor::Surveyor, shared::Shared,
+    monitoring::surveyor::Surveyor, now::Timekeeper, shared::Shared,
 };
 use futures::StreamExt;
 use prost::Message;
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply, CondemnRequest,
-    CopyReport, GetCensusRequest, GetHealthRequest, GetMapRequest, GetStatusRequest, InitReply,
-    InitRequest, InjectFaultReply, InjectFaultRequest, InspectCopyRequest, InspectRequest,
-    Inspection, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeStatus,
-    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Refusal, ReviveReply,
-    ReviveRequest, Survivors,
+    CopyReport, GetCensusRequest, GetHealthRequest, GetHorizonRequest, GetMapRequest,
+    GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
+    InspectCopyRequest, InspectRequest, Inspection, ListSurvivorsRequest, MendReply, MendRequest,
+    MoveRequest, NodeHorizon, NodeStatus, ReadMembershipReply, ReadMembershipRequest,
+    ReadRecordsRequest, Records, Refusal, ReviveReply, ReviveRequest, Survivors,
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
@@ -44,6 +44,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) backend: Arc<B>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
+    pub(crate) timekeeper: Arc<Timekeeper<B>>,
     pub(crate) history: LatencyHistory,
     pub(crate) destinations: Destinations,
     pub(crate) group_reads: GroupReads,
@@ -57,6 +58,7 @@ impl<B: Backend> AdminService<B> {
         backend: Arc<B>,
         shared: Arc<Shared>,
         surveyor: Arc<Surveyor<B>>,
+        timekeeper: Arc<Timekeeper<B>>,
         options: &Options,
     ) -> AdminService<B> {
         let describers = Arc::new(Semaphore::new(DESCRIBERS));
@@ -65,6 +67,7 @@ impl<B: Backend> AdminService<B> {
             backend,
             shared,
             surveyor,
+            timekeeper,
             history: LatencyHistory::default(),
             destinations: Destinations::default(),
             group_reads: GroupReads::new(options),
@@ -114,6 +117,11 @@ impl<B: Backend> AdminService<B> {
             return Err(self.shared.not_an_admin());
         }
         Ok(call.into_inner())
+    }
+
+    /// The same for what nodes ask one another. That would drown the audit log, so only a refusal goes there.
+    pub(crate) fn require_admin_quietly<T: Debug>(&self, call: Request<T>) -> Result<T, Status> {
+        if Caller::of(&call).is_admin() { Ok(call.into_inner()) } else { self.require_admin(call) }
     }
 }
 
@@ -198,9 +206,7 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn inspect_copy(&self, call: Request<InspectCopyRequest>) -> Outcome<CopyReport> {
-        // The nodes' own calls would drown the audit log, so only a refusal goes there.
-        let is_admin = Caller::of(&call).is_admin();
-        let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
+        let request = self.require_admin_quietly(call)?;
         let _room = self.room_for_command()?;
         self.backend.inspect_copy(request).await.map(Response::new)
     }
@@ -222,11 +228,16 @@ impl<B: Backend> Admin for AdminService<B> {
         &self,
         call: Request<ReadMembershipRequest>,
     ) -> Outcome<ReadMembershipReply> {
-        let is_admin = Caller::of(&call).is_admin();
-        let request = if is_admin { call.into_inner() } else { self.require_admin(call)? };
+        let request = self.require_admin_quietly(call)?;
         let _room = self.room_for_command()?;
         let reply = self.backend.read_membership(request.group).await;
         reply.map(Response::new).ok_or_else(|| Status::failed_precondition("it does not lead"))
+    }
+
+    async fn get_horizon(&self, call: Request<GetHorizonRequest>) -> Outcome<NodeHorizon> {
+        let request = self.require_admin_quietly(call)?;
+        let horizon = self.describe(move |backend, _| backend.horizon(request)).await?;
+        horizon.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
     }
 
     async fn condemn(&self, call: Request<CondemnRequest>) -> Outcome<CondemnReply> {

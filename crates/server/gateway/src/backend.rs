@@ -3,11 +3,11 @@
 use crate::Ticket;
 use futures::stream::BoxStream;
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, GetMapRequest,
-    InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection, ListAccountsReply,
-    ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeStatus,
-    Piece, ReadGroupsRequest, ReadMembershipReply, ReadRecordsRequest, Records, Removed, Request,
-    ReviveRequest, Survivors,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, GetHorizonRequest,
+    GetMapRequest, InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection,
+    ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest,
+    MoveRequest, NodeHorizon, NodeStatus, NowReply, Piece, ReadGroupsRequest, ReadMembershipReply,
+    ReadRecordsRequest, Records, Removed, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -129,6 +129,16 @@ pub trait Backend: Send + Sync + 'static {
     /// Has these replicas go on alone, without waiting for them to.
     fn revive(&self, _: ReviveRequest) -> Result<(), Status> {
         Ok(())
+    }
+
+    /// The latest that the node has heard of, unless it may have forgotten a time. May block.
+    fn horizon(&self, _: GetHorizonRequest) -> Option<NodeHorizon> {
+        None
+    }
+
+    /// A time for a cut, if these answers are enough. May block.
+    fn now(&self, _: &[NodeHorizon]) -> Result<NowReply, Status> {
+        Err(Status::unimplemented(""))
     }
 
     /// Streams whole groups from this node's copies. The work must be done on other threads, and

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! connection -> calls -+-> requests -> admission -> Backend::submit -> replies (Ticket::reply)
-//!                      +-> admin, archive, monitoring
+//!                      +-> admin, archive, changes, monitoring
 //! ```
 //!
 //! `seat` decides which thread does this for each connection.
@@ -14,9 +14,11 @@ mod admission;
 mod archive;
 mod backend;
 mod calls;
+mod changes;
 mod connection;
 mod group_reads;
 mod monitoring;
+mod now;
 mod options;
 mod peers;
 mod replies;
@@ -34,10 +36,12 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use connection::cross_site::{guard_calls, guard_pages};
 use monitoring::health::Readiness;
 use monitoring::surveyor::Surveyor;
+use now::Timekeeper;
 use peers::Peers;
 use quillmark_proto::{
     DESCRIPTORS, accounts_server::AccountsServer, admin_server::AdminServer,
-    archive_server::ArchiveServer, cluster_server::ClusterServer, limits::BATCH_BYTES,
+    archive_server::ArchiveServer, changes_server::ChangesServer, cluster_server::ClusterServer,
+    limits::BATCH_BYTES,
 };
 use quillmark_telemetry::Telemetry;
 use requests::service::LedgerService;
@@ -66,9 +70,16 @@ pub async fn serve<B: Backend>(
     let node = backend.clone();
     let peers = Arc::new(Peers::new(options.tls.as_ref(), move || node.cluster()));
     let surveyor = Surveyor::new(backend.clone(), peers.clone(), telemetry.clone());
+    let timekeeper = Timekeeper::new(backend.clone(), peers.clone());
     let ledger =
         LedgerService::new(backend.clone(), shared.clone(), peers, &options, closing.clone());
-    let admin = Arc::new(AdminService::new(backend.clone(), shared.clone(), surveyor, &options));
+    let admin = Arc::new(AdminService::new(
+        backend.clone(),
+        shared.clone(),
+        surveyor,
+        timekeeper,
+        &options,
+    ));
 
     let is_plain_loopback = options.tls.is_none()
         && listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
@@ -87,6 +98,7 @@ pub async fn serve<B: Backend>(
         .add_service(AdminServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(AccountsServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(ArchiveServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
+        .add_service(ChangesServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(
             reflection()
                 .build_v1()

@@ -1,15 +1,15 @@
 //! The node as its client port sees it.
 
-use crate::admin::{changes, faults, init, moves, revival, status};
+use crate::admin::{changes, faults, init, moves, now, revival, status};
 use crate::{Node, copies, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, GetMapRequest,
-    InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection, ListAccountsReply,
-    ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeStatus,
-    ReadGroupsRequest, ReadMembershipReply, ReadRecordsRequest, Records, Request, ReviveRequest,
-    Survivors,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, GetHorizonRequest,
+    GetMapRequest, InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection,
+    ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest,
+    MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest, ReadMembershipReply,
+    ReadRecordsRequest, Records, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -117,6 +117,14 @@ impl Backend for Front {
 
     fn revive(&self, order: ReviveRequest) -> Result<(), Status> {
         revival::revive(&self.0, order)
+    }
+
+    fn horizon(&self, request: GetHorizonRequest) -> Option<NodeHorizon> {
+        now::horizon(&self.0, request)
+    }
+
+    fn now(&self, answers: &[NodeHorizon]) -> Result<NowReply, Status> {
+        now::conclude(&self.0, answers)
     }
 
     fn read_groups(&self, request: ReadGroupsRequest, room: Room) -> Result<Pieces, Status> {

@@ -8,6 +8,11 @@ use crate::{
     overlay::{Overlay, Span, Value},
 };
 use quillmark_model::section::PREIMAGES;
+use std::slice;
+
+/// With these, an account's preimages sort as its keys do. So a cut can read both side by side.
+const ESCAPED_ZERO: &[u8] = &[0, 0xff];
+const KEY_END: &[u8] = &[0, 0];
 
 /// Of several changes at one time, only the first leaves a preimage.
 pub(super) fn add(
@@ -42,7 +47,14 @@ pub(super) fn first_after(
 }
 
 fn write_key(account: Account<'_>, key: &[u8], time: u64, out: &mut Vec<u8>) {
-    account.write_key(PREIMAGES, &(key.len() as u16).to_be_bytes(), out);
-    out.extend_from_slice(key);
+    if key.contains(&0) {
+        account.write_key(PREIMAGES, &[], out);
+        for byte in key {
+            out.extend_from_slice(if *byte == 0 { ESCAPED_ZERO } else { slice::from_ref(byte) });
+        }
+    } else {
+        account.write_key(PREIMAGES, key, out);
+    }
+    out.extend_from_slice(KEY_END);
     out.extend_from_slice(&time.to_be_bytes());
 }

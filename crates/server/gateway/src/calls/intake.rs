@@ -25,7 +25,7 @@ use std::{convert::Infallible, iter, sync::Arc};
 use tonic::{Code, Status, metadata::MetadataValue};
 
 /// What needs no role. Every other method is a command.
-const QUESTIONS: [&str; 9] = [
+const QUESTIONS: &[&str] = &[
     "Ledger/Execute",
     "Ledger/Pipeline",
     "Cluster/GetMap",
@@ -35,6 +35,7 @@ const QUESTIONS: [&str; 9] = [
     "Admin/GetHealth",
     "Accounts/List",
     "Archive/ReadGroups",
+    "Changes/Now",
 ];
 /// So much is read of a command whose caller may not give it, for the sake of the audit log.
 const REFUSED_COMMAND_BYTES: usize = 1 << 10;

@@ -4,6 +4,7 @@ pub(crate) mod changes;
 pub(crate) mod faults;
 pub(crate) mod init;
 pub(crate) mod moves;
+pub(crate) mod now;
 pub(crate) mod removals;
 pub(crate) mod revival;
 pub(crate) mod status;

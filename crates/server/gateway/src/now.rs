@@ -1,0 +1,62 @@
+//! A time for a cut: every node is asked for the latest that it has heard of, and is then told the greatest.
+
+use crate::{Backend, monitoring::coalesce::Coalesced, peers::Peers};
+use futures::future::join_all;
+use quillmark_proto::{GetHorizonRequest, NodeHorizon, NowReply};
+use std::{sync::Arc, time::Duration};
+use tokio::{task::spawn_blocking, time::timeout};
+use tonic::Status;
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Timekeeper<B> {
+    backend: Arc<B>,
+    peers: Arc<Peers>,
+    /// However many callers there are, one round is under way at a time.
+    round: Coalesced<Result<NowReply, Status>>,
+}
+
+impl<B: Backend> Timekeeper<B> {
+    pub(crate) fn new(backend: Arc<B>, peers: Arc<Peers>) -> Arc<Timekeeper<B>> {
+        Arc::new(Timekeeper { backend, peers, round: Coalesced::new(|_| Duration::ZERO) })
+    }
+
+    /// `Changes.Now`.
+    pub(crate) async fn now(self: &Arc<Self>) -> Result<NowReply, Status> {
+        let this = self.clone();
+        let round = self.round.get(Duration::ZERO, async move { this.go_round().await });
+        round.await.ok_or_else(stopping)?
+    }
+
+    /// Has every node that answers keep the changes with times beyond `after`, for a while.
+    pub(crate) async fn hold(&self, after: u64) {
+        let request = GetHorizonRequest { heard: 0, hold_after: Some(after) };
+        self.ask(self.backend.members(), request).await;
+    }
+
+    async fn go_round(&self) -> Result<NowReply, Status> {
+        let answers = self.ask(self.backend.members(), GetHorizonRequest::default()).await;
+        let nodes = answers.iter().filter_map(|it| Some(it.disk?.node)).collect();
+        let backend = self.backend.clone();
+        let now = spawn_blocking(move || backend.now(&answers)).await.map_err(|_| stopping())??;
+        // So that no leader takes the time to be ahead of its own.
+        self.ask(nodes, GetHorizonRequest { heard: now.time, hold_after: None }).await;
+        Ok(now)
+    }
+
+    async fn ask(&self, nodes: Vec<u32>, request: GetHorizonRequest) -> Vec<NodeHorizon> {
+        let ask = |node| async move {
+            if Some(node) == self.backend.id() {
+                let backend = self.backend.clone();
+                return spawn_blocking(move || backend.horizon(request)).await.ok()?;
+            }
+            let peer = self.peers.reach(node, self.backend.client_address(node)?, TIMEOUT).await?;
+            Some(timeout(TIMEOUT, peer.admin().get_horizon(request)).await.ok()?.ok()?.into_inner())
+        };
+        join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+}
+
+fn stopping() -> Status {
+    Status::unavailable("the node is stopping")
+}

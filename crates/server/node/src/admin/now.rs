@@ -1,0 +1,28 @@
+//! A node's part in finding a time for a cut.
+
+use crate::Node;
+use quillmark_ledger::Head;
+use quillmark_model::{Data, Disk, DiskId, Horizon};
+use quillmark_proto::{DiskName, GetHorizonRequest, NodeHorizon, NowReply};
+use quillmark_wiring::{Io, transactions};
+use std::sync::atomic::Ordering::SeqCst;
+use tonic::Status;
+
+pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHorizon> {
+    request.hold_after.inspect(|&after| node.budget.holds.renew(after, node.now()));
+    let is_bad = |group| node.state.applied(group).is_some_and(|it| Head::of(&it).is_none());
+    let has_read_heads =
+        node.loaded.load(SeqCst) && !node.state.troubled_groups().into_iter().any(is_bad);
+    let (disk, Horizon { time, map_version }) = transactions::horizon(node, request.heard)?;
+    let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
+    has_read_heads.then_some(NodeHorizon { disk, time, map_version })
+}
+
+pub(crate) fn conclude(node: &Node, answers: &[NodeHorizon]) -> Result<NowReply, Status> {
+    let answers = answers.iter().filter_map(|&NodeHorizon { disk, time, map_version }| {
+        Some((Disk { node: disk?.node, id: DiskId(disk?.id) }, Horizon { time, map_version }))
+    });
+    let time = transactions::now(node, &answers.collect());
+    let time = time.map_err(|refusal| Status::unavailable(refusal.message))?;
+    Ok(NowReply { time, kept_after: time })
+}
