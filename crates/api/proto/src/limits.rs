@@ -2,8 +2,6 @@
 
 mod compound;
 
-pub use compound::check_compound;
-
 use crate::{Op, Request, op::Kind};
 use prost::Message;
 
@@ -66,8 +64,8 @@ pub enum Invalid {
     IdWithoutDeadline,
     #[error("a deadline must be at most 60 s ahead; if it was, the caller's clock is ahead")]
     DeadlineTooFar,
-    #[error("a Transact or a Statement must be its request's only operation")]
-    NotAlone,
+    #[error("operation {0}: a Transact or a Statement must be its request's only operation")]
+    NotAlone(usize),
     #[error("a Transact must have 1 to {LEGS} legs")]
     LegCount,
     #[error("a request's account must be that of its first leg")]
@@ -100,11 +98,16 @@ pub enum Invalid {
     StatementSpan,
 }
 
-/// Checks everything that can be checked without the account's data. A `Transact` or a `Statement`
-/// counts as being of no known kind.
+/// Checks everything that can be checked without the account's data. A step counts as being of no known kind.
 pub fn check(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
     check_header(request, now_unix_micros)?;
-    check_operations(&request.ops)?;
+    match &request.ops[..] {
+        [Op { kind: Some(Kind::Transact(transact)) }] => {
+            compound::check_transact(request, transact)
+        }
+        [Op { kind: Some(Kind::Statement(statement)) }] => compound::check_statement(statement),
+        ops => check_operations(ops),
+    }?;
     require(request.encoded_len() <= REQUEST_BYTES, Invalid::TooLarge)
 }
 
@@ -143,9 +146,8 @@ fn check_operations(ops: &[Op]) -> Result<(), Invalid> {
                 )?;
                 continue;
             }
-            Kind::Transact(_) | Kind::Statement(_) | Kind::Step(_) => {
-                return Err(Invalid::UnknownOperation(index));
-            }
+            Kind::Transact(_) | Kind::Statement(_) => return Err(Invalid::NotAlone(index)),
+            Kind::Step(_) => return Err(Invalid::UnknownOperation(index)),
         };
         require(is_name(key), Invalid::Key(index))?;
         require(value.is_none_or(|value| value.len() <= VALUE_BYTES), Invalid::Value(index))?;

@@ -19,6 +19,16 @@ impl Request {
         self.ops.iter().any(Op::writes)
     }
 
+    /// Whether `account` is its own, or that of one of its legs.
+    pub fn names(&self, account: &[u8]) -> bool {
+        match &self.ops[..] {
+            [Op { kind: Some(Kind::Transact(it)) }] => {
+                it.legs.iter().any(|leg| leg.account == account)
+            }
+            _ => self.account == account,
+        }
+    }
+
     /// Whether any operation could make its group larger.
     pub fn adds_data(&self) -> bool {
         self.ops.iter().any(Op::adds_data)

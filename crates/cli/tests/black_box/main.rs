@@ -81,6 +81,7 @@ mod stalled_store;
 mod startup;
 mod stuck_file;
 mod surrender;
+mod transactions;
 mod transfers;
 mod trust;
 mod upgrades;

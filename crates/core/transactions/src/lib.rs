@@ -13,6 +13,7 @@
 //! or a decision stays. Its group's leader then finds it in a *survey*, and takes the work up from there.
 //! No timer or clock bears on safety.
 
+mod calls;
 mod clock;
 mod gates;
 mod interface;
@@ -25,6 +26,7 @@ mod tests;
 mod timers;
 mod watches;
 
+pub use calls::{Calls, Dispatch, Routes};
 pub use clock::Clock;
 pub use interface::{Action, Event, Surroundings, Token};
 pub use manager::{Manager, is_for_manager};

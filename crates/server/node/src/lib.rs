@@ -14,6 +14,7 @@ mod error;
 mod gauges;
 mod governor;
 mod loading;
+mod manager;
 mod membership;
 mod memory;
 mod metrics;
@@ -74,6 +75,7 @@ struct Node {
     copies: copies::Copies,
     vigil: custody::Vigil,
     archive: quillmark_backup::Server,
+    manager: Arc<manager::Handle>,
     control: control::Control,
     client_ports: control::ClientPorts,
     watches: admin::watches::Watches,

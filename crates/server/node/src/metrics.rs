@@ -26,6 +26,9 @@ pub(crate) struct Metrics {
     pub(crate) snapshots_refused: Counter,
     pub(crate) snapshots_resumed: Counter,
     pub(crate) spool_sent_bytes: Counter,
+    pub(crate) steps_sent: Counter,
+    pub(crate) step_bytes: Gauge,
+    pub(crate) step_links: Gauge,
 }
 
 impl Metrics {
@@ -66,6 +69,10 @@ impl Metrics {
                 .counter("snapshots_resumed_total", "Snapshots that went on where they broke off"),
             spool_sent_bytes: telemetry
                 .counter("spool_sent_bytes_total", "Spooled entries sent to members that lag"),
+            steps_sent: telemetry
+                .counter("steps_sent_total", "Steps of transactions sent to other nodes"),
+            step_bytes: telemetry.gauge("step_bytes", "Credits held by other nodes' steps"),
+            step_links: telemetry.gauge("step_links", "Connections for steps, in either direction"),
             telemetry,
         }
     }

@@ -78,6 +78,9 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
     copies::start(&node);
+    let (runtime, managing) = (single_threaded("manager")?, node.clone());
+    let manage = move || runtime.block_on(crate::manager::run(managing));
+    thread::Builder::new().name("manager".into()).spawn(manage)?;
     let store = Arc::new(store);
     let _running = ManuallyDrop::new((workers, appliers, store.clone()));
 
@@ -189,6 +192,7 @@ fn assemble(
         clock,
         gate,
         transport,
+        manager: Default::default(),
         control,
         client_ports: Default::default(),
     });

@@ -2,21 +2,37 @@
 
 use crate::{
     ITEM_LIMIT,
-    connection::{Stream, read_more},
+    connection::{Stream, adopt, read_more},
     wire::frame::{Deframer, Framer},
 };
 use bytes::{Buf, Bytes, BytesMut};
 use quillmark_telemetry::Counter;
 use std::{fmt, io, time::Duration};
-use tokio::{io::AsyncWriteExt, sync::OwnedSemaphorePermit, time::timeout};
+use tokio::{
+    io::{AsyncWriteExt, ReadHalf, WriteHalf},
+    sync::OwnedSemaphorePermit,
+    time::timeout,
+};
 
 const MAX_UNSENT_BYTES: usize = 32 << 10;
 
 /// Checksummed frames in both directions. After an error, or a cancelled send, drop it.
 pub struct Bulk {
-    stream: Stream,
+    sender: BulkSender,
+    receiver: BulkReceiver,
+}
+
+/// The half of a [`Bulk`] that sends.
+pub struct BulkSender {
+    stream: WriteHalf<Stream>,
     framer: Framer,
     unsent: BytesMut,
+    stall_timeout: Duration,
+}
+
+/// The half that receives.
+pub struct BulkReceiver {
+    stream: ReadHalf<Stream>,
     deframer: Deframer,
     stall_timeout: Duration,
     bytes_received: Counter,
@@ -36,19 +52,47 @@ impl Bulk {
         slot: Option<OwnedSemaphorePermit>,
     ) -> Bulk {
         let deframer = Deframer::new(Bulk::FRAME_LIMIT);
+        let ((incoming, outgoing), (framer, unsent)) =
+            (tokio::io::split(stream), Default::default());
         Bulk {
-            stream,
-            framer: Framer::default(),
-            unsent: BytesMut::new(),
-            deframer,
-            stall_timeout,
-            bytes_received,
-            _slot: slot,
+            sender: BulkSender { stream: outgoing, framer, unsent, stall_timeout },
+            receiver: BulkReceiver {
+                stream: incoming,
+                deframer,
+                stall_timeout,
+                bytes_received,
+                _slot: slot,
+            },
         }
     }
 
     /// The same as [`Bulk::send`], but a small frame may wait to go with the next that is sent.
     pub async fn feed(&mut self, frame: Bytes) -> io::Result<()> {
+        self.sender.feed(frame).await
+    }
+
+    /// See [`BulkSender::send`].
+    pub async fn send(&mut self, frame: Bytes) -> io::Result<()> {
+        self.sender.send(frame).await
+    }
+
+    /// See [`BulkReceiver::receive`].
+    pub async fn receive(&mut self) -> io::Result<Bytes> {
+        self.receiver.receive().await
+    }
+
+    /// Lets both directions be used at once. From now on the caller's runtime watches the socket.
+    pub fn split(self) -> io::Result<(BulkSender, BulkReceiver)> {
+        let Bulk { mut sender, mut receiver } = self;
+        let mut stream = receiver.stream.unsplit(sender.stream);
+        adopt(&mut stream)?;
+        (receiver.stream, sender.stream) = tokio::io::split(stream);
+        Ok((sender, receiver))
+    }
+}
+
+impl BulkSender {
+    async fn feed(&mut self, frame: Bytes) -> io::Result<()> {
         if self.unsent.len() + frame.len() > MAX_UNSENT_BYTES {
             return self.send(frame).await;
         }
@@ -71,7 +115,9 @@ impl Bulk {
         }
         timeout(self.stall_timeout, self.stream.flush()).await?
     }
+}
 
+impl BulkReceiver {
     /// The next frame. Fails with `UnexpectedEof` once the other end has dropped the stream, and
     /// with `TimedOut` if it falls silent.
     pub async fn receive(&mut self) -> io::Result<Bytes> {

@@ -26,4 +26,7 @@ pub trait Inbound: Send + Sync + 'static {
     /// `from` called [`Transport::open_bulk`](crate::Transport::open_bulk). Drop the stream to
     /// refuse it.
     fn bulk(&self, from: NodeId, stream: Bulk);
+
+    /// The same for [`Transport::open_steps`](crate::Transport::open_steps).
+    fn steps(&self, _from: NodeId, _stream: Bulk) {}
 }

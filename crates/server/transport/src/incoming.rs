@@ -73,7 +73,8 @@ impl Acceptor {
         let identified = guest.prove(identify(socket, &self.shared));
         let (mut stream, hello) = timeout(options.handshake_timeout, identified).await???;
         let slots = match hello.purpose {
-            Purpose::Link => None,
+            // The node keeps only one stream of steps from each peer.
+            Purpose::Link | Purpose::Steps => None,
             Purpose::Bulk => Some(&self.bulk_slots),
             Purpose::HotLink => Some(&self.hot_slots),
         };
@@ -89,14 +90,17 @@ impl Acceptor {
                 let serving = self.clone().serve_hot_link(stream, hello.from);
                 match self.shared.runtime_for(hello.purpose).spawn(serving).await?? {}
             }
-            Purpose::Bulk => {
+            Purpose::Bulk | Purpose::Steps => {
                 let bulk = Bulk::new(
                     stream,
                     options.bulk_timeout,
                     self.shared.metrics.bytes_received.clone(),
                     slot,
                 );
-                self.shared.inbound().bulk(hello.from, bulk);
+                match hello.purpose {
+                    Purpose::Steps => self.shared.inbound().steps(hello.from, bulk),
+                    _ => self.shared.inbound().bulk(hello.from, bulk),
+                }
                 Ok(())
             }
         }

@@ -26,7 +26,7 @@ mod shared;
 mod transport;
 mod wire;
 
-pub use bulk::Bulk;
+pub use bulk::{Bulk, BulkReceiver, BulkSender};
 pub use inbound::Inbound;
 pub use options::Options;
 pub use transport::Transport;

@@ -151,10 +151,19 @@ impl Transport {
 
     /// Opens a separate connection to `to`, on the caller's runtime.
     pub async fn open_bulk(&self, to: NodeId) -> io::Result<Bulk> {
+        self.open(to, Purpose::Bulk).await
+    }
+
+    /// The same, for the steps of transactions and their replies.
+    pub async fn open_steps(&self, to: NodeId) -> io::Result<Bulk> {
+        self.open(to, Purpose::Steps).await
+    }
+
+    async fn open(&self, to: NodeId, purpose: Purpose) -> io::Result<Bulk> {
         let link = self.0.links.load().get(&to).cloned().ok_or_else(|| {
             io::Error::new(io::ErrorKind::NotFound, format!("node {to} has no address"))
         })?;
-        let hello = Hello { purpose: Purpose::Bulk, from: self.0.node, to };
+        let hello = Hello { purpose, from: self.0.node, to };
         let stream = dial(&link.address, hello, &self.0).await?;
         Ok(Bulk::new(
             stream,

@@ -1,26 +1,13 @@
 //! The rules for a `Transact` and a `Statement`.
 
 use super::{
-    Invalid, LEGS, MEMO_BYTES, OPERATIONS, REQUEST_BYTES, STATEMENT_KEYS, check_header,
-    check_operations, is_name, require,
+    Invalid, LEGS, MEMO_BYTES, OPERATIONS, STATEMENT_KEYS, check_operations, is_name, require,
 };
 use crate::{Op, Request, Statement, Transact, op::Kind};
-use prost::Message;
 
-/// Like [`check`](super::check), but it also lets a valid `Transact` or `Statement` pass.
-pub fn check_compound(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
-    let is_compound = |op: &Op| matches!(op.kind, Some(Kind::Transact(_) | Kind::Statement(_)));
-    check_header(request, now_unix_micros)?;
-    match &request.ops[..] {
-        [Op { kind: Some(Kind::Transact(transact)) }] => {
-            check_legs(request, transact)?;
-            check_form(request, transact)
-        }
-        [Op { kind: Some(Kind::Statement(statement)) }] => check_statement(statement),
-        ops if ops.iter().any(is_compound) => Err(Invalid::NotAlone),
-        ops => check_operations(ops),
-    }?;
-    require(request.encoded_len() <= REQUEST_BYTES, Invalid::TooLarge)
+pub(super) fn check_transact(request: &Request, transact: &Transact) -> Result<(), Invalid> {
+    check_legs(request, transact)?;
+    check_form(request, transact)
 }
 
 fn check_legs(request: &Request, Transact { legs, .. }: &Transact) -> Result<(), Invalid> {
@@ -34,7 +21,9 @@ fn check_legs(request: &Request, Transact { legs, .. }: &Transact) -> Result<(),
         require(is_new, Invalid::RepeatedAccount(place))?;
         require(!leg.ops.is_empty(), Invalid::EmptyLeg(place))?;
         check_operations(&leg.ops).map_err(|invalid| match invalid {
-            Invalid::UnknownOperation(op) => Invalid::LegOperation(place, op),
+            Invalid::UnknownOperation(op) | Invalid::NotAlone(op) => {
+                Invalid::LegOperation(place, op)
+            }
             Invalid::Key(op) => Invalid::LegKey(place, op),
             Invalid::Value(op) => Invalid::LegValue(place, op),
             other => other,
@@ -54,7 +43,9 @@ fn check_form(request: &Request, Transact { legs, memo }: &Transact) -> Result<(
     require(request.restore_epoch == 0, Invalid::RestoreEpoch)
 }
 
-fn check_statement(Statement { after, through, keys, .. }: &Statement) -> Result<(), Invalid> {
+pub(super) fn check_statement(
+    Statement { after, through, keys, .. }: &Statement,
+) -> Result<(), Invalid> {
     require(*through == 0 || after <= through, Invalid::StatementSpan)?;
     let is_new = |place: usize| !keys[..place].contains(&keys[place]);
     require(keys.len() <= STATEMENT_KEYS && (0..keys.len()).all(is_new), Invalid::StatementKeys)?;
@@ -90,7 +81,7 @@ mod tests {
     }
 
     #[test]
-    fn requests_at_the_limits_are_valid_but_not_yet_for_clients() {
+    fn requests_at_the_limits_are_valid() {
         let guard = Leg::new("b", vec![Op::expect_missing("k"); OPERATIONS - 1]);
         for valid in [
             transact(posts(LEGS), MEMO_BYTES),
@@ -99,8 +90,7 @@ mod tests {
             statement(5, 0, &["1", "2", "3", "4", "5", "6", "7", "8"]),
             statement(5, 5, &[]),
         ] {
-            assert_eq!(check_compound(&valid, 0), Ok(()));
-            assert_eq!(check(&valid, 0), Err(Invalid::UnknownOperation(0)));
+            assert_eq!(check(&valid, 0), Ok(()));
         }
     }
 
@@ -126,7 +116,7 @@ mod tests {
             (second(vec![Op::default()]), Invalid::LegOperation(1, 0)),
             (second(vec![Op::delete("k"); OPERATIONS]), Invalid::OperationCount),
             (second(vec![large; 4]), Invalid::TooLarge),
-            (Request { ops: beside, ..valid.clone() }, Invalid::NotAlone),
+            (Request { ops: beside, ..valid.clone() }, Invalid::NotAlone(0)),
             (Request { request_id: "".into(), ..valid.clone() }, Invalid::WriteWithoutId),
             (Request { restore_epoch: 1, ..valid }, Invalid::RestoreEpoch),
             (request(Kind::Step("any".into())), Invalid::UnknownOperation(0)),
@@ -134,7 +124,7 @@ mod tests {
             (statement(0, 0, &["k", "k"]), Invalid::StatementKeys),
             (statement(0, 0, &[""]), Invalid::Key(0)),
         ] {
-            assert_eq!(check_compound(&request, 0), Err(why));
+            assert_eq!(check(&request, 0), Err(why));
         }
     }
 }

@@ -7,10 +7,14 @@ use crate::{
     replies::ticket::{Destination, Open},
     requests::{deadline::CallDeadline, outline::Outline, service::LedgerService},
 };
-use quillmark_proto::{Refusal, Request, group_of, limits, refusal::Reason};
+use quillmark_proto::{Refusal, Request, group_of, limits, op::Kind, refusal::Reason};
 use quillmark_telemetry::Stage;
 use smallvec::SmallVec;
 use std::{fmt::Display, time::Instant};
+
+/// Only tests set this, until backups are cuts: a restore would split payments.
+static TAKES_TRANSACTIONS: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var_os("QUILLMARK_TRANSACTIONS").is_some());
 
 /// The requests of a light batch, without an allocation.
 pub(crate) type Few<T> = SmallVec<[T; 4]>;
@@ -48,14 +52,22 @@ pub(crate) fn check(
     let mut request = outline.decode().map_err(invalid)?;
     limits::check(&request, now.unix_micros).map_err(|why| match why {
         limits::Invalid::DeadlineTooFar => now.refuse(invalid(why)),
+        _ if request.ops.iter().any(|op| matches!(op.kind, Some(Kind::Step(_)))) => {
+            Refusal::new(Reason::Denied, "only nodes may send the steps of transactions")
+        }
         _ => invalid(why),
     })?;
+    if matches!(request.ops[0].kind, Some(Kind::Transact(_) | Kind::Statement(_)))
+        && !*TAKES_TRANSACTIONS
+    {
+        return Err(invalid(limits::Invalid::UnknownOperation(0)));
+    }
     if !caller.may_write() && request.writes() {
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
     }
     // A key there stops backups, and can pass a live cluster off as one that is being restored.
     // A great epoch stops restores.
-    let restores = request.account == limits::RESTORE_ACCOUNT || request.restore_epoch != 0;
+    let restores = request.names(limits::RESTORE_ACCOUNT.as_bytes()) || request.restore_epoch != 0;
     if restores && request.writes() && !caller.is_admin() {
         return Err(Refusal::new(
             Reason::Denied,

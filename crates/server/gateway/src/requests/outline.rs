@@ -8,7 +8,7 @@ use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{
     Request,
-    limits::{Invalid, NAME_BYTES, OPERATIONS, REQUEST_BYTES},
+    limits::{Invalid, LEGS, NAME_BYTES, OPERATIONS, REQUEST_BYTES, STATEMENT_KEYS},
 };
 
 /// A request that has been split from its batch, but not decoded.
@@ -22,8 +22,17 @@ pub(crate) struct Outline<'a> {
     pub(crate) scans: usize,
     pub(crate) writes: bool,
     operations: usize,
-    /// The first that holds lists of its own, which could take far more memory once decoded.
-    compound: Option<usize>,
+    nested: Nested,
+}
+
+/// The lists within its operations, which could take far more memory once decoded.
+#[derive(Default)]
+struct Nested {
+    legs: u32,
+    operations: u32,
+    keys: u32,
+    /// The first leg, and operation in it, that has lists in turn.
+    too_deep: Option<(u32, u32)>,
 }
 
 /// Why a request could not be read.
@@ -62,7 +71,10 @@ impl<'a> Outline<'a> {
             match take_field(&mut rest)? {
                 (1, Field::Number(tag)) => self.tag = tag,
                 (2, Field::Bytes(account)) => self.account = account,
-                (3, Field::Bytes(operation)) => self.count(operation)?,
+                (3, Field::Bytes(operation)) => {
+                    self.count(operation, None)?;
+                    self.operations += 1;
+                }
                 (4, Field::Number(deadline)) => self.deadline_unix_micros = deadline,
                 _ => {}
             }
@@ -70,35 +82,74 @@ impl<'a> Outline<'a> {
         Some(())
     }
 
-    /// The numbers are those of the kinds of `Op`. Of several, the last counts.
-    fn count(&mut self, mut operation: &[u8]) -> Option<()> {
+    /// The numbers are those of the kinds of `Op`. Of several, the last counts. One in a leg has a `place`.
+    fn count(&mut self, mut operation: &[u8], place: Option<(u32, u32)>) -> Option<()> {
         let mut kind = 0;
         while !operation.is_empty() {
-            match take_field(&mut operation)?.0 {
-                number @ 1..=6 => kind = number,
-                7 | 8 => _ = self.compound.get_or_insert(self.operations),
+            match take_field(&mut operation)? {
+                (number @ 1..=6, _) => kind = number,
+                (7 | 8, _) if place.is_some() => {
+                    self.nested.too_deep = self.nested.too_deep.or(place);
+                }
+                (7, Field::Bytes(transact)) => for_each(transact, 1, |leg| self.count_leg(leg))?,
+                (8, Field::Bytes(statement)) => {
+                    self.scans += 1;
+                    for_each(statement, 5, |_| {
+                        self.nested.keys += 1;
+                        Some(())
+                    })?;
+                }
                 _ => {}
             }
         }
-        self.operations += 1;
         self.gets += usize::from(kind == 1);
         self.writes |= matches!(kind, 2..=4);
         self.scans += usize::from(kind == 6);
         Some(())
     }
 
+    fn count_leg(&mut self, leg: &[u8]) -> Option<()> {
+        let Nested { legs: place, operations: before, .. } = self.nested;
+        self.nested.legs += 1;
+        for_each(leg, 2, |operation| {
+            self.nested.operations += 1;
+            self.count(operation, Some((place, self.nested.operations - before - 1)))
+        })
+    }
+
     /// The limits that make it safe to admit and to decode. The others are checked afterwards.
     fn check(&self) -> Result<(), Invalid> {
+        let Nested { legs, operations, keys, too_deep } = self.nested;
         if self.bytes.len() > REQUEST_BYTES {
             Err(Invalid::TooLarge)
         } else if !(1..=NAME_BYTES).contains(&self.account.len()) {
             Err(Invalid::Account)
-        } else if !(1..=OPERATIONS).contains(&self.operations) {
+        } else if !(1..=OPERATIONS).contains(&self.operations) || operations as usize > OPERATIONS {
             Err(Invalid::OperationCount)
+        } else if legs as usize > LEGS {
+            Err(Invalid::LegCount)
+        } else if keys as usize > STATEMENT_KEYS {
+            Err(Invalid::StatementKeys)
         } else {
-            self.compound.map_or(Ok(()), |index| Err(Invalid::UnknownOperation(index)))
+            too_deep
+                .map_or(Ok(()), |(leg, op)| Err(Invalid::LegOperation(leg as usize, op as usize)))
         }
     }
+}
+
+/// Visits each item of the list that is field `number` of `message`. `None` if anything is malformed.
+fn for_each(
+    mut message: &[u8],
+    number: u32,
+    mut visit: impl FnMut(&[u8]) -> Option<()>,
+) -> Option<()> {
+    while !message.is_empty() {
+        match take_field(&mut message)? {
+            (found, Field::Bytes(item)) if found == number => visit(item)?,
+            _ => {}
+        }
+    }
+    Some(())
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use super::Waiter;
 use crate::{
-    Node,
+    Node, manager,
     snapshots::{self, Order},
 };
 use arc_swap::Guard;
@@ -13,6 +13,7 @@ use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_scheduler::{Haste, Router};
 use quillmark_store as store;
+use quillmark_transactions::Event as Managed;
 use quillmark_wiring::{Handling, Io, Job, Mail, Write};
 use std::{ops::Deref, sync::Arc};
 
@@ -84,6 +85,14 @@ impl Io for Node {
 
     fn tell(&self, event: Event) {
         self.control.tell(event);
+    }
+
+    fn manage(&self, event: Managed<Waiter>) {
+        self.manager.post(manager::Mail::Event(event));
+    }
+
+    fn is_shut(&self, group: GroupId) -> bool {
+        self.manager.is_shut(group)
     }
 
     fn write(&self, jobs: impl IntoIterator<Item = Job>) {

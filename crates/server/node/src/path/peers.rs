@@ -1,6 +1,6 @@
 //! What arrives from other nodes.
 
-use crate::{Node, snapshots};
+use crate::{Node, manager, snapshots};
 use bytes::Bytes;
 use quillmark_coordinator::Event;
 use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
@@ -32,6 +32,10 @@ impl Inbound for Peers {
 
     fn dial_failed(&self, node: NodeId, address: &str, failure: DialFailure) {
         self.0.control.tell(Event::DialFailed { node, address: address.into(), failure });
+    }
+
+    fn steps(&self, from: NodeId, stream: Bulk) {
+        self.0.manager.post(manager::Mail::Accepted(from, Box::new(stream)));
     }
 
     fn bulk(&self, from: NodeId, stream: Bulk) {

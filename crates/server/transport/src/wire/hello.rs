@@ -13,6 +13,7 @@ pub(crate) enum Purpose {
     Link = 0,
     Bulk = 1,
     HotLink = 2,
+    Steps = 3,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,6 +54,7 @@ impl Hello {
             0 => Purpose::Link,
             1 => Purpose::Bulk,
             2 => Purpose::HotLink,
+            3 => Purpose::Steps,
             _ => return Err(Violation::Malformed),
         };
         match (bytes.get_u32_le(), bytes.get_u32_le()) {

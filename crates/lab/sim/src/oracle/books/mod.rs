@@ -14,8 +14,7 @@ use bytes::Bytes;
 use quillmark_ledger::{Answer, Step};
 use quillmark_model::{GroupId, section::TRANSACTIONS};
 use quillmark_proto::{
-    Leg, Op, Reply, Request, group_of, limits::check_compound, op::Kind, refusal::Reason,
-    reply::Outcome,
+    Leg, Op, Reply, Request, group_of, limits, op::Kind, refusal::Reason, reply::Outcome,
 };
 use replay::Replay;
 use std::collections::BTreeMap;
@@ -74,7 +73,7 @@ impl Books {
         let Leg { account, ops } = leg;
         let request =
             Request { account, ops, request_id, deadline_unix_micros: deadline, ..<_>::default() };
-        check_compound(&request, deadline).expect("clients here send only valid requests");
+        limits::check(&request, deadline).expect("clients here send only valid requests");
         self.orders.push(Order { request, legs, first_sent: None, unrefused: 0, answer: None });
         self.orders.len() - 1
     }

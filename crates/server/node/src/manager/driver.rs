@@ -1,0 +1,170 @@
+//! Gives the manager its turns, and carries the steps that it sends and is sent.
+
+use super::{Mail, frames::Asked, links::Links, outbox::Outbox};
+use crate::{Node, path::Waiter};
+use prost::Message;
+use quillmark_coordinator::{Health, View};
+use quillmark_model::{GroupId, Moment, NodeId, ReplicaId, World};
+use quillmark_priority::Priority;
+use quillmark_proto::{Refusal, Reply, Request};
+use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Token};
+use quillmark_wiring::{
+    submit,
+    transactions::{ManagerIo, take_turn},
+};
+use std::{pin::pin, sync::Arc, time::Duration};
+use tokio::{task::yield_now, time::sleep};
+
+/// The credits for other nodes' steps. Those that end work may take as much again.
+const STEP_CREDITS: u64 = 16 << 20;
+/// What a step takes beside its bytes, and what one that reads does.
+const STEP_CHARGE: usize = 512;
+const READ_CHARGE: usize = 16 << 10;
+/// How long this node looks for a leader on another's behalf.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Must be the main future of a runtime that has no other thread.
+pub(crate) async fn run(node: Arc<Node>) -> ! {
+    Priority::Prompt.adopt();
+    let (calls, links, mail, events) = Default::default();
+    let manager = Manager::new(rand::random());
+    let mut driver = Driver { node: node.clone(), manager, calls, links, mail, events };
+    let (mut alarm, mut rings_at) = (pin!(sleep(Duration::ZERO)), None);
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut alarm, if rings_at.is_some() => rings_at = None,
+            () = node.manager.has_mail.notified() => {}
+        }
+        if let Some(at) = driver.turn().filter(|&at| rings_at.is_none_or(|set| at < set)) {
+            alarm.as_mut().reset(node.clock.instant(at).into());
+            rings_at = Some(at);
+        }
+        yield_now().await;
+    }
+}
+
+struct Driver {
+    node: Arc<Node>,
+    manager: Manager<Waiter>,
+    calls: Calls<Asker>,
+    links: Links,
+    mail: Vec<Mail>,
+    events: Vec<Event<Waiter>>,
+}
+
+/// Who has made a call.
+enum Asker {
+    Manager(Token),
+    /// Another node, for which it is relayed.
+    Peer(Box<dyn FnOnce(Reply) + Send>),
+}
+
+impl Driver {
+    /// Returns when it wants another, if no mail comes first.
+    fn turn(&mut self) -> Option<Moment> {
+        let Driver { node, manager, calls, links, mail, events } = self;
+        node.manager.take_mail(mail);
+        // Without a map there can only be links, which are dialed again.
+        let (mail, view, now) = (mail.drain(..), node.view.load_full(), node.clock.now());
+        let routes = Known(view.as_deref()?);
+        let mut steps = Vec::new();
+        for mail in mail {
+            match mail {
+                Mail::Event(event) => events.push(event),
+                Mail::Accepted(from, _) if routes.0.map().node(from).is_none() => {}
+                Mail::Accepted(from, stream) => links.accept(node, from, *stream),
+                Mail::Step(Asked { group, mut step, is_relayed }, outbox) => {
+                    let Some(answer) = admit(node, &mut step, outbox) else { continue };
+                    if is_relayed {
+                        let terms = (now + RELAY_TIMEOUT, false);
+                        calls.begin((group, step, Asker::Peer(answer)), terms, &routes, now);
+                    } else {
+                        steps.push((group, step, Waiter::Local(answer)));
+                    }
+                }
+                Mail::Reply(from, reply) => calls.hear(from, reply, &routes, now),
+                Mail::Lost(to) => {
+                    links.forget(to);
+                    calls.lose(to, &routes, now);
+                }
+            }
+        }
+        calls.tick(&routes, now);
+        for (asker, reply) in calls.replies.drain(..) {
+            match asker {
+                Asker::Manager(token) => events.push(Event::Reply { token, reply }),
+                Asker::Peer(answer) => answer(reply),
+            }
+        }
+        let mut own = Own { node, calls, routes: &routes, now };
+        let timer = take_turn(&**node, &mut own, manager, events.drain(..));
+        for Dispatch { to, group, mut step, is_relayed } in calls.dispatches.drain(..) {
+            if to == node.settings.id {
+                let (handle, tag) = (node.manager.clone(), std::mem::take(&mut step.tag));
+                let answer = move |reply| handle.post(Mail::Reply(to, Reply { tag, ..reply }));
+                steps.push((group, step, Waiter::Local(Box::new(answer))));
+            } else {
+                node.metrics.steps_sent.add(1);
+                links.send(node, to, &Asked { group, step, is_relayed }, now);
+            }
+        }
+        submit(&**node, steps);
+        timer.into_iter().chain(calls.timer()).min()
+    }
+}
+
+/// Takes credits for another node's step, and its tag. Returns how to answer it, unless it is refused.
+fn admit(
+    node: &Node,
+    step: &mut Request,
+    outbox: Arc<Outbox>,
+) -> Option<Box<dyn FnOnce(Reply) + Send>> {
+    let (tag, taken) = (std::mem::take(&mut step.tag), node.metrics.step_bytes.clone());
+    if taken.get() >= STEP_CREDITS * (1 + u64::from(step.ends_work())) {
+        outbox.push(&Reply { tag, ..Refusal::busy(20_000).into() });
+        return None;
+    }
+    let charge =
+        (step.encoded_len() + if step.writes() { STEP_CHARGE } else { READ_CHARGE }) as i64;
+    taken.add(charge);
+    Some(Box::new(move |reply| {
+        taken.add(-charge);
+        outbox.push(&Reply { tag, ..reply });
+    }))
+}
+
+struct Own<'a> {
+    node: &'a Node,
+    calls: &'a mut Calls<Asker>,
+    routes: &'a Known<'a>,
+    now: Moment,
+}
+
+impl ManagerIo for Own<'_> {
+    fn call(&mut self, group: GroupId, step: Request, token: Token, timeout: Duration) {
+        let terms = (self.now + timeout, true);
+        self.calls.begin((group, step, Asker::Manager(token)), terms, self.routes, self.now);
+    }
+
+    fn set_shut(&mut self, group: GroupId, is_shut: bool) {
+        self.node.manager.set_shut(group, is_shut);
+    }
+}
+
+struct Known<'a>(&'a View);
+
+impl Routes for Known<'_> {
+    fn own_node(&self) -> NodeId {
+        self.0.node()
+    }
+
+    fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        let assignment = self.0.assignment(group).into_iter();
+        assignment.flat_map(|it| it.interim_leaders().chain(it.replicas())).map(ReplicaId::node)
+    }
+
+    fn is_down(&self, node: NodeId) -> bool {
+        self.0.health(node) == Health::Down
+    }
+}

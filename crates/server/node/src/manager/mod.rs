@@ -1,0 +1,13 @@
+//! The thread of the manager of transactions.
+//!
+//! It reads and writes the *step links* itself, so a step meets no other thread between two managers.
+//! They are connections to the peer port, where no client has a place.
+
+mod driver;
+mod frames;
+mod handle;
+mod links;
+mod outbox;
+
+pub(crate) use driver::run;
+pub(crate) use handle::{Handle, Mail};
