@@ -17,29 +17,45 @@ from .errors import (
     Closed,
     Denied,
     Error,
+    InsufficientFunds,
     Invalid,
+    KeyReused,
     NotRun,
+    NotYet,
     OtherCluster,
     OutcomeUnknown,
+    TooOld,
 )
-from .ops import Committed, Op, Result
+from .history import Change, KeyChange, ledger_time
+from .ops import Committed, Leg, Op, Result, Transacted
 from .tls import credentials
+from .transfers import Paid
 
 __all__ = [
     "Aborted",
     "AsyncClient",
     "Busy",
+    "Change",
     "Client",
     "Closed",
     "Committed",
     "Denied",
     "Error",
+    "InsufficientFunds",
     "Invalid",
+    "KeyChange",
+    "KeyReused",
+    "Leg",
     "NotRun",
+    "NotYet",
     "Op",
     "OtherCluster",
     "OutcomeUnknown",
+    "Paid",
     "Result",
+    "TooOld",
+    "Transacted",
     "credentials",
+    "ledger_time",
     "ops",
 ]

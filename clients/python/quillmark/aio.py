@@ -4,17 +4,18 @@ import asyncio
 import os
 import random
 import time
-from collections.abc import AsyncIterator, Collection, Coroutine, Iterable, Sequence
-from typing import Any, Self, cast
+from collections.abc import AsyncIterator, Collection, Sequence
+from typing import Self, cast
 
 import grpc
 
 from . import arguments, errors, loops, ops
 from . import quillmark_pb2 as wire
 from .attempt import Attempt, Call, Ration
+from .calls import Calls
 from .discovery import Discovery
 from .links import Links
-from .ops import Committed, Data, Op
+from .ops import Send
 from .routing import Map
 
 REFRESH_SECONDS = 2.0
@@ -24,7 +25,7 @@ MAX_TIMEOUT_SECONDS = 55.0
 MAX_REQUEST_BYTES = 256 << 10
 
 
-class AsyncClient:
+class AsyncClient(Calls):
     """Use it as `async with AsyncClient(["host:7101"]) as client`, from any number of tasks
     on one event loop.
 
@@ -86,19 +87,11 @@ class AsyncClient:
         self._refresh = self._lookout = None
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    def execute(
-        self, account: Data, operations: Iterable[Op], timeout: float | None = None
-    ) -> Coroutine[Any, Any, Committed]:
-        """Runs the operations atomically, and at most once however often they must be sent.
+    def _sender(self, timeout: float | None = None) -> Send:
+        seconds = self._timeout if timeout is None else arguments.seconds("timeout", timeout)
+        return lambda request: self._send(request, min(seconds, MAX_TIMEOUT_SECONDS))
 
-        They are read at the call. By the time that it is awaited, a generator's variables or a
-        list's contents may be those of another request.
-        """
-        timeout = self._timeout if timeout is None else arguments.seconds("timeout", timeout)
-        request = arguments.request(account, operations)
-        return self._execute(request, min(timeout, MAX_TIMEOUT_SECONDS))
-
-    async def _execute(self, request: wire.Request, timeout: float) -> Committed:
+    async def _send(self, request: wire.Request, timeout: float) -> wire.Reply:
         self._enter()
         request.deadline_unix_micros = int((time.time() + timeout) * 1e6)
         is_write = any(map(ops.writes, request.ops))
@@ -138,7 +131,7 @@ class AsyncClient:
 
     async def _see_through(
         self, request: wire.Request, call: Call, is_write: bool, timeout: float
-    ) -> Committed:
+    ) -> wire.Reply:
         may_have_run, was_busy, tries = False, False, 0
         while not (call.answer or self._is_closed) and (left := call.end - time.monotonic()) > 0:
             if self._is_forked():
@@ -164,6 +157,8 @@ class AsyncClient:
                 raise errors.Invalid(refusal.message)
             if refusal.reason == refusal.DENIED and not may_have_run:
                 raise errors.Denied(refusal.message)
+            if refusal.reason == refusal.TOO_OLD:
+                raise errors.TooOld(refusal.message)
             is_early = time.monotonic() < call.last_chance
             if refusal.reason == refusal.EXPIRED and is_early and not may_have_run:
                 raise errors.NotRun(
@@ -179,7 +174,7 @@ class AsyncClient:
         if call.answer:
             if call.answer.HasField("aborted"):
                 raise _aborted(call.answer)
-            return Committed.of(call.answer)
+            return call.answer
         if is_write and self._is_forked():
             raise errors.OutcomeUnknown("the write was open at a fork, and the parent may run it")
         self._refuse_if_forked()
@@ -193,17 +188,6 @@ class AsyncClient:
         silent = ", ".join(self._links.unanswering(self._candidates(request)))
         why = f": nothing answers at {silent}" if silent else ""
         raise errors.NotRun(f"the group's leader was not reached in {timeout} s{why}")
-
-    async def get(self, account: Data, key: Data) -> bytes | None:
-        return (await self.execute(account, [ops.get(key)])).results[0].value
-
-    async def put(self, account: Data, key: Data, value: Data) -> None:
-        await self.execute(account, [ops.put(key, value)])
-
-    async def add(self, account: Data, key: Data, delta: int, floor: int | None = None) -> int:
-        """Returns the sum."""
-        committed = await self.execute(account, [ops.add(key, delta, floor)])
-        return int(committed.results[0].value or 0)
 
     async def accounts(self) -> AsyncIterator[bytes]:
         """The name of each account that holds a key from the first page to the last, once."""

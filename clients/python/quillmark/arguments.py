@@ -3,10 +3,11 @@
 import math
 import operator
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
 from numbers import Real
 from typing import SupportsIndex, TypeVar
 
+from . import errors
 from . import quillmark_pb2 as wire
 
 T = TypeVar("T")
@@ -57,6 +58,29 @@ def request(account: object, operations: object) -> wire.Request:
     for operation in _items("operations", "Op", operations):
         built.ops.append(instance("an operation", operation, wire.Op))
     return built
+
+
+def transaction(parts: object, memo: object) -> wire.Request:
+    transact = wire.Transact(legs=legs("legs", parts), memo=data("memo", memo))
+    if not transact.legs:
+        raise errors.Invalid("a transaction needs a leg")
+    return request(transact.legs[0].account, [wire.Op(transact=transact)])
+
+
+def legs(name: str, value: object) -> list[wire.Leg]:
+    built = (request(*pair) for pair in pairs(name, "operations", value))
+    return [wire.Leg(account=it.account, ops=it.ops) for it in built]
+
+
+def pairs(name: str, second: str, value: object) -> Iterator[tuple[bytes, object]]:
+    """A dict is refused: if two of its accounts were the same, it has already lost a leg."""
+    kind = f"(account, {second})"
+    if isinstance(value, Mapping):
+        raise _wrong_type(name, f"a list of {kind}", value)
+    for pair in _items(name, kind, value):
+        if not isinstance(pair, tuple | list) or len(pair) != 2:
+            raise _wrong_type(f"each of {name}", kind, pair)
+        yield data("account", pair[0]), pair[1]
 
 
 def _items(name: str, kind: str, value: object) -> Iterable[object]:

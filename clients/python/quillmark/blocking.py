@@ -13,7 +13,9 @@ import grpc
 
 from . import errors, loops, ops
 from .aio import AsyncClient
-from .ops import Committed, Data, Op
+from .history import Change, Pages, Time
+from .ops import Committed, Data, Leg, Op, Transacted
+from .transfers import Paid
 
 T = TypeVar("T")
 
@@ -70,6 +72,48 @@ class Client:
     ) -> Committed:
         """Runs the operations atomically, and at most once however often they must be sent."""
         return self._wait(self._inner.execute(account, operations, timeout))
+
+    def transact(
+        self, legs: Iterable[Leg], memo: Data = b"", timeout: float | None = None
+    ) -> Transacted:
+        """Runs up to 16 legs, each `(account, operations)`, together: see `AsyncClient.transact`."""
+        return self._wait(self._inner.transact(legs, memo, timeout))
+
+    def transfer(
+        self,
+        payer: Data,
+        payee: Data,
+        amount: int,
+        *,
+        key: Data,
+        fees: Iterable[tuple[Data, int]] = (),
+        floor: int | None = 0,
+        memo: Data = b"",
+        also: Iterable[Leg] = (),
+        timeout: float | None = None,
+    ) -> Paid:
+        """Moves money, once for each of the payer's keys: see `AsyncClient.transfer`."""
+        paying = self._inner.transfer(
+            payer, payee, amount, key=key, fees=fees, floor=floor, memo=memo, also=also, timeout=timeout
+        )
+        return self._wait(paying)
+
+    def statement(
+        self,
+        account: Data,
+        *,
+        after: Time | None = None,
+        through: Time | None = None,
+        reverse: bool = False,
+    ) -> Iterator[Change]:
+        """The account's changes with times in `(after, through]`, fetched a page at a time."""
+        pages = Pages(account, after, through, reverse)
+        while pages.has_more:
+            yield from self._wait(pages.next(self._inner._sender()))
+
+    def get_at(self, account: Data, key: Data, time: Time) -> bytes | None:
+        """What the key held at that time. Any accounts that are read at one time show one cut."""
+        return self._wait(self._inner.get_at(account, key, time))
 
     def get(self, account: Data, key: Data) -> bytes | None:
         return self.execute(account, [ops.get(key)]).results[0].value

@@ -10,14 +10,39 @@ class Error(Exception):
 
 
 class Aborted(Error):
-    """Operation number `op` found `current` under its key, so the request changed nothing."""
+    """Operation `op` of leg `leg` found `current` under its key, so the request changed nothing."""
 
-    def __init__(self, reason: AbortReason, op: int, current: bytes | None, version: int):
-        super().__init__(f"operation {op} aborted the request: {reason}, with {current!r} there")
+    def __init__(
+        self, reason: AbortReason, op: int, current: bytes | None, version: int, leg: int = 0
+    ):
         self.reason, self.op, self.current, self.version = reason, op, current, version
+        self.leg = leg
+        super().__init__(self._explain())
+
+    def _explain(self) -> str:
+        which = f"operation {self.op}" + (f" of leg {self.leg}" if self.leg else "")
+        return f"{which} aborted the request: {self.reason}, with {self.current!r} there"
 
     def __reduce__(self) -> tuple[type, tuple[object, ...]]:
-        return type(self), (self.reason, self.op, self.current, self.version)
+        return type(self), (self.reason, self.op, self.current, self.version, self.leg)
+
+
+class InsufficientFunds(Aborted):
+    """A transfer would have left its payer, who has `balance`, with less than the floor."""
+
+    @property
+    def balance(self) -> int:
+        return int(self.current or 0)
+
+    def _explain(self) -> str:
+        return f"the payer has {self.balance}, and would be left below the floor"
+
+
+class KeyReused(Aborted):
+    """The payer has used this idempotency key for another transfer, which `current` describes."""
+
+    def _explain(self) -> str:
+        return f"the idempotency key belongs to another transfer: {self.current!r}"
 
 
 class NotRun(Error):
@@ -26,6 +51,14 @@ class NotRun(Error):
 
 class Busy(NotRun):
     """It was not run because its group or node is overloaded."""
+
+
+class NotYet(NotRun):
+    """A statement, or a past value, was asked for a time that has not come."""
+
+
+class TooOld(Error):
+    """The account no longer keeps its history as far back as was asked."""
 
 
 class OtherCluster(NotRun):

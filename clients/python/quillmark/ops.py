@@ -1,5 +1,6 @@
 """The operations of a request, and what they return."""
 
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 
 from . import quillmark_pb2 as wire
@@ -7,6 +8,9 @@ from .arguments import data, instance, integer
 
 Op = wire.Op
 Data = bytes | str
+Leg = tuple[Data, Iterable[Op]]
+# Sees a request through. It raises unless the request was done.
+Send = Callable[[wire.Request], Awaitable[wire.Reply]]
 
 
 def get(key: Data) -> Op:
@@ -41,7 +45,10 @@ def scan(start: Data = b"", end: Data = b"", limit: int = 100, reverse: bool = F
 
 
 def writes(op: Op) -> bool:
-    return op.WhichOneof("kind") in ("put", "delete", "add")
+    kind = op.WhichOneof("kind")
+    if kind == "transact":
+        return any(writes(it) for leg in op.transact.legs for it in leg.ops)
+    return kind in ("put", "delete", "add")
 
 
 @dataclass(frozen=True)
@@ -52,6 +59,11 @@ class Result:
     entries: list[tuple[bytes, bytes]]  # Of a scan.
     more: bool  # Whether the scan's range has further keys.
 
+    @staticmethod
+    def of(it: wire.OpResult) -> "Result":
+        entries = [(entry.key, entry.value) for entry in it.entries]
+        return Result(it.value if it.HasField("value") else None, entries, it.more)
+
 
 @dataclass(frozen=True)
 class Committed:
@@ -59,11 +71,21 @@ class Committed:
 
     results: list[Result]
     version: int  # Rises by one with each write to the account's group.
+    time: int = 0  # The ledger time of a write, or of what a read saw.
 
     @staticmethod
     def of(reply: wire.Reply) -> "Committed":
-        def result(it: wire.OpResult) -> Result:
-            entries = [(entry.key, entry.value) for entry in it.entries]
-            return Result(it.value if it.HasField("value") else None, entries, it.more)
+        return Committed([Result.of(it) for it in reply.done.results], reply.version, reply.time)
 
-        return Committed([result(it) for it in reply.done.results], reply.version)
+
+@dataclass(frozen=True)
+class Transacted:
+    """A transaction ran in all its accounts."""
+
+    time: int  # Its ledger time.
+    legs: list[list[Result]]  # Those of each leg if it only read, and otherwise none.
+
+    @staticmethod
+    def of(reply: wire.Reply) -> "Transacted":
+        legs = reply.done.results[0].legs
+        return Transacted(reply.time, [[Result.of(it) for it in leg.results] for leg in legs])

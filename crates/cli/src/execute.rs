@@ -39,22 +39,32 @@ pub(crate) async fn run(Arguments { account, operations, target }: Arguments) ->
 fn parse(words: Vec<String>) -> Result<Vec<Op>> {
     let (mut words, mut ops) = (words.into_iter(), Vec::new());
     while let Some(verb) = words.next() {
-        let mut next = || words.next().with_context(|| format!("`{verb}` lacks an argument"));
-        let number = |word: String| word.parse().with_context(|| format!("`{word}` is no number"));
-        let op = match (verb.as_str(), ops.last_mut()) {
-            ("get", _) => Op::get(next()?),
-            ("put", _) => Op::put(next()?, next()?),
-            ("delete", _) => Op::delete(next()?),
-            ("add", _) => Op::add(next()?, number(next()?)?, None),
-            ("expect", _) => Op::expect(next()?, next()?),
-            ("expect-missing", _) => Op::expect_missing(next()?),
-            ("floor", Some(Op { kind: Some(Kind::Add(add)) })) => {
-                add.floor = Some(number(next()?)?);
-                continue;
-            }
-            _ => bail!("`{verb}` is not an operation; see `quillmark execute --help`"),
-        };
-        ops.push(op);
+        parse_one(&verb, &mut words, &mut ops)?;
     }
     Ok(ops)
+}
+
+/// Adds what `verb` says to `ops`, and takes its arguments from `words`.
+pub(crate) fn parse_one(
+    verb: &str,
+    words: &mut impl Iterator<Item = String>,
+    ops: &mut Vec<Op>,
+) -> Result<()> {
+    let mut next = || words.next().with_context(|| format!("`{verb}` lacks an argument"));
+    let number = |word: String| word.parse().with_context(|| format!("`{word}` is no number"));
+    let op = match (verb, ops.last_mut()) {
+        ("get", _) => Op::get(next()?),
+        ("put", _) => Op::put(next()?, next()?),
+        ("delete", _) => Op::delete(next()?),
+        ("add", _) => Op::add(next()?, number(next()?)?, None),
+        ("expect", _) => Op::expect(next()?, next()?),
+        ("expect-missing", _) => Op::expect_missing(next()?),
+        ("floor", Some(Op { kind: Some(Kind::Add(add)) })) => {
+            add.floor = Some(number(next()?)?);
+            return Ok(());
+        }
+        _ => bail!("`{verb}` is not an operation; see `quillmark execute --help`"),
+    };
+    ops.push(op);
+    Ok(())
 }

@@ -21,6 +21,11 @@ struct Coded {
     cause: Error,
 }
 
+/// Marks a mistake in the command line that its parser cannot see.
+pub(crate) fn misused(cause: Error) -> Error {
+    Coded { code: 2, cause }.into()
+}
+
 /// Marks the failure of something that may have taken effect all the same.
 pub(crate) fn unknown(cause: Error) -> Error {
     Coded { code: 4, cause }.into()

@@ -4,7 +4,8 @@ use clap::{Parser, error::ErrorKind};
 use std::env;
 
 /// The commands whose arguments are data. A script takes their exit code 0 for "done".
-const WITH_DATA: [&str; 6] = ["get", "put", "add", "delete", "execute", "scan"];
+const WITH_DATA: [&str; 9] =
+    ["get", "put", "add", "delete", "execute", "scan", "transfer", "transact", "statement"];
 const REFUSAL: &str = "nothing was done, since an argument asks for help; ask for that alone, or if \
                        it is an account, a key or a value, put `--` before the account\n";
 

@@ -10,6 +10,7 @@ mod allocator;
 mod backup;
 mod bench;
 mod certs;
+mod change;
 mod chaos;
 mod cluster;
 mod confirm;
@@ -30,9 +31,13 @@ mod progress;
 mod put;
 mod restore;
 mod scan;
+mod statement;
 mod status;
 mod survey;
 mod target;
+mod time;
+mod transact;
+mod transfer;
 mod up;
 
 use anyhow::Result;
@@ -51,6 +56,12 @@ enum Command {
     Init(init::Arguments),
     /// Run a cluster on this machine until interrupted
     Up(up::Arguments),
+    /// Move money from one account to another
+    Transfer(transfer::Arguments),
+    /// Run operations on several accounts, atomically
+    Transact(transact::Arguments),
+    /// Print an account's history, as one JSON object to a line
+    Statement(statement::Arguments),
     /// Print the value at a key
     Get(get::Arguments),
     /// Set a key to a value
@@ -92,6 +103,9 @@ fn main() -> ExitCode {
         Command::Node(arguments) => node::run(arguments),
         Command::Init(arguments) => block_on(init::run(arguments)),
         Command::Up(arguments) => block_on(up::run(arguments)),
+        Command::Transfer(arguments) => block_on(transfer::run(arguments)),
+        Command::Transact(arguments) => block_on(transact::run(arguments)),
+        Command::Statement(arguments) => block_on(statement::run(arguments)),
         Command::Get(arguments) => {
             runtime().map_err(exit::unanswered).and_then(|it| it.block_on(get::run(arguments)))
         }

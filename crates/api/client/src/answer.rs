@@ -1,7 +1,9 @@
 //! Replies, as results.
 
 use bytes::Bytes;
-use quillmark_proto::{Aborted, Entry, OpResult, Reply, aborted, refusal::Reason, reply::Outcome};
+use quillmark_proto::{
+    Aborted, Entry, LegResult, OpResult, Reply, aborted, refusal::Reason, reply::Outcome,
+};
 
 /// The message of the `NOT_LEADER` refusal that stands for [`Error::OtherCluster`].
 pub(crate) const OTHER_CLUSTER: &str =
@@ -12,8 +14,19 @@ pub(crate) const OTHER_CLUSTER: &str =
 pub struct Committed {
     /// The request's place in its group's history.
     pub version: u64,
+    /// The ledger time of a write, or of what a read saw.
+    pub time: u64,
     /// One for each operation.
     pub results: Vec<OpResult>,
+}
+
+/// A transaction ran in all its accounts.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Transacted {
+    /// Its ledger time.
+    pub time: u64,
+    /// One for each leg if it only read, and otherwise none.
+    pub legs: Vec<LegResult>,
 }
 
 /// What one scan found.
@@ -33,13 +46,33 @@ pub enum Error {
     Aborted {
         /// Which kind of condition.
         reason: aborted::Reason,
-        /// The index of the operation that failed.
+        /// The index of the leg that failed, or 0 outside a transaction.
+        leg: usize,
+        /// The index of the operation that failed, within its leg.
         op: usize,
         /// What its key held at that point.
         current: Option<Bytes>,
         /// The version that the request saw.
         version: u64,
     },
+    /// A transfer would have left its payer with less than the floor.
+    #[error("insufficient funds: the payer has {balance}, and would be left below the floor")]
+    InsufficientFunds {
+        /// What the payer had.
+        balance: i64,
+    },
+    /// The payer has used this idempotency key for another transfer.
+    #[error("the idempotency key belongs to another transfer: {}", terms.escape_ascii())]
+    KeyReused {
+        /// What that one paid, and to whom.
+        terms: Bytes,
+    },
+    /// The account no longer keeps its history as far back as was asked.
+    #[error("too old: the account no longer keeps its history that far back")]
+    TooOld,
+    /// A statement, or a past value, was asked for a time that has not come.
+    #[error("that time is still in the future, so nothing about it is final")]
+    NotYet,
     /// The group, its node or this client has more work than it accepts.
     #[error("busy: try again later")]
     Busy,
@@ -79,20 +112,21 @@ fn explain(reason: aborted::Reason) -> &'static str {
 impl TryFrom<Reply> for Committed {
     type Error = Error;
 
-    fn try_from(Reply { outcome, version, .. }: Reply) -> Result<Committed, Error> {
+    fn try_from(Reply { outcome, version, time, .. }: Reply) -> Result<Committed, Error> {
         match outcome.ok_or(Error::OutcomeUnknown)? {
-            Outcome::Done(done) => Ok(Committed { version, results: done.results }),
+            Outcome::Done(done) => Ok(Committed { version, time, results: done.results }),
             Outcome::Aborted(aborted) => {
                 let reason = aborted.reason();
-                let Aborted { op, current, .. } = aborted;
-                Err(Error::Aborted { reason, op: op as usize, current, version })
+                let Aborted { leg, op, current, .. } = aborted;
+                Err(Error::Aborted { reason, leg: leg as usize, op: op as usize, current, version })
             }
             Outcome::Refusal(refusal) => Err(match refusal.reason() {
                 Reason::Busy => Error::Busy,
                 Reason::Expired => Error::Expired,
                 Reason::NotLeader if refusal.message == OTHER_CLUSTER => Error::OtherCluster,
                 Reason::NotLeader => Error::Unavailable,
-                Reason::Invalid | Reason::TooOld => Error::Invalid(refusal.message),
+                Reason::TooOld => Error::TooOld,
+                Reason::Invalid => Error::Invalid(refusal.message),
                 Reason::Denied => Error::Denied(refusal.message),
                 Reason::OutcomeUnknown | Reason::Unspecified => Error::OutcomeUnknown,
             }),

@@ -1,13 +1,13 @@
 //! The handle that callers hold.
 
 use crate::{
-    Committed, ConnectError, Error, Map, NodeConnection, Options, Page, call::Call, lane,
-    refresh::SharedMap, seeds::Seeds,
+    Committed, ConnectError, Error, Map, NodeConnection, Options, Page, Transacted, call::Call,
+    lane, refresh::SharedMap, seeds::Seeds,
 };
 use bytes::Bytes;
 use quillmark_proto::{
-    CLUSTER_HEADER, ListAccountsReply, ListAccountsRequest, Op, OpResult, Refusal, Reply, Request,
-    limits, refusal::Reason,
+    CLUSTER_HEADER, Leg, ListAccountsReply, ListAccountsRequest, Op, OpResult, Refusal, Reply,
+    Request, limits, refusal::Reason,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -23,7 +23,7 @@ pub struct Client {
     in_flight: Arc<Semaphore>,
     map: SharedMap,
     seeds: Seeds,
-    options: Arc<Options>,
+    pub(crate) options: Arc<Options>,
 }
 
 impl Client {
@@ -83,6 +83,21 @@ impl Client {
     ) -> Result<Committed, Error> {
         let (account, ops) = (account.into(), ops.into_iter().collect());
         self.request(Request { account, ops, ..Request::default() }).await.try_into()
+    }
+
+    /// Runs `legs` on up to 16 accounts: all or nothing, and at most once. Put the least busy first.
+    ///
+    /// They either write, with no `Get` or `Scan`, or only read. Each account's statement shows a write's `memo`.
+    pub async fn transact(
+        &self,
+        legs: impl IntoIterator<Item = Leg>,
+        memo: impl Into<Bytes>,
+    ) -> Result<Transacted, Error> {
+        let legs = Vec::from_iter(legs);
+        let first =
+            legs.first().ok_or_else(|| Error::Invalid(limits::Invalid::LegCount.to_string()));
+        let mut done = self.execute(first?.account.clone(), [Op::transact(legs, memo)]).await?;
+        Ok(Transacted { time: done.time, legs: done.results.pop().unwrap_or_default().legs })
     }
 
     /// The value at `key`, if any.
@@ -212,7 +227,7 @@ impl Client {
             request.request_id = rand::random::<[u8; limits::ID_BYTES]>().to_vec().into();
         }
         // Checked here as well, since an oversized request would break a stream that others share.
-        if let Err(invalid) = limits::check(&request, now) {
+        if let Err(invalid) = limits::check_compound(&request, now) {
             return done(Reply {
                 tag,
                 ..Refusal::new(Reason::Invalid, invalid.to_string()).into()
@@ -235,7 +250,11 @@ impl Client {
         Duration::from_micros(request.deadline_unix_micros.saturating_sub(now_unix_micros))
     }
 
-    async fn execute_one(&self, account: impl Into<Bytes>, op: Op) -> Result<OpResult, Error> {
+    pub(crate) async fn execute_one(
+        &self,
+        account: impl Into<Bytes>,
+        op: Op,
+    ) -> Result<OpResult, Error> {
         self.execute(account, [op]).await?.results.pop().ok_or(Error::OutcomeUnknown)
     }
 }

@@ -1,17 +1,18 @@
 //! A client that routes straight to leaders, batches, and retries safely.
 //!
 //! ```no_run
-//! use quillmark_client::{Client, Op, Options};
+//! use futures::TryStreamExt;
+//! use quillmark_client::{Client, Options, Period, Transfer};
 //!
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::connect(["127.0.0.1:7101"], Options::default()).await?;
-//! let posting = [
-//!     Op::expect_missing("entry/17"),
-//!     Op::put("entry/17", "coffee"),
-//!     Op::add("balance", -350, Some(0)),
-//! ];
-//! let committed = client.execute("alice", posting).await?;
-//! println!("posted at version {}", committed.version);
+//! let coffee = Transfer::new("alice", "shop", 350).fee("fees", 5).memo("coffee");
+//! client.transfer("order-17", &coffee).await?;
+//!
+//! let mut changes = client.statement("alice", Period::default());
+//! while let Some(change) = changes.try_next().await? {
+//!     println!("{} {:?} {:?}", change.time, change.memo, change.keys);
+//! }
 //! # Ok(())
 //! # }
 //! ```
@@ -41,13 +42,17 @@ mod refresh;
 mod relay;
 mod route;
 mod seeds;
+mod statement;
+mod transfer;
 mod windows;
 mod wire;
 
-pub use answer::{Committed, Error, Page};
+pub use answer::{Committed, Error, Page, Transacted};
 pub use client::Client;
 pub use init::{Init, InitError};
 pub use map::Map;
 pub use node::{ConnectError, NodeConnection};
 pub use options::{Clock, Options};
-pub use quillmark_proto::{self as proto, Credentials, Op};
+pub use quillmark_proto::{self as proto, Change, Credentials, Leg, Op};
+pub use statement::Period;
+pub use transfer::{Paid, Transfer};

@@ -1,6 +1,6 @@
 //! Shorthand for building and reading requests.
 
-use crate::{Add, Delete, Expect, Get, Leg, Op, Put, Request, Scan, op::Kind};
+use crate::{Add, Delete, Expect, Get, Leg, Op, Put, Request, Scan, Transact, op::Kind};
 use bytes::Bytes;
 
 /// The first byte of a step, which is all that those who only carry it need to know.
@@ -109,6 +109,11 @@ impl Op {
     /// Aborts unless `key` is missing.
     pub fn expect_missing(key: impl Into<Bytes>) -> Op {
         Kind::Expect(Expect { key: key.into(), value: None }).into()
+    }
+
+    /// Runs `legs` together or not at all. It must be its request's only operation.
+    pub fn transact(legs: impl Into<Vec<Leg>>, memo: impl Into<Bytes>) -> Op {
+        Kind::Transact(Transact { legs: legs.into(), memo: memo.into() }).into()
     }
 
     /// Reads up to `limit` keys in `[start, end)`. An empty `end` means no bound.

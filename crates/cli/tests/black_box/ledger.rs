@@ -73,7 +73,7 @@ async fn an_abort_names_its_cause_and_changes_nothing() {
     for (op, reason, current) in cases {
         let outcome = cluster.client.execute("alice", [Op::put("trace", "left"), op]).await;
         let current = current.map(Bytes::from);
-        assert_eq!(outcome, Err(Error::Aborted { reason, op: 1, current, version }));
+        assert_eq!(outcome, Err(Error::Aborted { reason, leg: 0, op: 1, current, version }));
     }
     let after = cluster.client.execute("alice", [Op::get("trace"), Op::get("ten")]).await.unwrap();
     assert_eq!((values(&after), after.version), (vec![None, Some("10")], version));

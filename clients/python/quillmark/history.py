@@ -1,0 +1,102 @@
+"""Ledger times, and an account's history."""
+
+import time
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+
+from . import arguments, errors
+from . import quillmark_pb2 as wire
+from .ops import Send
+
+Time = int | datetime
+
+EPOCH = datetime.fromtimestamp(0, UTC)
+PAGE_CHANGES = 1000
+# Before every write. On the wire, 0 would leave the choice of a time to the node.
+EARLIEST = 1
+
+
+def ledger_time(when: Time) -> int:
+    """Nanoseconds since 1970. A `datetime` must have a time zone."""
+    if isinstance(when, datetime):
+        if when.utcoffset() is None:
+            raise ValueError(f"{when} needs a time zone, such as datetime.UTC")
+        when = (when - EPOCH) // timedelta(microseconds=1) * 1000
+    nanoseconds = arguments.integer("a time that is no datetime", when)
+    if not 0 <= nanoseconds < 1 << 64:
+        raise ValueError("a time must lie between 1970 and 2554")
+    return nanoseconds
+
+
+@dataclass(frozen=True)
+class KeyChange:
+    """What one write did to one key."""
+
+    value: bytes | None  # What it held afterwards, such as the running balance.
+    delta: int | None  # What was added, if that was all that was done to it.
+
+
+@dataclass(frozen=True)
+class Change:
+    """What one write did to one account."""
+
+    account: bytes
+    time: int
+    request_id: bytes  # With `time`, it is the same in all the accounts of one transaction.
+    accounts: int  # How many the write changed.
+    memo: bytes
+    keys: dict[bytes, KeyChange]
+
+    @property
+    def date(self) -> datetime:
+        """Its time in UTC, rounded up to a microsecond, so that a cut at this date includes it."""
+        return EPOCH + timedelta(microseconds=-(-self.time // 1000))
+
+    @staticmethod
+    def of(it: wire.Change) -> "Change":
+        keys = {
+            key.key: KeyChange(
+                key.value if key.HasField("value") else None,
+                key.delta if key.HasField("delta") else None,
+            )
+            for key in it.keys
+        }
+        return Change(it.account, it.time, it.request_id, it.accounts, it.memo, keys)
+
+
+class Pages:
+    """A statement that is being read. All its pages cover the period that the first one did."""
+
+    def __init__(
+        self, account: object, after: Time | None, through: Time | None, reverse: object = False
+    ) -> None:
+        self._account = arguments.data("account", account)
+        self._after, self._through = (
+            0 if it is None else max(ledger_time(it), EARLIEST) for it in (after, through)
+        )
+        self._reverse = arguments.instance("reverse", reverse, bool)
+        self.has_more = True
+
+    async def next(self, send: Send) -> list[Change]:
+        page = await self._ask(send, wire.Statement(limit=PAGE_CHANGES, reverse=self._reverse))
+        self.has_more = page.more
+        if page.more and self._reverse:
+            self._after, self._through = max(page.after, EARLIEST), page.changes[-1].time - 1
+        elif page.more:
+            self._after, self._through = page.changes[-1].time, page.through
+        return [Change.of(it) for it in page.changes]
+
+    async def last_value(self, send: Send, key: object) -> bytes | None:
+        """What the key held at the end of the period."""
+        page = await self._ask(send, wire.Statement(keys=[arguments.data("key", key)]))
+        return page.values[0].value if page.values else None
+
+    async def _ask(self, send: Send, wanted: wire.Statement) -> wire.StatementResult:
+        wanted.after, wanted.through = self._after, self._through
+        try:
+            reply = await send(arguments.request(self._account, [wire.Op(statement=wanted)]))
+        except errors.Busy:
+            if max(self._after, self._through) <= time.time_ns():
+                raise
+            raise errors.NotYet("that time is still in the future") from None
+        return reply.done.results[0].statement

@@ -1,0 +1,87 @@
+"""Payments that are safe to repeat at any time."""
+
+from dataclasses import dataclass
+
+from . import arguments, errors, ops
+from .ops import Send
+
+BALANCE = b"balance"
+# The payer keeps each idempotency key under this, with the terms of its transfer.
+KEYS = b"payment/"
+KEY_BYTES = 256 - len(KEYS)
+
+
+@dataclass(frozen=True)
+class Paid:
+    """A transfer has been made, exactly once."""
+
+    time: int | None  # Its ledger time, or `None` if an earlier call with the same key made it.
+
+
+class Transfer:
+    """The arguments of `transfer`, checked and copied."""
+
+    def __init__(
+        self,
+        key: object,
+        payer: object,
+        credits: list[tuple[bytes, object]],
+        floor: int | None,
+        memo: object,
+        also: object,
+    ) -> None:
+        """`credits` has the payee's, and then the fees."""
+        self._key, payer = KEYS + arguments.data("key", key), arguments.data("payer", payer)
+        amounts = [(account, arguments.integer("an amount", it)) for account, it in credits]
+        amounts[1:] = sorted(amounts[1:])
+        total = sum(amount for _, amount in amounts)
+        if not 0 < len(self._key) - len(KEYS) <= KEY_BYTES:
+            raise errors.Invalid(f"an idempotency key must be 1 to {KEY_BYTES} bytes")
+        if any(amount <= 0 for _, amount in amounts):
+            raise errors.Invalid("an amount must be positive")
+        if total >= 1 << 63:
+            raise errors.Invalid("the amounts must add up to less than 2^63")
+        posts = {payer: ops.add(BALANCE, -total, floor)}
+        posts |= {account: ops.add(BALANCE, amount) for account, amount in amounts}
+        if len(posts) <= len(amounts):
+            raise errors.Invalid("the payer, the payee and each fee's account must differ")
+
+        self._terms = _terms(amounts)
+        legs: dict[bytes, list[ops.Op]] = {account: [] for account in posts}
+        legs[payer] += [ops.expect(self._key, None), ops.put(self._key, self._terms)]
+        for leg in arguments.legs("also", also):
+            legs.setdefault(leg.account, []).extend(leg.ops)
+        self._debit = len(legs[payer])
+        for account, post in posts.items():
+            legs[account].append(post)
+        self._request = arguments.transaction(legs.items(), memo)
+
+    async def make(self, send: Send) -> Paid:
+        try:
+            return Paid((await send(self._request)).time)
+        except errors.Aborted as aborted:
+            terms = await self._earlier_terms(aborted, send)
+            if terms == self._terms:
+                return Paid(None)
+            if terms is not None:
+                raise errors.KeyReused("MISMATCH", 0, terms, 0) from None
+            if (aborted.leg, aborted.op, aborted.reason) == (0, self._debit, "BELOW_FLOOR"):
+                raise errors.InsufficientFunds(
+                    aborted.reason, aborted.op, aborted.current, 0
+                ) from None
+            raise
+
+    async def _earlier_terms(self, aborted: errors.Aborted, send: Send) -> bytes | None:
+        if aborted.leg == 0:
+            return aborted.current if aborted.op == 0 else None
+        # Of several legs that fail, any may be named. So this may be a repeat all the same.
+        reply = await send(arguments.request(self._request.account, [ops.get(self._key)]))
+        return ops.Committed.of(reply).results[0].value
+
+
+def _terms(amounts: list[tuple[bytes, int]]) -> bytes:
+    """Such as `30 to shop, 1 to fees`. Every client of every release must write the same."""
+    return b", ".join(
+        b"%d to %s" % (amount, account.replace(b"\\", b"\\\\").replace(b",", b"\\,"))
+        for account, amount in amounts
+    )
