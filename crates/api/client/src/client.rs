@@ -227,7 +227,7 @@ impl Client {
             request.request_id = rand::random::<[u8; limits::ID_BYTES]>().to_vec().into();
         }
         // Checked here as well, since an oversized request would break a stream that others share.
-        if let Err(invalid) = limits::check_compound(&request, now) {
+        if let Err(invalid) = limits::check(&request, now) {
             return done(Reply {
                 tag,
                 ..Refusal::new(Reason::Invalid, invalid.to_string()).into()
