@@ -1,17 +1,17 @@
 //! The handle that callers hold.
 
 use crate::{
-    Committed, ConnectError, Error, Map, NodeConnection, Options, Page, call::Call, lane,
-    refresh::SharedMap, seeds::Seeds,
+    Committed, ConnectError, Error, Map, NodeConnection, Options, Page, Transacted, call::Call,
+    lane, refresh::SharedMap, seeds::Seeds,
 };
 use bytes::Bytes;
 use quillmark_proto::{
-    CLUSTER_HEADER, ListAccountsReply, ListAccountsRequest, Op, OpResult, Refusal, Reply, Request,
-    limits, refusal::Reason,
+    CLUSTER_HEADER, Leg, ListAccountsReply, ListAccountsRequest, NowReply, NowRequest, Op,
+    OpResult, Refusal, Reply, Request, limits, refusal::Reason,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tonic::Code;
+use tonic::{Code, Response, Status};
 
 /// Nodes refuse a deadline over 60 s ahead. This leaves room for their clocks to be behind.
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(55);
@@ -23,7 +23,7 @@ pub struct Client {
     in_flight: Arc<Semaphore>,
     map: SharedMap,
     seeds: Seeds,
-    options: Arc<Options>,
+    pub(crate) options: Arc<Options>,
 }
 
 impl Client {
@@ -83,6 +83,21 @@ impl Client {
     ) -> Result<Committed, Error> {
         let (account, ops) = (account.into(), ops.into_iter().collect());
         self.request(Request { account, ops, ..Request::default() }).await.try_into()
+    }
+
+    /// Runs `legs` on up to 16 accounts: all or nothing, and at most once. Put the least busy first.
+    ///
+    /// They either write, with no `Get` or `Scan`, or only read. Each account's statement shows a write's `memo`.
+    pub async fn transact(
+        &self,
+        legs: impl IntoIterator<Item = Leg>,
+        memo: impl Into<Bytes>,
+    ) -> Result<Transacted, Error> {
+        let legs = Vec::from_iter(legs);
+        let first =
+            legs.first().ok_or_else(|| Error::Invalid(limits::Invalid::LegCount.to_string()));
+        let mut done = self.execute(first?.account.clone(), [Op::transact(legs, memo)]).await?;
+        Ok(Transacted { time: done.time, legs: done.results.pop().unwrap_or_default().legs })
     }
 
     /// The value at `key`, if any.
@@ -149,15 +164,33 @@ impl Client {
         limit: u32,
     ) -> Result<ListAccountsReply, Error> {
         let request = ListAccountsRequest { page_token: page_token.into(), limit };
+        let list = |node: NodeConnection| {
+            let request = request.clone();
+            async move { node.accounts().list(request).await }
+        };
+        self.ask_any(list).await
+    }
+
+    /// A time for a cut: at least that of every write that was answered before this call.
+    /// It is [unavailable](Error::Unavailable) unless a majority of every group answers.
+    pub async fn now(&self) -> Result<NowReply, Error> {
+        self.ask_any(|node| async move { node.changes().now(NowRequest::default()).await }).await
+    }
+
+    /// Makes a call to one node after another, until one answers it.
+    async fn ask_any<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(NodeConnection) -> F,
+    ) -> Result<T, Error> {
         let map = self.map();
         let ask = async |id| {
             let node = self.open(self.seeds.address_of(id, &map)?).await.ok()?;
-            Some(node.accounts().list(request.clone()).await)
+            Some(call(node).await)
         };
         let (mut members, mut strangers) = (0, 0);
         for node in self.seeds.around(&map) {
             match tokio::time::timeout(self.options.timeout, ask(node)).await {
-                Ok(Some(Ok(page))) => return Ok(page.into_inner()),
+                Ok(Some(Ok(reply))) => return Ok(reply.into_inner()),
                 Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {
                     return Err(Error::Invalid(status.message().into()));
                 }
@@ -235,7 +268,11 @@ impl Client {
         Duration::from_micros(request.deadline_unix_micros.saturating_sub(now_unix_micros))
     }
 
-    async fn execute_one(&self, account: impl Into<Bytes>, op: Op) -> Result<OpResult, Error> {
+    pub(crate) async fn execute_one(
+        &self,
+        account: impl Into<Bytes>,
+        op: Op,
+    ) -> Result<OpResult, Error> {
         self.execute(account, [op]).await?.results.pop().ok_or(Error::OutcomeUnknown)
     }
 }
