@@ -14,12 +14,13 @@ use std::{fs::File, io, path::Path};
 const LEAST: usize = 1024;
 /// Every other node has a link to this one, and at times a hot link and some bulk streams.
 const LEAST_PER_NODE: usize = 64;
-/// In a large cluster, few have more than the link. The peer port's share is one in so many.
-const LEAST_PER_LINK: usize = 16;
-/// The most that come in at once, and as many that go out.
-const BULK_STREAMS: usize = 512;
-/// A link, and two connections to its client port.
-const OUTGOING_PER_NODE: usize = 3;
+/// In a large cluster few have more than the connections below, which get about a third of the limit.
+const LEAST_PER_DISTANT_NODE: usize = 17;
+/// Beside its link: one the other way, two for the steps of transactions, and one to its client port.
+const SOCKETS_PER_NODE: usize = 4;
+/// The most that a node takes of each.
+const HOT_LINKS: usize = 64;
+const BULK_STREAMS: usize = 256;
 /// What a node holds open beside its tables, before it has any connection.
 const FIXED: usize = 128;
 /// Twice the tables of a full node, which are each open twice. It takes 1 MiB in the kernel.
@@ -55,7 +56,9 @@ impl Descriptors {
 
     /// Fails unless they are enough for a node in a cluster of so many.
     pub fn check_cluster(self, nodes: usize) -> Result<(), OpenError> {
-        self.require((nodes * LEAST_PER_NODE).clamp(LEAST, LEAST + nodes * LEAST_PER_LINK))
+        self.require(
+            (nodes * LEAST_PER_NODE).clamp(LEAST, 2 * LEAST + nodes * LEAST_PER_DISTANT_NODE),
+        )
     }
 
     /// Fails unless all tables in `directory` can be open. RocksDB would start without some, and
@@ -72,17 +75,18 @@ impl Descriptors {
         }
     }
 
-    /// For connections to the client port, in a cluster of so many: what the other shares leave, and
-    /// at least an eighth. Flushes and merges add some tables even once new data is refused.
+    /// For connections to the client port, in a cluster of so many: what the other shares leave.
+    /// Flushes and merges add some tables even once new data is refused.
     pub fn clients(self, nodes: usize) -> usize {
         let files = FIXED + self.tables() + self.0 / 32 + self.0 / 16 + self.segments();
-        let sockets = self.peers() + BULK_STREAMS + nodes * OUTGOING_PER_NODE;
-        self.0.saturating_sub(files + sockets).max(self.0 / 8)
+        let peers = self.peers(nodes);
+        let sockets = peers + peers.min(BULK_STREAMS) + nodes * SOCKETS_PER_NODE + HOT_LINKS;
+        self.0.saturating_sub(files + sockets).max(LEAST / 8)
     }
 
-    /// For connections to the peer port, and as many again for the bulk streams that they become.
-    pub fn peers(self) -> usize {
-        self.0 / LEAST_PER_LINK
+    /// For connections to the peer port.
+    pub fn peers(self, nodes: usize) -> usize {
+        (self.0 / 16).max(nodes + nodes.min(HOT_LINKS))
     }
 
     /// Every table stays open. With more than this many, the disk counts as full.
@@ -115,7 +119,7 @@ mod tests {
     #[test]
     fn twenty_thousand_are_enough_for_a_thousand_nodes_or_for_five_thousand_clients() {
         let limit = Descriptors(20_000);
-        assert!(limit.check_cluster(1_000).is_ok() && limit.peers() > 1_064);
+        assert!(limit.check_cluster(1_000).is_ok() && limit.clients(1_000) > 1_500);
         assert!(limit.check_cluster(1_200).is_err());
         assert!(limit.clients(3) > 5_500);
     }

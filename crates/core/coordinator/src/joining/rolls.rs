@@ -8,6 +8,9 @@ use quillmark_model::{BootId, NodeId, Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// So that the last notes of a boot count even if they come after the next one's first.
+const BOOTS_KEPT: usize = 2;
+
 /// What a note says of the latest boot that its sender knows of each node, itself included.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Roll {
@@ -25,7 +28,8 @@ pub(crate) struct Rolls {
     stamp: Stamp,
     /// With the edition that first had each.
     own: BTreeMap<NodeId, (BootId, u64)>,
-    read: BTreeMap<NodeId, Stamp>,
+    /// The editions of each node's last few boots.
+    read: BTreeMap<NodeId, BTreeMap<BootId, u64>>,
     /// The boot of each node that last sent a note, and the edition that it had read.
     acknowledged: BTreeMap<NodeId, (BootId, u64)>,
 }
@@ -60,7 +64,11 @@ impl Rolls {
         let is_latest = |boot| self.own.get(&node).is_none_or(|&(latest, _)| latest <= boot);
         let acknowledged = self.acknowledged.get(&node).filter(|&&(boot, _)| is_latest(boot));
         let since = acknowledged.map(|&(_, edition)| edition);
-        Roll { acknowledged: self.read.get(&node).copied(), ..self.since(since) }
+        let read = self.read.get(&node).and_then(BTreeMap::last_key_value);
+        Roll {
+            acknowledged: read.map(|(&boot, &edition)| Stamp { boot, edition }),
+            ..self.since(since)
+        }
     }
 
     fn since(&self, since: Option<u64>) -> Roll {
@@ -82,14 +90,16 @@ impl Rolls {
 
     /// Whether all that this `roll` of `node` leaves out has been read here.
     pub(crate) fn is_complete(&self, node: NodeId, roll: &Roll) -> bool {
-        let read = self.read.get(&node).filter(|read| read.boot == roll.stamp.boot);
-        roll.since <= read.map(|read| read.edition)
+        let read = self.read.get(&node).and_then(|it| it.get(&roll.stamp.boot));
+        roll.since <= read.copied()
     }
 
     /// Takes note that the whole roll of this `stamp` has been learnt. Returns whether that is news.
     pub(crate) fn note_read(&mut self, node: NodeId, stamp: Stamp) -> bool {
-        let is_news = self.read.get(&node) < Some(&stamp);
-        is_news.then(|| self.read.insert(node, stamp));
+        let read = self.read.entry(node).or_default();
+        let is_news = read.get(&stamp.boot) < Some(&stamp.edition);
+        is_news.then(|| read.insert(stamp.boot, stamp.edition));
+        (read.len() > BOOTS_KEPT).then(|| read.pop_first());
         is_news
     }
 }

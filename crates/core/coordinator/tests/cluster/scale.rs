@@ -13,7 +13,8 @@ fn formed(nodes: NodeId) -> Cluster {
 
 /// What the average node has sent in its present boot.
 fn sent_bytes(cluster: &Cluster) -> u64 {
-    let sent = |&node| cluster.process(node).map_or(0, |it| it.coordinator.counts().note_bytes_sent);
+    let sent =
+        |&node| cluster.process(node).map_or(0, |it| it.coordinator.counts().note_bytes_sent);
     cluster.hosts.keys().map(sent).sum::<u64>() / cluster.hosts.len() as u64
 }
 

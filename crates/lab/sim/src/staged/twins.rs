@@ -58,7 +58,9 @@ fn a_member_whose_disk_goes_back_is_told_of_the_clone_again() {
         // Node 3 does not hear that node 2 has forgotten, and leaves out what that has once read.
         simulation.begin_absence(Absence::partition(&[1], [2].into_iter()));
         simulation.network.filters.push(Box::new(|from, _, _| from == 2));
-        assert!(simulation.roll_back(2, copy));
+        simulation.halt(2);
+        simulation.mount_copy(2, copy);
+        simulation.start(2);
         simulation.run_for(SECOND);
         simulation.network.filters.clear();
         simulation.run_for(SECOND);
