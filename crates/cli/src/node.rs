@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use quillmark_config::ClusterFile;
+use quillmark_config::{ClusterFile, parse_address};
 use quillmark_model::Versions;
 use quillmark_node::{AUDIT_LOG, MIN_MEMORY, Settings, last_words};
 use std::{path::PathBuf, time::Duration};
@@ -18,6 +18,19 @@ pub(crate) struct Arguments {
     /// Everything the node stores is under here
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Listen for clients here, such as on 0.0.0.0:7100. They are still told the address in the
+    /// file [default: that address]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    listen_client: Option<String>,
+    /// The same for the other nodes
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    listen_peer: Option<String>,
+    // Gains probes from a supervisor that has no certificate; there is nothing to measure. Off
+    // because it opens a port to anyone. Turn it on with `--tls` under Kubernetes, or behind a load
+    // balancer: journal/108-deployment.md.
+    /// Also answer the health checks here, without TLS, and with nothing but yes or no
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    listen_probes: Option<String>,
     #[command(flatten)]
     flags: Flags,
 }
@@ -111,7 +124,9 @@ pub(crate) fn run(arguments: Arguments) -> ! {
     quillmark_node::exit_at_once(outcome.is_err().into())
 }
 
-fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
+fn serve(arguments: Arguments) -> Result<()> {
+    let Arguments { cluster, id, data, listen_client, listen_peer, listen_probes, flags } =
+        arguments;
     let _flushed_on_return = crate::logging::start(flags.log_json, data.join(AUDIT_LOG))?;
     let memory = flags.memory.unwrap_or_else(quillmark_node::default_memory);
     crate::allocator::keep_within(memory)?;
@@ -120,6 +135,9 @@ fn serve(Arguments { cluster, id, data, flags }: Arguments) -> Result<()> {
     quillmark_node::run(Settings {
         cluster,
         id,
+        listen_client,
+        listen_peer,
+        listen_probes,
         data,
         workers: flags.workers.into(),
         memory,

@@ -46,6 +46,7 @@ mod lanes;
 mod last_sound_copy;
 mod leaders;
 mod ledger;
+mod listening;
 mod listing;
 mod lost_metadata;
 mod malformed;

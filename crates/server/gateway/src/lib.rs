@@ -55,15 +55,30 @@ use tonic_health::pb::health_server::HealthServer;
 /// The longest question that reflection takes.
 const QUESTION_BYTES: usize = 4 << 10;
 
+/// Where a gateway listens.
+pub struct Ports {
+    /// The client port.
+    pub clients: TcpListener,
+    /// A plain port, on which anyone may make the health checks and nothing else.
+    pub probes: Option<TcpListener>,
+}
+
+impl From<TcpListener> for Ports {
+    fn from(clients: TcpListener) -> Ports {
+        Ports { clients, probes: None }
+    }
+}
+
 /// Serves the client port until `shutdown` completes. Then it takes no more requests, allows a
 /// second for the last replies to leave, and returns.
 pub async fn serve<B: Backend>(
-    listener: TcpListener,
+    ports: impl Into<Ports>,
     backend: Arc<B>,
     telemetry: Arc<Telemetry>,
     options: Options,
     shutdown: impl Future<Output = ()>,
 ) {
+    let Ports { clients: listener, probes } = ports.into();
     monitoring::process::register(&telemetry, options.tls.as_ref());
     let closing = CancellationToken::new();
     let shared = Shared::new(&options, telemetry.clone());
@@ -122,7 +137,8 @@ pub async fn serve<B: Backend>(
 
     let accepting =
         connection::listener::accept(listener, routes, clock, &options, shared, closing.clone());
-    tokio::join!(accepting, async {
+    let probing = monitoring::probe_port::serve(probes, admin.clone(), closing.clone());
+    tokio::join!(accepting, probing, async {
         tokio::select! {
             () = shutdown => {}
             () = admin.history.record(&telemetry) => {}

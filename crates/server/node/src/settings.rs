@@ -13,6 +13,12 @@ pub struct Settings {
     pub cluster: ClusterFile,
     /// Which of that cluster's nodes it is.
     pub id: NodeId,
+    /// Where its client port listens, if not on the address that the cluster has for it.
+    pub listen_client: Option<String>,
+    /// The same for its peer port.
+    pub listen_peer: Option<String>,
+    /// Where it answers probes that have no certificate.
+    pub listen_probes: Option<String>,
     /// Everything it stores is under here.
     pub data: PathBuf,
     /// Threads that run consensus.

@@ -32,8 +32,6 @@ use tokio::{
 const APPLY_THREADS: usize = 16;
 /// How many tasks a runtime runs between looks at its sockets. On the poller, any more wait a beat.
 const TASKS_PER_POLL: u32 = 256;
-/// To this one's client port: for surveys and forwarded requests, and for the steps of transactions.
-const CONNECTIONS_PER_NODE: usize = 2;
 
 /// Runs a node until it is told to stop or cannot go on.
 ///
@@ -48,10 +46,12 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         .map(|directory| Identity::load(directory, Role::Node(settings.id)))
         .transpose()?;
     crate::reload::on_hangup(identity.clone())?;
+    let client = settings.listen_client.as_ref().unwrap_or(&entry.client);
+    let peer = settings.listen_peer.as_ref().unwrap_or(&entry.peer);
     if identity.is_none()
         && !settings.insecure
         && let Some(exposed) =
-            [&entry.client, &entry.peer].into_iter().find(|address| !is_loopback(address))
+            [client, peer, &entry.client, &entry.peer].into_iter().find(|it| !is_loopback(it))
     {
         return Err(Error::Insecure(exposed.clone()));
     }
@@ -62,7 +62,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     descriptors.check_cluster(nodes).map_err(Error::Limit)?;
     let telemetry = Arc::new(Telemetry::new());
     let (store, recovered) = open_store(&settings, &telemetry)?;
-    let (client_port, peer_port) = (listen(&entry.client)?, listen(&entry.peer)?);
+    let (client_port, peer_port) = (listen(client)?, listen(peer)?);
+    let probe_port = settings.listen_probes.as_deref().map(listen).transpose()?;
     tracing::info!(
         id = settings.id,
         client = entry.client,
@@ -98,7 +99,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         let usual = node.settings.shares().client_port();
         let options = quillmark_gateway::Options {
             connections: usual.connections.min(descriptors.clients(nodes)),
-            kept_connections: usual.kept_connections + CONNECTIONS_PER_NODE * nodes,
+            kept_connections: usual.kept_connections + nodes,
             tls: node.identity.clone(),
             runtimes,
             poller: Some(poller),
@@ -106,9 +107,12 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         };
         let (front, telemetry) = (Arc::new(Front(node.clone())), node.metrics.telemetry.clone());
         let (close, closed) = oneshot::channel::<()>();
-        let listener = tokio::net::TcpListener::from_std(client_port)?;
+        let ports = quillmark_gateway::Ports {
+            clients: client_port.try_into()?,
+            probes: probe_port.map(TryInto::try_into).transpose()?,
+        };
         let gateway =
-            tokio::spawn(quillmark_gateway::serve(listener, front, telemetry, options, async {
+            tokio::spawn(quillmark_gateway::serve(ports, front, telemetry, options, async {
                 closed.await.unwrap_or(())
             }));
         stop::await_end(&node, &watchdog, stopped).await?;
@@ -140,7 +144,8 @@ fn assemble(
     let gate = coordinator.gate();
 
     let usual = quillmark_transport::Options::default();
-    let connection_limit = usual.connection_limit.min(Descriptors::now().peers());
+    let connection_limit =
+        usual.connection_limit.min(Descriptors::now().peers(settings.cluster.nodes.len()));
     let transport_options = quillmark_transport::Options {
         tls: identity.clone(),
         connection_limit,

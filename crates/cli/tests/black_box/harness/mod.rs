@@ -13,7 +13,7 @@ pub(crate) use browser::Browser;
 pub(crate) use firewall::Firewall;
 pub(crate) use fsync_fault::FsyncFault;
 pub(crate) use load::{Filling, Load};
-pub(crate) use probes::{Move, pipeline};
+pub(crate) use probes::{Move, http_get, pipeline};
 pub(crate) use shell::{Output, QUILLMARK, quillmark, run, run_within};
 
 use quillmark_client::{Client, Op};

@@ -19,6 +19,16 @@ pub(crate) async fn pipeline(node: &NodeConnection, request: Request) -> Result<
     Ok(batch.ok_or(Status::unavailable("the stream ended"))?.replies.remove(0))
 }
 
+/// The code and the body of the answer to a plain HTTP request.
+pub(crate) async fn http_get(address: &str, path: &str) -> (u16, String) {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head[9..12].parse().unwrap(), body.to_owned())
+}
+
 /// A move with an id of its own.
 #[derive(Clone)]
 pub(crate) struct Move(pub(crate) MoveRequest);
@@ -86,14 +96,8 @@ impl Cluster {
             .into_inner()
     }
 
-    /// The code and the body of the answer to a plain HTTP request.
     pub(crate) async fn http_get(&self, node: u32, path: &str) -> (u16, String) {
-        let mut socket = TcpStream::connect(self.address(node)).await.unwrap();
-        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
-        let mut response = String::new();
-        socket.read_to_string(&mut response).await.unwrap();
-        let (head, body) = response.split_once("\r\n\r\n").unwrap();
-        (head[9..12].parse().unwrap(), body.to_owned())
+        http_get(&self.address(node), path).await
     }
 
     pub(crate) async fn role(&self, node: u32, group: u64) -> Role {

@@ -34,6 +34,12 @@ pub(crate) fn routes<B: Backend>(admin: Arc<AdminService<B>>) -> Router {
         .route("/status.json", get(status::<B>))
         .route("/metrics", get(metrics::<B>))
         .route("/health.json", get(cluster_health::<B>))
+        .with_state(admin.clone())
+        .merge(probes(admin))
+}
+
+pub(super) fn probes<B: Backend>(admin: Arc<AdminService<B>>) -> Router {
+    Router::new()
         .route("/livez", get("ok\n"))
         .route("/healthz", get(serving::<B>))
         .route("/readyz", get(safe_to_stop_another::<B>))
