@@ -3,6 +3,7 @@
 const SOURCES: &[&str] = &[
     "src/state/compaction/steering.cc",
     "src/state/compaction/weeding.cc",
+    "src/state/sieve/accounts.cc",
     "src/state/sieve/building.cc",
     "src/state/sieve/filter.cc",
     "src/state/tables.cc",

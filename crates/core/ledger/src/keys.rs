@@ -1,10 +1,8 @@
 //! How a group's keys are laid out.
 
+use quillmark_model::account_key::{self, HEADER_BYTES, SEPARATOR};
 use quillmark_model::section::{ENTRIES, NUMBERS, OUTCOMES};
 use quillmark_proto::account_hash;
-
-/// The section, the hash, and the length of the name.
-const FRONT_BYTES: usize = 1 + 8 + 2;
 
 /// The end of the keys that hold outcomes.
 pub(crate) const OUTCOMES_END: &[u8] = &[OUTCOMES + 1];
@@ -28,13 +26,12 @@ impl<'a> Account<'a> {
     /// Appends where `key` is kept in a section.
     #[inline]
     pub(crate) fn write_key(&self, section: u8, key: &[u8], out: &mut Vec<u8>) {
-        let mut front = [section; FRONT_BYTES];
+        let mut front = [section; HEADER_BYTES];
         front[1..9].copy_from_slice(&self.hash.to_be_bytes());
         front[9..].copy_from_slice(&(self.name.len() as u16).to_be_bytes());
         out.extend_from_slice(&front);
         out.extend_from_slice(self.name);
-        // It leaves room for a bound just above every key.
-        out.push(0);
+        out.push(SEPARATOR);
         out.extend_from_slice(key);
     }
 
@@ -62,7 +59,7 @@ impl<'a> Account<'a> {
     }
 
     fn prefix_bytes(&self) -> usize {
-        FRONT_BYTES + self.name.len() + 1
+        HEADER_BYTES + self.name.len() + 1
     }
 }
 
@@ -88,9 +85,8 @@ pub(crate) fn first_with(hash: u64) -> Vec<u8> {
 
 /// The account and the key that an entry or a number is stored for, unless it is malformed.
 pub(crate) fn split(stored: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (length, rest) = stored.get(9..)?.split_first_chunk()?;
-    let (account, key) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
-    Some((account, key.get(1..)?))
+    let front = account_key::front(stored)?;
+    Some((&front[HEADER_BYTES..], stored.get(front.len() + 1..)?))
 }
 
 /// Where a number is kept in place of the entry that has `key`.

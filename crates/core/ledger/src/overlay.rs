@@ -158,6 +158,9 @@ impl Below<'_> {
             }
         }
         let stored = |Span { start, end, reverse }: Span<'_>, visit: Visit<'_>| match reverse {
+            _ if !self.is_careful => {
+                self.data.scan_filtered(self.group, self.copy, start..end, reverse, visit);
+            }
             false => self.data.scan(self.group, self.copy, start, end, visit),
             true => self.data.scan_reverse(self.group, self.copy, start, end, visit),
         };

@@ -4,6 +4,7 @@ use crate::{CopyId, GroupId, Membership, PackedChanges, Position, ReplicaId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// How far one copy of a group's data has got. It is written atomically with that data, and it
 /// heads every snapshot.
@@ -123,6 +124,21 @@ pub trait Data {
             true
         });
         pairs.iter().rev().all(|(key, value)| visit(key, value));
+    }
+
+    /// Either scan, which may go by the filters and caches that [`Data::get`] does.
+    fn scan_filtered(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        Range { start, end }: Range<&[u8]>,
+        reverse: bool,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        match reverse {
+            false => self.scan(group, copy, start, end, visit),
+            true => self.scan_reverse(group, copy, start, end, visit),
+        }
     }
 
     /// Whether a read of the group's current copy has failed.

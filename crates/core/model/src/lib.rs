@@ -1,6 +1,7 @@
 //! The vocabulary that the parts of a node share: names, messages, durable records, and the two
 //! traits through which a replica sees everything outside itself.
 
+pub mod account_key;
 mod applied;
 mod condition;
 mod excerpt;

@@ -61,8 +61,8 @@ impl Default for Config {
 }
 
 impl Config {
-    /// For handlers that may wait on a disk, and so hold up the rest of their batch.
+    /// For handlers that may wait on a disk, and so would hold up the rest of a batch.
     pub fn blocking() -> Config {
-        Config { min_batch: 8, max_batch: 8, unhurried_per_worker: 32, ..Config::default() }
+        Config { min_batch: 1, max_batch: 1, unhurried_per_worker: 32, ..Config::default() }
     }
 }

@@ -10,6 +10,7 @@ use super::{
     compaction::File,
     detour::Detour,
     merge::{Cursor, Direction},
+    scans::Trust,
 };
 use crate::{OpenError, anchor::with_names};
 use parking_lot::{Mutex, RwLock};
@@ -99,7 +100,13 @@ impl State {
         let bounds: [&[u8]; 4] = [&[], &[section::NUMBERS], &[section::OUTCOMES], &[u8::MAX]];
         for table in bounds.windows(2) {
             for direction in [Direction::Ascending, Direction::Descending] {
-                self.scan_copy(group, copy, table[0]..table[1], direction, &mut |_, _| false);
+                self.scan_copy(
+                    group,
+                    copy,
+                    table[0]..table[1],
+                    (direction, Trust::Files),
+                    &mut |_, _| false,
+                );
             }
         }
     }

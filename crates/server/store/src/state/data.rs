@@ -8,13 +8,14 @@ use super::{
     keys::{self, SmallKey, Table},
     merge::Direction,
     record::encode_into,
+    scans::Trust,
     spin::lock_soon,
 };
 use crate::error::OrFatal;
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use quillmark_model::{Applied, CopyId, Data, GroupId, PackedChanges, section};
-use std::cell::RefCell;
+use std::{cell::RefCell, ops::Range};
 
 thread_local! {
     /// Room for a head, and for the change that sets it.
@@ -118,7 +119,7 @@ impl Data for State {
         end: &[u8],
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) {
-        self.scan_copy(group, copy, start..end, Direction::Ascending, visit);
+        self.scan_copy(group, copy, start..end, (Direction::Ascending, Trust::Files), visit);
     }
 
     fn scan_reverse(
@@ -129,7 +130,19 @@ impl Data for State {
         end: &[u8],
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) {
-        self.scan_copy(group, copy, start..end, Direction::Descending, visit);
+        self.scan_copy(group, copy, start..end, (Direction::Descending, Trust::Files), visit);
+    }
+
+    fn scan_filtered(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        range: Range<&[u8]>,
+        reverse: bool,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        let direction = if reverse { Direction::Descending } else { Direction::Ascending };
+        self.scan_copy(group, copy, range, (direction, Trust::Memory), visit);
     }
 
     fn is_unreadable(&self, group: GroupId) -> bool {

@@ -10,15 +10,15 @@
 use super::{
     State,
     compaction::File,
+    cursor::RawCursor,
     keys::{COPY_PREFIX_BYTES, number_in},
     merge::{Cursor, Direction, Pair},
-    table_writer::checked,
     tables::number_asked,
 };
 use librocksdb_sys as sys;
 use rocksdb::{AsRawPtr, DBAccess};
 use rustc_hash::FxHashSet;
-use std::{ffi::c_void, ops::Range, ptr::null, slice};
+use std::{ffi::c_void, ops::Range, ptr::null};
 
 /// The numbers of files.
 type Skipped = FxHashSet<u64>;
@@ -45,10 +45,9 @@ impl Drop for Moment {
 }
 
 pub(super) struct Detour<'a> {
-    iterator: *mut sys::rocksdb_iterator_t,
-    options: *mut sys::rocksdb_readoptions_t,
-    /// The options point to all of these.
-    _borrowed: (&'a State, Range<&'a [u8]>, Option<&'a Moment>, Box<Skipped>),
+    cursor: RawCursor<'a>,
+    /// The cursor points to these, and so is dropped first.
+    _skipped: Box<Skipped>,
 }
 
 impl<'a> Detour<'a> {
@@ -78,24 +77,19 @@ impl<'a> Detour<'a> {
         skipped: Skipped,
     ) -> Detour<'a> {
         let is_within_copy = is_within_copy(&range, direction);
-        let (Range { start, end }, skipped) = (range, Box::new(skipped));
-        // SAFETY: the detour keeps all that the options point to, and frees the iterator first.
-        unsafe {
-            let options = sys::rocksdb_readoptions_create();
-            let numbers = (&raw const *skipped).cast_mut().cast();
-            sys::rocksdb_readoptions_set_table_filter(options, numbers, None, Some(is_wanted));
-            let (lower, upper) = (start.as_ptr().cast(), end.as_ptr().cast());
-            sys::rocksdb_readoptions_set_iterate_lower_bound(options, lower, start.len());
-            sys::rocksdb_readoptions_set_iterate_upper_bound(options, upper, end.len());
-            sys::rocksdb_readoptions_set_prefix_same_as_start(options, is_within_copy.into());
-            sys::rocksdb_readoptions_set_snapshot(options, moment.map_or(null(), |it| it.1));
-            let iterator = sys::rocksdb_create_iterator(state.0.database.as_raw_ptr(), options);
-            match direction {
-                Direction::Ascending => sys::rocksdb_iter_seek(iterator, lower, start.len()),
-                Direction::Descending => sys::rocksdb_iter_seek_to_last(iterator),
-            }
-            Detour { iterator, options, _borrowed: (state, start..end, moment, skipped) }
-        }
+        let skipped = Box::new(skipped);
+        let numbers = (&raw const *skipped).cast_mut().cast();
+        // SAFETY: the detour keeps or borrows all that the options point to.
+        let cursor = unsafe {
+            RawCursor::open(range, direction, |options| {
+                sys::rocksdb_readoptions_set_table_filter(options, numbers, None, Some(is_wanted));
+                sys::rocksdb_readoptions_set_total_order_seek(options, 0);
+                sys::rocksdb_readoptions_set_prefix_same_as_start(options, is_within_copy.into());
+                sys::rocksdb_readoptions_set_snapshot(options, moment.map_or(null(), |it| it.1));
+                sys::rocksdb_create_iterator(state.0.database.as_raw_ptr(), options)
+            })
+        };
+        Detour { cursor, _skipped: skipped }
     }
 }
 
@@ -126,36 +120,10 @@ impl Cursor for Detour<'_> {
     type Error = String;
 
     fn item(&self) -> Result<Option<Pair<'_>>, String> {
-        // SAFETY: the iterator is alive, and its key and value stay until it is moved.
-        unsafe {
-            if sys::rocksdb_iter_valid(self.iterator) == 0 {
-                checked(|error| sys::rocksdb_iter_get_error(self.iterator, error))?;
-                return Ok(None);
-            }
-            let [key, value] = [sys::rocksdb_iter_key, sys::rocksdb_iter_value].map(|part| {
-                let mut bytes = 0;
-                let start = part(self.iterator, &raw mut bytes);
-                if bytes == 0 { &[][..] } else { slice::from_raw_parts(start.cast(), bytes) }
-            });
-            Ok(Some((key, value)))
-        }
+        self.cursor.item()
     }
 
     fn advance(&mut self, direction: Direction) {
-        // SAFETY: the iterator is alive, and at an item.
-        match direction {
-            Direction::Ascending => unsafe { sys::rocksdb_iter_next(self.iterator) },
-            Direction::Descending => unsafe { sys::rocksdb_iter_prev(self.iterator) },
-        }
-    }
-}
-
-impl Drop for Detour<'_> {
-    fn drop(&mut self) {
-        // SAFETY: nothing else frees them.
-        unsafe {
-            sys::rocksdb_iter_destroy(self.iterator);
-            sys::rocksdb_readoptions_destroy(self.options);
-        }
+        self.cursor.advance(direction);
     }
 }

@@ -84,6 +84,24 @@ pub(super) fn merge<'a, C: Cursor>(
     }
 }
 
+/// Runs `first`. If that fails, `second` starts anew, and `visit` sees only what it has not seen yet.
+pub(super) fn with_second_try<E, F>(
+    visit: Visit,
+    first: impl FnOnce(Visit) -> Result<bool, E>,
+    second: impl FnOnce(E, Visit) -> Result<bool, F>,
+) -> Result<bool, F> {
+    let mut shown = 0_usize;
+    let outcome = first(&mut |key, value| {
+        shown += 1;
+        visit(key, value)
+    });
+    outcome.or_else(|error| {
+        second(error, &mut |key, value| {
+            shown.checked_sub(1).map(|left| shown = left).is_some() || visit(key, value)
+        })
+    })
+}
+
 /// How many deleted keys the scans of this thread have had to step over.
 pub fn deletions_passed() -> u64 {
     COUNTS.with(|it| it.0.get() + it.1.metric(PerfMetric::InternalDeleteSkippedCount))

@@ -14,6 +14,7 @@ mod changes;
 mod chunk;
 mod cleanup;
 mod compaction;
+mod cursor;
 mod damage;
 mod data;
 mod detour;

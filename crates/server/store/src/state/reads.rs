@@ -9,7 +9,8 @@ use super::{
     decode,
     detour::{Detour, Moment},
     keys::{Table, is_number},
-    merge::{Direction, Visit, merge},
+    merge::{Direction, Visit, merge, with_second_try},
+    sieve::Account,
 };
 use crate::OpenError;
 use quillmark_model::GroupId;
@@ -125,21 +126,40 @@ impl State {
             Direction::Ascending => cursor.seek(range.start),
             Direction::Descending => cursor.seek_to_last(),
         }
-        let mut shown = 0_usize;
-        let outcome = merge(direction, changes.clone(), cursor, &mut |key, value| {
-            shown += 1;
-            visit(key, value)
-        });
+        let first = |visit: Visit| merge(direction, changes.clone(), cursor, visit);
         // The bad block may lie outside the range. What is within it has not changed meanwhile.
-        outcome.or_else(|error| {
+        with_second_try(visit, first, |error, visit| {
             let Some(detour) = Detour::open(self, moment, range, direction) else {
                 return Err(error);
             };
-            let rest = &mut |key: &[u8], value: &[u8]| {
-                shown.checked_sub(1).map(|left| shown = left).is_some() || visit(key, value)
-            };
-            merge(direction, changes, detour, rest).map_err(|_| error)
+            merge(direction, changes.clone(), detour, visit).map_err(|_| error)
         })
+    }
+
+    /// The same for the latest data. Within one account it trusts the filters, and the cache of numbers.
+    pub(super) fn walk_sifted(
+        &self,
+        group: GroupId,
+        range: Range<&[u8]>,
+        direction: Direction,
+        mut changes: Changes,
+        visit: Visit,
+    ) -> Result<bool, Error> {
+        let Some(account) = Account::around(&range) else {
+            return self.walk(Default::default(), range, direction, &changes, visit);
+        };
+        if let Some(key) = account.balance().filter(|key| range.contains(&&key[..])) {
+            let (options, mut value) = (|| self.0.caching.options(Table::Numbers), Vec::new());
+            let is_found = self.look_up_into(group, &key, options, &mut value)?;
+            changes.insert(key.into(), is_found.then(|| value.into()));
+        }
+        let [start, end] = [range.start, range.end].map(|key| SortKey::from(key.to_vec()));
+        let cursor = self.open_sifted(account, range.clone(), direction);
+        with_second_try(
+            visit,
+            |visit| merge(direction, changes.range(start..end), cursor, visit),
+            |_, visit| self.walk(Default::default(), range, direction, &changes, visit),
+        )
     }
 }
 

@@ -2,16 +2,22 @@
 
 use super::{
     State,
-    changes::SortKey,
+    changes::{Changes, SortKey},
     keys::{COPY_PREFIX_BYTES, Table, number_of},
     merge::{Direction, Visit},
 };
 use quillmark_model::{CopyId, GroupId};
-use rocksdb::Error;
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 /// How many buffered changes a scan copies at a time. It may want only the first few.
 const SCAN_PAGE: usize = 128;
+
+/// Whether a scan may go by filters and caches.
+#[derive(Clone, Copy)]
+pub(super) enum Trust {
+    Files,
+    Memory,
+}
 
 impl State {
     pub(super) fn scan_copy(
@@ -19,7 +25,7 @@ impl State {
         group: GroupId,
         copy: CopyId,
         range: Range<&[u8]>,
-        direction: Direction,
+        (direction, trust): (Direction, Trust),
         visit: Visit,
     ) {
         let wanted = Table::of(range.start)..=Table::of(range.end);
@@ -31,8 +37,9 @@ impl State {
         for table in tables.into_iter().filter(|table| wanted.contains(table)) {
             let number = number_of(group, copy);
             let range = table.key(number, range.start)..table.key(number, range.end);
-            let scan =
-                |part: Range<&[u8]>, visit: Visit| self.scan_pages(group, part, direction, visit);
+            let scan = |part: Range<&[u8]>, visit: Visit| {
+                self.scan_pages(group, part, (direction, trust), visit)
+            };
             if !self.0.gaps.scan((number, range), direction, scan, visit) {
                 return;
             }
@@ -44,14 +51,17 @@ impl State {
         &self,
         group: GroupId,
         range: Range<&[u8]>,
-        direction: Direction,
+        (direction, trust): (Direction, Trust),
         visit: Visit,
     ) -> bool {
         let mut rest = SortKey::from(range.start.to_vec())..SortKey::from(range.end.to_vec());
         while !rest.is_empty() {
-            let scanned = match direction {
-                Direction::Ascending => self.scan_first_page(group, &mut rest, visit),
-                Direction::Descending => self.scan_last_page(group, &mut rest, visit),
+            let changes = self.0.buffer.stripe(group).copy(group, &rest, direction, SCAN_PAGE + 1);
+            let page = take_page(&mut rest, &changes, direction);
+            let page = &page.start.bytes[..]..&page.end.bytes[..];
+            let scanned = match trust {
+                Trust::Files => self.walk(Default::default(), page, direction, &changes, visit),
+                Trust::Memory => self.walk_sifted(group, page, direction, changes, visit),
             };
             if self.check_read(group, scanned) != Some(true) {
                 return false;
@@ -59,36 +69,18 @@ impl State {
         }
         true
     }
+}
 
-    /// Takes a page off the start of `rest`. Returns whether `visit` saw all of it.
-    fn scan_first_page(
-        &self,
-        group: GroupId,
-        rest: &mut Range<SortKey>,
-        visit: Visit,
-    ) -> Result<bool, Error> {
-        let changes =
-            self.0.buffer.stripe(group).copy(group, rest, Direction::Ascending, SCAN_PAGE + 1);
-        let next = changes.keys().nth(SCAN_PAGE).unwrap_or(&rest.end).clone();
-        let page = &rest.start.bytes[..]..&next.bytes[..];
-        let walked = self.walk(Default::default(), page, Direction::Ascending, &changes, visit);
-        rest.start = next;
-        walked
-    }
-
-    /// Takes a page off the end of `rest`. Returns whether `visit` saw all of it.
-    fn scan_last_page(
-        &self,
-        group: GroupId,
-        rest: &mut Range<SortKey>,
-        visit: Visit,
-    ) -> Result<bool, Error> {
-        let changes =
-            self.0.buffer.stripe(group).copy(group, rest, Direction::Descending, SCAN_PAGE + 1);
-        let first = changes.keys().nth_back(SCAN_PAGE).unwrap_or(&rest.start).clone();
-        let page = &first.bytes[..]..&rest.end.bytes[..];
-        let walked = self.walk(Default::default(), page, Direction::Descending, &changes, visit);
-        rest.end = first;
-        walked
+/// Takes off `rest` what the buffer's next `changes` cover.
+fn take_page(rest: &mut Range<SortKey>, changes: &Changes, direction: Direction) -> Range<SortKey> {
+    match direction {
+        Direction::Ascending => {
+            let next = changes.keys().nth(SCAN_PAGE).unwrap_or(&rest.end).clone();
+            mem::replace(&mut rest.start, next.clone())..next
+        }
+        Direction::Descending => {
+            let first = changes.keys().nth_back(SCAN_PAGE).unwrap_or(&rest.start).clone();
+            first.clone()..mem::replace(&mut rest.end, first)
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! RocksDB's settings. They serve a posting that reads nothing, and the log's syncs on the same disk.
 
 use super::compaction::{Filters, LEVELS, allow_steering};
-use super::sieve::{BLOOM_BITS, sample_keys, vary_filters};
+use super::sieve::{BLOOM_BITS, name_accounts, sample_keys, vary_filters};
 use super::{keys::COPY_PREFIX_BYTES, tables::wrap_tables};
 use crate::files::REQUEST_BYTES;
 use rocksdb::{
@@ -63,6 +63,7 @@ pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Resul
     options.set_compaction_filter_factory(filters);
     allow_steering(&mut options);
     filter_by_copy(&mut options);
+    name_accounts(&mut options);
     sample_keys(&mut options);
 
     // The page cache reads megabytes ahead and writes back in bursts, and syncs queue behind that.
@@ -92,6 +93,7 @@ pub(super) fn flush_options() -> Options {
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_compression_options(0, -FLUSH_ACCELERATION, 0, 0);
     filter_by_copy(&mut options);
+    name_accounts(&mut options);
     sample_keys(&mut options);
     options
 }

@@ -230,3 +230,9 @@ pub(crate) fn assert_damaged(directory: impl AsRef<Path>) {
         assert!(matches!(error, Some(OpenError::Damaged(_))), "{error:?}");
     }
 }
+
+/// One of the kernel's counts of this thread's reads and writes.
+pub(crate) fn thread_io(name: &str) -> u64 {
+    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counters.lines().find_map(|line| line.strip_prefix(name)).unwrap()[2..].parse().unwrap()
+}

@@ -1,5 +1,6 @@
 //! The store as a node sees it, through crashes, power cuts and damage.
 
+mod account_scans;
 mod anchors;
 mod bad_blocks;
 mod bad_blocks_at_random;

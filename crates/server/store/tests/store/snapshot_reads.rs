@@ -37,8 +37,7 @@ fn write(node: &Node, keys: impl Iterator<Item = u32>) -> Contents {
 
 /// From the disk or from the page cache.
 fn bytes_read_by_thread() -> u64 {
-    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
-    counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    thread_io("rchar")
 }
 
 /// Checks all that `reader` shows, key by key and in chunks, and returns the most bytes that either read.

@@ -109,13 +109,33 @@ impl Drop for Filter {
 
 /// Asks each of `filters` about a key. They come with the numbers of their files.
 pub(super) fn probe(key: Probe, filters: &[(u64, &Filter)], verdicts: &mut Verdicts) {
+    probe_at(key, key.bytes, filters, verdicts);
+}
+
+/// The same, but it asks the parts that cover `place`.
+pub(super) fn probe_at(
+    place: Probe,
+    key: &[u8],
+    filters: &[(u64, &Filter)],
+    verdicts: &mut Verdicts,
+) {
     verdicts.clear();
-    Bounds::find_all(key, filters.iter().map(|it| (it, &it.1.bounds)), |&(file, filter), part| {
-        let (reader, place) = &filter.parts[part];
-        let bits = filter.bits[place.start..].as_ptr();
-        verdicts.push(Verdict { file, reader: *reader, bits, bytes: place.len(), may_hold: true });
-    });
-    let (key, count) = (key.bytes, verdicts.len());
+    Bounds::find_all(
+        place,
+        filters.iter().map(|it| (it, &it.1.bounds)),
+        |&(file, filter), part| {
+            let (reader, place) = &filter.parts[part];
+            let bits = filter.bits[place.start..].as_ptr();
+            verdicts.push(Verdict {
+                file,
+                reader: *reader,
+                bits,
+                bytes: place.len(),
+                may_hold: true,
+            });
+        },
+    );
+    let count = verdicts.len();
     // SAFETY: the key and the filters outlive the call.
     unsafe { quillmark_probe_filters(key.as_ptr(), key.len(), verdicts.as_mut_ptr(), count) };
 }

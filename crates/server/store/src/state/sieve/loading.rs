@@ -2,6 +2,7 @@
 
 use super::{
     Properties, Run, Slot, Survey, Tables,
+    accounts::NAMES_ACCOUNTS,
     building::SAMPLE,
     filter::{Filter, describe},
 };
@@ -75,12 +76,13 @@ impl State {
     }
 
     fn properties_of(&self, slot: &Slot) -> Properties {
-        let mut sample = Vec::new();
+        let (mut sample, mut names_accounts) = (Vec::new(), false);
         let filter_bytes = describe(&self.0.database, slot.number, &mut |name, value| {
+            names_accounts |= name == NAMES_ACCOUNTS.to_bytes();
             if name == SAMPLE.to_bytes() {
                 sample = value.into();
             }
         });
-        Properties { filter_bytes: filter_bytes.unwrap_or(0), sample }
+        Properties { filter_bytes: filter_bytes.unwrap_or(0), sample, names_accounts }
     }
 }

@@ -7,12 +7,14 @@
 //! It is renewed with the list of files, and so before the buffer lets go of a flush. A file whose filter
 //! is not in memory may hold any key, and is left to RocksDB.
 
+mod accounts;
 mod bounds;
 mod building;
 mod filter;
 mod loading;
 mod survey;
 
+pub(super) use accounts::{Account, name_accounts};
 pub(super) use building::{BLOOM_BITS, sample_keys, vary_filters};
 pub(super) use survey::Survey;
 
@@ -71,6 +73,7 @@ struct Properties {
     filter_bytes: usize,
     /// It is empty in the files of earlier releases.
     sample: Vec<u8>,
+    names_accounts: bool,
 }
 
 impl Sieve {
