@@ -5,7 +5,7 @@ use bytes::Bytes;
 use quillmark_model::{Applied, Data};
 use quillmark_store::{Options, SnapshotReader, decode_chunk};
 use rand::Rng;
-use std::{collections::BTreeMap, fs, sync::mpsc};
+use std::{collections::BTreeMap, sync::mpsc};
 use tempfile::{TempDir, tempdir};
 
 const VALUES: u32 = 512;
