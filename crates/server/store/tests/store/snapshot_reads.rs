@@ -5,7 +5,7 @@ use bytes::Bytes;
 use quillmark_model::{Applied, Data};
 use quillmark_store::{Options, SnapshotReader, decode_chunk};
 use rand::Rng;
-use std::{collections::BTreeMap, fs, sync::mpsc};
+use std::{collections::BTreeMap, sync::mpsc};
 use tempfile::{TempDir, tempdir};
 
 const VALUES: u32 = 512;
@@ -37,8 +37,7 @@ fn write(node: &Node, keys: impl Iterator<Item = u32>) -> Contents {
 
 /// From the disk or from the page cache.
 fn bytes_read_by_thread() -> u64 {
-    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
-    counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    thread_io("rchar")
 }
 
 /// Checks all that `reader` shows, key by key and in chunks, and returns the most bytes that either read.
