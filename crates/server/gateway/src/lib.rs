@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! connection -> calls -+-> requests -> admission -> Backend::submit -> replies (Ticket::reply)
-//!                      +-> admin, archive, monitoring
+//!                      +-> admin, archive, changes, monitoring
 //! ```
 //!
 //! `seat` decides which thread does this for each connection.
@@ -14,9 +14,11 @@ mod admission;
 mod archive;
 mod backend;
 mod calls;
+mod changes;
 mod connection;
 mod group_reads;
 mod monitoring;
+mod now;
 mod options;
 mod peers;
 mod replies;
@@ -34,10 +36,12 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use connection::cross_site::{guard_calls, guard_pages};
 use monitoring::health::Readiness;
 use monitoring::surveyor::Surveyor;
+use now::Timekeeper;
 use peers::Peers;
 use quillmark_proto::{
     DESCRIPTORS, accounts_server::AccountsServer, admin_server::AdminServer,
-    archive_server::ArchiveServer, cluster_server::ClusterServer, limits::BATCH_BYTES,
+    archive_server::ArchiveServer, changes_server::ChangesServer, cluster_server::ClusterServer,
+    limits::BATCH_BYTES,
 };
 use quillmark_telemetry::Telemetry;
 use requests::service::LedgerService;
@@ -51,24 +55,46 @@ use tonic_health::pb::health_server::HealthServer;
 /// The longest question that reflection takes.
 const QUESTION_BYTES: usize = 4 << 10;
 
+/// Where a gateway listens.
+pub struct Ports {
+    /// The client port.
+    pub clients: TcpListener,
+    /// A plain port, on which anyone may make the health checks and nothing else.
+    pub probes: Option<TcpListener>,
+}
+
+impl From<TcpListener> for Ports {
+    fn from(clients: TcpListener) -> Ports {
+        Ports { clients, probes: None }
+    }
+}
+
 /// Serves the client port until `shutdown` completes. Then it takes no more requests, allows a
 /// second for the last replies to leave, and returns.
 pub async fn serve<B: Backend>(
-    listener: TcpListener,
+    ports: impl Into<Ports>,
     backend: Arc<B>,
     telemetry: Arc<Telemetry>,
     options: Options,
     shutdown: impl Future<Output = ()>,
 ) {
+    let Ports { clients: listener, probes } = ports.into();
     monitoring::process::register(&telemetry, options.tls.as_ref());
     let closing = CancellationToken::new();
     let shared = Shared::new(&options, telemetry.clone());
     let node = backend.clone();
     let peers = Arc::new(Peers::new(options.tls.as_ref(), move || node.cluster()));
     let surveyor = Surveyor::new(backend.clone(), peers.clone(), telemetry.clone());
+    let timekeeper = Timekeeper::new(backend.clone(), peers.clone());
     let ledger =
         LedgerService::new(backend.clone(), shared.clone(), peers, &options, closing.clone());
-    let admin = Arc::new(AdminService::new(backend.clone(), shared.clone(), surveyor, &options));
+    let admin = Arc::new(AdminService::new(
+        backend.clone(),
+        shared.clone(),
+        surveyor,
+        timekeeper,
+        &options,
+    ));
 
     let is_plain_loopback = options.tls.is_none()
         && listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
@@ -87,6 +113,7 @@ pub async fn serve<B: Backend>(
         .add_service(AdminServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(AccountsServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(ArchiveServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
+        .add_service(ChangesServer::from_arc(admin.clone()).max_decoding_message_size(BATCH_BYTES))
         .add_service(
             reflection()
                 .build_v1()
@@ -110,7 +137,8 @@ pub async fn serve<B: Backend>(
 
     let accepting =
         connection::listener::accept(listener, routes, clock, &options, shared, closing.clone());
-    tokio::join!(accepting, async {
+    let probing = monitoring::probe_port::serve(probes, admin.clone(), closing.clone());
+    tokio::join!(accepting, probing, async {
         tokio::select! {
             () = shutdown => {}
             () = admin.history.record(&telemetry) => {}

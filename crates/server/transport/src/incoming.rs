@@ -19,6 +19,8 @@ use tokio::{
 
 /// The most incoming bulk streams at once.
 const BULK_LIMIT: usize = 256;
+/// The same for hot links.
+const HOT_LIMIT: usize = 64;
 /// A failure to accept usually means that descriptors ran out, which takes time to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -35,7 +37,7 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     // A peer can do without a hot link, so those never crowd out the main ones.
     let hot_limit =
         shared.options.hot_runtime.as_ref().map(|_| shared.options.connection_limit / 4);
-    let hot_slots = Arc::new(Semaphore::new(hot_limit.unwrap_or(0)));
+    let hot_slots = Arc::new(Semaphore::new(hot_limit.unwrap_or(0).min(HOT_LIMIT)));
     let acceptor = Acceptor { shared, bulk_slots, hot_slots };
     let lobby = Lobby::default();
     loop {
@@ -73,7 +75,8 @@ impl Acceptor {
         let identified = guest.prove(identify(socket, &self.shared));
         let (mut stream, hello) = timeout(options.handshake_timeout, identified).await???;
         let slots = match hello.purpose {
-            Purpose::Link => None,
+            // The node keeps only one stream of steps from each peer.
+            Purpose::Link | Purpose::Steps => None,
             Purpose::Bulk => Some(&self.bulk_slots),
             Purpose::HotLink => Some(&self.hot_slots),
         };
@@ -89,14 +92,17 @@ impl Acceptor {
                 let serving = self.clone().serve_hot_link(stream, hello.from);
                 match self.shared.runtime_for(hello.purpose).spawn(serving).await?? {}
             }
-            Purpose::Bulk => {
+            Purpose::Bulk | Purpose::Steps => {
                 let bulk = Bulk::new(
                     stream,
                     options.bulk_timeout,
                     self.shared.metrics.bytes_received.clone(),
                     slot,
                 );
-                self.shared.inbound().bulk(hello.from, bulk);
+                match hello.purpose {
+                    Purpose::Steps => self.shared.inbound().steps(hello.from, bulk),
+                    _ => self.shared.inbound().bulk(hello.from, bulk),
+                }
                 Ok(())
             }
         }
