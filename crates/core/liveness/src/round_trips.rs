@@ -30,6 +30,8 @@ pub(crate) struct Timing {
     pub(crate) tail: Duration,
     /// What it takes in more than one second in eight, of the recent ones or of all.
     pub(crate) spike: Duration,
+    /// The most that any recent one took.
+    pub(crate) peak: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -98,6 +100,7 @@ impl Times {
         let base = worst(SLOW_SECONDS - 2, RECENT_SECONDS, |it| it.least)?;
         let tail = worst(SLOW_SECONDS, RECENT_SECONDS, |it| it.most)?;
         let spike = |among| worst(among / 8 + 1, among, |it| it.most);
-        Some(Timing { base, tail, spike: spike(RECENT_SECONDS)?.max(spike(SECONDS)?) })
+        let peak = worst(1, RECENT_SECONDS, |it| it.most)?;
+        Some(Timing { base, tail, peak, spike: spike(RECENT_SECONDS)?.max(spike(SECONDS)?) })
     }
 }

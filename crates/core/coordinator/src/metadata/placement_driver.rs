@@ -236,9 +236,7 @@ impl PlacementDriver {
     }
 
     pub(crate) fn next_wake(&self) -> Option<Moment> {
-        let is_asked = !self.waiting.is_empty();
-        let due = if is_asked { Moment(0) } else { self.next_routine.min(self.next_rebalance) };
-        (!self.is_busy() && (is_asked || self.leads)).then_some(due.max(self.next_round))
+        (!self.is_busy() && !self.waiting.is_empty()).then_some(self.next_round)
     }
 
     pub(crate) fn note_leap(&mut self, to: MapVersion) {
@@ -277,7 +275,9 @@ impl PlacementDriver {
         let map = desk.map();
         if routine {
             self.findings = self.absences.judge(&map, now);
-            self.next_routine = self.absences.gathers_until().unwrap_or(now + ROUTINE_INTERVAL);
+            // It waits for a heartbeat to wake the node, which must not slow its pace.
+            let next = now + (ROUTINE_INTERVAL - (now - self.next_routine).min(ROUND_INTERVAL));
+            self.next_routine = self.absences.gathers_until().unwrap_or(next);
         }
         let version = map.version();
         // The metadata group's own records decide, since a single neighbour cannot.

@@ -129,6 +129,7 @@ fn after_faults_and_moves_hot_groups_come_to_rest() {
         simulation.heat(2, 5, 33);
         simulation.weather(20 * SECOND, |_| {});
         simulation.recover_unaided();
+        simulation.command_at(2, Change::PauseRebalancer(false).into());
         simulation.run_for(40 * SECOND);
         assert!(simulation.is_all_served(), "seed {seed}");
         simulation.demand_no_handover(60 * SECOND);
