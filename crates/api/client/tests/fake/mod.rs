@@ -168,6 +168,7 @@ impl cluster_server::Cluster for FakeNode {
             spans,
             nodes: whole.nodes.clone(),
             cluster: whole.cluster.clone(),
+            unwilling: whole.unwilling.clone(),
             ..*whole
         };
         Ok(Response::new(map))
