@@ -57,6 +57,10 @@ pub(crate) struct Plan {
     pub quiet_share: f64,
     /// Where each set lies in `seats`.
     pub sets: BTreeMap<String, std::ops::Range<usize>>,
+    /// The groups of the fee account and then of the merchants, which the quiet load leaves alone.
+    pub payees: Vec<u64>,
+    /// How many of the first seats also have a wallet.
+    pub wallets: usize,
     pub wave: Vec<u64>,
     pub sparse_wave: Vec<u64>,
 }
@@ -74,6 +78,13 @@ impl Plan {
             let fits = |relation| !set.led_by_stressed || relation == Relation::Leader;
             sets.push((name, set, picker.pick(set.count, fits)?));
         }
+        let payees = match scenario.payments.map_or(0, |it| it.merchants) {
+            0 => Vec::new(),
+            merchants => {
+                let fees = picker.pick(1, |relation| relation == Relation::Leader)?;
+                [fees, picker.pick(merchants, |_| true)?].concat()
+            }
+        };
         let claimed = picker.taken.clone();
         let moved_set = scenario.wave.as_ref().and_then(|wave| wave.set.as_ref());
         let (wave, fills) = match sets.iter().find(|(name, ..)| Some(*name) == moved_set) {
@@ -119,7 +130,19 @@ impl Plan {
             places.insert(name.clone(), seats.len()..seats.len() + groups.len());
             seats.extend(groups.into_iter().map(|group| seat(group, set.fill_bytes, set.accounts)));
         }
-        Ok(Plan { stressed, nodes, seats, quiet, quiet_share, sets: places, wave, sparse_wave })
+        let wallets = scenario.payments.map_or(0, |it| it.wallets.min(quiet));
+        Ok(Plan {
+            stressed,
+            nodes,
+            seats,
+            quiet,
+            quiet_share,
+            sets: places,
+            payees,
+            wallets,
+            wave,
+            sparse_wave,
+        })
     }
 }
 

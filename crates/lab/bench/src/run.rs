@@ -5,7 +5,7 @@ use crate::{
     backup::restore_elsewhere,
     disk_traffic::Replay,
     events::Director,
-    ledger::{Books, audit, preload},
+    ledger::{Books, Payments, audit, preload},
     load::{Loads, Recorder},
     machine::{Unfit, process_cpu},
     monitor::{Monitor, Probe},
@@ -53,7 +53,9 @@ pub async fn run(mut scenario: Scenario, setup: &Setup) -> Result<Record> {
 
 async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<Record> {
     let plan = Plan::new(scenario, &subject.map, setup.share)?;
-    let books = Arc::new(Books::open(&plan.seats, subject.map.groups));
+    let mut books = Books::open(&plan.seats, subject.map.groups);
+    books.payments = Payments::open(&plan, subject.map.groups);
+    let books = Arc::new(books);
     let connect = |_| Target::connect(&subject.address);
     let targets = try_join_all((0..UNTIMED_THREADS).map(connect)).await?;
     let breakdown = || subject.breakdown(scenario.cluster.disk_gb);

@@ -140,7 +140,7 @@ impl Subject {
         };
         let local = local.map(|cluster| Box::new(Mutex::new(cluster)));
         let options = Box::new(setup.client.clone());
-        let address = Address::Quillmark { seeds, options, is_unary: false };
+        let address = Address::Quillmark { seeds, options, is_unary: false, retries_busy: false };
         Ok(Subject::new(System::Quillmark { client, local }, address, map))
     }
 

@@ -6,7 +6,7 @@ use crate::{answer::Answer, etcd, scenario::Load, unary::Unary};
 use anyhow::Result;
 use futures::{FutureExt, future::RemoteHandle};
 use quillmark_client::{Client, Options};
-use quillmark_proto::{Request, unix_micros};
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason, unix_micros};
 use std::{sync::Arc, thread};
 use tokio::{runtime, sync::oneshot};
 
@@ -16,7 +16,7 @@ const UNTIMED_DEADLINE_MICROS: u64 = 10_000_000;
 /// How to reach the system under test.
 #[derive(Clone)]
 pub(crate) enum Address {
-    Quillmark { seeds: Vec<String>, options: Box<Options>, is_unary: bool },
+    Quillmark { seeds: Vec<String>, options: Box<Options>, is_unary: bool, retries_busy: bool },
     Etcd(etcd::Leader),
 }
 
@@ -25,8 +25,9 @@ impl Address {
     pub(crate) fn for_load(&self, load: &Load) -> Address {
         let mut address = self.clone();
         match &mut address {
-            Address::Quillmark { options, is_unary, .. } => {
+            Address::Quillmark { options, is_unary, retries_busy, .. } => {
                 (options.follow_windows, *is_unary) = (!load.ignores_credits, load.unary);
+                *retries_busy = load.retries_busy;
             }
             Address::Etcd(leader) => leader.is_hot = load.set.is_some(),
         }
@@ -83,21 +84,37 @@ impl Target {
 
     /// Runs a request that is not timed.
     pub(crate) async fn call(&self, request: Request) -> Answer {
-        let deadline_unix_micros = unix_micros() + UNTIMED_DEADLINE_MICROS;
         let (sender, answer) = oneshot::channel();
-        self.submit(Request { deadline_unix_micros, ..request }, |answer| {
-            drop(sender.send(answer))
-        });
+        self.submit(untimed(request), |answer| drop(sender.send(answer)));
         answer.await.unwrap_or(Answer::Unknown)
     }
+
+    /// Like [`Target::submit`], for what only Quillmark's client can send.
+    pub(crate) fn send(&self, request: Request, done: impl FnOnce(Reply) + Send + 'static) {
+        match &self.connections {
+            Connections::Quillmark(client) => client.submit(request, done),
+            _ => done(Refusal::new(Reason::Invalid, "this system cannot be sent payments").into()),
+        }
+    }
+
+    /// The same, for [`Target::call`].
+    pub(crate) async fn ask(&self, request: Request) -> Reply {
+        let (sender, reply) = oneshot::channel();
+        self.send(untimed(request), |reply| drop(sender.send(reply)));
+        reply.await.unwrap_or_default()
+    }
+}
+
+fn untimed(request: Request) -> Request {
+    Request { deadline_unix_micros: unix_micros() + UNTIMED_DEADLINE_MICROS, ..request }
 }
 
 impl Connections {
     async fn open(address: Address) -> Result<Connections> {
         Ok(match address {
-            Address::Quillmark { seeds, options, is_unary } => {
-                // Every BUSY comes from a node or its windows, and must be seen. Deadlines bound what waits.
-                let options = Options { retry_busy: false, max_in_flight: 1 << 24, ..*options };
+            Address::Quillmark { seeds, options, is_unary, retries_busy: retry_busy } => {
+                // Every BUSY comes from a node or its windows. Deadlines bound what waits.
+                let options = Options { retry_busy, max_in_flight: 1 << 24, ..*options };
                 let client = Client::connect(seeds, options).await?;
                 match is_unary {
                     true => Connections::Unary(Unary::connect(client).await?),

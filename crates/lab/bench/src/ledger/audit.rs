@@ -6,13 +6,16 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use quillmark_proto::{Op, OpResult, Request};
 use rand::seq::IteratorRandom;
-use std::time::{Duration, Instant};
+use std::{
+    fmt::Display,
+    time::{Duration, Instant},
+};
 
 /// About this many groups are read besides those that have a special reason to be.
 const SAMPLED_GROUPS: usize = 10_000;
 /// In each, this many accounts are read besides those in doubt.
 const SAMPLED_ACCOUNTS: usize = 4;
-const READERS: usize = 256;
+pub(super) const READERS: usize = 256;
 /// The node refuses a request if that many of the largest values would not fit in a reply.
 const GETS_PER_REQUEST: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -26,12 +29,20 @@ pub(crate) async fn audit(books: &Books, target: &Target, must_read: impl Fn(usi
     let chosen =
         groups.flat_map(|(index, group)| choose(group, index % stride == 0 || must_read(index)));
     let reader = Reader { target, give_up: Mutex::new(Instant::now() + SILENCE_TIMEOUT) };
-    let read_back = async |account| match reader.read_back(account).await {
-        Ok(checks) => books.checks.lock().merge(checks),
-        Err(Trouble::Wrong(reason)) => books.note_wrong(account, &reason),
-        Err(Trouble::NoAnswer) => books.checks.lock().accounts_unread += 1,
-    };
+    let read_back = async |account| books.note_reading(account, reader.read_back(account).await);
     stream::iter(chosen).for_each_concurrent(READERS, read_back).await;
+    books.audit_payments(&reader).await;
+}
+
+impl Books {
+    pub(super) fn note_reading(&self, of: impl Display, outcome: Result<Checks, Trouble>) {
+        let mut checks = self.checks.lock();
+        match outcome {
+            Ok(more) => checks.merge(more),
+            Err(Trouble::Wrong(reason)) => checks.note_wrong(format!("{of}: {reason}")),
+            Err(Trouble::NoAnswer) => checks.accounts_unread += 1,
+        }
+    }
 }
 
 fn choose(group: &Group, is_sampled: bool) -> Vec<Account<'_>> {
@@ -42,7 +53,7 @@ fn choose(group: &Group, is_sampled: bool) -> Vec<Account<'_>> {
     doubted.into_iter().chain(sample).map(|(index, _)| group.account(index)).collect()
 }
 
-enum Trouble {
+pub(super) enum Trouble {
     Wrong(String),
     NoAnswer,
 }
@@ -53,7 +64,7 @@ impl From<String> for Trouble {
     }
 }
 
-struct Reader<'a> {
+pub(super) struct Reader<'a> {
     target: &'a Target,
     give_up: Mutex<Instant>,
 }
@@ -152,6 +163,14 @@ impl Reader<'_> {
     ) -> Result<(Vec<OpResult>, Option<u64>), Trouble> {
         match self.call(account.request(ops)).await? {
             Answer::Done { results, version } => Ok((results, version)),
+            _ => Err(Trouble::NoAnswer),
+        }
+    }
+
+    /// The result of a request that has one operation.
+    pub(super) async fn read(&self, request: Request) -> Result<OpResult, Trouble> {
+        match self.call(request).await? {
+            Answer::Done { mut results, .. } => results.pop().ok_or(Trouble::NoAnswer),
             _ => Err(Trouble::NoAnswer),
         }
     }

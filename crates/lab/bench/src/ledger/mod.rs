@@ -5,6 +5,7 @@ mod audit;
 mod contents;
 mod group;
 mod overwrites;
+mod payments;
 mod preload;
 mod requests;
 mod tally;
@@ -13,6 +14,7 @@ pub(crate) use account::{Account, Stub};
 pub(crate) use audit::audit;
 pub(crate) use contents::{BALANCE, Layout};
 pub(crate) use group::Group;
+pub(crate) use payments::Payments;
 pub(crate) use preload::{fill, preload, write_to_all};
 
 use crate::{answer::Answer, plan::Seat, record::Checks};
@@ -23,6 +25,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// The groups that this load machine writes to, in the order of the plan's seats.
 pub(crate) struct Books {
     pub groups: Vec<Group>,
+    pub payments: Payments,
     checks: Mutex<Checks>,
 }
 
@@ -42,14 +45,14 @@ impl Books {
             .iter()
             .zip(Name::find(&wanted, groups))
             .map(|(&seat, names)| Group::new(seat, names));
-        Books { groups: groups.collect(), checks: Mutex::default() }
+        Books { groups: groups.collect(), payments: Payments::default(), checks: Mutex::default() }
     }
 
     /// Checks an answer, and says whether the request was carried out correctly.
     pub(crate) fn settle(&self, group: &Group, stub: Stub, answer: &Answer) -> bool {
         let account = group.account(stub.account);
         account.settle(stub, answer).unwrap_or_else(|reason| {
-            self.note_wrong(account, &reason);
+            self.note_reading(account, Err(reason.into()));
             false
         })
     }
@@ -76,9 +79,5 @@ impl Books {
             }
         }
         checks
-    }
-
-    fn note_wrong(&self, account: Account<'_>, reason: &str) {
-        self.checks.lock().note_wrong(format!("{account}: {reason}"));
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Account, Books, Group, group::ENTRY_BYTES, requests::Filling};
 use crate::{progress, target::Target};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use quillmark_proto::limits;
 use std::{
@@ -20,12 +20,14 @@ const FILLS_IN_FLIGHT: usize = 1_024;
 const GROUP_FILLS_IN_FLIGHT: usize = 4;
 /// What a request has room for, beside the three operations of its own posting.
 const OPERATIONS_PER_FILL: u32 = limits::OPERATIONS as u32 - 3;
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Writes to every group, and fills those that the plan says.
+/// Writes to every group, funds the wallets, and fills those that the plan says.
 pub(crate) async fn preload(books: &Arc<Books>, targets: &[Target], turnover: f64) -> Result<()> {
     write_to_all(books, &targets[0]).await?;
+    let funding = tokio::time::timeout(WRITE_TIMEOUT, books.fund_wallets(&targets[0]));
+    funding.await.context("the wallets take no funds")??;
     fill(books, targets, |group| group.seat.fill_bytes, turnover).await
 }
 

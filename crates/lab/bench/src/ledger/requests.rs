@@ -69,7 +69,7 @@ impl Account<'_> {
         let (entry, stamp) = (self.any_old_entry(), rand::random());
         let key = self.name().old_entry(entry);
         let put = Op::put(self.key_bytes(key), self.name().stamped_value(key, stamp));
-        self.group.tally.lock().issue_overwrite();
+        self.group.tally.lock().issue_other();
         (self.write(vec![put]), self.stub(Asked::Overwrite { entry, stamp }))
     }
 

@@ -3,7 +3,7 @@
 //! Every posting adds 1 to its account's balance, and nobody else writes to the group. So the
 //! balances in the acknowledgements number an account's postings, the versions number the group's,
 //! and the two orders agree. A posting that is lost, doubled, reordered, or applied though refused
-//! breaks that numbering. An overwrite takes a version too, and leaves the balance alone.
+//! breaks that numbering. An overwrite or a payment takes a version too, and leaves the balance alone.
 
 use std::collections::BTreeSet;
 
@@ -128,7 +128,7 @@ impl GroupTally {
         Ok(())
     }
 
-    pub(super) fn issue_overwrite(&mut self) {
+    pub(super) fn issue_other(&mut self) {
         self.versions.possible += 1;
     }
 

@@ -59,6 +59,20 @@ pub(super) enum Fate {
     Failed,
 }
 
+impl Fate {
+    pub(super) fn of(
+        (latency, deadline): (Duration, Duration),
+        is_right: bool,
+        is_busy: bool,
+    ) -> Fate {
+        match (latency <= deadline, is_right, is_busy) {
+            (true, true, _) => Fate::Served(latency),
+            (true, _, true) => Fate::Busy,
+            _ => Fate::Failed,
+        }
+    }
+}
+
 struct Gaps {
     last_success_ms: AtomicU64,
     longest: Mutex<Vec<Range<u64>>>,

@@ -10,6 +10,7 @@ use crate::{
     scenario::{Bursts, Load, Pace, Sends},
     target::Target,
 };
+use quillmark_proto::refusal::Reason;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
     io,
@@ -22,8 +23,6 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
-/// From a request's intended send. An answer after this is a miss.
-const DEADLINE: Duration = Duration::from_secs(1);
 /// How soon a sender notices that it should stop.
 const LONGEST_SLEEP: Duration = Duration::from_millis(10);
 /// A sender that is behind lets answers be read after this many requests.
@@ -122,20 +121,31 @@ impl Sender {
             Sends::Postings => account.posting(self.load.value_bytes, self.load.keep_entries),
             Sends::Balances => account.balance(),
             Sends::Overwrites => account.overwrite(),
+            _ => return self.send_order(rank, due, then),
         };
-        request.deadline_unix_micros = timeline.unix_micros(due + DEADLINE);
+        let deadline = self.load.deadline;
+        request.deadline_unix_micros = timeline.unix_micros(due + deadline);
         let shared = self.shared.clone();
         self.target.submit(request, move |answer| {
             let latency = due.elapsed();
             let group = &shared.books.groups[index];
             let is_right = shared.books.settle(group, stub, &answer);
-            let fate = match answer {
-                _ if latency > DEADLINE => Fate::Failed,
-                _ if is_right => Fate::Served(latency),
-                Answer::Busy => Fate::Busy,
-                _ => Fate::Failed,
-            };
+            let fate = Fate::of((latency, deadline), is_right, matches!(answer, Answer::Busy));
             shared.recorder.note(&shared.series, rank, &group.seat, due, fate);
+            then();
+        });
+    }
+
+    fn send_order(&self, rank: usize, due: Instant, then: impl FnOnce() + Send + 'static) {
+        let (shared, deadline) = (self.shared.clone(), self.load.deadline);
+        let place = rank as f64 / self.groups.len() as f64;
+        let (mut request, order) = shared.books.order(self.load.sends, place);
+        request.deadline_unix_micros = shared.recorder.timeline.unix_micros(due + deadline);
+        self.target.send(request, move |reply| {
+            let (latency, is_right) = (due.elapsed(), shared.books.settle_order(order, &reply));
+            let is_busy = reply.refusal().is_some_and(|it| it.reason() == Reason::Busy);
+            let fate = Fate::of((latency, deadline), is_right, is_busy);
+            shared.recorder.note(&shared.series, rank, &shared.books.groups[rank].seat, due, fate);
             then();
         });
     }

@@ -1,7 +1,10 @@
 //! The report for a terminal: a short summary that ends in what matters most, and on request every table.
 
 use super::{Judged, Report, figures, figures::number, tables::Table};
-use crate::{record::WindowRecord, scenario::QUIET};
+use crate::{
+    record::WindowRecord,
+    scenario::{QUIET, Sends},
+};
 use std::{
     fmt::{self, Display, Formatter},
     path::Path,
@@ -177,7 +180,9 @@ impl Report {
                 ],
                 None => [("load_p50_ms", most("p50_ms")), ("load_p99_ms", most("p99_ms"))],
             };
-            let known = own.into_iter().filter(|(_, value)| value.is_some());
+            let rate =
+                (load.sends == Sends::Payments).then(|| ("per_second", least("served_per_second")));
+            let known = own.into_iter().chain(rate).filter(|(_, value)| value.is_some());
             figures.extend(known.map(|(what, value)| (format!("{name}_{what}"), value)));
         }
         figures

@@ -19,6 +19,7 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "kill", "pause", "cut-off", "slow-disk", "catch-up", "second-failure", "empty-disk",
     "merchant-restarts", "merchant-move", "cold", "soak", "peak", "grow-shrink", "rebuild", "versus",
     "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
+    "payments", "payments-peak", "payments-kill", "storm-transfers",
     "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",
 ];
 

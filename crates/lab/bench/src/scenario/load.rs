@@ -13,6 +13,9 @@ pub(crate) struct Load {
     #[serde(default)]
     pub sends: Sends,
     pub pace: Pace,
+    /// From a request's intended send. An answer after this is a miss.
+    #[serde(default = "a_second", with = "quillmark_config::duration")]
+    pub deadline: Duration,
     /// The group at rank `n * u^skew` is picked, for a uniform `u`; 1 is uniform.
     #[serde(default = "uniform")]
     pub skew: f64,
@@ -33,6 +36,9 @@ pub(crate) struct Load {
     /// client does.
     #[serde(default)]
     pub ignores_credits: bool,
+    /// A request that is refused as `BUSY` is sent again until its deadline, as clients do by default.
+    #[serde(default)]
+    pub retries_busy: bool,
     /// Each request is an `Execute` call of its own, in place of a part of a `Pipeline`.
     #[serde(default)]
     pub unary: bool,
@@ -48,6 +54,22 @@ pub(crate) enum Sends {
     Balances,
     /// Puts over old entries, which ask for nothing to be read.
     Overwrites,
+    /// From a wallet to a merchant, with a fee.
+    Payments,
+    /// From one wallet to another.
+    Transfers,
+    /// From the fee account to a wallet.
+    Payouts,
+    /// Reads of the fee account's balance, by `Get`.
+    FeeBalances,
+    /// Its balance and last ten changes, by `Statement`.
+    FeeStatements,
+}
+
+impl Sends {
+    pub(crate) fn is_of_payments(self) -> bool {
+        !matches!(self, Sends::Postings | Sends::Balances | Sends::Overwrites)
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -76,6 +98,10 @@ fn uniform() -> f64 {
 
 fn value_bytes() -> usize {
     VALUE_BYTES
+}
+
+fn a_second() -> Duration {
+    Duration::from_secs(1)
 }
 
 fn one() -> usize {

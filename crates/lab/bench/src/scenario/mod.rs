@@ -32,6 +32,7 @@ pub struct Scenario {
     #[serde(default)]
     pub(crate) sets: BTreeMap<String, GroupSet>,
     pub(crate) loads: BTreeMap<String, Load>,
+    pub(crate) payments: Option<PaymentAccounts>,
     pub(crate) wave: Option<Wave>,
     pub(crate) disk_traffic: Option<DiskTraffic>,
     /// How long the first window's loads run before anything counts.
@@ -107,6 +108,17 @@ pub(crate) struct GroupSet {
     /// Old entries written to each beforehand.
     #[serde(default)]
     pub fill_bytes: usize,
+}
+
+/// The accounts that pay one another.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PaymentAccounts {
+    /// Each is in a quiet group of its own, as far as there are enough.
+    pub wallets: usize,
+    /// With any, there is also a fee account, which the stressed node leads.
+    #[serde(default)]
+    pub merchants: usize,
 }
 
 /// Replicas that move at once, scattered over the groups.
@@ -190,6 +202,16 @@ impl Scenario {
         ensure!((0.0..=1.0).contains(&load.read_share), "`read_share` must be from 0 to 1");
         ensure!(!overwrites || !self.cluster.small_entries, "small entries cannot be overwritten");
         ensure!(set.is_none_or(|set| set.accounts != Some(0)), "`{name}` needs an account");
+        if load.sends.is_of_payments() {
+            let merchants = usize::from(load.sends != Sends::Transfers);
+            let has_accounts =
+                self.payments.is_some_and(|it| it.wallets > 1 && it.merchants >= merchants);
+            ensure!(has_accounts, "`{name}` needs more wallets or merchants in [payments]");
+            ensure!(
+                !load.unary && set.is_none() && name != QUIET,
+                "`{name}` cannot be `{QUIET}` or `unary`, or name a set"
+            );
+        }
         ensure!(load.senders > 0, "`{name}` needs a sender");
         let is_own = load.connections_of.is_none();
         ensure!(is_own || !load.unary, "`{name}` needs connections of its own to be `unary`");
