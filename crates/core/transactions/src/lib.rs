@@ -16,6 +16,7 @@
 mod calls;
 mod clock;
 mod gates;
+mod holds;
 mod interface;
 mod manager;
 mod now;
@@ -28,6 +29,7 @@ mod watches;
 
 pub use calls::{Calls, Dispatch, Routes};
 pub use clock::Clock;
+pub use holds::Holds;
 pub use interface::{Action, Event, Surroundings, Token};
 pub use manager::{Manager, is_for_manager};
 pub use now::time_for_cut;
