@@ -284,6 +284,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quillmark_stuck_groups{job="quillmark",instance="ill"}
+        values: 1x30
+      - series: quillmark_stuck_groups{job="quillmark",instance="well"}
+        values: 0x30
+    alert_rule_test:
+      - alertname: QuillmarkTransactionStuck
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page, job: quillmark, instance: ill }
+            exp_annotations:
+              summary: A transaction stays undecided, so reads of its keys and its groups' statements wait.
+              runbook: docs/operations.md#an-undecided-transaction
+
+  - interval: 1m
+    input_series:
       - series: quillmark_disk_full{job="quillmark",instance="ill"}
         values: 1x30
       - series: quillmark_disk_full{job="quillmark",instance="well"}

@@ -91,6 +91,14 @@ groups:
           summary: The disk is full, so this node's groups refuse writes that add data.
           runbook: docs/operations.md#a-full-disk
 
+      - alert: QuillmarkTransactionStuck
+        expr: quillmark_stuck_groups > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: A transaction stays undecided, so reads of its keys and its groups' statements wait.
+          runbook: docs/operations.md#an-undecided-transaction
+
       - alert: QuillmarkAccountRefused
         expr: quillmark_accounts_refused > 0
         for: 1m

@@ -60,6 +60,9 @@ pub(super) struct Figures {
     pub(super) resident_bytes: u64,
     pub(super) disk_free_bytes: u64,
     pub(super) disk_full: bool,
+    /// Those with a transaction that stays undecided.
+    pub(super) stuck_groups: u64,
+    pub(super) first_stuck_group: Option<u64>,
     pub(super) spool_bytes: u64,
     pub(super) spool_limit_bytes: u64,
 }
@@ -163,6 +166,8 @@ impl Sample {
     fn figures(&self) -> Figures {
         let Sample { status, before, after } = self;
         let micros = after.uptime_micros.saturating_sub(before.uptime_micros).max(1) as f64;
+        let gauge = |name: &str| after.counters.get(name).copied();
+        let stuck_groups = gauge("stuck_groups").unwrap_or(0);
         Figures {
             oldest_version: after.oldest_version,
             newest_version: after.newest_version,
@@ -177,6 +182,8 @@ impl Sample {
             resident_bytes: after.resident_bytes,
             disk_free_bytes: status.disk_free_bytes,
             disk_full: status.disk_full,
+            stuck_groups,
+            first_stuck_group: gauge("first_stuck_group").filter(|_| stuck_groups > 0),
             spool_bytes: status.spool_bytes,
             spool_limit_bytes: status.spool_limit_bytes,
         }

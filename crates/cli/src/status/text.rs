@@ -38,6 +38,18 @@ impl Display for Overview {
         for Node { id, .. } in self.nodes.iter().filter(is_full) {
             writeln!(out, "  The disk of node {id} is full, so its groups refuse to add data.")?;
         }
+        for Node { id, figures, .. } in &self.nodes {
+            if let Some(Figures {
+                stuck_groups: count @ 1.., first_stuck_group: Some(group), ..
+            }) = figures
+            {
+                writeln!(
+                    out,
+                    "  Transactions stay undecided in {count} of node {id}'s groups, such as {group}. \
+                     Reads of their keys wait until all their groups serve."
+                )?;
+            }
+        }
         let rebalancer = if self.rebalancer_paused { "paused" } else { "on" };
         writeln!(
             out,

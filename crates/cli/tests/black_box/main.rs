@@ -82,6 +82,7 @@ mod stalled_store;
 mod startup;
 mod stuck_file;
 mod surrender;
+mod transaction_faults;
 mod transactions;
 mod transfers;
 mod trust;

@@ -1,6 +1,6 @@
 //! What `Transact` and `Statement` mean, and who may send what.
 
-use crate::harness::{Cluster, account_in, pipeline, request};
+use crate::harness::{Cluster, account_in, pipeline, request, until};
 use quillmark_client::Op;
 use quillmark_proto::{
     Leg, OpResult, Reply, Request, Statement, Transact, aborted, op::Kind, refusal::Reason,
@@ -76,4 +76,59 @@ async fn a_client_that_sends_a_step_is_denied_even_without_tls() {
         node.ledger().execute(step).await.unwrap_err().code(),
         tonic::Code::PermissionDenied
     );
+}
+
+#[tokio::test]
+async fn a_transaction_beyond_a_limit_or_malformed_is_invalid_and_changes_nothing() {
+    let cluster = Cluster::start(3).await;
+    let accounts = Vec::from_iter((0..17).map(|group| account_in(group, "account")));
+    let posts = Vec::from_iter(accounts.iter().map(|account| post(account, 1, None)));
+    let second = |ops| transact([posts[0].clone(), Leg::new(accounts[1].clone(), ops)]);
+    let valid = transact(&posts[..16]);
+    let node = cluster.connect(cluster.client.map().nodes_of(0)[0]).await;
+    for (invalid, words) in [
+        (transact(posts.clone()), "1 to 16 legs"),
+        (transact([&posts[..1], &vec![Leg::default(); 100_000]].concat()), "1 to 16 legs"),
+        (transact([&posts[..2], &posts[..1]].concat()), "leg 2: an earlier leg has the same"),
+        (second(vec![]), "leg 1 has no operation"),
+        (second(vec![Op::delete("")]), "leg 1, operation 0: a key"),
+        (second(vec![Op::delete("key"); 256]), "1 to 256 operations"),
+        (second(vec![Op::get("key")]), "no Get or Scan"),
+        (
+            second([&[Op::delete("key")], &valid.ops[..]].concat()),
+            "leg 1, operation 1: a leg holds only",
+        ),
+        (second(vec![Kind::Step("any".into()).into()]), "leg 1, operation 0: a leg holds only"),
+        (Request { request_id: "".into(), ..valid.clone() }, "needs a request id"),
+        (
+            Request { ops: [&valid.ops[..], &[Op::get("key")]].concat(), ..valid.clone() },
+            "only operation",
+        ),
+    ] {
+        let reply = pipeline(&node, invalid.clone()).await.unwrap();
+        let status = node.ledger().execute(invalid).await.unwrap_err();
+        for refusal in [reply.refusal().unwrap().clone(), status.into()] {
+            assert!(
+                refusal.reason() == Reason::Invalid && refusal.message.contains(words),
+                "{refusal:?}"
+            );
+        }
+    }
+    result(cluster.client.request(valid).await);
+    assert_eq!(balances(&cluster, &accounts[..16]).await, [1; 16]);
+}
+
+#[tokio::test]
+async fn the_wait_for_other_groups_does_not_count_towards_a_nodes_latency() {
+    let cluster = Cluster::start(3).await;
+    let timed = async || {
+        let stages = cluster.inspect(1).await.stages.into_iter();
+        stages.filter(|it| it.stage == "total").flat_map(|it| it.counts).sum::<u64>()
+    };
+    let [payer, shop] = [1, 2].map(|node| account_in(cluster.group_led_by(node), "account"));
+    let before = timed().await;
+    result(cluster.served_by(1, transact([post(&payer, -1, None), post(&shop, 1, None)])).await);
+    assert_eq!(timed().await, before);
+    cluster.served_by(1, request(&payer, [Op::put("plain", "write")])).await;
+    until("the plain write is timed", async || timed().await > before).await;
 }

@@ -161,9 +161,7 @@ impl<'a> Ledger<'a> {
     }
 
     fn close_tally(&mut self, begins_term: bool) {
-        let mut tally = self.summary.tally;
-        self.unfinished = tally.close(begins_term, self);
-        self.summary.tally = tally;
+        self.unfinished = self.summary.tally.close(begins_term);
     }
 
     /// Whatever else may miss belongs in here too.

@@ -339,6 +339,11 @@ impl Budget {
         end
     }
 
+    /// What the intents in this node's copies may yet come to store.
+    pub fn reserved_disk_bytes(&self) -> u64 {
+        self.disk.reserved_bytes()
+    }
+
     /// How far ahead hot work is booked.
     pub(crate) fn hot_backlog(&self, now: Moment) -> Duration {
         Moment(self.hot_work.booked_until.load(Relaxed)) - now

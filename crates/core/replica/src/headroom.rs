@@ -21,20 +21,31 @@ pub(crate) enum Claim {
 pub(crate) struct Headroom {
     /// As last measured.
     free_bytes: AtomicU64,
-    /// The entries that were unapplied then, and all that have been taken since.
+    /// What was unapplied or reserved then, and all that have been taken since.
     owed_bytes: AtomicU64,
+    /// What intents may come to store. The entries that end them are small, and cannot be refused.
+    reserved_bytes: AtomicU64,
 }
 
 impl Default for Headroom {
     fn default() -> Headroom {
-        Headroom { free_bytes: u64::MAX.into(), owed_bytes: 0.into() }
+        Headroom { free_bytes: u64::MAX.into(), owed_bytes: 0.into(), reserved_bytes: 0.into() }
     }
 }
 
 impl Headroom {
     pub(crate) fn measure(&self, free_bytes: u64, unapplied_bytes: usize) {
         self.free_bytes.store(free_bytes, Relaxed);
-        self.owed_bytes.store(unapplied_bytes as u64, Relaxed);
+        self.owed_bytes.store(unapplied_bytes as u64 + self.reserved_bytes.load(Relaxed), Relaxed);
+    }
+
+    /// Changes what one copy's intents have reserved. Until the next measurement, their own entries count for that.
+    pub(crate) fn reserve(&self, before: u32, after: u32) {
+        self.reserved_bytes.fetch_add(u64::from(after).wrapping_sub(before.into()), Relaxed);
+    }
+
+    pub(crate) fn reserved_bytes(&self) -> u64 {
+        self.reserved_bytes.load(Relaxed)
     }
 
     pub(crate) fn is_gone(&self) -> bool {

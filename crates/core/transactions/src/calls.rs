@@ -219,3 +219,6 @@ impl Known {
         routes.is_down(node) || self.avoided_until.get(&node).is_some_and(|&until| now < until)
     }
 }
+
+#[cfg(test)]
+mod tests;

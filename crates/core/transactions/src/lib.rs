@@ -18,6 +18,7 @@ mod clock;
 mod gates;
 mod holds;
 mod interface;
+mod jobs;
 mod manager;
 mod now;
 mod parts;

@@ -3,6 +3,7 @@
 use crate::{
     gates::{Asker, Gates, Passage},
     interface::{Action, Event, STEP_TIMEOUT, Surroundings, Token, Turn, request_for},
+    jobs::{Job, Jobs, Weight},
     parts::Part,
     tasks::{Coordination, Inquiry, Reading, Standing, Stating, Task},
     watches::Watches,
@@ -11,12 +12,6 @@ use prost::Message;
 use quillmark_ledger::{Answer, Attempt, Leftover, Role, Step, Work};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{Op, Refusal, Reply, Request, Transact, op::Kind, refusal::Reason};
-use std::collections::{BTreeMap, BTreeSet};
-
-/// Roughly what a task takes beside its request.
-const TASK_BYTES: usize = 1 << 10;
-/// Clients are refused once a node's tasks take this much. Leftovers may take as much again.
-const MAX_BYTES: usize = 16 << 20;
 
 /// Whether a request is a `Transact`, a `Statement` or a step, which no replica takes from anyone else.
 pub fn is_for_manager(request: &Request) -> bool {
@@ -34,26 +29,16 @@ pub struct Manager<T> {
 
 struct Desk<T> {
     name: u64,
-    jobs: BTreeMap<u64, Job<T>>,
-    /// The attempts that those see to, each in one group.
-    in_hand: BTreeSet<(GroupId, Attempt)>,
-    bytes: usize,
+    jobs: Jobs<T>,
     gates: Gates<T>,
     watches: Watches,
-}
-
-struct Job<T> {
-    task: Task<T>,
-    group: GroupId,
-    attempt: Attempt,
-    bytes: usize,
 }
 
 impl<T> Manager<T> {
     /// `name` must differ from that of every other process, so draw it at random.
     pub fn new(name: u64) -> Manager<T> {
-        let (jobs, in_hand, gates, watches) = Default::default();
-        Manager { last_owner: 0, desk: Desk { name, jobs, in_hand, bytes: 0, gates, watches } }
+        let (jobs, gates, watches) = Default::default();
+        Manager { last_owner: 0, desk: Desk { name, jobs, gates, watches } }
     }
 
     /// Handles `events`, and returns when it wants a turn even if no more come.
@@ -75,10 +60,20 @@ impl<T> Manager<T> {
         desk.gates.timers.next().into_iter().chain(desk.watches.timers.next()).min()
     }
 
+    /// How many transactions, statements and leftovers it is seeing to.
+    pub fn tasks(&self) -> usize {
+        self.desk.jobs.len()
+    }
+
+    /// The groups that this node leads or has led, and whose intents have outlasted several inquiries, ascending.
+    pub fn stuck_groups(&self) -> impl ExactSizeIterator<Item = GroupId> {
+        self.desk.watches.stuck.iter().copied()
+    }
+
     /// Whether it holds nothing at all.
     pub fn is_idle(&self) -> bool {
-        let Desk { jobs, in_hand, bytes, gates, watches, .. } = &self.desk;
-        jobs.is_empty() && in_hand.is_empty() && *bytes == 0 && gates.is_idle() && watches.is_idle()
+        let Desk { jobs, gates, watches, .. } = &self.desk;
+        jobs.is_idle() && gates.is_idle() && watches.is_idle()
     }
 }
 
@@ -107,7 +102,7 @@ impl<T> Desk<T> {
     }
 
     fn take(&mut self, group: GroupId, mut request: Request, ticket: T, turn: &mut Turn<'_, T>) {
-        let (bytes, deadline) = (TASK_BYTES + request.encoded_len(), request.deadline_unix_micros);
+        let (request_bytes, deadline) = (request.encoded_len(), request.deadline_unix_micros);
         let is_task = |op: &mut Op| matches!(op.kind, Some(Kind::Transact(_) | Kind::Statement(_)));
         let Some(op) = request.ops.pop_if(is_task) else {
             return self.pass_on(group, request, ticket, turn);
@@ -115,26 +110,34 @@ impl<T> Desk<T> {
         if deadline <= turn.outside.unix_micros || (turn.outside.is_withdrawn)(&ticket) {
             return turn.reply(Some(ticket), Refusal::new(Reason::Expired, ""));
         }
-        if self.bytes >= MAX_BYTES {
-            let message = "this node has too many transactions under way".into();
-            return turn.reply(Some(ticket), Refusal { message, ..Refusal::busy(20_000) });
+        let parts = match &op.kind {
+            Some(Kind::Transact(transact)) => Part::all(transact, turn),
+            _ => vec![Part { group, legs: <_>::default() }],
+        };
+        let weight = Weight { request_bytes, groups: parts.iter().map(|it| it.group).collect() };
+        if let Some(refusal) = self.jobs.objection(&weight) {
+            return turn.reply(Some(ticket), refusal);
         }
         let id = request.request_id[..].try_into().unwrap_or_default();
         let attempt = Attempt { born: turn.ledger_time(), id, coordinator: self.name };
         let (owner, writes) = (turn.new_owner(), op.writes());
         let task = match op.kind {
             Some(Kind::Transact(transact)) if writes => {
-                return self.begin_write((attempt, transact, deadline, ticket), bytes, turn);
+                return self.begin_write(
+                    (attempt, transact, deadline, ticket),
+                    (parts, weight),
+                    turn,
+                );
             }
             Some(Kind::Transact(it)) => {
-                Task::Reading(Reading::begin((attempt, it, deadline, ticket), owner, turn))
+                Task::Reading(Reading::begin((attempt, it, deadline, ticket), parts, owner, turn))
             }
             Some(Kind::Statement(it)) => {
                 Task::Stating(Stating::begin((group, request, it, ticket), owner, turn))
             }
             _ => unreachable!("no other kind is a task"),
         };
-        self.keep(owner, Job { task, group, attempt, bytes });
+        self.jobs.insert(owner, Job { task, group, attempt, weight });
     }
 
     /// Takes a step, or a write to a group that is shut.
@@ -156,10 +159,9 @@ impl<T> Desk<T> {
     fn begin_write(
         &mut self,
         (attempt, transact, deadline, ticket): (Attempt, Transact, u64, T),
-        bytes: usize,
+        (parts, weight): (Vec<Part>, Weight),
         turn: &mut Turn<'_, T>,
     ) {
-        let parts = Part::all(&transact, turn);
         let accounts = transact.legs.iter().filter(|leg| leg.writes()).count() as u32;
         let (group, own) = (parts[0].group, parts[0].mask());
         let work = Work { attempt, deadline, transact, own, accounts };
@@ -168,7 +170,10 @@ impl<T> Desk<T> {
         } else {
             let owner = turn.new_owner();
             let (coordination, prepare) = Coordination::begin((work, parts, ticket), owner, turn);
-            self.keep(owner, Job { task: Task::Coordination(coordination), group, attempt, bytes });
+            self.jobs.insert(
+                owner,
+                Job { task: Task::Coordination(coordination), group, attempt, weight },
+            );
             let followed = self.watches.take_followed(group, turn.outside.now);
             (Step::Prepare(prepare, followed), Asker::Task(Token { owner, part: 0 }))
         };
@@ -178,7 +183,7 @@ impl<T> Desk<T> {
 
     fn take_up(&mut self, group: GroupId, leftover: Leftover, turn: &mut Turn<'_, T>) {
         let Leftover { attempt, role, votes } = leftover;
-        if self.in_hand.contains(&(group, attempt)) || self.bytes >= 2 * MAX_BYTES {
+        if !self.jobs.wants(group, attempt) {
             return;
         }
         let owner = turn.new_owner();
@@ -193,13 +198,7 @@ impl<T> Desk<T> {
                 Task::Inquiry(Inquiry { group, attempt, place }.begin(home, owner, turn))
             }
         };
-        self.keep(owner, Job { task, group, attempt, bytes: TASK_BYTES });
-    }
-
-    fn keep(&mut self, owner: u64, job: Job<T>) {
-        self.bytes += job.bytes;
-        self.in_hand.insert((job.group, job.attempt));
-        self.jobs.insert(owner, job);
+        self.jobs.insert(owner, Job { task, group, attempt, weight: Weight::default() });
     }
 
     fn leave_replica(&mut self, passage: Passage<T>, reply: Reply, turn: &mut Turn<'_, T>) {
@@ -214,8 +213,7 @@ impl<T> Desk<T> {
         if let Some((group, leftovers)) = self.watches.hear(token, &reply, turn) {
             leftovers.into_iter().for_each(|leftover| self.take_up(group, leftover, turn));
         }
-        let Some(&mut Job { ref mut task, group, attempt, bytes }) =
-            self.jobs.get_mut(&token.owner)
+        let Some(&mut Job { ref mut task, group, attempt, .. }) = self.jobs.get_mut(token.owner)
         else {
             return;
         };
@@ -228,8 +226,6 @@ impl<T> Desk<T> {
             Standing::Followed => self.watches.note_followed(group, attempt, turn.outside.now),
             Standing::Over => {}
         }
-        self.jobs.remove(&token.owner);
-        self.in_hand.remove(&(group, attempt));
-        self.bytes -= bytes;
+        self.jobs.remove(token.owner);
     }
 }

@@ -3,12 +3,13 @@
 use crate::interface::Turn;
 use quillmark_model::GroupId;
 use quillmark_proto::Transact;
+use smallvec::{SmallVec, smallvec};
 
 /// The legs that one group has.
 pub(crate) struct Part {
     pub(crate) group: GroupId,
     /// Their places in the transaction, ascending.
-    pub(crate) legs: Vec<usize>,
+    pub(crate) legs: SmallVec<[usize; 2]>,
 }
 
 impl Part {
@@ -19,7 +20,7 @@ impl Part {
             let group = turn.group_of(&leg.account);
             match parts.iter_mut().find(|part| part.group == group) {
                 Some(part) => part.legs.push(place),
-                None => parts.push(Part { group, legs: vec![place] }),
+                None => parts.push(Part { group, legs: smallvec![place] }),
             }
         }
         parts

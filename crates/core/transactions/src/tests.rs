@@ -20,7 +20,12 @@ fn turn(manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>>
 }
 
 fn payment(ticket: u32) -> Event<u32> {
-    let legs = ["a", "b"].map(|account| Leg::new(account, [Op::put("key", vec![0; 32 << 10])]));
+    payment_to(format!("b{ticket}"), ticket)
+}
+
+fn payment_to(payee: String, ticket: u32) -> Event<u32> {
+    let legs = [format!("a{ticket}"), payee]
+        .map(|account| Leg::new(account, [Op::put("key", vec![0; 32 << 10])]));
     let ops = vec![Kind::Transact(Transact { legs: legs.into(), memo: "".into() }).into()];
     let request_id = ticket.to_be_bytes().repeat(4).into();
     let request = Request { ops, request_id, deadline_unix_micros: 1, ..Request::default() };
@@ -47,6 +52,17 @@ fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended(
     assert!(manager.is_idle());
     let actions = turn(&mut manager, vec![payment(299)]);
     assert!(matches!(actions[..], [Action::Call { .. }, Action::Submit { .. }]));
+}
+
+#[test]
+fn payments_that_wait_for_one_group_leave_room_for_others() {
+    let events = (0..300).map(|ticket| payment_to("silent".into(), ticket)).chain([payment(300)]);
+    let refused =
+        turn(&mut Manager::new(1), events.collect()).into_iter().filter_map(|it| match it {
+            Action::Reply(ticket, _) => Some(ticket),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(refused), Vec::from_iter(63..300));
 }
 
 #[test]

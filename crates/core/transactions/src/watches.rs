@@ -10,7 +10,12 @@ use crate::{
 use quillmark_ledger::{Answer, Attempt, Leftover, Step, Unfinished};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::Reply;
-use std::{collections::BTreeMap, mem, time::Duration};
+use rustc_hash::FxHashMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 /// Far longer than an intent lasts while all goes well.
 const OVERDUE_AFTER: Duration = Duration::from_millis(250);
@@ -23,7 +28,9 @@ const FORGOTTEN_AT_ONCE: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Watches {
-    groups: BTreeMap<GroupId, Watch>,
+    groups: FxHashMap<GroupId, Watch>,
+    /// Those in which the prompt surveys are over, and the last two have found the same intent.
+    pub(crate) stuck: BTreeSet<GroupId>,
     /// The group of each survey that is under way, and its time, by its owner.
     surveys: BTreeMap<u64, (GroupId, u64)>,
     pub(crate) timers: Timers,
@@ -39,6 +46,8 @@ struct Watch {
     is_surveying: bool,
     /// How many in a row have failed, or found something.
     fruitful: u32,
+    /// The first intent that the present survey has found, and that the last one did.
+    first_intents: [Option<Attempt>; 2],
     /// Decisions that every group has followed, and when they are to be forgotten at the latest.
     followed: Vec<Attempt>,
     forget_at: Moment,
@@ -110,6 +119,8 @@ impl Watches {
             }
             _ => (Vec::new(), None, false),
         };
+        let first_intent = leftovers.iter().find(|it| it.votes.len() == 1).map(|it| it.attempt);
+        watch.first_intents[0] = watch.first_intents[0].or(first_intent);
         leftovers.retain(|it| !watch.followed.contains(&it.attempt));
         if let Some(from) = next {
             let token = Token { part: u8::from(!is_clear), ..token };
@@ -118,6 +129,12 @@ impl Watches {
             self.surveys.remove(&token.owner);
             watch.is_surveying = false;
             watch.fruitful = if is_clear { 0 } else { watch.fruitful.saturating_add(1) };
+            let [first, earlier] = watch.first_intents;
+            watch.first_intents = [None, first];
+            match first.is_some() && first == earlier && watch.fruitful >= PROMPT_SURVEYS {
+                true => self.stuck.insert(group),
+                false => self.stuck.remove(&group),
+            };
             if is_clear && watch.time == through {
                 watch.left = Unfinished::default();
             }
@@ -130,6 +147,7 @@ impl Watches {
         let watch = self.groups.get_mut(&group).expect("it has just been used");
         if watch.left.intents == 0 && watch.left.decisions as usize <= watch.followed.len() {
             (watch.planned, watch.fruitful) = (None, 0);
+            self.stuck.remove(&group);
             if watch.followed.is_empty() && !watch.is_surveying {
                 self.groups.remove(&group);
             }

@@ -18,6 +18,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     watch("disk_spare_bytes", "Free space until writes are refused", |node| {
         node.state.room().spare_bytes()
     });
+    watch("disk_reserved_bytes", "What undecided transactions may yet store", |node| {
+        node.budget.reserved_disk_bytes()
+    });
     watch("disk_full", "Whether writes that add data are refused", |node| {
         node.state.room().is_full.into()
     });

@@ -29,6 +29,9 @@ pub(crate) struct Metrics {
     pub(crate) steps_sent: Counter,
     pub(crate) step_bytes: Gauge,
     pub(crate) step_links: Gauge,
+    pub(crate) transactions_open: Gauge,
+    pub(crate) stuck_groups: Gauge,
+    pub(crate) first_stuck_group: Gauge,
 }
 
 impl Metrics {
@@ -72,6 +75,11 @@ impl Metrics {
             steps_sent: telemetry
                 .counter("steps_sent_total", "Steps of transactions sent to other nodes"),
             step_bytes: telemetry.gauge("step_bytes", "Credits held by other nodes' steps"),
+            transactions_open: telemetry
+                .gauge("transactions_open", "Transactions and statements that this node sees to"),
+            stuck_groups: telemetry
+                .gauge("stuck_groups", "Groups with a transaction that stays undecided"),
+            first_stuck_group: telemetry.gauge("first_stuck_group", "The number of one of them"),
             step_links: telemetry.gauge("step_links", "Connections for steps, in either direction"),
             telemetry,
         }

@@ -1,6 +1,7 @@
 use super::{Group, last_result, request};
-use crate::{Answer, Attempt, Counted, Prepare, Role, Step, Work};
+use crate::{Answer, Attempt, Counted, Prepare, Role, Step, Verdict, Work};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
+use std::collections::BTreeMap;
 
 fn attempt(born: u64) -> Attempt {
     Attempt { born, id: u128::from(born).to_be_bytes(), coordinator: 1 }
@@ -83,4 +84,38 @@ fn a_transaction_that_reuses_the_id_of_another_is_invalid() {
     assert_eq!(first, again);
     assert_eq!(other.refusal().unwrap().reason(), Reason::Invalid);
     assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), "1");
+}
+
+proptest::proptest! {
+    #[test]
+    fn a_survey_finds_just_what_is_old_whatever_the_order_of_births_and_ends(
+        acts in proptest::collection::vec((0..6, 1..80_u64, 0..3_000_000_u64), 1..200),
+    ) {
+        let (mut group, mut open) = (Group::default(), BTreeMap::new());
+        for (act, born, pause) in acts {
+            group.heading.time += pause;
+            let home = Prepare { work: work(born, [Op::add("balance", 1, None)]), role: Role::Home { others: vec![] } };
+            match (act, open.get(&born).copied()) {
+                (..4, None) => {
+                    if let Some(Answer::Vote(vote)) = Answer::of(&group.step(Step::Prepare(home, vec![]))) {
+                        open.insert(born, (vote, false));
+                    }
+                }
+                (_, Some((vote, false))) => {
+                    group.step(Step::Decide(attempt(born), Verdict::Commit(vec![vote, 1])));
+                    open.insert(born, (vote, true));
+                }
+                (4.., Some(_)) => {
+                    group.step(Step::Forget(vec![attempt(born)]));
+                    open.remove(&born);
+                }
+                _ => {}
+            }
+            let through = open.range(born / 2..).next().map_or(0, |(_, it)| it.0);
+            let survey = Step::Survey { through, from: Attempt::default() }.to_request("shop".into());
+            let Some(Answer::Leftovers(found, None)) = Answer::of(&group.read(&survey)) else { panic!() };
+            let old = open.iter().filter(|(_, it)| it.0 <= through).map(|(&born, _)| born);
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.attempt.born)), Vec::from_iter(old));
+        }
+    }
 }

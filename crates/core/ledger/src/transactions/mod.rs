@@ -6,6 +6,7 @@
 //! looks nothing up.
 
 mod books;
+mod cohorts;
 mod conflicts;
 mod decide;
 mod locks;
@@ -50,7 +51,7 @@ pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Repl
     match Step::decode(step) {
         Some(Step::Look { legs, .. }) => survey::look(&legs, tally, books),
         Some(Step::Survey { through, from }) => {
-            survey::survey(through, from, books).at(books.time())
+            survey::survey(through, from, tally, books).at(books.time())
         }
         _ => malformed(),
     }

@@ -4,16 +4,18 @@
 //! |---|---|
 //! | `a`, an attempt | Its intent, and then at home its decision |
 //! | `l`, an account, a key | The [lock](super::locks) on that key. With no account, on a request id. |
-//! | `v`, an intent's vote | Nothing. It finds the oldest. |
+//! | `v`, and `d` | The [cohorts](super::cohorts) of the intents, and of the decisions |
 
-use super::{Attempt, Books, Prepare, Records};
+use super::{Attempt, Books, Prepare, Records, cohorts::Cohorts};
+use crate::encoding::Writer;
 use quillmark_model::section::TRANSACTIONS;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::ops::RangeInclusive;
 
 const ATTEMPTS: u8 = b'a';
 const LOCKS: u8 = b'l';
-const VOTES: u8 = b'v';
-pub(super) const ATTEMPTS_END: &[u8] = &[TRANSACTIONS, ATTEMPTS + 1];
+/// Enough for a lock, and for the record of a usual payment.
+const USUAL_VALUE_BYTES: usize = 512;
 
 /// The most intents and decisions in a group. At 65,000 payments a second, that is 125 ms of them.
 const MAX_RECORDS: u32 = 8 << 10;
@@ -26,12 +28,12 @@ pub(crate) struct Tally {
     decisions: u32,
     /// Of both.
     bytes: u64,
-    /// Among the intents. Within an entry it may be too early.
+    /// What the intents may yet come to store.
+    room: u32,
+    /// No intent's is earlier.
     oldest_vote: u64,
     /// No attempt that was born by this time is prepared any more.
     pub(super) bar: u64,
-    #[serde(skip)]
-    has_lost_oldest: bool,
     #[serde(skip)]
     has_released: bool,
     /// Whether the present entry has held a step.
@@ -45,6 +47,8 @@ pub(crate) struct Tally {
 pub struct Unfinished {
     pub intents: u32,
     pub decisions: u32,
+    /// What those intents may yet come to store.
+    pub room: u32,
     /// Whether the last entry has ended an intent.
     pub has_released: bool,
 }
@@ -73,22 +77,24 @@ impl Tally {
     }
 
     /// Must follow the requests of each entry. Returns what its leader should hear of, if anything.
-    pub(crate) fn close(&mut self, begins_term: bool, copy: &impl Records) -> Option<Unfinished> {
-        if std::mem::take(&mut self.has_lost_oldest) && self.has_intents() {
-            let mut first = None;
-            copy.scan(&vote_key(self.oldest_vote), &[TRANSACTIONS, VOTES + 1], &mut |key, _| {
-                first = key.last_chunk().copied().map(u64::from_be_bytes);
-                false
-            });
-            self.oldest_vote = copy.demand(first).unwrap_or(0);
-        }
+    pub(crate) fn close(&mut self, begins_term: bool) -> Option<Unfinished> {
         let unfinished = Unfinished {
             intents: self.intents,
             decisions: self.decisions,
+            room: self.room,
             has_released: std::mem::take(&mut self.has_released),
         };
         let is_inherited = begins_term && unfinished != Unfinished::default();
         (std::mem::take(&mut self.has_news) || is_inherited).then_some(unfinished)
+    }
+
+    /// When the attempts were born whose records may have been voted on by `through`, by their starts.
+    pub(super) fn births(&self, through: u64, copy: &impl Records) -> Vec<RangeInclusive<u64>> {
+        let kinds = [(Cohorts::Intents, self.intents), (Cohorts::Decisions, self.decisions)];
+        let present = kinds.into_iter().filter(|&(_, count)| count > 0);
+        let mut births: Vec<_> = present.flat_map(|(it, _)| it.births(through, copy)).collect();
+        births.sort_unstable_by_key(|it| it.clone().into_inner());
+        births
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -98,10 +104,13 @@ impl Tally {
     /// Stores a record in an empty slot.
     pub(super) fn insert(&mut self, slot: Slot, record: &Record, books: &mut impl Books) {
         self.bytes = self.bytes.saturating_add(slot.set(Some(record), books) as u64);
-        let Some(vote) = record.undecided() else {
+        let (vote, work) = (record.own_vote(), &record.prepare.work);
+        if record.undecided().is_none() {
+            Cohorts::Decisions.join(vote, work.attempt.born, self.decisions == 0, books);
             return self.decisions = self.decisions.saturating_add(1);
-        };
-        books.replace(&vote_key(vote), None, Some(&[]));
+        }
+        Cohorts::Intents.join(vote, work.attempt.born, self.intents == 0, books);
+        self.room = self.room.saturating_add(work.room());
         self.oldest_vote = self.oldest_vote().unwrap_or(vote);
         self.intents = self.intents.saturating_add(1);
     }
@@ -111,12 +120,12 @@ impl Tally {
         self.bytes = self.bytes.saturating_sub(slot.old.as_ref().map_or(0, Vec::len) as u64);
         slot.set(None::<&Record>, books);
         if let Some(vote) = record.undecided() {
-            books.replace(&vote_key(vote), Some(&[]), None);
+            self.oldest_vote = Cohorts::Intents.leave(vote, books).unwrap_or(0);
+            self.room = self.room.saturating_sub(record.prepare.work.room());
             self.intents = self.intents.saturating_sub(1);
             self.has_released = true;
-            self.has_lost_oldest |= vote == self.oldest_vote;
-            self.oldest_vote = self.oldest_vote().unwrap_or(0);
         } else {
+            Cohorts::Decisions.leave(record.own_vote(), books);
             self.decisions = self.decisions.saturating_sub(1);
         }
         Slot { old: None, ..slot }
@@ -130,6 +139,10 @@ impl Record {
         copy: &impl Records,
     ) -> (Slot, Option<Record>) {
         Slot::read(attempt_key(attempt), tally.intents > 0 || tally.decisions > 0, copy)
+    }
+
+    pub(super) fn own_vote(&self) -> u64 {
+        self.votes.first().copied().unwrap_or(0)
     }
 
     /// Its vote, if it is an intent.
@@ -152,7 +165,11 @@ impl Slot {
 
     /// Returns the size of what it has stored.
     pub(super) fn set(&self, value: Option<&impl Serialize>, books: &mut impl Books) -> usize {
-        let new = value.map(|it| postcard::to_stdvec(it).expect("plain data always encodes"));
+        let new = value.map(|value| {
+            let mut bytes = Vec::with_capacity(USUAL_VALUE_BYTES);
+            bytes.value(value);
+            bytes
+        });
         books.replace(&self.key, self.old.as_deref(), new.as_deref());
         new.map_or(0, |it| it.len())
     }
@@ -176,8 +193,4 @@ pub(super) fn locks_end(account: &[u8]) -> Vec<u8> {
     let mut end = lock_key(account, &[]);
     *end.last_mut().expect("it ends with a zero") = 1;
     end
-}
-
-fn vote_key(vote: u64) -> Vec<u8> {
-    [&[TRANSACTIONS, VOTES][..], &vote.to_be_bytes()].concat()
 }

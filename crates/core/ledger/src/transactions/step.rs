@@ -155,10 +155,10 @@ impl Work {
     }
 
     /// Its locks, and then its values and their history.
-    fn room(&self) -> usize {
+    pub(super) fn room(&self) -> u32 {
         let of =
             |leg: &Leg| leg.encoded_len() + leg.ops.len() * (leg.account.len() + OVERHEAD_BYTES);
-        self.legs().map(|(_, leg)| 2 * of(leg) + self.transact.memo.len()).sum()
+        self.legs().map(|(_, leg)| 2 * of(leg) + self.transact.memo.len()).sum::<usize>() as u32
     }
 }
 
@@ -174,7 +174,7 @@ impl Step {
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
             Step::Run(work) | Step::Prepare(Prepare { work, .. }, _) => {
-                (step_class::BEGINS, work.room() as u32)
+                (step_class::BEGINS, work.room())
             }
             Step::Look { .. } | Step::Release(_) | Step::Survey { .. } => (step_class::READS, 0),
             _ => (step_class::ENDS, 0),

@@ -2,7 +2,7 @@
 
 use super::{
     Answer, Attempt, Leftover, Records, Tally, is_held,
-    records::{ATTEMPTS_END, Record, attempt_key, decode},
+    records::{Record, attempt_key, decode},
 };
 use quillmark_proto::{LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
 
@@ -31,18 +31,33 @@ pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records)
     }
 }
 
-pub(super) fn survey(through: u64, from: Attempt, copy: &impl Records) -> Answer {
+pub(super) fn survey(through: u64, from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {
     let (mut leftovers, mut next, mut bytes) = (Vec::new(), None, 0);
-    copy.scan(&attempt_key(from), ATTEMPTS_END, &mut |_, value| {
-        let Some(Record { votes, prepare }) = decode(value, copy) else { return false };
-        let attempt = prepare.work.attempt;
-        if bytes > PAGE_BYTES {
-            next = Some(attempt);
-        } else if votes.first().is_some_and(|&own| own <= through) {
-            leftovers.push(Leftover { attempt, role: prepare.role, votes });
+    let mut start = attempt_key(from);
+    for births in tally.births(through, copy) {
+        let (least, born) = births.into_inner();
+        start = start.max(attempt_key(Attempt { born: least, ..Attempt::default() }));
+        let mut end = attempt_key(Attempt { born, id: [u8::MAX; _], coordinator: u64::MAX });
+        end.push(0);
+        copy.scan(&start, &end, &mut |_, value| {
+            let Some(record) = decode::<Record>(value, copy) else { return false };
+            let attempt = record.prepare.work.attempt;
+            if bytes > PAGE_BYTES {
+                next = Some(attempt);
+            } else if record.own_vote() <= through {
+                leftovers.push(Leftover {
+                    attempt,
+                    role: record.prepare.role,
+                    votes: record.votes,
+                });
+            }
+            bytes += value.len();
+            next.is_none()
+        });
+        if next.is_some() {
+            break;
         }
-        bytes += value.len();
-        next.is_none()
-    });
+        start = start.max(end);
+    }
     Answer::Leftovers(leftovers, next)
 }

@@ -179,8 +179,10 @@ impl<T> Member<T> {
             let drafted = slot.drafted.expect("only a draft that has come back is matched");
             (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
             self.plan_sweep(drafted.findings, turn);
-            if let Some(left) = drafted.findings.unfinished.filter(|_| self.consensus.is_leader()) {
-                turn.effects.unfinished.push((turn.group, left, drafted.findings.time));
+            if let Some(left) = drafted.findings.unfinished {
+                self.lasting.retention.reserve(left.room, turn);
+                let news = (turn.group, left, drafted.findings.time);
+                turn.effects.unfinished.extend(self.consensus.is_leader().then_some(news));
             }
             self.answer(slot.position, drafted.answers.each, turn);
         }

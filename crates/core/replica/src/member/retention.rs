@@ -14,6 +14,8 @@ pub(super) struct Retention {
     spooled: u64,
     /// How much of the node's budget the log has taken.
     pub(super) budgeted_bytes: LogBytes,
+    /// How much of the disk is reserved for the copy's intents.
+    reserved_bytes: u32,
 }
 
 impl Retention {
@@ -68,6 +70,11 @@ impl Retention {
     pub(super) fn retire<T>(&mut self, turn: &mut Turn<'_, T>) {
         self.release(turn);
         self.account(LogBytes::default(), turn);
+        self.reserve(0, turn);
+    }
+
+    pub(super) fn reserve<T>(&mut self, bytes: u32, turn: &Turn<'_, T>) {
+        turn.budget.disk.reserve(mem::replace(&mut self.reserved_bytes, bytes), bytes);
     }
 
     fn release<T>(&mut self, turn: &mut Turn<'_, T>) {

@@ -17,6 +17,7 @@ use gate::Gate;
 use quillmark_ledger::Attempt;
 use quillmark_model::GroupId;
 use quillmark_proto::{Refusal, Reply};
+use rustc_hash::FxHashMap;
 use std::{collections::BTreeMap, time::Duration};
 
 /// How long a request may wait for transactions.
@@ -26,7 +27,7 @@ const DEFERENCE: Duration = Duration::from_millis(10);
 
 pub(crate) struct Gates<T> {
     /// With the replicas, by their tokens' owners.
-    running: BTreeMap<u64, Passage<T>>,
+    running: FxHashMap<u64, Passage<T>>,
     /// Only groups with a recent conflict have one.
     gates: BTreeMap<GroupId, Gate<T>>,
     pub(crate) timers: Timers,
@@ -34,7 +35,7 @@ pub(crate) struct Gates<T> {
 
 impl<T> Default for Gates<T> {
     fn default() -> Self {
-        Gates { running: BTreeMap::new(), gates: BTreeMap::new(), timers: Timers::default() }
+        Gates { running: FxHashMap::default(), gates: BTreeMap::new(), timers: Timers::default() }
     }
 }
 

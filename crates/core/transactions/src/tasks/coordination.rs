@@ -76,7 +76,7 @@ impl<T> Coordination<T> {
         owner: u64,
         turn: &mut Turn<'_, T>,
     ) -> Coordination<T> {
-        let parts = groups.into_iter().map(|group| Part { group, legs: Vec::new() }).collect();
+        let parts = groups.into_iter().map(|group| Part { group, legs: <_>::default() }).collect();
         let mut it = Coordination::new(attempt, parts, None);
         if let [vote] = votes[..] {
             it.participants[HOME].vote = Some(vote);

@@ -37,12 +37,13 @@ pub(crate) struct Reading<T> {
 impl<T> Reading<T> {
     pub(crate) fn begin(
         (name, transact, deadline, ticket): (Attempt, Transact, u64, T),
+        parts: Vec<Part>,
         owner: u64,
         turn: &mut Turn<'_, T>,
     ) -> Reading<T> {
         let mut reading = Reading {
             name,
-            parts: Part::all(&transact, turn),
+            parts,
             transact,
             deadline,
             began: turn.outside.now,

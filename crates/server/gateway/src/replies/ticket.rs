@@ -26,7 +26,7 @@ pub(crate) struct Open {
     pub(crate) destination: Destination,
     pub(crate) tag: u64,
     pub(crate) writes: bool,
-    pub(crate) arrived: Instant,
+    pub(crate) arrived: Option<Instant>,
 }
 
 pub(crate) enum Destination {
@@ -83,6 +83,12 @@ impl Ticket {
         })
     }
 
+    /// Notes that the request may wait for other groups. How long it takes then says nothing about this node,
+    /// so neither admission nor the histograms, and by them the governor, will hear of it.
+    pub fn leave_untimed(&mut self) {
+        self.0.iter_mut().for_each(|open| open.arrived = None);
+    }
+
     /// Whether the request's group had asked for much lately when it was let in.
     pub fn hot(&self) -> bool {
         self.0.as_ref().is_some_and(|open| open.grant.hot)
@@ -127,7 +133,7 @@ impl Open {
         let Open { grant, destination, tag, writes, arrived } = self;
         let reason = reply.refusal().map(Refusal::reason);
         let turned_away = matches!(reason, Some(Reason::NotLeader | Reason::Busy));
-        let times = (!turned_away).then_some((arrived, now));
+        let times = arrived.filter(|_| !turned_away).map(|arrived| (arrived, now));
         let reply = Reply { tag, ..reply };
         let answer = Answer { reply, hot: grant.hot, writes, window: None, times };
         Closing { grant: Some(grant), destination, answer }

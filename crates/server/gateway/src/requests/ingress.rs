@@ -129,7 +129,8 @@ impl<B: Backend> LedgerService<B> {
         let mut batch = Vec::with_capacity(requests.size_hint().1.unwrap_or(0));
         batch.extend(requests.map(|(grant, request)| {
             let (group, tag, writes) = (grant.group, request.tag, request.writes());
-            let open = Open { grant, destination: destination(), tag, writes, arrived };
+            let open =
+                Open { grant, destination: destination(), tag, writes, arrived: Some(arrived) };
             Admitted { group, request, ticket: Ticket::new(open) }
         }));
         let Some(first) = batch.first() else { return };

@@ -110,6 +110,9 @@ impl Driver {
             }
         }
         submit(&**node, steps);
+        node.metrics.transactions_open.set(manager.tasks() as u64);
+        node.metrics.stuck_groups.set(manager.stuck_groups().len() as u64);
+        node.metrics.first_stuck_group.set(manager.stuck_groups().next().unwrap_or(0));
         timer.into_iter().chain(calls.timer()).min()
     }
 }

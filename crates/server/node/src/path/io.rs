@@ -87,7 +87,12 @@ impl Io for Node {
         self.control.tell(event);
     }
 
-    fn manage(&self, event: Managed<Waiter>) {
+    fn manage(&self, mut event: Managed<Waiter>) {
+        if let Managed::Request { ticket, .. } | Managed::Held { ticket, .. } = &mut event
+            && let Waiter::Client(ticket) = ticket
+        {
+            ticket.leave_untimed();
+        }
         self.manager.post(manager::Mail::Event(event));
     }
 

@@ -1,0 +1,125 @@
+//! Payments while nodes die, pause and are cut off.
+
+use crate::{
+    harness::{Cluster, GROUPS, account_in, until},
+    transactions::{balances, post, result, transact},
+};
+use futures::future::join_all;
+use quillmark_proto::reply::Outcome;
+use std::cell::{Cell, RefCell};
+
+/// Makes payments among 16 accounts before, during and after `fault`. Each must have run once, or not at all.
+async fn pay_through(mut cluster: Cluster, fault: impl AsyncFnOnce(&mut Cluster)) {
+    let accounts = Vec::from_iter((0..16).map(|place| account_in(place * GROUPS / 16, "account")));
+    let (client, is_over, paid) = (cluster.client.clone(), Cell::new(false), Cell::new(0));
+    let funds = Vec::from_iter(accounts.iter().map(|account| post(account, 100, None)));
+    result(client.request(transact(funds)).await);
+    let expected = RefCell::new(vec![100; 16]);
+    let pay = async |payer: usize| {
+        while !is_over.get() {
+            let (payee, price) =
+                ((payer + rand::random_range(1..15)) % 15, rand::random_range(1..40));
+            let fee = if paid.get() % 2 == 0 { 1 } else { -1 };
+            let posts = [(payer, -price - fee), (payee, price), (15, fee)];
+            let legs = posts.map(|(place, delta)| post(&accounts[place], delta, Some(0)));
+            match client.request(transact(legs)).await.outcome {
+                Some(Outcome::Done(_)) => {
+                    posts.iter().for_each(|&(place, delta)| expected.borrow_mut()[place] += delta);
+                    paid.set(paid.get() + 1);
+                }
+                other => assert!(matches!(other, Some(Outcome::Aborted(_))), "{other:?}"),
+            }
+        }
+    };
+    let advance = async || {
+        let before = paid.get();
+        until("payments go on", async || paid.get() > before + 100).await;
+    };
+    tokio::join!(join_all((0..15).map(pay)), async {
+        advance().await;
+        fault(&mut cluster).await;
+        advance().await;
+        is_over.set(true);
+    });
+    assert_eq!(balances(&cluster, &accounts).await, expected.into_inner());
+    for node in cluster.nodes.running() {
+        for gauge in ["transactions_open", "step_bytes", "disk_reserved_bytes"] {
+            until(gauge, async || cluster.count(node, gauge).await == 0).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn payments_stay_whole_when_their_coordinator_is_killed() {
+    pay_through(Cluster::start(5).await, async |cluster| cluster.kill(1).await).await;
+}
+
+#[tokio::test]
+async fn payments_stay_whole_when_every_node_restarts() {
+    pay_through(Cluster::start(3).await, async |cluster| cluster.restart_all().await).await;
+}
+
+/// One that prefers the first of `nodes`, and has the others as its followers.
+fn group_on(cluster: &Cluster, nodes: [u32; 3]) -> u64 {
+    let map = cluster.client.map();
+    let fits = |held: &[u32]| held[0] == nodes[0] && held.iter().all(|it| nodes.contains(it));
+    (0..GROUPS).find(|&group| fits(map.nodes_of(group))).unwrap()
+}
+
+#[tokio::test]
+async fn two_leaders_that_cannot_reach_each_other_make_payments_through_a_third_node() {
+    let cluster = Cluster::launch(5, |it| it.proxied = true).await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.nodes.network().cut(1, 2);
+    cluster.nodes.network().cut(2, 1);
+    let accounts =
+        [[1, 3, 4], [2, 4, 5], [2, 1, 3]].map(|it| account_in(group_on(&cluster, it), "account"));
+    for _ in 0..10 {
+        let legs = accounts.each_ref().map(|account| post(account, 1, None));
+        result(cluster.client.request(transact(legs)).await);
+        until("the cut is noticed", async || cluster.count(1, "peers_down").await > 0).await;
+    }
+    assert_eq!(balances(&cluster, &accounts).await, [10; 3]);
+}
+
+#[tokio::test]
+async fn an_intent_whose_home_has_no_majority_is_reported_keeps_its_room_and_stops_no_payment() {
+    let mut cluster = Cluster::start(5).await;
+    let [home, away, third] = [[1, 2, 3], [4, 5, 1], [5, 4, 1]].map(|it| group_on(&cluster, it));
+    let accounts = [home, away, third].map(|group| account_in(group, "account"));
+    let [payer, shop, other] = &accounts;
+    // Unless node 1 gets the payment before it misses its followers, it turns it away.
+    let (payment, stuck) = loop {
+        cluster.shell("cluster wait").await.succeeds();
+        cluster.await_leader(1, home).await;
+        let (payment, node) =
+            (transact([post(payer, -5, None), post(shop, 5, None)]), cluster.connect(1).await);
+        cluster.pause(2).await;
+        cluster.pause(3).await;
+        let sent = payment.clone();
+        let stuck = tokio::spawn(async move { crate::harness::pipeline(&node, sent).await });
+        let is_reported = async || cluster.count(4, "stuck_groups").await == 1;
+        let has_ended =
+            async || stuck.is_finished() && cluster.count(4, "disk_reserved_bytes").await == 0;
+        until("it is stuck, or has ended", async || is_reported().await || has_ended().await).await;
+        if is_reported().await {
+            break (payment, stuck);
+        }
+        [2, 3].into_iter().for_each(|node| cluster.nodes.resume(node).unwrap());
+    };
+    let status = cluster.shell_within("status", "2s").await;
+    assert!(
+        status.stdout().contains(&format!("node 4's groups, such as {away}.")),
+        "{}",
+        status.stdout()
+    );
+    until("a follower reserves room", async || cluster.count(5, "disk_reserved_bytes").await > 0)
+        .await;
+    result(cluster.client.request(transact([post(other, -1, None), post(shop, 1, None)])).await);
+
+    [2, 3].into_iter().for_each(|node| cluster.nodes.resume(node).unwrap());
+    stuck.await.unwrap().unwrap();
+    result(cluster.client.request(payment).await);
+    assert_eq!(balances(&cluster, &accounts).await, [-5, 6, -1]);
+    until("nothing is stuck", async || cluster.count(4, "stuck_groups").await == 0).await;
+}
