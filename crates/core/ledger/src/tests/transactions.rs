@@ -22,6 +22,13 @@ impl Group {
         self.apply(0, steps.into_iter().map(|it| it.to_request("shop".into())).collect())
     }
 
+    fn survey(&mut self, through: u64) -> Reply {
+        let (data, stored) = (&self.data, &self.head());
+        let stack = crate::Stack { data, group: 0, stored, drafts: &[], is_careful: false };
+        let survey = Step::Survey { through, from: Attempt::default() }.to_request("shop".into());
+        stack.open(&mut self.cache).read(&survey).unwrap().0.decode()
+    }
+
     fn step(&mut self, step: Step) -> Reply {
         self.steps([step]).remove(0)
     }
@@ -112,8 +119,7 @@ proptest::proptest! {
                 _ => {}
             }
             let through = open.range(born / 2..).next().map_or(0, |(_, it)| it.0);
-            let survey = Step::Survey { through, from: Attempt::default() }.to_request("shop".into());
-            let Some(Answer::Leftovers(found, None)) = Answer::of(&group.read(&survey)) else { panic!() };
+            let Some(Answer::Leftovers(found, None)) = Answer::of(&group.survey(through)) else { panic!() };
             let old = open.iter().filter(|(_, it)| it.0 <= through).map(|(&born, _)| born);
             assert_eq!(Vec::from_iter(found.iter().map(|it| it.attempt.born)), Vec::from_iter(old));
         }

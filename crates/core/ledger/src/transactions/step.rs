@@ -15,7 +15,9 @@ use xxhash_rust::xxh3::xxh3_64;
 const OVERHEAD_BYTES: usize = 64;
 
 /// Names one try at a transaction. A request that is sent again is another.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Attempt {
     /// The ledger time at which it was begun.
     pub born: u64,
