@@ -46,20 +46,24 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         .map(|directory| Identity::load(directory, Role::Node(settings.id)))
         .transpose()?;
     crate::reload::on_hangup(identity.clone())?;
+    let client = settings.listen_client.as_ref().unwrap_or(&entry.client);
+    let peer = settings.listen_peer.as_ref().unwrap_or(&entry.peer);
     if identity.is_none()
         && !settings.insecure
         && let Some(exposed) =
-            [&entry.client, &entry.peer].into_iter().find(|address| !is_loopback(address))
+            [client, peer, &entry.client, &entry.peer].into_iter().find(|it| !is_loopback(it))
     {
         return Err(Error::Insecure(exposed.clone()));
     }
     crate::memory::check(settings.memory, settings.replicas(), settings.cluster.groups)
         .map_err(Error::Memory)?;
     let descriptors = Descriptors::claim();
-    descriptors.check_cluster(settings.cluster.nodes.len()).map_err(Error::Limit)?;
+    let nodes = settings.cluster.nodes.len();
+    descriptors.check_cluster(nodes).map_err(Error::Limit)?;
     let telemetry = Arc::new(Telemetry::new());
     let (store, recovered) = open_store(&settings, &telemetry)?;
-    let (client_port, peer_port) = (listen(&entry.client)?, listen(&entry.peer)?);
+    let (client_port, peer_port) = (listen(client)?, listen(peer)?);
+    let probe_port = settings.listen_probes.as_deref().map(listen).transpose()?;
     tracing::info!(
         id = settings.id,
         client = entry.client,
@@ -94,7 +98,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     single_threaded("admin")?.block_on(async {
         let usual = node.settings.shares().client_port();
         let options = quillmark_gateway::Options {
-            connections: usual.connections.min(descriptors.clients()),
+            connections: usual.connections.min(descriptors.clients(nodes)),
+            kept_connections: usual.kept_connections + nodes,
             tls: node.identity.clone(),
             runtimes,
             poller: Some(poller),
@@ -102,9 +107,12 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         };
         let (front, telemetry) = (Arc::new(Front(node.clone())), node.metrics.telemetry.clone());
         let (close, closed) = oneshot::channel::<()>();
-        let listener = tokio::net::TcpListener::from_std(client_port)?;
+        let ports = quillmark_gateway::Ports {
+            clients: client_port.try_into()?,
+            probes: probe_port.map(TryInto::try_into).transpose()?,
+        };
         let gateway =
-            tokio::spawn(quillmark_gateway::serve(listener, front, telemetry, options, async {
+            tokio::spawn(quillmark_gateway::serve(ports, front, telemetry, options, async {
                 closed.await.unwrap_or(())
             }));
         stop::await_end(&node, &watchdog, stopped).await?;
@@ -136,7 +144,8 @@ fn assemble(
     let gate = coordinator.gate();
 
     let usual = quillmark_transport::Options::default();
-    let connection_limit = usual.connection_limit.min(Descriptors::now().peers());
+    let connection_limit =
+        usual.connection_limit.min(Descriptors::now().peers(settings.cluster.nodes.len()));
     let transport_options = quillmark_transport::Options {
         tls: identity.clone(),
         connection_limit,
@@ -261,6 +270,8 @@ fn open_store(
 fn listen(address: &str) -> Result<TcpListener, Error> {
     let bind = || {
         let listener = TcpListener::bind(address)?;
+        // The kernel's own limit, for the usual 128. One of a crowd that finds no room waits a second.
+        socket2::SockRef::from(&listener).listen(i32::MAX)?;
         listener.set_nonblocking(true)?;
         Ok(listener)
     };
