@@ -20,6 +20,7 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "node-failures", "zone-failures",
     "merchant-restarts", "merchant-move", "cold", "soak", "peak", "grow-shrink", "rebuild", "versus",
     "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
+    "payments", "payments-peak", "payments-kill", "storm-transfers",
     "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",
 ];
 
