@@ -1636,3 +1636,12 @@ The same reader read this, and two more.
 | That client | It is the simulator's own, and no node runs it, so the test was wrong. The limit on events and all timeouts are as they were, and a slower client makes those no easier. It still guesses a leader every 100 to 400 ms. A node's client for steps must back off too, which no test demands yet. |
 | The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
 | `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
+
+## When heartbeats stopped keeping step
+
+Heartbeats now come every 93 or 109 ms, which gave every staged test other random draws. Two had passed by luck. No second reader has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| `after_faults_and_moves_hot_groups_come_to_rest` | Its recovery ends by pausing the rebalancer, so nothing could be spread in the 40 s that it then allows, and its last minute could show no handover. It now resumes the rebalancer first. Its seeds and limits are unchanged. |
+| The simulator's client for steps, in `a_merchant_without_a_majority_does_not_hold_the_payers_money` | While a node was absent, it sent 15% of its steps to a random node, even for a group that its own node leads. One went to a paused node, which cost more than the test's 600 ms. A node's real client goes by the map. Outside storms, such a step now stays on its node. The test itself is unchanged. |

@@ -19,6 +19,7 @@ pub struct View {
     shut_out: BTreeSet<Disk>,
     /// Whether this node or a neighbour refuses any data. Most often none does, which spares all lookups.
     is_room_short: bool,
+    unwilling: BTreeSet<NodeId>,
     /// For each neighbour, the version that admitted its current disk, and the presence of the replicas since.
     /// A write asks for that dozens of times.
     presences: FxHashMap<NodeId, (MapVersion, Option<Presence>)>,
@@ -34,6 +35,19 @@ pub(crate) struct Facts {
     pub(crate) ready: bool,
     pub(crate) is_editing: bool,
     pub(crate) has_met_damage: bool,
+}
+
+impl Facts {
+    /// The map tells of a drain even where the node is no neighbour.
+    fn unwilling(&self) -> BTreeSet<NodeId> {
+        let nodes = self.map.nodes().iter();
+        let drained =
+            nodes.filter(|it| matches!(it.1.standing, NodeState::Drained | NodeState::Retiring));
+        let says_so =
+            |it: &&Sighting| it.presence.is_some_and(|it| it.willingness == Willingness::Unwilling);
+        let neighbours = self.liveness_snapshot.iter().filter(says_so).map(|it| it.node);
+        drained.map(|(&node, _)| node).chain(neighbours).collect()
+    }
 }
 
 impl PartialEq for Facts {
@@ -56,8 +70,15 @@ impl View {
         let is_room_short = facts.liveness_snapshot.iter().any(|it| {
             !it.refused_accounts.is_empty() || it.presence.is_some_and(|it| it.is_disk_full)
         });
-        let mut view =
-            View { disk, facts, shut_out, is_room_short, presences: FxHashMap::default() };
+        let unwilling = facts.unwilling();
+        let mut view = View {
+            disk,
+            facts,
+            shut_out,
+            is_room_short,
+            unwilling,
+            presences: FxHashMap::default(),
+        };
         let presences =
             view.facts.liveness_snapshot.iter().filter_map(|&Sighting { node, .. }| {
                 let record = view.map().node(node)?;
@@ -114,11 +135,19 @@ impl View {
         self.facts.liveness_snapshot.symptom()
     }
 
-    /// Whether `node` is known to be giving up all its leaderships.
-    pub fn is_unwilling(&self, node: NodeId) -> bool {
-        let presence = self.facts.liveness_snapshot.get(node).and_then(|it| it.presence);
-        presence.is_some_and(|it| it.willingness == Willingness::Unwilling)
-            || self.map().node(node).is_some_and(|it| it.standing != NodeState::Active)
+    /// The nodes that are known to be giving up all their leaderships.
+    pub fn unwilling(&self) -> &BTreeSet<NodeId> {
+        &self.unwilling
+    }
+
+    /// The nodes that hold `group`, the likeliest leader first. One may come twice.
+    pub fn likely_leaders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        let assignment = self.assignment(group);
+        [false, true].into_iter().flat_map(move |is_unwilling| {
+            let all =
+                assignment.into_iter().flat_map(|it| it.interim_leaders().chain(it.replicas()));
+            all.map(ReplicaId::node).filter(move |it| self.unwilling.contains(it) == is_unwilling)
+        })
     }
 
     /// What this node takes the time to be. Every deadline is set and judged by it.

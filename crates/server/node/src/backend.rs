@@ -73,7 +73,9 @@ impl Backend for Front {
         let assignment = view.as_ref().and_then(|view| view.assignment(group));
         let holders = assignment.into_iter().flat_map(Assignment::replicas).map(ReplicaId::node);
         let mut holders: Vec<_> = holders.filter(|&node| node != self.0.settings.id).collect();
-        holders.sort_by_key(|&node| view.as_ref().is_some_and(|view| view.is_unwilling(node)));
+        holders.sort_by_key(|&node| {
+            view.as_ref().is_some_and(|view| view.unwilling().contains(&node))
+        });
         holders
     }
 

@@ -8,6 +8,7 @@ use crate::{
 };
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
+use quillmark_replica::Role;
 use quillmark_transactions::{Event as Managed, Manager, Token};
 use quillmark_wiring::transactions::{ManagerIo, take_turn};
 use std::{mem, time::Duration};
@@ -82,7 +83,10 @@ impl Simulation {
         };
         *is_redirected &= hint.is_none();
         let (group, packet) = (*group, Packet::Step(id, *group, Box::new(step.clone())));
-        let to = hint.unwrap_or_else(|| self.guess_leader(group));
+        // Outside storms a node does not look elsewhere for a group that it leads.
+        let leads = self.status(node, group).is_some_and(|it| it.role == Role::Leader);
+        let own = (leads && !self.is_raging()).then_some(node);
+        let to = hint.or(own).unwrap_or_else(|| self.guess_leader(group));
         self.carry(node, to, packet);
         if hint.is_none() {
             let silence = self.rng.within(100 * MILLISECOND..400 * MILLISECOND);

@@ -102,8 +102,7 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
     let view = node.view.load_full()?;
     let map = view.map();
     let members = map.nodes().iter().filter(|(_, record)| record.standing != NodeState::Retired);
-    let unwilling =
-        members.clone().map(|(&id, _)| id).filter(|&id| view.is_unwilling(id)).collect();
+    let unwilling = view.unwilling().iter().copied().collect();
     let nodes = members
         .filter_map(|(&id, _)| Some(proto::Node { id, client_address: node.client_address(id)? }))
         .collect();

@@ -4,7 +4,7 @@ use super::{Mail, frames::Asked, links::Links, outbox::Outbox};
 use crate::{Node, path::Waiter};
 use prost::Message;
 use quillmark_coordinator::{Health, View};
-use quillmark_model::{GroupId, Moment, NodeId, ReplicaId, World};
+use quillmark_model::{GroupId, Moment, NodeId, World};
 use quillmark_priority::Priority;
 use quillmark_proto::{Refusal, Reply, Request};
 use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Token};
@@ -163,8 +163,7 @@ impl Routes for Known<'_> {
     }
 
     fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
-        let assignment = self.0.assignment(group).into_iter();
-        assignment.flat_map(|it| it.interim_leaders().chain(it.replicas())).map(ReplicaId::node)
+        self.0.likely_leaders(group)
     }
 
     fn is_down(&self, node: NodeId) -> bool {
