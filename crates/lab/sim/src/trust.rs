@@ -6,7 +6,7 @@ use crate::{
     world::{Event, Fault},
 };
 use quillmark_coordinator::Event as Control;
-use quillmark_model::NodeId;
+use quillmark_model::{Disk, NodeId};
 
 impl Simulation {
     /// Every node loses its power, and `late` may stay away. The word reaches the others at any moment.
@@ -48,7 +48,11 @@ impl Simulation {
             trace!(self, "node {node} is trusted");
             let is_waiting = !self.speaks_everywhere(node);
             self.counts.add("trust: a waiting node trusted", u64::from(is_waiting));
-            self.oracle.restarts.trust(node);
+            if let Some(view) = &self.process(node).view {
+                let running = |&node| Some(Disk { node, id: view.running_disk(node)? });
+                let heard = view.map().nodes().keys().filter_map(running).collect();
+                self.oracle.restarts.trust(node, heard);
+            }
         }
         self.tell(node, Control::Trust(boot));
     }

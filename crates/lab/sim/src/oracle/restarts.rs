@@ -5,7 +5,7 @@
 //! 1. It is silent until every other voter has answered this boot, or is destroyed, or has a mark
 //!    whose fence still stood at the start of the boot. A fence that is older than the replica needs no mark.
 //!    A parting does as well, unless the replica has spoken in a boot between that one and this.
-//!    A boot that an operator has trusted needs no particular answer.
+//!    So does an operator's trust in this boot, for a disk that it did not hear at that moment.
 //! 2. It casts no new vote in a term that one of those voters had stored.
 //! 3. It helps elect no log that lacks an entry which was committed before the boot.
 //!
@@ -44,7 +44,8 @@ pub(super) struct Boot {
     parting: Option<(BootId, Vec<Disk>)>,
     /// Whether another disk has been at fault since. It may have forgotten who the members are.
     has_company: bool,
-    is_trusted: bool,
+    /// Once it is trusted, the disks that it heard each time that it got the word.
+    heard_when_trusted: Option<BTreeSet<Disk>>,
     groups: BTreeMap<GroupId, Past>,
 }
 
@@ -66,8 +67,10 @@ impl Restarts {
         self.boots.values_mut().for_each(|boot| boot.has_company |= boot.disk != disk);
     }
 
-    pub(crate) fn trust(&mut self, node: NodeId) {
-        self.boots.entry(node).and_modify(|boot| boot.is_trusted = true);
+    pub(crate) fn trust(&mut self, node: NodeId, heard: BTreeSet<Disk>) {
+        let Some(boot) = self.boots.get_mut(&node) else { return };
+        let each_time = boot.heard_when_trusted.as_ref().map(|earlier| earlier & &heard);
+        boot.heard_when_trusted = each_time.or(Some(heard));
     }
 
     pub(super) fn swap_twins(&mut self, node: NodeId) {
@@ -110,8 +113,8 @@ impl Restarts {
             abstains_through: None,
         };
         let groups = groups.iter().map(|(&id, group)| (id, past(group))).collect();
-        let (id, parting) = (BootId(0), None);
-        let boot = Boot { id, disk, map, marked, parting, has_company, is_trusted: false, groups };
+        let (id, parting, heard_when_trusted) = (BootId(0), None, None);
+        let boot = Boot { id, disk, map, marked, parting, has_company, heard_when_trusted, groups };
         self.boots.insert(disk.node, boot);
     }
 
@@ -169,7 +172,9 @@ impl Restarts {
             own.version() <= map.version() && !listed.any(|it| it == own)
         };
         assert!(
-            boot.has_company || boot.is_trusted || !boot.map.as_ref().is_some_and(has_dropped),
+            boot.has_company
+                || boot.heard_when_trusted.is_some()
+                || !boot.map.as_ref().is_some_and(has_dropped),
             "{own:?} spoke in group {id}, though the map had dropped it before it restarted"
         );
         self.spoken.insert((id, own, boot.id));
@@ -188,7 +193,7 @@ impl Restarts {
                 matches!(state, Some(DiskState::Fenced(it)) if it <= own.version());
             if !(may_be_unknown
                 || came_after_fence
-                || boot.is_trusted
+                || boot.heard_when_trusted.as_ref().is_some_and(|heard| !heard.contains(&disk))
                 || boot.marked.contains(&disk)
                 || parting.is_some_and(|(_, absent)| absent.contains(&disk))
                 || self.destroyed.contains(&disk))
