@@ -1,7 +1,7 @@
 //! Which nodes keep the metadata group.
 
 use crate::{
-    DiskState, REPLICAS,
+    DiskState, NodeState, REPLICAS,
     draft::{Draft, wanted_on},
     quorum::wants_majority,
     zones::Zones,
@@ -77,10 +77,25 @@ impl Draft<'_> {
         candidates.extend(
             others.filter(|&node| self.is_open(node) && wanted_on(metadata, node).is_none()),
         );
+        if let Some(stand_in) = self.stand_in()
+            && candidates.iter().filter(|&&node| self.is_open(node)).count() >= REPLICAS
+        {
+            candidates.retain(|&node| node != stand_in);
+        }
         if candidates.len() < REPLICAS && self.holds_up_a_fence() {
             self.add_last_resorts(&mut candidates);
         }
         candidates
+    }
+
+    /// The drained node that was the last to take one of three seats, as a last resort is. It keeps
+    /// that only until another node can.
+    fn stand_in(&self) -> Option<NodeId> {
+        let mut members = self.map.metadata.wanted.clone();
+        members.sort_unstable_by_key(|id| id.version());
+        let &[_, second, newest] = &members[..] else { return None };
+        let is_drained = self.standing(newest.node()) == Ok(NodeState::Drained);
+        (is_drained && newest.version() > second.version()).then_some(newest.node())
     }
 
     /// Whether the metadata group lists a suspect disk, which cannot be fenced until it has left.

@@ -1,6 +1,7 @@
 //! Who takes a missing node's seat in the metadata group, so that it can be fenced.
 
 use crate::cluster::{Cluster, nodes_of};
+use quillmark_model::DiskId;
 use quillmark_placement::{Change, Command, DiskState};
 
 /// Nodes 1 to 3 keep the metadata group, and each of the others is `drained` or `full`.
@@ -53,6 +54,18 @@ fn a_drained_node_takes_no_seat_if_it_is_down_or_another_can() {
     cluster.run(Command::Suspect(1)).unwrap();
     cluster.settle();
     assert_eq!(nodes_of(cluster.map.metadata()), [2, 3, 5]);
+}
+
+#[test]
+fn a_drained_node_keeps_that_seat_only_until_another_can_take_it() {
+    for heir in [1, 5] {
+        let mut cluster = cluster_with(&[4], &[]);
+        cluster.run(Command::Suspect(1)).unwrap();
+        cluster.settle();
+        cluster.run(cluster.joining_on(heir, DiskId(1))).unwrap();
+        cluster.settle();
+        assert_eq!(nodes_of(cluster.map.metadata()), [2, 3, heir]);
+    }
 }
 
 #[test]
