@@ -147,6 +147,11 @@ impl Map {
         !(self.is_in_cluster(replica.node()) && self.is_current(replica))
     }
 
+    /// Whether `group` is moving off such a replica, and so is short of a copy until it has.
+    pub fn is_under_repair(&self, group: GroupId) -> bool {
+        self.assignment(group).is_some_and(|it| it.leaving.iter().any(|&id| self.needs_repair(id)))
+    }
+
     /// The replica of `group`, wanted or leaving, that belongs on the current disk of `node`.
     pub fn replica_on(&self, group: GroupId, node: NodeId) -> Option<ReplicaId> {
         self.assignment(group)?.replicas().find(|&id| id.node() == node && self.is_current(id))

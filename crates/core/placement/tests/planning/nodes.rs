@@ -286,3 +286,22 @@ fn an_edit_goes_through_the_remembered_commands_once_however_many_it_adds() {
     cluster.conditions.now += std::time::Duration::from_secs(3601);
     assert!(cluster.run_all(&pauses(70_000..70_500)).iter().all(Result::is_ok));
 }
+
+#[test]
+fn only_groups_that_are_leaving_a_lost_disk_are_under_repair() {
+    let causes: [(fn(&Cluster) -> Command, bool); 3] = [
+        (|_| Command::GiveUp(5), true),
+        (|cluster| cluster.joining(5), true),
+        (|_| Change::Retire(5).into(), false),
+    ];
+    for (cause, is_repair) in causes {
+        let mut cluster = Cluster::new(6, 60, 3);
+        cluster.run(cause(&cluster)).unwrap();
+        while cluster.step() {}
+        let is_moving = |group| cluster.map.assignment(group).unwrap().moving.is_some();
+        assert!((0..60).any(is_moving));
+        assert!((0..60).all(|it| cluster.map.is_under_repair(it) == (is_repair && is_moving(it))));
+        cluster.settle();
+        assert!(!(0..60).any(|group| cluster.map.is_under_repair(group)));
+    }
+}

@@ -40,7 +40,7 @@ pub(super) async fn send(
     let (stamp, is_urgent, mut through) = (node.stamp(), order.is_urgent, order.after);
     stream.send(frame::encode(&Opening::Entries { stamp, is_urgent })).await?;
     while let Some((last, append)) = next {
-        node.snapshots.sending.of(is_urgent).spend(append.cost()).await;
+        node.snapshots.sending.of(node, group, is_urgent).spend(append.cost()).await;
         check()?;
         stream.send(frame::encode(&append)).await?;
         node.metrics.spool_sent_bytes.add(append.cost() as u64);

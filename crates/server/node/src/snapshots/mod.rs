@@ -32,6 +32,8 @@ use tokio::{runtime::Handle, task::block_in_place};
 const SENT_BYTES_PER_SECOND: f64 = 160_000_000.0;
 /// These are written to the disk that the log syncs on.
 const RECEIVED_BYTES_PER_SECOND: f64 = 160_000_000.0;
+/// At this share four receivers still restore a full node in half an hour.
+const MIN_REPAIR_SHARE: f64 = 0.5;
 /// Entries are logged, applied and compacted, where a snapshot is written once. This makes up for
 /// three minutes at full load in about one. The governor has no say, since a steady pace harms less.
 const CAUGHT_UP_BYTES_PER_SECOND: f64 = 28_000_000.0;
@@ -81,18 +83,21 @@ impl Snapshots {
         }
     }
 
-    /// Sets the fraction of their bandwidth that transfers which are not urgent may have, and that
-    /// of backups and scrubbing.
+    /// Sets the fraction of their bandwidth that ordinary transfers may have, and that
+    /// of repairs, backups and scrubbing.
     pub(crate) fn set_shares(&self, transfers: f64, others: f64) {
         for pacer in [&self.sending.ordinary, &self.receiving.ordinary] {
             pacer.set_share(transfers);
+        }
+        for pacer in [&self.sending.repairs, &self.receiving.repairs] {
+            pacer.set_share(others.max(MIN_REPAIR_SHARE));
         }
         for pacer in [&self.archiving, &self.scrubbing] {
             pacer.set_share(others);
         }
     }
 
-    /// Whether transfers that are not urgent have run since this was last asked.
+    /// Whether ordinary transfers have run since this was last asked.
     pub(crate) fn were_active(&self) -> bool {
         self.sending.ordinary.was_used() | self.receiving.ordinary.was_used()
     }

@@ -1,7 +1,9 @@
 //! Holds transfers to a bandwidth.
 
 use super::STRIDE_BYTES;
+use crate::Node;
 use parking_lot::Mutex;
+use quillmark_model::GroupId;
 use std::{mem, time::Duration};
 use tokio::time::Instant;
 
@@ -12,6 +14,9 @@ const URGENT_BYTES_PER_SECOND: f64 = 200_000_000.0;
 
 pub(super) struct Pacers {
     pub(super) ordinary: Pacer,
+    /// A group that has lost a copy is one failure from stopping. So these have no slow start, and
+    /// give way only to quiet requests that are missing their target.
+    pub(super) repairs: Pacer,
     pub(super) urgent: Pacer,
 }
 
@@ -19,12 +24,17 @@ impl Pacers {
     pub(super) fn new(bytes_per_second: f64) -> Pacers {
         Pacers {
             ordinary: Pacer::new(bytes_per_second, BYTES_PER_SNAPSHOT),
+            repairs: Pacer::new(bytes_per_second, BYTES_PER_SNAPSHOT),
             urgent: Pacer::new(URGENT_BYTES_PER_SECOND, BYTES_PER_SNAPSHOT / 4),
         }
     }
 
-    pub(super) fn of(&self, is_urgent: bool) -> &Pacer {
-        if is_urgent { &self.urgent } else { &self.ordinary }
+    pub(super) fn of(&self, node: &Node, group: GroupId, is_urgent: bool) -> &Pacer {
+        match &*node.view.load() {
+            _ if is_urgent => &self.urgent,
+            Some(view) if view.map().is_under_repair(group) => &self.repairs,
+            _ => &self.ordinary,
+        }
     }
 }
 

@@ -66,7 +66,7 @@ async fn receive_snapshot(
     if may_fill_disk && is_excluded {
         return Err(io::Error::other("it did not fit before"));
     }
-    let pacer = node.snapshots.receiving.of(header.is_urgent);
+    let pacer = node.snapshots.receiving.of(node, header.group, header.is_urgent);
     pacer.begin().await;
     let claim = Claim::new(node, &header, is_resuming)?;
     let mut is_resumed = false;

@@ -128,7 +128,7 @@ impl Sending {
         let applied = &self.reader.applied().clone();
         check_copy(node, group, order, applied)?;
         let mut stream = lane.take_stream(node).await?;
-        let pacer = node.snapshots.sending.of(order.is_urgent);
+        let pacer = node.snapshots.sending.of(node, group, order.is_urgent);
         pacer.begin().await;
         let surplus = confirmation::surplus(node, group);
         let header = Header { surplus, ..Header::new(node, group, order, applied.clone()) };

@@ -64,7 +64,8 @@ async fn measure_if_smaller(
     mut received: Received,
     stream: &mut Bulk,
 ) -> io::Result<Option<usize>> {
-    let (pacer, mut own_bytes) = (node.snapshots.receiving.of(header.is_urgent), 0);
+    let (pacer, mut own_bytes) =
+        (node.snapshots.receiving.of(node, header.group, header.is_urgent), 0);
     loop {
         while own_bytes / 8 * 7 < received.bytes {
             let read = block_in_place(|| own.next_chunk(CHUNK_BYTES));
