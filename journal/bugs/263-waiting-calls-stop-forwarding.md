@@ -1,6 +1,6 @@
 # 263. Calls that waited for stopped groups made a node refuse to forward for sound ones
 
-**Status:** fixed for calls that only wait, and open for [a caller that goes on sending](#review).
+**Status:** fixed, in two steps: for calls that only wait, and then for [a caller that goes on sending](#shares-by-group-and-by-holders).
 
 **Found by:** a tester of the clients. It is the gateway's twin of [bug 105](105-stranded-entries.md).
 
@@ -47,4 +47,14 @@ The leader served all 40 each time. With as many calls a second, but deadlines o
 A caller on a connection of its own got no `BUSY` in those five runs, but between 1 and 23 of its 40 writes had no answer within 10 s.
 The machine had over five times as much work as cores, which slows every attempt. On an idle one it may take many more calls a second, which was not tried. Streams of larger writes brought few such refusals or none.
 
-No fix has been tried. `known-issues/plain/stream_fills_the_brief_search.py` is the expected failure.
+## Shares by group and by holders
+
+Thousands of groups may stop, but they stop by their sets of nodes, of which there are few. So both a group and its set of holders have a share (`gateway/src/requests/fates.rs`).
+
+- In the room for brief searches, a set may hold no more than is still free, and a group half as much. With k sets stopped, about one part in k + 1 stays free, and no node need know which they are.
+- After its sixth attempt a call takes turns: 16 at once for a group, and 64 for a set. Before, 3,000 waiting calls each tried every 50 ms, over one connection of 1,024 streams to each node, which is the likely cause of other callers' timeouts.
+
+With the case above, 19 and 4 of 40 writes got `BUSY` before, with the nodes paused and killed. None did afterwards. That is one run of each. The last two tests in `gateway/tests/port/waiting.rs` fail without the shares.
+
+A sound group is still refused if many other groups on the very same nodes have stopped and fill their share, as while those nodes wait for a disk that only some of the groups list.
+Forwarding over the peer links would remove both rooms, and was not built. It would have a plain gRPC caller retry through a long election by itself, which today it need not.

@@ -3,19 +3,38 @@
 //! A thread runs its tasks in turn, and a call needs many turns. If every call of a flood were among
 //! them, each round would take so long that those which had been let in ran out of time. So only a few
 //! of a connection's new calls join each round. The others wait here, and are busy if that takes long.
+//!
+//! Even that refusal takes a task, and the reading of the request. So once the node has many calls
+//! waiting, a connection that has some is refused further ones as they arrive, unread.
 
-use crate::shared::{claim::Claim, pool::Lease};
+use crate::shared::{Shared, claim::Claim, pool::Lease};
+use quillmark_proto::Refusal;
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{sync::Semaphore, task::yield_now};
+use tonic::Status;
 
 const CALLS_PER_ROUND: usize = 16;
+/// One core works off so many in about a quarter of a second.
+const MAX_WAITING: usize = 4_096;
 /// About what a call takes while it waits.
 const WAITING_BYTES: usize = 2 << 10;
 
+/// Counts waiting calls, each of which holds a clone.
+#[derive(Clone, Default)]
+pub(crate) struct Waiting(Arc<()>);
+
+impl Waiting {
+    fn count(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
 pub(crate) struct Backlog {
+    shared: Arc<Shared>,
+    waiting: Waiting,
     places: Arc<Semaphore>,
     memory: Arc<Lease>,
 }
@@ -25,8 +44,19 @@ pub(crate) struct Backlog {
 pub(crate) struct Waited(Duration);
 
 impl Backlog {
-    pub(crate) fn new(memory: Arc<Lease>) -> Backlog {
-        Backlog { places: Arc::new(Semaphore::new(CALLS_PER_ROUND)), memory }
+    pub(crate) fn new(shared: Arc<Shared>, memory: Arc<Lease>) -> Backlog {
+        let places = Arc::new(Semaphore::new(CALLS_PER_ROUND));
+        Backlog { shared, waiting: Waiting::default(), places, memory }
+    }
+
+    /// Whether a call that arrives now has no room to wait.
+    pub(crate) fn is_full(&self) -> bool {
+        self.waiting.count() >= CALLS_PER_ROUND && self.shared.waiting.count() >= MAX_WAITING
+    }
+
+    /// The answer to such a call.
+    pub(crate) fn refuse(&self) -> Status {
+        self.shared.refuse(Refusal::busy(0))
     }
 
     /// Takes a call as it arrives, and ends when that may begin.
@@ -34,10 +64,11 @@ impl Backlog {
         let place = self.places.clone().try_acquire_owned().map_err(|_| {
             let claim = Claim::on(self.memory.clone());
             claim.set(WAITING_BYTES);
-            (self.places.clone(), Instant::now(), claim)
+            let held = (claim, self.waiting.clone(), self.shared.waiting.clone());
+            (self.places.clone(), Instant::now(), held)
         });
         async move {
-            let Err((places, arrived, _claim)) = &place else { return Waited::default() };
+            let Err((places, arrived, _held)) = &place else { return Waited::default() };
             let _place = places.acquire().await;
             // Or the next call would find the place free, in this very round.
             yield_now().await;

@@ -4,7 +4,8 @@
 //! frames could not be [both joined and held back](super::inflow).
 
 use crate::connection::{
-    Failure, STREAMS_PER_CONNECTION,
+    EXECUTE_PATH, Failure, STREAMS_PER_CONNECTION,
+    backlog::Backlog,
     inflow::{self, Gatherer},
     roll_call::RollCall,
     seat::Seat,
@@ -47,6 +48,7 @@ impl Http2 {
     pub(super) async fn serve<F>(
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
+        backlog: &Backlog,
         call: impl Fn(Request) -> F,
         stop: impl Future<Output = ()>,
     ) -> Result<(), Failure>
@@ -79,9 +81,14 @@ impl Http2 {
                 }
                 () = &mut silence => return Err("it did not answer a PING".into()),
             };
-            let Some((request, reply)) = accepted.transpose()? else { return Ok(()) };
+            let Some((request, mut reply)) = accepted.transpose()? else { return Ok(()) };
             let (head, body) = request.into_parts();
             let (body, gatherer) = inflow::split(body);
+            // An answer before the end of its request would reset the stream.
+            if head.uri.path() == EXECUTE_PATH && backlog.is_full() && gatherer.has_all() {
+                _ = reply.send_response(backlog.refuse().into_http(), true);
+                continue;
+            }
             let response = call(Request::from_parts(head, Body::new(body)));
             self.seat.detach(answer(gatherer, response, reply));
         }

@@ -91,6 +91,13 @@ fn join(chunks: &mut VecDeque<Bytes>, joined: &mut Vec<u8>, chunk: Bytes) {
 }
 
 impl Gatherer {
+    /// Whether all of the body has come.
+    pub(super) fn has_all(&self) -> bool {
+        let mut shared = self.0.lock();
+        shared.gather();
+        shared.end.is_some()
+    }
+
     /// Takes what has come, and has the task woken when there is more.
     pub(super) fn gather(&self, context: &Context<'_>) {
         let mut shared = self.0.lock();

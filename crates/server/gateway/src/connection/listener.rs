@@ -198,7 +198,8 @@ impl Server {
             (self.lobby.enter(caller.address.ip()), self.places.of(&caller, evicted.clone()));
         let memory = Arc::new(self.shared.calls.lease(caller.owner(), &evicted));
         let stream = caller.roll_call.attend(stream, descriptor, opened, caller.round_trip);
-        let (used, backlog) = (AtomicBool::new(false), Backlog::new(memory.clone()));
+        let (used, backlog) =
+            (AtomicBool::new(false), Backlog::new(self.shared.clone(), memory.clone()));
         let call = |mut request: Request| {
             used.store(true, Relaxed);
             let arrived_unix_micros = caller.roll_call.last_arrival((self.clock)());
@@ -248,7 +249,7 @@ impl Server {
                 () = &mut stop => return Ok(()),
             };
             match is_http2 {
-                true => http2.serve(stream, call, stop).await,
+                true => http2.serve(stream, &backlog, call, stop).await,
                 false => http1::serve(stream, self.stall_timeout, call, stop).await,
             }
         });

@@ -20,7 +20,7 @@ use quillmark_proto::{
 };
 use std::{
     iter, slice,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 use tokio::{
@@ -95,12 +95,12 @@ struct Call<'a, B> {
 
 impl<B: Backend> Call<'_, B> {
     async fn find_leader(&self, is_relay: bool) -> Reply {
-        let room = self.ledger.search_room.enter(self.caller.owner(), self.outline.weight().charge);
-        let Some((search, _lease)) = room else {
+        let (charge, placed) = (self.outline.weight().charge, || (self.group(), self.holders()));
+        let Some(place) = self.ledger.search_room.enter(self.caller.owner(), charge, placed) else {
             // Calls stuck on other groups must not keep this one from a leader that is right here.
             return cut_short(self.try_here().await);
         };
-        match search {
+        match place.search {
             _ if is_relay => self.relay().await,
             Search::UntilDeadline => self.persist(RedirectPolicy::new(&self.request)).await,
             Search::Brief => cut_short(self.persist(RedirectPolicy::brief(&self.request)).await),
@@ -136,6 +136,8 @@ impl<B: Backend> Call<'_, B> {
         let relay_at = Instant::now() + RELAY_AFTER;
         let mut reply = self.try_here().await;
         let (mut last, mut guesses, mut relays, mut is_relayed) = (0, 0, 0, false);
+        let fate = LazyLock::new(|| self.ledger.search_room.queue(self.group(), self.holders()));
+        let mut turn = None;
         loop {
             let (node, after) = match redirect_policy.next(reply, self.time_left()) {
                 Step::Answer(reply) => return reply,
@@ -143,6 +145,15 @@ impl<B: Backend> Call<'_, B> {
             };
             if !after.is_zero() {
                 sleep(after).await;
+            }
+            // A turn lasts through the pause that follows it, which bounds the rate of attempts too.
+            drop(turn.take());
+            if let Some(time) = redirect_policy.time_to_queue(self.time_left()) {
+                turn = timeout(time, fate.turn()).await.ok();
+                if turn.is_none() {
+                    reply = Refusal::not_leader(node).into();
+                    continue;
+                }
             }
             // Every other attempt that has no hint to go by.
             is_relayed = node == 0 && !is_relayed && Instant::now() >= relay_at;

@@ -2,6 +2,7 @@
 
 pub(crate) mod deadline;
 pub(crate) mod execute;
+mod fates;
 pub(crate) mod ingress;
 pub(crate) mod outline;
 pub(crate) mod pipeline;

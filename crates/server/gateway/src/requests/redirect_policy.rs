@@ -51,6 +51,11 @@ impl RedirectPolicy {
         self.repeatable.then_some(self.patience)
     }
 
+    /// If the next attempt is beyond a brief search, how much of `time_left` it may wait for its turn.
+    pub(crate) fn time_to_queue(&self, time_left: Duration) -> Option<Duration> {
+        (self.attempts >= BRIEF_ATTEMPTS).then(|| time_left.saturating_sub(MAX_PAUSE * 2))
+    }
+
     /// Notes that an attempt has taken this long.
     pub(crate) fn took(&mut self, time: Duration) {
         if time >= self.patience {

@@ -5,7 +5,7 @@ pub(crate) mod pool;
 mod tally;
 pub(crate) mod unsent;
 
-use crate::{Options, admission::Admission};
+use crate::{Options, admission::Admission, connection::backlog::Waiting};
 use parking_lot::Mutex;
 use pool::Pool;
 use quillmark_proto::{Refusal, refusal::Reason};
@@ -29,6 +29,8 @@ pub(crate) struct Shared {
     pub(crate) unsent: Unsent,
     /// Bytes, with a lease for each connection.
     pub(crate) calls: Arc<Pool>,
+    /// The `Execute` calls in the backlogs of all connections.
+    pub(crate) waiting: Waiting,
     /// How much a client may send on a stream before the node reads it.
     pub(crate) stream_window: usize,
 }
@@ -52,6 +54,7 @@ impl Shared {
         let window = (options.call_bytes / WINDOWS).clamp(MIN_STREAM_WINDOW, MAX_STREAM_WINDOW);
         Arc::new(Shared {
             calls,
+            waiting: Waiting::default(),
             stream_window: window as usize,
             admission,
             tally: Tally::new(&telemetry),

@@ -63,6 +63,11 @@ impl Pool {
         self.root.lock().held
     }
 
+    /// What anyone may still take.
+    pub(crate) fn free(&self) -> u64 {
+        self.ample.saturating_sub(self.held())
+    }
+
     /// An empty lease. When `evicted` is cancelled, its owner must let go of all that it covers.
     pub(crate) fn lease(self: &Arc<Pool>, owner: Owner, evicted: &CancellationToken) -> Lease {
         self.weighted_lease(owner, 1, evicted)

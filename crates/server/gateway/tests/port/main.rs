@@ -6,6 +6,7 @@ mod congested;
 mod cross_site;
 mod crowds;
 mod execute;
+mod floods;
 mod framing;
 mod greed;
 mod harness;

@@ -5,7 +5,8 @@ use crate::{
     harness::*,
 };
 use quillmark_gateway::{Credits, Options, Ticket};
-use quillmark_proto::{Refusal, Reply, refusal::Reason::Busy};
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason::Busy};
+use std::iter;
 use tokio::task::JoinHandle;
 use tonic::{Status, transport::Channel};
 
@@ -17,6 +18,8 @@ type OpenCall = (JoinHandle<Result<Reply, Status>>, Ticket);
 struct Nodes {
     first: Port,
     leader: Port,
+    /// The accounts of the next calls.
+    accounts: Box<dyn Iterator<Item = u64>>,
 }
 
 impl Nodes {
@@ -26,12 +29,13 @@ impl Nodes {
         let first = Port::with(Options { credits, ..Options::default() }).await;
         let leader = Port::open().await;
         *first.node.peers.lock() = vec![first.address, leader.address];
-        Nodes { first, leader }
+        Nodes { first, leader, accounts: Box::new(iter::repeat(0)) }
     }
 
     /// Makes a call whose first `attempts` find no leader. `None` if it is refused as busy.
     async fn reach_leader(&mut self, channel: &Channel, mut attempts: usize) -> Option<OpenCall> {
-        let mut call = execute(channel.clone(), patient());
+        let account = self.accounts.next().unwrap().to_string().into();
+        let mut call = execute(channel.clone(), Request { account, ..patient() });
         loop {
             tokio::select! {
                 (_, ticket) = self.first.take() => {
@@ -89,4 +93,24 @@ async fn a_caller_that_takes_all_it_can_leaves_another_room_to_wait_for_an_elect
         finish(Some(call)).await;
     }
     finish(nodes.reach_leader(&heavy, ELECTION).await).await;
+}
+
+#[tokio::test]
+async fn calls_for_a_silent_group_leave_their_own_connection_room_for_another_group() {
+    let mut nodes = Nodes::open().await;
+    let channel = nodes.first.channel();
+    let _stuck = nodes.fill(0, |_| channel.clone()).await;
+    nodes.accounts = Box::new(1..);
+    finish(nodes.reach_leader(&channel, 0).await).await;
+}
+
+#[tokio::test]
+async fn calls_for_any_number_of_groups_on_silent_nodes_leave_room_for_groups_elsewhere() {
+    let mut nodes = Nodes::open().await;
+    nodes.accounts = Box::new(1..);
+    let channel = nodes.first.channel();
+    *nodes.first.node.holders.lock() = vec![2, 4, 5];
+    let _stuck = nodes.fill(0, |_| channel.clone()).await;
+    *nodes.first.node.holders.lock() = vec![2, 3];
+    finish(nodes.reach_leader(&channel, 0).await).await;
 }
