@@ -1,6 +1,6 @@
 # 107. After all clocks have jumped ahead, writes are refused when the true time gets there
 
-**Status:** fixed for jumps of under a minute, as far as memory allows. For longer ones it is open, and no complete fix is possible.
+**Status:** fixed. Jumps of under a minute cost nothing, as far as memory allows. After longer ones a write runs under [a fresh id](../105-fresh-ids.md). A caller that keeps its own id is still refused, as the argument below says that it must be.
 
 **Found by** the review of commit 7c70588, as a suspect. A developer then reproduced it.
 
@@ -52,7 +52,7 @@ Since the fix of [bug 54](54-wrong-clock.md) a jump of a minority of the nodes' 
 `packing_changes_no_answer_through_any_jumps` resends writes through random jumps, to a copy that keeps its index and to one that rebuilds it for each entry.
 On real nodes of 256 MiB, with deadlines of 30 s and a jump of a day for 30 s, a hot group took 27,000 writes a second as soon as the clocks were right, where 670c927 stayed at 1,900.
 That load fills the share with no jump too, so it then got `BUSY` in spells.
-`they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` is expected to fail.
+`they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` was an expected failure until groups issued ids.
 
 ## Cost
 

@@ -160,7 +160,9 @@ class AsyncClient(Calls):
             if refusal.reason == refusal.TOO_OLD:
                 raise errors.TooOld(refusal.message)
             is_early = time.monotonic() < call.last_chance
-            if refusal.reason == refusal.EXPIRED and is_early and not may_have_run:
+            if refusal.fresh_id and not may_have_run:
+                request.request_id = refusal.fresh_id
+            elif refusal.reason == refusal.EXPIRED and is_early and not may_have_run:
                 raise errors.NotRun(
                     "the cluster says that the deadline has passed, though"
                     f" {call.end - time.monotonic():.1f} s are left by this machine's clock:"

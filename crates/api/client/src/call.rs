@@ -50,6 +50,8 @@ pub(crate) struct Call {
     /// The caller's own, for the answer.
     tag: u64,
     writes: bool,
+    /// Whether this client chose the id, and so knows of every copy that has it.
+    has_chosen_id: bool,
     callback: Box<dyn FnOnce(Reply) + Send>,
     permit: OwnedSemaphorePermit,
     began: Instant,
@@ -75,6 +77,7 @@ pub(crate) struct Call {
 impl Call {
     pub(crate) fn new(
         request: Request,
+        has_chosen_id: bool,
         group: u64,
         time_left: Duration,
         permit: OwnedSemaphorePermit,
@@ -85,6 +88,7 @@ impl Call {
             tag: request.tag,
             writes: request.writes(),
             untagged: wire::encode_untagged(request),
+            has_chosen_id,
             callback,
             permit,
             began,
@@ -117,6 +121,15 @@ impl Call {
     /// Notes that one copy had no effect and never will.
     pub(crate) fn rule_out_copy(&mut self) {
         self.copies_in_doubt = self.copies_in_doubt.saturating_sub(1);
+    }
+
+    /// Goes on under the id that `refusal` offers, if there is one and no copy can have run.
+    pub(crate) fn take_fresh_id(&mut self, refusal: &Refusal) -> bool {
+        let may = self.has_chosen_id && !refusal.fresh_id.is_empty() && !self.may_have_written();
+        if may {
+            self.untagged = wire::with_id(self.untagged.clone(), refusal.fresh_id.clone());
+        }
+        may
     }
 
     pub(crate) fn note_overdue(&mut self, is_forgotten: bool) {

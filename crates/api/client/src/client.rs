@@ -241,7 +241,8 @@ impl Client {
         };
         let now = self.options.clock.0();
         let time_left = self.settle_deadline(&mut request, now);
-        if request.request_id.is_empty() && request.writes() {
+        let chooses_id = request.request_id.is_empty() && request.writes();
+        if chooses_id {
             request.request_id = rand::random::<[u8; limits::ID_BYTES]>().to_vec().into();
         }
         // Checked here as well, since an oversized request would break a stream that others share.
@@ -253,8 +254,8 @@ impl Client {
         }
         let group = self.map.load().group_of(&request.account);
         let lane = &self.lanes[(group % self.lanes.len() as u64) as usize];
-        if let Err(unsent) = lane.send(Call::new(request, group, time_left, permit, Box::new(done)))
-        {
+        let call = Call::new(request, chooses_id, group, time_left, permit, Box::new(done));
+        if let Err(unsent) = lane.send(call) {
             unsent.0.give_up();
         }
     }

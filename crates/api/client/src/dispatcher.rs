@@ -145,6 +145,10 @@ impl Dispatcher {
                 let pause = call.next_backoff(now);
                 self.pause(id, call, Route::After(node), pause, now);
             }
+            Reason::Expired if call.take_fresh_id(&why) => {
+                let pause = call.next_backoff(now);
+                self.pause(id, call, Route::Leader, pause, now);
+            }
             Reason::Busy | Reason::Expired | Reason::Invalid | Reason::Denied | Reason::TooOld => {
                 call.refuse(why)
             }

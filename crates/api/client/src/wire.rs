@@ -20,6 +20,12 @@ pub(crate) fn encode_untagged(request: Request) -> Bytes {
     Request { tag: 0, ..request }.encode_to_vec().into()
 }
 
+/// The same under another id.
+pub(crate) fn with_id(untagged: Bytes, request_id: Bytes) -> Bytes {
+    let request = Request::decode(untagged).expect("it was encoded here");
+    encode_untagged(Request { request_id, ..request })
+}
+
 /// One copy of a request.
 #[derive(Debug)]
 pub(crate) struct Tagged {

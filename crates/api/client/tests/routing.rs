@@ -201,6 +201,28 @@ async fn no_refusal_is_reported_while_an_earlier_copy_may_have_run() {
 }
 
 #[tokio::test]
+async fn a_fresh_id_is_taken_only_if_no_copy_under_the_old_one_can_have_run() {
+    let offer = || Act::Refuse(Refusal::forgotten(&[7; 16]));
+    let (nodes, seen) = cluster(move |_, earlier| if earlier == 1 { Act::Commit } else { offer() });
+    let client = nodes.client(patient()).await;
+    assert_eq!(write(&client).await, Ok(1));
+    let [first, second] = [0, 1].map(|it| Request { tag: 0, ..seen.0.lock()[it].1.clone() });
+    assert_eq!(second, Request { request_id: vec![7; 16].into(), ..first.clone() });
+
+    // The caller may have sent an id of its own before.
+    let (sender, reply) = oneshot::channel();
+    client.submit(first, |it| sender.send(it).unwrap());
+    assert_eq!(reply.await.unwrap().refusal(), Some(&Refusal::forgotten(&[7; 16])));
+
+    let (nodes, seen) =
+        cluster(
+            move |_, earlier| if earlier == 0 { refuse(Reason::OutcomeUnknown) } else { offer() },
+        );
+    assert_eq!(write(&nodes.client(patient()).await).await, Err(Error::OutcomeUnknown));
+    seen.assert_identical_copies();
+}
+
+#[tokio::test]
 async fn a_node_that_was_never_reached_leaves_no_doubt() {
     let (cluster, _) = cluster(|_, _| refuse(Reason::Expired));
     cluster.place([5, 2, 3]);

@@ -6,6 +6,9 @@ use tonic::{Code, Status, metadata::MetadataValue};
 /// The trailer that marks a gRPC error as a refusal, and names its reason.
 pub const REFUSAL_TRAILER: &str = "quillmark-refusal";
 
+/// The trailer for [`Refusal::fresh_id`].
+const FRESH_ID_TRAILER: &str = "quillmark-fresh-id-bin";
+
 const SUPERSEDED: &str = "its group has seen the restore epoch ";
 const HELD: &str = "it conflicts with a transaction that is not yet decided";
 const OUTRANKED: &str = "it gave way to a transaction with an earlier deadline";
@@ -42,6 +45,13 @@ impl Refusal {
     /// The reverse of [`Refusal::held`].
     pub fn is_outranked(&self) -> bool {
         self.message == OUTRANKED
+    }
+
+    /// For a write that cannot be told from those that its group has forgotten, but could under `fresh_id`.
+    pub fn forgotten(fresh_id: &[u8]) -> Refusal {
+        let message =
+            "the clocks once ran ahead, so its group has forgotten the ids with this deadline";
+        Refusal { fresh_id: fresh_id.to_vec().into(), ..Refusal::new(Reason::Expired, message) }
     }
 
     /// For a write whose restore epoch is below `greatest`, which its group has seen.
@@ -110,6 +120,10 @@ impl From<Refusal> for Status {
         let message = if refusal.message.is_empty() { name } else { &refusal.message };
         let mut status = Status::new(code, message);
         status.metadata_mut().insert(REFUSAL_TRAILER, MetadataValue::from_static(name));
+        if !refusal.fresh_id.is_empty() {
+            let id = MetadataValue::from_bytes(&refusal.fresh_id);
+            status.metadata_mut().insert_bin(FRESH_ID_TRAILER, id);
+        }
         status
     }
 }

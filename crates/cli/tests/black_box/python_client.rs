@@ -269,6 +269,11 @@ async fn an_idle_client_outlives_every_address_that_it_first_knew() {
 }
 
 #[tokio::test]
+async fn a_fresh_id_is_taken_unless_the_write_may_have_run() {
+    run(&mut python("clients/python/tests/fresh_id.py")).await.succeeds();
+}
+
+#[tokio::test]
 async fn calls_that_queue_behind_a_window_are_done_or_busy() {
     run(&mut python("clients/python/tests/queue_behind_a_window.py")).await.succeeds();
 }

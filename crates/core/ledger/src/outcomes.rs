@@ -2,13 +2,14 @@
 //!
 //! An outcome is kept at least until an entry's timestamp passes its deadline. Once it is forgotten,
 //! every request with that deadline is refused, so a wrong clock can cost a refusal but never a
-//! second run.
+//! second run. The refusal offers a fresh id, under which a write that is new can run all the same.
 //!
 //! A quiet group's few outcomes ride in its summary. A busy group spills each entry's outcomes into
 //! one record, and finds them again through an index in memory.
 
 mod directory;
 mod distant;
+mod epoch;
 mod forgotten;
 mod index;
 mod list;
@@ -187,7 +188,7 @@ impl Outcomes {
             let stored = overlay.get(&key).and_then(|value| decode(&key, &value));
             overlay.demand(RECORD, stored).map_or(Some(Recall::Forgotten), |it| find(&it.1))
         };
-        let unseen = || match self.forgotten.contains(write.deadline) {
+        let unseen = || match self.forgotten.may_include(write) {
             true => Recall::Forgotten,
             false => Recall::New,
         };
@@ -195,6 +196,11 @@ impl Outcomes {
             .or_else(|| find(&self.lists.spilling))
             .or_else(|| index.as_ref()?.candidates(print).find_map(find_spilled))
             .unwrap_or_else(unseen)
+    }
+
+    /// An id under which a write that is [`Recall::Forgotten`] would be new.
+    pub(crate) fn issue_id(&mut self, write: &Identity) -> epoch::Id {
+        self.forgotten.issue_id(write)
     }
 
     pub(crate) fn remember(

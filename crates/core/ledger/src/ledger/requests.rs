@@ -4,6 +4,7 @@ use super::{ENTRY, Ledger};
 use crate::{
     EncodedReply, Oversized, Step, Write,
     entry::OpRef,
+    format::SIGNED_VERSION,
     history::{self, Label},
     keys::Account,
     numbers::NumberNames,
@@ -70,6 +71,10 @@ impl Ledger<'_> {
         match self.summary.outcomes.recall(write, self.index, &self.overlay) {
             Recall::New => return false,
             Recall::Seen(reply) => out.clone_from(&reply),
+            // An earlier format has no place for the epoch.
+            Recall::Forgotten if self.format == SIGNED_VERSION => {
+                reply::replace(out, Refusal::forgotten(&self.summary.outcomes.issue_id(write)));
+            }
             Recall::Forgotten => reply::replace(out, Refusal::new(Reason::Expired, "")),
             Recall::Reused => reply::replace(out, Refusal::new(Reason::Invalid, REUSED_ID)),
         }

@@ -4,6 +4,10 @@
 //! But refusing everything up to the latest would let a clock that jumps a day ahead, and comes
 //! back, block the group for a day. So a few gaps, in which nothing was forgotten, are kept open.
 
+use super::{
+    Identity,
+    epoch::{Epoch, Id},
+};
 use crate::{
     encoding::{Reader, Writer},
     format::Style,
@@ -20,6 +24,9 @@ const MICROS_PER_SECOND: u64 = 1_000_000;
 /// Enough for any time in seconds.
 const SECOND_BITS: u32 = 45;
 
+/// Added to the stored number of extra gaps, if an epoch follows.
+const HAS_EPOCH: usize = 64;
+
 /// Every deadline up to `latest`, except those in `gaps`.
 #[derive(Default)]
 pub(crate) struct Forgotten {
@@ -31,6 +38,8 @@ pub(crate) struct Forgotten {
     returned: u64,
     /// How many more gaps than usual may be kept. It runs down once the clock is past `latest`.
     extra_gaps: usize,
+    /// From the first time that the group has issued an id.
+    epoch: Option<Epoch>,
 }
 
 impl Forgotten {
@@ -51,6 +60,10 @@ impl Forgotten {
             });
         }
         (self.returned, self.extra_gaps) = (from.varint()?, from.varint32()? as usize);
+        if style == Style::Words && self.extra_gaps >= HAS_EPOCH {
+            self.extra_gaps -= HAS_EPOCH;
+            self.epoch = Some(Epoch::decode(from)?);
+        }
         self.is_well_formed().then_some(())
     }
 
@@ -67,7 +80,8 @@ impl Forgotten {
             }
         }
         out.varint(self.returned);
-        out.varint(self.extra_gaps as u64);
+        out.varint((self.extra_gaps + self.epoch.as_ref().map_or(0, |_| HAS_EPOCH)) as u64);
+        self.epoch.iter().for_each(|epoch| epoch.encode(out));
     }
 
     /// Whether it can be worked with, which a stored one that is damaged may not be.
@@ -80,6 +94,17 @@ impl Forgotten {
     pub(crate) fn contains(&self, deadline: u64) -> bool {
         let second = deadline / MICROS_PER_SECOND;
         deadline <= self.latest && !self.gaps.iter().any(|gap| gap.contains(&second))
+    }
+
+    /// Whether `write` may be among them.
+    pub(super) fn may_include(&self, write: &Identity) -> bool {
+        self.contains(write.deadline) && !self.epoch.as_ref().is_some_and(|it| it.covers(write))
+    }
+
+    /// An id under which it would not be.
+    pub(super) fn issue_id(&mut self, write: &Identity) -> Id {
+        let epoch = Epoch::for_deadline(self.epoch.take(), write.deadline);
+        self.epoch.insert(epoch).id_in_place_of(&write.id)
     }
 
     pub(crate) fn note_time(&mut self, now: u64) {
@@ -99,6 +124,7 @@ impl Forgotten {
         let [first, last, latest, now] = [*deadlines.start(), *deadlines.end(), self.latest, now]
             .map(|micros| micros / MICROS_PER_SECOND);
         self.latest = self.latest.max(*deadlines.end());
+        self.epoch.iter_mut().for_each(|epoch| epoch.forget(*deadlines.end()));
         // No gap is beyond `latest`.
         while first <= latest
             && let Some(gap) = self.take_gap(|gap| gap.start <= last && first < gap.end)

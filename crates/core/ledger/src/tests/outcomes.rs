@@ -177,3 +177,43 @@ fn a_log_of_version_0_2_stores_the_same_bytes_and_its_stored_outcomes_are_recall
     }
     assert!(upgraded.findings.receipt.is_some(), "nothing was resent");
 }
+
+#[test]
+fn a_write_whose_deadline_is_forgotten_runs_once_under_the_id_that_it_is_offered() {
+    let mut group = Group::default();
+    let (mut write, mut earlier) = (deposit(0, DAY), Vec::new());
+    for version in 1..=3 {
+        for reply in group.apply(DAY - SECOND, vec![write.clone(); 2]) {
+            assert_eq!((reply.refusal(), reply.version), (None, version));
+        }
+        earlier.push(write);
+        // The clock passes the deadline, and comes back.
+        group.apply(DAY + SECOND, vec![]);
+        assert!(group.apply(DAY - SECOND, earlier.clone()).iter().all(|it| it.refusal().is_some()));
+        let new = deposit(version.into(), DAY);
+        let refused = group.apply(DAY - SECOND, vec![new.clone(); 2]);
+        assert_eq!(refused[0], refused[1]);
+        write = Request { request_id: refused[0].refusal().unwrap().fresh_id.clone(), ..new };
+        assert!(group.apply(DAY - SECOND, earlier.clone()).iter().all(|it| it.refusal().is_some()));
+    }
+}
+
+#[test]
+fn a_fresh_id_is_refused_once_its_own_outcome_is_forgotten() {
+    let mut group = Group::default();
+    group.apply(1, vec![deposit(0, 100)]);
+    group.apply(200, vec![]);
+    let request_id = group.apply(1, vec![deposit(1, 100)])[0].refusal().unwrap().fresh_id.clone();
+    let write = Request { request_id, ..deposit(1, 100) };
+    assert_eq!(group.apply(1, vec![write.clone()])[0].version, 2);
+    group.apply(200, vec![]);
+    assert!(group.apply(1, vec![write])[0].refusal().is_some());
+}
+
+#[test]
+fn a_head_of_the_second_format_issues_no_id() {
+    let mut group = Group { is_old: true, ..Group::default() };
+    group.apply(1, vec![deposit(0, 100)]);
+    group.apply(200, vec![]);
+    assert!(group.apply(1, vec![deposit(1, 100)])[0].refusal().unwrap().fresh_id.is_empty());
+}
