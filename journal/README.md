@@ -95,6 +95,9 @@ Older entries name files and flags as they were then, and `inf` in a table means
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 83. [Trusted disks](83-trusted-disks.md). An operator's word lets one boot do without the absent disks, but never without the witness of a parting.
 84. [Leaders](84-leaders.md). Leaderships follow zones and load, by the order of replicas in the map. Counts rule out flapping.
+103. [Rolling restarts](103-rolling-restarts.md). A check that some nodes may stop, and where the 31 s of a restart went.
+104. [The pace of repair](104-pace-of-repair.md). Repair is held to the promise, and not to the stricter rule for moves.
+105. [Fresh ids](105-fresh-ids.md). A group issues an id for a write whose deadline it has forgotten.
 
 ## Checks
 

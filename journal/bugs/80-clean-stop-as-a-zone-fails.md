@@ -55,8 +55,11 @@ It would also have to show that no move has gone on unseen, and the model has on
 
 A parting also comes too late if syncs take over a second, and counts for nothing in a group whose third member has restarted since.
 
+Two commands now stand on either side of it. `cluster safe-to-stop` refuses such a stop from the moment of the failure, and `cluster trust-disks` ends the wait and gives up no disk. The rule itself is unchanged.
+
 ## Test
 
+`such_a_stop_is_not_called_safe_and_trust_ends_the_wait_that_follows_it` has both commands.
 `a_node_that_is_stopped_as_a_zone_fails_leaves_with_its_marks`. `one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second` fails without partings, and `sim/staged/partings.rs` has their safety, as the planted bug `witness-any-parting` shows.
 `it_does_so_even_if_every_sync_takes_half_a_second`, which may stop a member of the metadata group, is expected to fail.
 

@@ -113,7 +113,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 104 | [A jump of the clocks let a repeated move or change run again](104-repeated-command-after-a-jump.md) | fixed | `a_jump_of_all_clocks_does_not_let_a_repeated_command_run_again` | Ids of commands may be kept longer |
 | 105 | [Groups without a majority made sound groups refuse all but small requests](105-stranded-entries.md) | fixed | `entries_of_groups_without_a_majority_leave_the_others_room_for_large_writes` | Up to 64 MiB more memory |
 | 106 | [Sleeping groups kept entries beyond the budget](106-sleeping-groups-keep-entries.md) | fixed | `groups_that_sleep_keep_little_in_memory_for_a_member_that_lags` | Entries reach the spool sooner |
-| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | **Open** for jumps of over a minute, which no fix can cure entirely. Shorter ones are fixed, as far as memory allows. | `they_do_so_even_if_the_clocks_showed_it_for_over_a_minute`, expected to fail | Outcomes are kept longer after a step |
+| 107 | [After all clocks have jumped ahead, writes are refused when the true time gets there](107-jump-returns.md) | fixed, by ids that the group issues | `they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` | Format; such a write takes two rounds, and a plain gRPC caller must resend it |
 | 108 | [An expired certificate kept its connections, and a retired node's stayed an admin's](108-lapsed-certificates.md) | fixed | `a_connection_ends_when_its_certificate_runs_out` | Links end when their certificates do |
 | 109 | [A read could end as `OUTCOME_UNKNOWN`](109-read-with-unknown-outcome.md) | fixed | `a_read_with_no_room_to_look_for_a_leader_does_not_end_as_an_unknown_outcome` | None |
 | 110 | [Nobody noticed the death of a node without replicas, and repairs waited for it](110-empty-node-dies-unnoticed.md) | fixed | `no_repair_waits_for_a_node_that_died_while_it_had_no_replica` | Up to five links for each empty node |
@@ -138,7 +138,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 130 | [An old copy stayed behind in an idle group, after one lost message](130-old-copy-stays-behind.md) | fixed | `an_old_copy_catches_up_in_an_idle_group_though_its_first_exchange_with_the_leader_is_lost` | Two messages every 20 to 30 s after a restart |
 | 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed | `a_copy_is_not_surrendered_while_its_log_may_be_all_that_makes_a_majority` | None |
 | 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed | `a_full_disk_has_long_merges_go_from_the_newer_runs_to_the_bottom` | A full disk is slower |
-| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | **Open** for floods faster than a node can refuse. Having connections take turns cured slower ones. | `flood_beyond_refusing.py`, expected to fail | A caller that resends at once is refused more |
+| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | fixed, up to the rate at which a node can read calls | `every_call_of_a_flood_is_refused_and_no_connection_is_closed` | A burst of over 4,096 calls gets `BUSY`, whatever its deadlines |
 | 134 | [A restore retried in silence after a write with a huge `restore_epoch`](134-epoch-by-hand.md) | fixed | `a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out` | None |
 | 135 | [`/healthz` took moving groups for an outage if its looks were slow](135-slow-look.md) | fixed | `a_group_that_a_slow_look_misses_does_not_fail_the_probe` | A probe takes longer in an outage |
 | 136 | [`keep-copy` on a laggard condemned the only copies that held the writes](136-laggard-is-kept.md) | fixed | `a_copy_that_lags_is_not_kept_in_place_of_those_that_hold_the_writes` | A copy that lags cannot be kept |
@@ -215,7 +215,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 208 | [One cut link, to the metadata group's leader, kept a restarted node's groups stopped](208-requests-reach-only-the-leader.md) | fixed | `a_node_that_is_cut_off_from_the_metadata_leader_serves_after_a_restart_beside_a_dead_one` | Protocol |
 | 209 | [An interrupted restore could not be finished beside a node that had been cut off since it started](209-resumed-restore-beside-a-doubtful-clock.md) | fixed | `an_interrupted_restore_is_finished_beside_a_node_that_has_been_cut_off_since_it_started` | Such a restore waits 65 s |
 | 210 | [A whole ledger could not be read, if the metadata group was lost and no other group was](210-no-last-leap.md) | fixed | `a_fenced_node_is_let_in_though_no_group_needs_reviving` | `recover` asks in one more case |
-| 211 | [A drained node can be given a replica of the metadata group](211-drained-node-takes-a-seat.md) | **Open.** Four cures were judged by reading, and each breaks another promise or purpose. | `a_drained_node_is_given_no_new_replica`, expected to fail | No fix |
+| 211 | [A drained node can be given a replica of the metadata group](211-drained-node-takes-a-seat.md) | **Open,** though the seat is now given back. Four cures were judged by reading, and each breaks another promise or purpose. | `a_drained_node_is_given_no_new_replica`, expected to fail | No fix |
 | 212 | [A damaged last copy of the metadata group left a whole ledger unreadable](212-damaged-last-copy-of-the-map.md) | fixed | `a_condemned_last_copy_of_the_metadata_group_calls_for_no_old_backup` | A little room |
 | 213 | [Requests with short deadlines did not have an unreachable leader hand over](213-short-deadlines-bring-no-complaint.md) | fixed | `a_call_whose_deadline_ends_its_wait_for_a_probe_complains_too` | A note and a probe |
 | 214 | [An unreachable leader kept its groups if the other live members were drained](214-unreachable-leader-and-drained-member.md) | fixed | `such_a_leader_hands_over_to_a_drained_node_if_no_other_is_left` | A drained node may lead for longer |
@@ -267,7 +267,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 260 | [A slow TLS handshake aged the requests that came with its last message](260-slow-handshake-ages-requests.md) | fixed | `a_handshake_that_was_only_slow_has_nothing_refused` | Two turns a second for a waiting handshake |
 | 261 | [A clock that had left the others was taken up again, once it had been alone for a while](261-drift-adds-to-the-tolerance.md) | fixed | `a_clock_that_left_the_others_is_not_taken_up_however_long_it_was_alone` | A clock that is kept by small steps can be disputed |
 | 262 | [A group stopped for minutes, if its majority reached the metadata group only by a long way](262-long-ways-take-minutes.md) | fixed | `two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends` | More notes while no leader is found; a fence can come 150 ms later |
-| 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | **Open** for a caller that goes on sending. Calls that only wait now leave room. | `stream_fills_the_brief_search.py`, expected to fail | One caller has room for fewer waiting calls |
+| 263 | [Calls that waited for stopped groups made a node refuse to forward for sound ones](263-waiting-calls-stop-forwarding.md) | fixed | `calls_for_any_number_of_groups_on_silent_nodes_leave_room_for_groups_elsewhere` | One caller has room for fewer waiting calls |
 | 264 | [The Rust client gave a caller's own id a new deadline each time, so a resend ran twice](264-own-id-without-a-deadline.md) | fixed | `an_id_of_the_callers_own_needs_a_deadline_of_its_own` | A caller's own id needs its own deadline |
 | 265 | [A reinstated copy that lags behind a condemned one does not serve](265-reinstated-copy-lags.md) | fixed | `two_copies_that_stopped_at_different_entries_serve_every_write_once_the_third_is_lost` | That of [proved copies](../49-copies.md) |
 | 266 | [A backup with a long timeout never asked the surviving copy](266-silent-nodes-take-turns.md) | fixed | `an_export_with_a_long_timeout_gets_past_two_silent_nodes_to_the_survivor` | A failed node is passed over for longer |

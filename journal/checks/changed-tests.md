@@ -1636,3 +1636,29 @@ The same reader read this, and two more.
 | That client | It is the simulator's own, and no node runs it, so the test was wrong. The limit on events and all timeouts are as they were, and a slower client makes those no easier. It still guesses a leader every 100 to 400 ms. A node's client for steps must back off too, which no test demands yet. |
 | The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
 | `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
+
+## Trusted disks
+
+A reader who had not written [`cluster trust-disks`](../83-trusted-disks.md) compared its code, its model and the simulator's oracle of restarts. No way was found to lose an acknowledged write, with a true word or with none.
+
+| What | Verdict |
+|---|---|
+| The model and the code | They agree. Both excuse a disk only in the boot that got the word, and never a possible witness of a parting. The code is the stricter in four ways: the disk must be absent, one other member must answer, a parting limits trust for the whole boot that deletes it, and it is deleted only on a current map. |
+| Deleting a parting, with no word given | Safe. Its witnesses have met a later boot by then, so it counted for nothing. The deletion takes the same queue as a new parting, and none follows one. |
+| The oracle, with no word given | As strict as it was. Only the simulator's own true word sets the excuse, which ends with its boot. |
+| The oracle, for a trusted boot | **It was weaker than the rule,** and excused every disk. It now excuses only those that the node did not hear when it got the word. The 500 seeds with trust pass, and both planted bugs are still caught. No staged test notices if running disks are excused too. |
+| Not modelled | A copy of a disk that holds a parting which the disk itself then lost, unsynced, in a power cut. After a trusted boot without the witness, that copy could be put back and be vouched for. It must have been taken during that one sync. |
+
+## Restarts, floods and fresh ids
+
+Their author changed these. **Nobody else has checked them yet.**
+
+| Test | Change |
+|---|---|
+| `haunt`, in the simulator's disasters | It was wrong. It demanded that destroyed disks exit though every other node was retired or dead, as in seed 9013000527. Its excuse now counts dead nodes as it did retired ones. |
+| The oracle of which writes are refused as forgotten | It ran the entries in the format of version 0.2, which issues no ids. It runs them in the present one. A refusal must still be of a deadline that may be forgotten, and a second run still fails. |
+| `they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` | It is no longer expected to fail. Its staging and demands are the same, but the simulator's client now takes a fresh id, as the real ones do. |
+| `stream_fills_the_brief_search.py` is removed | [Its bug](../bugs/263-waiting-calls-stop-forwarding.md) is fixed, and it passed. Two tests of the gateway fill both rooms, and demand that a sound group is served. |
+| `flood_beyond_refusing.py` is removed | **Its successor is less strict about time.** It demanded 128,000 answers from one core within a second, and [still missed that](../bugs/133-flood-of-calls.md#refusing-calls-unread) on a crowded machine. The new test demands an answer to every call, no closed connection, and that a light caller is served. |
+| `the_metadata_group_goes_first_and_the_rest_are_paced` | It follows the new pace of reviews, and stages no fault. |
+| The benchmark's `await-rebuild` | It ended once the map wanted the replicas elsewhere. It now waits until they are there. |

@@ -3,7 +3,7 @@
 use crate::{
     output::warn,
     progress::Progress,
-    survey::survey,
+    survey::{survey, survey_again},
     target::{Supplanted, Target},
 };
 use anyhow::{Context, Result, ensure};
@@ -16,7 +16,7 @@ use quillmark_proto::{
 use rand::seq::IndexedRandom;
 use std::time::{Duration, Instant};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The rebalancer works in rounds, so a moment with nothing moving may only be a gap between two.
 const CALM: Duration = Duration::from_secs(3);
 /// While no move ends, the groups are surveyed this often. Each survey has every node look at all its replicas.
@@ -88,7 +88,7 @@ pub(super) fn explain(health: &ClusterHealth) -> String {
 }
 
 /// A client with a fresh map, if one can be had.
-async fn reconnect(target: &Target, earlier: Client) -> Result<Client> {
+pub(super) async fn reconnect(target: &Target, earlier: Client) -> Result<Client> {
     match target.connect().await {
         Err(error) if error.is::<Supplanted>() => Err(error),
         connected => Ok(connected.unwrap_or(earlier)),
@@ -110,7 +110,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
     let mut last_unreached = Instant::now();
     let mut standstill = Standstill::new();
     let calm = if matches!(goal, Goal::Joined(..) | Goal::Settled) { CALM } else { Duration::ZERO };
-    let mut warnings = Vec::new();
+    let (mut warnings, mut looks, mut was_settled) = (Vec::new(), None, false);
     let description = loop {
         let Distance { mut remaining, mut description } =
             match goal.measure(target, &client, version).await {
@@ -122,8 +122,9 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
                     Distance { remaining: 1, description: format!("waiting: {error}") }
                 }
             };
+        let is_calm = last_unreached.elapsed() >= calm;
         if remaining > 0 {
-            last_unreached = Instant::now();
+            (last_unreached, looks, was_settled) = (Instant::now(), None, false);
             if !matches!(goal, Goal::Drained(_) | Goal::Resumed(_)) {
                 if standstill.is_due(remaining) {
                     client = reconnect(target, client).await?;
@@ -131,19 +132,21 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
                 }
                 description += &standstill.causes;
             }
-        } else if last_unreached.elapsed() >= calm {
-            if !matches!(goal, Goal::Settled) {
-                break description;
-            }
+        } else if matches!(goal, Goal::Settled) && (is_calm || !was_settled) {
             // A node may have joined since the client last read the map.
             client = reconnect(target, client).await?;
-            let health = survey(target, &client, &[]).await.health();
-            if Verdict::of(&health) == Verdict::Healthy && health.moving == 0 {
+            let survey = survey_again(target, &client, &[], looks.take()).await;
+            let health = looks.insert(survey).health();
+            was_settled = Verdict::of(&health) == Verdict::Healthy && health.moving == 0;
+            if !was_settled {
+                remaining = health.unavailable + health.under_replicated;
+                description = explain(&health);
+            } else if last_unreached.elapsed() >= calm {
                 warnings = health.warnings;
                 break "every group can serve, has three copies that have caught up, and is not moving".into();
             }
-            remaining = health.unavailable + health.under_replicated;
-            description = explain(&health);
+        } else if is_calm {
+            break description;
         }
         progress.report(remaining, description);
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -6,6 +6,7 @@ mod follow;
 mod mend;
 mod reach;
 mod recover;
+mod safe_to_stop;
 mod shelf;
 mod trust;
 mod upgrade;
@@ -111,7 +112,12 @@ enum Action {
     ///
     /// Until then each node can go back to its earlier build. Afterwards none can.
     Upgrade,
-    /// Wait until it is safe to stop a node: every group serves, has caught up, and is not moving
+    /// Check that these nodes, or a whole zone, can be stopped now
+    ///
+    /// Exits 0 if every group that they hold would keep a majority, and all its other copies have
+    /// caught up. A node that is down elsewhere is no obstacle unless it shares a group with them.
+    SafeToStop(safe_to_stop::Arguments),
+    /// Wait until it is safe to stop any node: every group serves, has caught up, and is not moving
     Wait,
 }
 
@@ -140,6 +146,7 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Action::Mend(arguments) => return mend::run(arguments, &target).await,
         Action::DiscardShelved { node, yes } => return discard_shelved(node, yes, &target).await,
         Action::Upgrade => return upgrade::run(&target, no_wait).await,
+        Action::SafeToStop(arguments) => return safe_to_stop::run(arguments, &target).await,
         Action::Wait => (None, Some(Goal::Settled)),
     };
     let version = match change {

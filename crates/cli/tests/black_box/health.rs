@@ -114,7 +114,8 @@ async fn a_restarted_node_that_waits_for_an_absent_one_is_no_help() {
     cluster.restart(3).await;
     cluster.shell("cluster wait").await.succeeds();
     for node in 1..=3 {
-        let census = cluster.connect(node).await.admin().get_census(GetCensusRequest {}).await;
+        let census =
+            cluster.connect(node).await.admin().get_census(GetCensusRequest::default()).await;
         let Census { awaited, conditions, .. } = census.unwrap().into_inner();
         let silent = conditions["recovering"] + conditions["joining"];
         assert!(awaited.is_empty() && silent == 0, "too soon for node {node}: {conditions:?}");

@@ -81,6 +81,7 @@ mod spread;
 mod stalled_log;
 mod stalled_store;
 mod startup;
+mod stops;
 mod stuck_file;
 mod surrender;
 mod transaction_faults;

@@ -258,6 +258,11 @@ impl World for View {
                 && !self.assignment(group).is_some_and(is_listed)
     }
 
+    fn sees_any_boot(&self, observer: NodeId, subject: NodeId) -> bool {
+        let sighting = self.facts.liveness_snapshot.get(observer);
+        sighting.is_some_and(|it| it.sees.iter().any(|&(node, _)| node == subject))
+    }
+
     fn sees(&self, observer: NodeId, subject: NodeId, boot: BootId) -> bool {
         self.facts
             .liveness_snapshot

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quillmark_model::{Condition, GroupId, METADATA_GROUP, NodeId};
 use quillmark_proto::Census;
 use roaring::RoaringTreemap;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// Groups, by the other node that has to do with them.
 type ByNode = BTreeMap<NodeId, RoaringTreemap>;
@@ -55,6 +55,13 @@ pub fn without_room(replicas: impl IntoIterator<Item = (GroupId, Condition)>) ->
 /// A set of groups, as a census holds it.
 pub fn set_of(groups: impl IntoIterator<Item = GroupId>) -> Bytes {
     encode(groups.into_iter().collect())
+}
+
+/// The same for many groups.
+pub fn set_of_ranges(ranges: impl IntoIterator<Item = RangeInclusive<GroupId>>) -> Bytes {
+    let mut groups = RoaringTreemap::new();
+    ranges.into_iter().for_each(|range| _ = groups.insert_range(range));
+    encode(groups)
 }
 
 fn encode(mut groups: RoaringTreemap) -> Bytes {

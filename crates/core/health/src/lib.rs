@@ -6,9 +6,10 @@
 //! leader's claim to one group cannot make up for another that nobody leads.
 
 mod census;
+mod setbacks;
 mod survey;
 mod verdict;
 
-pub use census::{census, set_of, without_room};
+pub use census::{census, set_of, set_of_ranges, without_room};
 pub use survey::Survey;
 pub use verdict::Verdict;

@@ -1,10 +1,10 @@
 //! Puts the nodes' censuses together.
 
-use crate::{Verdict, census::decode};
+use crate::{Verdict, census::decode, setbacks::setbacks, verdict::list};
 use bytes::Bytes;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_proto::{Census, ClusterHealth};
-use roaring::RoaringTreemap;
+use roaring::{MultiOps, RoaringTreemap};
 use std::collections::BTreeMap;
 
 /// How many groups and reasons a report spells out. Its counts are of all.
@@ -19,8 +19,10 @@ pub struct Survey {
     /// Has a majority that is led, or is ready to elect, by the word of two of its members.
     /// None of its voters has a full disk.
     serving: RoaringTreemap,
-    /// Besides, the leader knows every voter to have caught up, and every one bears it out.
+    /// Besides, the leader knows every voter to have caught up, and every one bears it out. If the
+    /// nodes were asked about a stop, that goes for the voters that stay, which are a majority.
     replicated: RoaringTreemap,
+    censuses: BTreeMap<NodeId, Census>,
     /// Everything but what those two sets give.
     rest: ClusterHealth,
     looks: u8,
@@ -42,7 +44,7 @@ impl Survey {
                 rest.unreachable.push(node);
                 continue;
             };
-            censuses.insert(node, census);
+            censuses.insert(node, census.clone());
             for (condition, count) in &census.conditions {
                 *rest.conditions.entry(condition.clone()).or_default() += count;
             }
@@ -75,7 +77,7 @@ impl Survey {
                 // But it may be in a later term, so it says nothing for this leader's log.
                 serving |= followed | (word_of(other, |it| &it.leaderless, node) & led);
             }
-            if !census.is_strained {
+            if !census.is_strained || census.stopping.contains(&node) {
                 replicated |= caught_up;
             }
             // Idle groups elect at leisure, and any that a client asks for does so at once.
@@ -84,24 +86,53 @@ impl Survey {
             }
         }
         censuses.values().for_each(|census| serving -= decode(&census.without_room));
-        censuses.values().for_each(|census| replicated -= decode(&census.damaged));
-        Survey { groups, serving, replicated, rest, looks: 1 }
+        let staying = censuses.iter().filter(|(node, census)| !census.stopping.contains(node));
+        staying.for_each(|(_, census)| replicated -= decode(&census.damaged));
+        Survey { groups, serving, replicated, censuses, rest, looks: 1 }
     }
 
     /// Also counts as sound whatever an `earlier` look found to be.
     ///
     /// The nodes do not answer at the same instant, so one look can miss a group whose leadership
     /// is changing hands. A look that begins after it has ended is unlikely to miss the same one.
+    /// But it vouches for the copies of no group that has had a setback since.
     pub fn or(mut self, earlier: &Survey) -> Survey {
         self.serving |= &earlier.serving;
-        self.replicated |= &earlier.replicated;
-        self.looks += earlier.looks;
+        let staying = earlier.censuses.iter().filter(|(node, it)| !it.stopping.contains(node));
+        let worse = staying.map(|(node, before)| setbacks(before, self.censuses.get(node)));
+        self.replicated |= &earlier.replicated - worse.union();
+        self.looks = self.looks.saturating_add(earlier.looks);
         self
     }
 
     /// Whether some group seems unable to serve, and may only have been missed.
     pub fn needs_another_look(&self) -> bool {
-        self.looks < MAX_LOOKS && Verdict::of(&self.health()) == Verdict::Unavailable
+        self.has_looks_left() && Verdict::of(&self.health()) == Verdict::Unavailable
+    }
+
+    /// Whether the looks so far are so few that another may well find more.
+    pub fn has_looks_left(&self) -> bool {
+        self.looks < MAX_LOOKS
+    }
+
+    /// Why the nodes that the censuses were asked about must not be stopped now, if so.
+    ///
+    /// Each group that they hold must keep a majority, and every voter that stays must have caught up.
+    /// A majority alone would not do, since a restarted replica needs the answer of every member.
+    pub fn objection_to_stopping(&self) -> Option<String> {
+        if self.censuses.is_empty() {
+            return Some("no node answers".into());
+        }
+        let concerned = self.censuses.values().map(|it| decode(&it.concerned)).union();
+        let mut groups = concerned - &self.replicated;
+        let metadata = groups.remove(METADATA_GROUP).then(|| "the metadata group".to_owned());
+        let examples: Vec<_> = groups.iter().take(MAX_EXAMPLES).collect();
+        let data =
+            (!groups.is_empty()).then(|| format!("groups {}", list(&examples, groups.len())));
+        let named: Vec<_> = metadata.into_iter().chain(data).collect();
+        (!named.is_empty()).then(|| {
+            format!("too few copies that have caught up would be left of {}", named.join(", and "))
+        })
     }
 
     /// The nodes that did not answer the last look.
@@ -258,6 +289,38 @@ mod tests {
         ]);
         assert_eq!(counts(&second), (1, 0));
         assert_eq!(counts(&second.or(&first)), (0, 0));
+    }
+
+    #[test]
+    fn an_earlier_look_does_not_vouch_for_a_node_that_has_since_died() {
+        let censuses =
+            [Leading(on([2, 3])), Following(1), Following(1)].map(|it| census([(0, it)]));
+        let look = |dead| {
+            Survey::new(1, (1..).zip(&censuses).map(|(id, it)| (id, (id != dead).then_some(it))))
+        };
+        assert_eq!(counts(&look(3).or(&look(0))), (0, 1));
+    }
+
+    #[test]
+    fn an_earlier_look_excuses_a_change_of_leader_and_nothing_else() {
+        let earlier = survey(&[&[Leading(on([2, 3]))], &[Following(1)], &[Following(1)]]);
+        let look = |it: &[Condition; 3]| survey(&[&it[..1], &it[1..2], &it[2..]]);
+        let just_elected = [Following(2), LeadingShort(on([1, 3])), Following(2)];
+        for (now, is_excused) in [
+            (&just_elected, true),
+            (&[Leading(on([2, 3])), Leaderless(on([1, 3])), Following(2)], true),
+            (&[LeadingShort(on([2, 3])), Following(1), Following(1)], false),
+            (&[Leading(on([2, 3])), Following(1), Recovering], false),
+            (&[NoQuorum, LeadingShort(on([3])), Following(2)], false),
+        ] {
+            assert_eq!(look(now).or(&earlier).is_replicated(0), is_excused, "{now:?}");
+        }
+        assert!(!look(&just_elected).or(&look(&just_elected).or(&earlier)).is_replicated(0));
+    }
+
+    #[test]
+    fn no_stop_is_safe_if_nobody_answers() {
+        assert!(Survey::new(1, [(1, None)]).objection_to_stopping().is_some());
     }
 
     #[test]

@@ -72,7 +72,7 @@ impl Verdict {
 }
 
 /// `items`, and how many more there are if they are examples out of `total`.
-fn list(items: &[impl ToString], total: u64) -> String {
+pub(crate) fn list(items: &[impl ToString], total: u64) -> String {
     let named = items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
     match total.saturating_sub(items.len() as u64) {
         0 => named,

@@ -69,6 +69,11 @@ pub trait World {
 
     /// Whether `observer`, a live peer, last reported `subject` as present in `boot`.
     fn sees(&self, observer: NodeId, subject: NodeId, boot: BootId) -> bool;
+
+    /// The same in whichever boot.
+    fn sees_any_boot(&self, _observer: NodeId, _subject: NodeId) -> bool {
+        false
+    }
 }
 
 /// A group's first members. The first of them leads term 1 without an election, but only within

@@ -50,7 +50,7 @@ impl Default for Limits {
 
 /// Work that no client waits for, and that one event can ask of every group at once. Each kind has
 /// a queue of time slots, so that it runs at a steady rate instead of in a wave.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum BackgroundTask {
     /// Electing a leader.
     Elect,
@@ -65,13 +65,14 @@ pub(crate) enum BackgroundTask {
 }
 
 impl BackgroundTask {
-    /// The length of its slots. Several nodes hand back to, or catch up, the same one at once.
+    /// The length of its slots. Several nodes hand back to, or catch up, the same one at once:
+    /// six give it 20,000 leaderships a second, which take about two thirds of a core.
     fn micros(self) -> u64 {
         match self {
             BackgroundTask::Elect => 250,
             BackgroundTask::Relieve => 130,
-            BackgroundTask::HandBack => 800,
-            BackgroundTask::CatchUp => 300,
+            BackgroundTask::HandBack => 300,
+            BackgroundTask::CatchUp => 150,
             BackgroundTask::Move => 3_000,
         }
     }
@@ -126,6 +127,10 @@ impl Drop for HeldBytes {
     }
 }
 
+/// Counts a handover as under way until it is dropped.
+#[derive(Debug, Default, Clone)]
+pub(crate) struct Handover(Arc<()>);
+
 /// One node's shared allowances.
 #[derive(Debug, Default)]
 pub struct Budget {
@@ -156,6 +161,8 @@ pub struct Budget {
     bulk: RateLimiter,
     background_tasks: [RateLimiter; 5],
     is_hurried: AtomicBool,
+    /// Each that is under way holds a clone.
+    handovers: Handover,
     strain: AtomicUsize,
     recent_sync_micros: AtomicUsize,
     pub(crate) disk: Headroom,
@@ -175,8 +182,12 @@ impl Budget {
     /// A slot is booked after its work, and its group may never come back to wait for it. So nobody
     /// waits longer than this for the work of others. Hot groups get `BUSY` well before.
     const MAX_HOT_BACKLOG: Duration = Duration::from_secs(2);
-    /// A full node leads 80,000 groups, which it hands over in 4 s at this pace.
-    const HURRIED_MICROS: u64 = 50;
+    /// A full node leads 80,000 groups, which it hands over in under 3 s at this pace.
+    const HURRIED_MICROS: u64 = 35;
+    /// Handovers keep their pace while each takes no longer than this, besides its syncs.
+    const HAND_BACK_DELAY: Duration = Duration::from_millis(8);
+    /// The same for a node that should not lead, where slowness does more harm.
+    const RELIEF_DELAY: Duration = Duration::from_millis(30);
 
     /// A budget of which nothing is used.
     pub fn new(limits: Limits) -> Budget {
@@ -398,16 +409,37 @@ impl Budget {
         self.is_hurried.store(true, Relaxed);
     }
 
+    pub(crate) fn begin_handover(&self) -> Handover {
+        self.handovers.clone()
+    }
+
+    /// The slot in which to begin a handover that was booked for `at`. That is a later one while many
+    /// have yet to end, which shows that this node or a successor does not keep up.
+    pub(crate) fn confirm_handover(&self, task: BackgroundTask, at: Moment, now: Moment) -> Moment {
+        let delay = if task == BackgroundTask::Relieve {
+            Self::RELIEF_DELAY
+        } else {
+            Self::HAND_BACK_DELAY
+        };
+        let most = (delay + self.recent_sync() * 2).as_micros() as u64 / self.slot_micros(task);
+        let is_crowded = at <= now && Arc::strong_count(&self.handovers.0) as u64 > most;
+        if is_crowded { self.book_background_task(task, now + delay) } else { at }
+    }
+
+    fn slot_micros(&self, background_task: BackgroundTask) -> u64 {
+        match background_task {
+            BackgroundTask::Relieve if self.is_hurried.load(Relaxed) => Self::HURRIED_MICROS,
+            _ => background_task.micros(),
+        }
+    }
+
     /// When a group may do `background_task`. That is now, unless many others want to.
     pub(crate) fn book_background_task(
         &self,
         background_task: BackgroundTask,
         now: Moment,
     ) -> Moment {
-        let micros = match background_task {
-            BackgroundTask::Relieve if self.is_hurried.load(Relaxed) => Self::HURRIED_MICROS,
-            _ => background_task.micros(),
-        };
+        let micros = self.slot_micros(background_task);
         self.background_tasks[background_task as usize].book(
             micros,
             now,
@@ -449,6 +481,20 @@ mod tests {
             budget.resize_log(LogBytes::default(), stranded);
         }
         assert_eq!(budget.entry_bytes(), 96_000 + 8_000);
+    }
+
+    #[test]
+    fn handovers_wait_while_many_have_yet_to_end_unless_slow_syncs_explain_that() {
+        let (budget, now) = (Budget::default(), Moment(0));
+        let may_begin = |task| budget.confirm_handover(task, now, now) == now;
+        let at_once = |task| {
+            let begun = std::iter::from_fn(|| may_begin(task).then(|| budget.begin_handover()));
+            begun.collect::<Vec<_>>().len()
+        };
+        budget.hurry();
+        assert_eq!([BackgroundTask::HandBack, BackgroundTask::Relieve].map(at_once), [26, 857]);
+        budget.set_recent_sync(Duration::from_millis(11));
+        assert_eq!(at_once(BackgroundTask::HandBack), 100);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use crate::{
 };
 use quillmark_model::{
     Assignment, Body, Condition, Envelope, GroupId, HardState, LogRecord, LogSummary, Moment,
-    Position, ReplicaId, Stored, Urgency, World,
+    NodeId, Position, ReplicaId, Stored, Urgency, World,
 };
 use quillmark_proto::Refusal;
 use std::mem;
@@ -127,15 +127,22 @@ impl<T> Replica<T> {
         (status.id.is_none() || self.vouched || would_wake()).then_some(status)
     }
 
-    /// How the replica that `world` places here is doing. Looks without waking.
-    pub fn condition(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
+    /// How the replica that `world` places here is doing. Looks without waking. A leader counts on
+    /// no voter whose node is among those `stopping`.
+    pub fn condition(
+        &self,
+        group: GroupId,
+        world: &dyn World,
+        stopping: &[NodeId],
+        now: Moment,
+    ) -> Condition {
         match &self.occupant {
             Occupant::Unread(_) => Condition::Recovering,
             Occupant::Vacant(_) => Condition::Joining,
             _ if self.status().id != world.own_replica(group) => Condition::Joining,
             _ if !self.vouched && !world.vouched(group) => Condition::Recovering,
-            Occupant::Parked(parked) => parked.condition(group, world, now),
-            Occupant::Awake(member) => member.condition(group, world, now),
+            Occupant::Parked(parked) => parked.condition(group, world, stopping, now),
+            Occupant::Awake(member) => member.condition(group, world, stopping, now),
         }
     }
 
@@ -269,7 +276,12 @@ impl<T> Replica<T> {
             (Input::Request(_, ticket), _) => {
                 turn.refuse(ticket, redirect(turn.world, turn.group, 0))
             }
-            (Input::Message(envelope), _) => self.answer_for_nobody(&envelope, turn),
+            (Input::Message(envelope), occupant) => {
+                if let Occupant::Parked(silent) = occupant {
+                    silent.overhear(&envelope, turn);
+                }
+                self.answer_for_nobody(&envelope, turn)
+            }
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
             (Input::Drafted(_) | Input::Readout(_) | Input::Adopt(_) | Input::Resume(_), _) => {}

@@ -96,6 +96,13 @@ impl Simulation {
             self.clients.leaders.insert(group, node);
             return;
         };
+        if !refusal.fresh_id.is_empty()
+            && let Some(successor) = self.oracle.history.renew(id, refusal.fresh_id.clone())
+        {
+            self.counts.note("operations: writes under fresh ids");
+            // Two copies, of which only one may run.
+            [node, 0].into_iter().for_each(|hint| self.retry(successor, hint));
+        }
         let may_resend = match refusal.reason() {
             Reason::OutcomeUnknown => deposit.is_some_and(|deposit| deposit.has_id),
             reason => reason != Reason::Expired,

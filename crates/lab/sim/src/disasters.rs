@@ -150,9 +150,10 @@ impl Simulation {
             }
         }
         let is_over = self.run_until(GHOST_TIMEOUT, |it| it.disaster.ghosts.is_empty());
-        // If every survivor has retired, the ghosts may have taken the places of all who could tell them.
+        // If every other node has retired or is dead, nobody is left to tell the ghosts.
+        let mut machines = self.nodes().zip(&self.machines);
         let is_deserted =
-            self.nodes().all(|it| self.is_ghost(it) || self.machines[it as usize - 1].retired);
+            machines.all(|(node, it)| self.is_ghost(node) || it.retired || it.is_dead);
         let ghosts: Vec<_> = self.disaster.ghosts.keys().copied().collect();
         assert!(is_over || is_deserted, "the destroyed disks of {ghosts:?} run on");
         for node in ghosts {

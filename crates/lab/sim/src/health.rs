@@ -16,6 +16,10 @@ const MAX_FLIGHT: Micros = 2 * SECOND;
 impl Simulation {
     /// Asks every node that could answer. It disturbs nothing.
     pub(crate) fn survey(&self) -> Survey {
+        self.survey_before_stopping(&[])
+    }
+
+    pub(crate) fn survey_before_stopping(&self, stopping: &[NodeId]) -> Survey {
         let census_of = |node| {
             let process =
                 self.running(node).filter(|it| it.paused_until <= self.event_queue.now())?;
@@ -23,8 +27,9 @@ impl Simulation {
             let process = Some(process).filter(|_| !self.is_superseded_twin(node))?;
             let view = process.view.as_deref().filter(|_| !self.is_frozen(node))?;
             let now = Moment(self.event_queue.now() - process.started_at);
-            let condition_of = |group| Some(self.replica(node, group)?.condition(group, view, now));
-            Some(quillmark_wiring::census(view, condition_of))
+            let condition_of =
+                |group| Some(self.replica(node, group)?.condition(group, view, stopping, now));
+            Some(quillmark_wiring::census(view, stopping, condition_of))
         };
         let censuses: Vec<_> = self.nodes().map(census_of).collect();
         Survey::new(self.scenario.groups, self.nodes().zip(censuses.iter().map(Option::as_ref)))
@@ -54,19 +59,29 @@ impl Simulation {
         // The others may still count on its paused successor.
         let paused = self.nodes().find(|&node| self.is_superseded_twin(node));
         let survey = self.survey();
+        // Every set of nodes has its turn, and the seed's random numbers stay as they are.
+        let lot = (now / INTERVAL).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let stopping: Vec<_> =
+            self.nodes().filter(|node| lot.rotate_left(2 * node).is_multiple_of(4)).collect();
+        let before_stop = self.survey_before_stopping(&stopping);
         for (group, index) in committed {
-            let floors = || {
-                self.nodes().filter_map(|node| {
-                    let replica = match self.twin.as_ref().filter(|_| paused == Some(node)) {
-                        Some(twin) => {
-                            let seat = twin.process.as_ref()?.replicas.get(&group)?;
-                            seat.has_had_turn.then_some(&seat.replica)?
-                        }
-                        None => self.replica(node, group)?,
-                    };
-                    Some(replica.summary()?.floor)
-                })
+            let floor_on = |node| {
+                let replica = match self.twin.as_ref().filter(|_| paused == Some(node)) {
+                    Some(twin) => {
+                        let seat = twin.process.as_ref()?.replicas.get(&group)?;
+                        seat.has_had_turn.then_some(&seat.replica)?
+                    }
+                    None => self.replica(node, group)?,
+                };
+                Some(replica.summary()?.floor)
             };
+            let floors = || self.nodes().filter_map(floor_on);
+            let staying = self.nodes().filter(|node| !stopping.contains(node)).filter_map(floor_on);
+            let left = staying.filter(|floor| floor.last.index >= index).count();
+            assert!(
+                !before_stop.is_replicated(group) || left > REPLICAS / 2,
+                "group {group} is said to do without {stopping:?}, with entry {index} on {left} others"
+            );
             let (copies, holders) =
                 (floors().count(), floors().filter(|floor| floor.last.index >= index).count());
             assert!(

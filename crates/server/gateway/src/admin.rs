@@ -172,8 +172,8 @@ impl<B: Backend> Admin for AdminService<B> {
         self.inspection().await.map(Response::new)
     }
 
-    async fn get_census(&self, _: Request<GetCensusRequest>) -> Outcome<Census> {
-        let census = self.surveyor.census(Duration::ZERO).await;
+    async fn get_census(&self, call: Request<GetCensusRequest>) -> Outcome<Census> {
+        let census = self.surveyor.census(&call.get_ref().stopping, Duration::ZERO).await;
         census.map(Response::new).ok_or_else(|| Status::unavailable("the node is stopping"))
     }
 

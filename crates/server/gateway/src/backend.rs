@@ -101,8 +101,9 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
-    /// Looks at every replica on the node, which may take a tenth of a second.
-    fn census(&self) -> Census {
+    /// Looks at every replica on the node, which may take a tenth of a second. No copy counts on
+    /// the nodes that are stopping.
+    fn census(&self, _stopping: &[u32]) -> Census {
         Census::default()
     }
 

@@ -95,8 +95,8 @@ impl Backend for Front {
         status::has_retired(&self.0, node)
     }
 
-    fn census(&self) -> Census {
-        status::census(&self.0)
+    fn census(&self, stopping: &[u32]) -> Census {
+        status::census(&self.0, stopping)
     }
 
     fn init(&self, request: InitRequest) -> Result<InitReply, Status> {

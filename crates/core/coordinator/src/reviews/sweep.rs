@@ -6,10 +6,10 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 const SLICE: Duration = Duration::from_millis(2);
 /// A late slice makes up for this many at most.
 const MAX_SLICES_AT_ONCE: u32 = 4;
-/// 25,000 a second. Most of these reviews find nothing to do.
-const ROUTINE_PER_SLICE: u64 = 50;
-/// 100,000 a second, for a node that is stopping and has seconds to find all that it leads.
-const HURRIED_PER_SLICE: u64 = 200;
+/// 50,000 a second. Most of these reviews find nothing to do, and take about 8 µs.
+const ROUTINE_PER_SLICE: u64 = 100;
+/// 150,000 a second, for a node that is stopping and has seconds to find all that it leads.
+const HURRIED_PER_SLICE: u64 = 300;
 /// 4,000 a second. Each of these starts a move.
 const REASSIGNED_PER_SLICE: u64 = 8;
 
@@ -138,6 +138,6 @@ mod tests {
             groups.extend(sweeps.take_due(now));
         }
         assert_eq!(groups[..2], [METADATA_GROUP, 100_000]);
-        assert_eq!(groups.len(), 1 + 25_000 + 4_000);
+        assert_eq!(groups.len(), 1 + 50_000 + 4_000);
     }
 }

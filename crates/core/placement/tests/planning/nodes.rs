@@ -289,14 +289,11 @@ fn an_edit_goes_through_the_remembered_commands_once_however_many_it_adds() {
 
 #[test]
 fn only_groups_that_are_leaving_a_lost_disk_are_under_repair() {
-    let causes: [(fn(&Cluster) -> Command, bool); 3] = [
-        (|_| Command::GiveUp(5), true),
-        (|cluster| cluster.joining(5), true),
-        (|_| Change::Retire(5).into(), false),
-    ];
+    let wiped = Cluster::new(6, 60, 3).joining(5);
+    let causes = [(Command::GiveUp(5), true), (wiped, true), (Change::Retire(5).into(), false)];
     for (cause, is_repair) in causes {
         let mut cluster = Cluster::new(6, 60, 3);
-        cluster.run(cause(&cluster)).unwrap();
+        cluster.run(cause).unwrap();
         while cluster.step() {}
         let is_moving = |group| cluster.map.assignment(group).unwrap().moving.is_some();
         assert!((0..60).any(is_moving));

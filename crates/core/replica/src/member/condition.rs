@@ -2,7 +2,7 @@
 
 use super::{Lasting, Member, Parked};
 use crate::{Role, Status};
-use quillmark_model::{Condition, GroupId, Membership, Moment, Position, ReplicaId, World};
+use quillmark_model::{Condition, GroupId, Membership, Moment, NodeId, Position, ReplicaId, World};
 
 /// What an awake member and a parked one have in common.
 struct Glance<'a> {
@@ -13,26 +13,46 @@ struct Glance<'a> {
 }
 
 impl<T> Member<T> {
-    pub(crate) fn condition(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
+    pub(crate) fn condition(
+        &self,
+        group: GroupId,
+        world: &dyn World,
+        stopping: &[NodeId],
+        now: Moment,
+    ) -> Condition {
         let Member { consensus, lasting, .. } = self;
         let (membership, last) = (consensus.membership(), consensus.last());
-        Glance { status: consensus.status(), membership, last, lasting }.judge(group, world, now)
+        Glance { status: consensus.status(), membership, last, lasting }
+            .judge(group, world, stopping, now)
     }
 }
 
 impl Parked {
-    pub(crate) fn condition(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
+    pub(crate) fn condition(
+        &self,
+        group: GroupId,
+        world: &dyn World,
+        stopping: &[NodeId],
+        now: Moment,
+    ) -> Condition {
         let Parked { consensus, lasting } = self;
         // One that has yet to wake after a restart will go by this as soon as it does.
         let committed = consensus.has_unapplied().then(|| consensus.summary().committed);
         let membership = committed.as_ref().unwrap_or(consensus.membership());
         let last = consensus.last();
-        Glance { status: consensus.status(), membership, last, lasting }.judge(group, world, now)
+        Glance { status: consensus.status(), membership, last, lasting }
+            .judge(group, world, stopping, now)
     }
 }
 
 impl Glance<'_> {
-    fn judge(&self, group: GroupId, world: &dyn World, now: Moment) -> Condition {
+    fn judge(
+        &self,
+        group: GroupId,
+        world: &dyn World,
+        stopping: &[NodeId],
+        now: Moment,
+    ) -> Condition {
         let Glance { status, membership, last, lasting } = self;
         let is_present = |id| world.presence(id).is_some();
         if status.role == Role::Learner {
@@ -54,8 +74,11 @@ impl Glance<'_> {
             if lasting.agreement.as_ref().and_then(|it| it.redraft).is_some_and(|it| it.count > 0) {
                 return Condition::NoQuorum;
             }
-            return if others().all(is_caught_up) && !membership.has_sole_voter() {
-                Condition::Leading(others().collect())
+            let stays = |id: ReplicaId| !stopping.contains(&id.node());
+            let staying = || others().filter(|&id| stays(id));
+            let are_enough = !membership.has_sole_voter() && membership.has_quorum(stays);
+            return if are_enough && staying().all(is_caught_up) {
+                Condition::Leading(staying().collect())
             } else if membership.has_quorum(is_responsive) {
                 Condition::LeadingShort(others().filter(|&id| is_responsive(id)).collect())
             } else {

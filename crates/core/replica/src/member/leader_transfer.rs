@@ -22,6 +22,7 @@ pub(super) enum LeaderTransfer {
     #[default]
     None,
     Booked {
+        task: BackgroundTask,
         at: Moment,
         doublings: u8,
     },
@@ -76,23 +77,27 @@ impl LeaderTransfer {
             | LeaderTransfer::Failed { .. }
             | LeaderTransfer::Booked { .. } => {
                 let (booked, tried, doublings) = match mem::take(self) {
-                    LeaderTransfer::Booked { at, doublings } => (Some(at), None, doublings),
+                    LeaderTransfer::Booked { task, at, doublings } => {
+                        (Some((task, at)), None, doublings)
+                    }
                     LeaderTransfer::Failed { to, doublings, .. } => (None, Some(to), doublings),
                     _ => (None, None, 0),
                 };
                 let to = successor(consensus, followers, is_condemned, tried, turn);
-                let at = match to
+                let slot = match to
                     .filter(|_| !is_condemned)
                     .and_then(|_| background_task(consensus, requests_in_flight, urgency, turn))
                 {
-                    Some(background_task) => booked.unwrap_or_else(|| {
-                        turn.budget.book_background_task(background_task, turn.now)
+                    // A node that is to stop cannot wait for a slot in a slower queue.
+                    Some(task) => Some(match booked.filter(|it| it.0 == task) {
+                        Some((_, at)) => (task, turn.budget.confirm_handover(task, at, turn.now)),
+                        None => (task, turn.budget.book_background_task(task, turn.now)),
                     }),
-                    None if to.is_some() => turn.now,
-                    None => booked?,
+                    None if to.is_some() => None,
+                    None => Some(booked?),
                 };
-                if turn.now < at {
-                    *self = LeaderTransfer::Booked { at, doublings };
+                if let Some((task, at)) = slot.filter(|it| turn.now < it.1) {
+                    *self = LeaderTransfer::Booked { task, at, doublings };
                     return Some(at);
                 }
                 let until = turn.now + TIMEOUT * (1 << doublings);

@@ -30,6 +30,7 @@ mod waiting;
 use crate::{
     Delivery, Revival, Status, Turn, Visit,
     apply::PREPAID_REPLY_BYTES,
+    budget::Handover,
     consensus::{Consensus, Dormant},
     writes::Writes,
 };
@@ -63,6 +64,7 @@ pub(crate) struct Member<T> {
     pub(crate) adoption: Option<Box<Adoption>>,
     /// Whether the world has changed since the last turn.
     reviewing: bool,
+    handover: Option<Handover>,
     /// Whether a client has been refused for lack of memory since this member last acted as a follower.
     has_turned_away: bool,
     /// The time for a sweep that a draft has asked for. If this is lost, the next write asks again.
@@ -146,6 +148,7 @@ impl Parked {
             owes_receipt: false,
             adoption: None,
             reviewing: false,
+            handover: None,
             has_turned_away: false,
             backdate: None,
             reported: None,
@@ -270,7 +273,7 @@ impl<T> Member<T> {
         let is_shaken = self.consensus.is_leader() && !self.is_well_followed(turn);
         if is_shaken && self.must_resign(turn) {
             self.resign(turn);
-        } else if is_shaken && self.must_make_way(turn) {
+        } else if is_shaken && (self.must_make_way(turn) || self.is_in_way_of_third_copy(turn)) {
             self.resign(turn);
             self.lasting.election.make_way(turn.now);
         }

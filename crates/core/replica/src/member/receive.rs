@@ -1,6 +1,6 @@
 //! What a member does with messages and snapshots from the others.
 
-use super::{Member, agreement::Source, intake};
+use super::{Member, Parked, agreement::Source, intake};
 use crate::{
     Reading, Snapshot, SnapshotOrder, Task, Turn, apply::Question, consensus::Dormant,
     writes::Writes,
@@ -9,6 +9,19 @@ use quillmark_ledger::Command;
 use quillmark_model::{
     Body, Envelope, LogRecord, METADATA_GROUP, Position, ReplicaId, Tail, Urgency,
 };
+
+impl Parked {
+    /// A replica that may not speak yet still notes who leads its term, if it has all that this leader counts
+    /// on: an idle leader seldom says so. That is a belief about whom to wait for, and promises nothing.
+    pub(crate) fn overhear<T>(&mut self, envelope: &Envelope, turn: &Turn<'_, T>) {
+        if matches!(envelope.body, Body::Notice { held, .. } if held == self.consensus.last())
+            && (envelope.to, envelope.term) == (self.id(), self.status().term)
+            && !turn.world.shuts_out(turn.group, envelope.from)
+        {
+            self.lasting.election.follow(envelope.from, turn.world);
+        }
+    }
+}
 
 impl<T> Member<T> {
     pub(crate) fn receive(&mut self, mut envelope: Envelope, turn: &mut Turn<'_, T>) {

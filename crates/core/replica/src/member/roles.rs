@@ -16,6 +16,8 @@ use std::{mem, time::Duration};
 /// How long the metadata group waits for a newcomer to catch up before it replaces an absent voter all
 /// the same. That voter cannot be fenced until then.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A copy that still differs after so many more drafts, and nearly two seconds, will go on differing.
+const VAIN_REDRAFTS: u8 = 3;
 
 impl<T> Member<T> {
     pub(super) fn lead(
@@ -66,6 +68,8 @@ impl<T> Member<T> {
             urgency,
             turn,
         );
+        self.handover =
+            self.lasting.leader_transfer.is_under_way().then(|| turn.budget.begin_handover());
         earliest([resume, move_at, sweep_at, retry, probe.flatten(), leader_transfer])
     }
 
@@ -77,7 +81,7 @@ impl<T> Member<T> {
     ) -> Option<Moment> {
         let seek_at = self.seek_leader(reviewing, turn);
         self.lasting.followers = Followers::default();
-        self.lasting.leader_transfer = LeaderTransfer::default();
+        (self.lasting.leader_transfer, self.handover) = (LeaderTransfer::default(), None);
         self.lasting.move_at = None;
         self.lasting.sweep_at = None;
         let election = &mut self.lasting.election;
@@ -158,6 +162,22 @@ impl<T> Member<T> {
         !membership.has_quorum(|it| is_present(it) && !is_unsupplied(it))
             && membership.has_quorum(is_present)
             && membership.members().any(|it| membership.votes(it) && !is_present(it))
+    }
+
+    /// Whether this copy and another keep differing, and only that one's node reaches the voter that
+    /// could tell which is right.
+    pub(super) fn is_in_way_of_third_copy(&self, turn: &Turn<'_, T>) -> bool {
+        let (id, membership) = (self.id(), self.consensus.membership());
+        let others = || membership.members().filter(|&it| it != id && membership.votes(it));
+        let is_only_cut_off = |third| {
+            !turn.is_present(third)
+                && !turn.world.shuts_out(turn.group, third)
+                && others().any(|it| {
+                    turn.is_present(it) && turn.world.sees_any_boot(it.node(), third.node())
+                })
+        };
+        let redraft = self.lasting.agreement.as_ref().and_then(|it| it.redraft);
+        redraft.is_some_and(|it| it.count >= VAIN_REDRAFTS) && others().any(is_only_cut_off)
     }
 
     pub(super) fn resign(&mut self, turn: &mut Turn<'_, T>) {

@@ -65,6 +65,8 @@ pub(crate) struct Group {
     pub(crate) boots: [Option<BootId>; NODES as usize + 1],
     /// A node whose disk counts as full.
     pub(crate) full: Option<NodeId>,
+    /// A node that has restarted, and may not speak yet.
+    pub(crate) silent: Option<NodeId>,
     /// How long each read takes that needs the disk.
     pub(crate) read_micros: u64,
     /// The nodes that have been asked to prove their copies.
@@ -85,6 +87,7 @@ struct Surroundings<'a> {
     assignment: &'a Assignment,
     boots: &'a [Option<BootId>],
     full: Option<NodeId>,
+    silent: Option<NodeId>,
     floor: VoteFloor,
 }
 
@@ -106,7 +109,7 @@ impl World for Surroundings<'_> {
     }
 
     fn vouched(&self, _: GroupId) -> bool {
-        true
+        self.silent != Some(self.node)
     }
 
     fn floor(&self, _: GroupId) -> VoteFloor {
@@ -177,6 +180,7 @@ impl Group {
             assignment: Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[]), moving: None },
             boots: [Some(BootId(0)); _],
             full: None,
+            silent: None,
             read_micros: 0,
             proofs: Vec::new(),
             rebuilds: 0,
@@ -201,14 +205,16 @@ impl Group {
     /// The role that a caller would see.
     pub(crate) fn shown(&self, node: NodeId) -> Option<Role> {
         let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
-        let world = &Surroundings { node, assignment, boots, full: self.full, floor };
+        let world =
+            &Surroundings { node, assignment, boots, full: self.full, silent: self.silent, floor };
         self.nodes[node as usize - 1].replica.shown(GROUP, world).map(|status| status.role)
     }
 
     pub(crate) fn condition(&self, node: NodeId) -> Condition {
         let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
-        let world = &Surroundings { node, assignment, boots, full: self.full, floor };
-        self.nodes[node as usize - 1].replica.condition(GROUP, world, self.now)
+        let world =
+            &Surroundings { node, assignment, boots, full: self.full, silent: self.silent, floor };
+        self.nodes[node as usize - 1].replica.condition(GROUP, world, &[], self.now)
     }
 
     /// Has the map list just these replicas, and gives nobody a turn.
@@ -335,7 +341,14 @@ impl Group {
     pub(crate) fn turn(&mut self, node: NodeId, inputs: impl IntoIterator<Item = Input<()>>) {
         let own = &mut self.nodes[node as usize - 1];
         let (assignment, boots) = (&self.assignment, &self.boots);
-        let world = &Surroundings { node, assignment, boots, full: self.full, floor: own.floor };
+        let world = &Surroundings {
+            node,
+            assignment,
+            boots,
+            full: self.full,
+            silent: self.silent,
+            floor: own.floor,
+        };
         let (mut effects, now, budget) = (Effects::default(), self.now, &own.budget);
         let mut turn = Turn {
             group: GROUP,

@@ -7,7 +7,7 @@ use crate::{
     scrubbing::{assert_all_alike, settle},
 };
 use quillmark_ledger::{Adoption, Sums};
-use quillmark_model::{Body, Ending, Envelope};
+use quillmark_model::{Body, Condition, Ending, Envelope};
 use quillmark_proto::Op;
 use quillmark_replica::{Input, Revival, Role};
 use std::mem;
@@ -117,4 +117,21 @@ fn a_replica_is_loaded_from_a_head_with_a_bad_summary_but_not_from_one_in_the_wr
         assert!(!is_loadable_after(&|it| it.membership.voters[1].0 ^= 1 << bit));
     }
     assert!(!is_loadable_after(&|it| _ = it.membership.voters.pop()));
+}
+
+#[test]
+fn a_replica_that_may_not_speak_yet_answers_no_notice_but_learns_who_leads() {
+    let mut group = with_a_balance_of_100();
+    group.restart(1);
+    group.review();
+    settle(&mut group, |_| true);
+    assert_eq!((group.status(1).role, group.status(3).term > 1), (Role::Leader, true));
+
+    group.restart(3);
+    group.silent = Some(3);
+    group.review();
+    mem::take(&mut group.in_flight).into_iter().for_each(|notice| group.receive(notice));
+    assert_eq!((group.sent(), group.condition(3)), (vec![], Condition::Recovering));
+    group.silent = None;
+    assert_eq!(group.condition(3), Condition::Following(1));
 }

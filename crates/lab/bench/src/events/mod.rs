@@ -96,7 +96,9 @@ impl Director<'_> {
             Event::AddNodes(count) => self.add_nodes(count, monitor).await?,
             Event::RetireAdded => self.retire_added().await?,
             Event::AwaitRebuild => {
-                let is_gone = |node: &NodeView| node.id != stressed || node.replicas == 0;
+                let is_gone = |node: &NodeView| {
+                    node.id != stressed || node.replicas + node.replicas_leaving == 0
+                };
                 self.await_placement(|nodes| nodes.iter().all(is_gone)).await?;
             }
         }

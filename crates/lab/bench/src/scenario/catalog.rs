@@ -18,6 +18,7 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "hot-account", "hot-large", "hot-reads", "move-off", "move-on", "overload-2x", "overload-5x",
     "kill", "pause", "cut-off", "slow-disk", "catch-up", "second-failure", "empty-disk",
     "merchant-restarts", "merchant-move", "cold", "soak", "peak", "grow-shrink", "rebuild", "versus",
+    "rolling-restart", "repair",
     "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
     "payments", "payments-peak", "payments-kill", "storm-transfers",
     "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",

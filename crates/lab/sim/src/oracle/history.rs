@@ -51,6 +51,9 @@ struct Record {
     /// What came of the one time that it ran.
     outcome: Option<Reply>,
     complete: bool,
+    /// The id that its group issued for it, if it was begun in place of another.
+    fresh_id: Option<Bytes>,
+    successor: Option<OperationId>,
 }
 
 #[derive(Default)]
@@ -85,8 +88,25 @@ struct Group {
 
 impl History {
     pub(crate) fn begin(&mut self, operation: Operation) -> OperationId {
-        self.operations.push(Record { operation, floor: None, outcome: None, complete: false });
+        let (floor, outcome, complete, fresh_id, successor) = Default::default();
+        self.operations.push(Record { operation, floor, outcome, complete, fresh_id, successor });
         self.operations.len() - 1
+    }
+
+    /// Begins the same write again under `fresh_id`, unless that has been done.
+    pub(crate) fn renew(&mut self, id: OperationId, fresh_id: Bytes) -> Option<OperationId> {
+        if self.operations[id].successor.is_some() {
+            return None;
+        }
+        let successor = self.begin(self.operation(id));
+        self.operations[successor].fresh_id = Some(fresh_id);
+        Some(*self.operations[id].successor.insert(successor))
+    }
+
+    /// The last that was begun in its place, or else itself.
+    #[cfg(test)]
+    pub(crate) fn latest(&self, id: OperationId) -> OperationId {
+        self.operations[id].successor.map_or(id, |next| self.latest(next))
     }
 
     /// The group has had this deposit before its log begins.
@@ -128,7 +148,8 @@ impl History {
         });
         let mut request = Request { deadline_unix_micros: deadline, ..request(ops, attempt) };
         if deposit.is_some_and(|deposit| deposit.has_id) {
-            request.request_id = Bytes::copy_from_slice(&(id as u128).to_be_bytes());
+            let own = || Bytes::copy_from_slice(&(id as u128).to_be_bytes());
+            request.request_id = self.operations[id].fresh_id.clone().unwrap_or_else(own);
         }
         (attempt, request)
     }

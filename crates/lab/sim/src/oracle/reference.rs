@@ -1,14 +1,14 @@
 //! A group's committed log, run on a copy that is never damaged.
 
 use super::Heritage;
-use quillmark_ledger::{Cache, Ledger, MemoryData, Stack};
+use quillmark_ledger::{Cache, Ledger, MemoryData, Stack, Write};
 use quillmark_model::{
     Applied, CopyId, Data, Entry, GroupId, METADATA_GROUP, Membership, PackedChanges, Position,
     ReplicaId,
 };
 use quillmark_proto::{Reply, Request};
 use rustc_hash::FxHasher;
-use std::hash::Hasher;
+use std::{hash::Hasher, mem};
 
 pub(super) struct Reference {
     group: GroupId,
@@ -36,24 +36,32 @@ impl Reference {
         let (data, cache, states, past, replies) = Default::default();
         let mut reference = Reference { group, data, applied, cache, states, past, replies };
         reference.data.stage(group, copy, contents);
-        reference.store(PackedChanges::default());
+        reference.data.write_packed(group, &reference.applied, PackedChanges::default());
+        reference.note_state();
         reference
     }
 
     pub(super) fn apply(&mut self, entry: &Entry) {
+        let mut replies = mem::take(&mut self.replies);
+        self.run(entry, |write, reply| replies.extend(reply.map(|it| (write.to_request(), it))));
+        self.replies = replies;
+        self.note_state();
+    }
+
+    /// The same, but keeps no record. A write that is beyond its allowance has no reply.
+    pub(super) fn run(&mut self, entry: &Entry, mut answer: impl FnMut(&Write<'_>, Option<Reply>)) {
         let (data, group, stored) = (&self.data, self.group, &self.applied);
         let desk =
             Stack { data, group, stored, drafts: &[], is_careful: false }.open(&mut self.cache);
         let drafted = desk.draft(stored.position.index + 1, entry, |write, reply| {
-            self.replies.extend(reply.ok().map(|reply| (write.to_request(), reply.decode())));
+            answer(write, reply.ok().map(|it| it.decode()));
         });
         let (draft, _) = drafted.expect("a committed entry decodes");
         self.applied = draft.applied.clone();
-        self.store(draft.changes());
+        self.data.write_packed(group, &self.applied, draft.changes());
     }
 
-    fn store(&mut self, changes: PackedChanges<'_>) {
-        self.data.write_packed(self.group, &self.applied, changes);
+    fn note_state(&mut self) {
         self.states.push((self.applied.clone(), digest(self.group, &self.applied, &self.data)));
         self.past.extend((self.group == METADATA_GROUP).then(|| self.data.clone()));
     }

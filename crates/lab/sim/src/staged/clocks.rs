@@ -226,9 +226,8 @@ fn writes_with_short_deadlines_go_on_after_a_long_jump() {
     }
 }
 
-/// Bug 107.
+/// Each write is then refused once, and runs under a fresh id.
 #[test]
-#[should_panic(expected = "the jump has returned")]
 fn they_do_so_even_if_the_clocks_showed_it_for_over_a_minute() {
     jump_and_return(0, 90);
 }

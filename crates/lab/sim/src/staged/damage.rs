@@ -168,6 +168,22 @@ fn a_damaged_leader_that_reaches_only_a_laggard_makes_way_for_one_that_can_suppl
     }
 }
 
+/// Its group has no sums yet, so no proof can tell which of the two is right.
+#[test]
+fn a_leader_that_differs_from_one_follower_and_is_cut_off_from_the_other_makes_way() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::founded_with(seed, 3, 1, |it| {
+            (it.damages, it.has_heritage, it.adopts_late) = (Damage::ALL.into(), true, true);
+        });
+        simulation.await_state("there is a map", |it| it.oracle.maps.latest().is_some());
+        assert!(simulation.takes_write(0, 0, 5 * SECOND));
+        let [leader, _, third] = simulation.nodes_of(0)[..] else { unreachable!() };
+        simulation.begin_absence(Absence::Cut(vec![(leader, third), (third, leader)]));
+        simulation.spoil(leader, section::NUMBERS, None, Some("555"));
+        assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT / 2), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_damaged_leader_makes_way_though_its_copy_stops_and_resumes_again_and_again() {
     for mut simulation in (0..SEEDS).map(damaged_leader_that_reaches_only_a_laggard) {

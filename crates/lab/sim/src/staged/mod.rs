@@ -26,6 +26,7 @@ mod service;
 mod silences;
 mod slow_disks;
 mod space;
+mod stops;
 mod surveys;
 mod trust;
 mod twins;
@@ -58,16 +59,30 @@ impl Simulation {
         groups: u64,
         adjust: impl Fn(&mut Scenario),
     ) -> Simulation {
+        let mut simulation = Simulation::founded_with(seed, nodes, groups, adjust);
+        simulation.recover_unaided();
+        simulation.demand_full_service(SECOND);
+        simulation
+    }
+
+    /// The same just after `init`.
+    fn founded_with(
+        seed: u64,
+        nodes: NodeId,
+        groups: u64,
+        adjust: impl Fn(&mut Scenario),
+    ) -> Simulation {
         let mut simulation = Simulation::new(seed, std::env::var_os("TRACE").is_some());
         let scenario = &mut simulation.scenario;
         (scenario.initial_nodes, scenario.groups, scenario.zones) = (nodes, groups, None);
         (scenario.scheduling, scenario.sync, scenario.ambushes) = (100, 500, 0);
         (scenario.limits, scenario.repair_after) = (Limits::default(), 300 * SECOND);
         adjust(scenario);
+        if scenario.has_heritage {
+            simulation.oracle.bequeath(groups);
+        }
         (0..nodes).for_each(|_| simulation.add_machine());
         simulation.init();
-        simulation.recover_unaided();
-        simulation.demand_full_service(SECOND);
         simulation
     }
 
@@ -112,6 +127,7 @@ impl Simulation {
         let operation = self.begin_operation(group, Some(deposit), timeout);
         let nodes = self.nodes_of(group).into_iter().cycle();
         nodes.take((timeout / (10 * MILLISECOND)) as usize).any(|node| {
+            let operation = self.oracle.history.latest(operation);
             if self.is_awake(node) {
                 self.attempt(operation, node);
             }

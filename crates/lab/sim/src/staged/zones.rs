@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::Absence,
 };
-use quillmark_model::{METADATA_GROUP, NodeId};
+use quillmark_model::{BootId, METADATA_GROUP, NodeId};
 use quillmark_placement::Command;
 
 #[test]
@@ -22,6 +22,26 @@ fn it_does_so_even_if_every_sync_takes_half_a_second() {
     restart_a_node_as_a_zone_fails(500 * MILLISECOND);
 }
 
+#[test]
+fn such_a_stop_is_not_called_safe_and_trust_ends_the_wait_that_follows_it() {
+    let mut waits = 0;
+    for seed in 0..2 * SEEDS {
+        let (mut simulation, node) = fail_a_zone(seed, 500 * MILLISECOND, true);
+        assert!(!simulation.is_safe_to_stop(&[node]), "seed {seed}");
+        let boot = simulation.process(node).boot;
+        simulation.terminate(node);
+        if !simulation.run_until(40 * SECOND, |it| it.is_back_from(node, boot)) {
+            waits += 1;
+            simulation.trust_disks();
+            assert!(
+                simulation.run_until(20 * SECOND, |it| it.is_back_from(node, boot)),
+                "seed {seed}"
+            );
+        }
+    }
+    assert!(waits > 0);
+}
+
 /// It has no marks then, and goes by its parting.
 #[test]
 fn one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second() {
@@ -29,10 +49,13 @@ fn one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_se
         let (mut simulation, node) = fail_a_zone(seed, 500 * MILLISECOND, false);
         let boot = simulation.process(node).boot;
         simulation.terminate(node);
-        let is_back = |it: &Simulation| {
-            it.running(node).is_some_and(|it| it.boot != boot) && it.speaks_everywhere(node)
-        };
-        assert!(simulation.run_until(40 * SECOND, is_back), "seed {seed}");
+        assert!(simulation.run_until(40 * SECOND, |it| it.is_back_from(node, boot)), "seed {seed}");
+    }
+}
+
+impl Simulation {
+    fn is_back_from(&self, node: NodeId, boot: BootId) -> bool {
+        self.running(node).is_some_and(|it| it.boot != boot) && self.speaks_everywhere(node)
     }
 }
 

@@ -34,7 +34,8 @@ pub(crate) struct Surveyor<B> {
     backend: Arc<B>,
     peers: Arc<Peers>,
     telemetry: Arc<Telemetry>,
-    census: Coalesced<Option<Census>>,
+    /// With the nodes that it took to be stopping.
+    census: Coalesced<Option<(Vec<u32>, Census)>>,
     survey: Coalesced<Option<ClusterHealth>>,
     delegated: Coalesced<Option<ClusterHealth>>,
 }
@@ -55,15 +56,25 @@ impl<B: Backend> Surveyor<B> {
         })
     }
 
-    /// This node's replicas.
-    pub(crate) async fn census(&self, max_age: Duration) -> Option<Census> {
-        let (backend, telemetry) = (self.backend.clone(), self.telemetry.clone());
-        let take = move || {
-            let census = backend.census();
-            export_census(&telemetry, &census);
-            census
-        };
-        self.census.get(max_age, async { spawn_blocking(take).await.ok() }).await?
+    /// This node's replicas. Callers that ask about different nodes `stopping` take turns.
+    pub(crate) async fn census(&self, stopping: &[u32], mut max_age: Duration) -> Option<Census> {
+        loop {
+            let (backend, telemetry) = (self.backend.clone(), self.telemetry.clone());
+            let asked = stopping.to_vec();
+            let take = move || {
+                let census = backend.census(&asked);
+                if asked.is_empty() {
+                    export_census(&telemetry, &census);
+                }
+                (asked, census)
+            };
+            let (asked, census) =
+                self.census.get(max_age, async { spawn_blocking(take).await.ok() }).await??;
+            if asked == stopping {
+                return Some(census);
+            }
+            max_age = Duration::ZERO;
+        }
     }
 
     /// The cluster's health, by whichever node surveys for all. `None` until this one has a map.
@@ -122,10 +133,10 @@ impl<B: Backend> Surveyor<B> {
         }
         let census_of = |node| async move {
             if node == own {
-                return self.census(Duration::ZERO).await;
+                return self.census(&[], Duration::ZERO).await;
             }
             let call = |mut admin: AdminClient<NamedChannel>| async move {
-                admin.get_census(GetCensusRequest {}).await
+                admin.get_census(GetCensusRequest::default()).await
             };
             self.ask(node, CENSUS_TIMEOUT, call).await
         };

@@ -112,7 +112,7 @@ async fn cluster_health<B: Backend>(
 async fn metrics<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse, StatusCode> {
     let refresh = async {
         admin.surveyor.health(MAX_AGE_FOR_METRICS).await;
-        admin.surveyor.census(MAX_AGE_FOR_METRICS).await;
+        admin.surveyor.census(&[], MAX_AGE_FOR_METRICS).await;
     };
     _ = timeout(SCRAPE_TIMEOUT, refresh).await;
     let text = admin.describe(|_, shared| shared.telemetry.prometheus()).await;

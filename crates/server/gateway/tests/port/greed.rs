@@ -104,7 +104,7 @@ async fn a_flood_of_calls_is_refused_as_busy_and_keeps_its_connection() {
     for _ in 0..2_800 {
         assert_eq!(refusal(soon(calls.next()).await.unwrap().unwrap()), Some(Busy));
     }
-    soon(AdminClient::new(channel).get_census(GetCensusRequest {})).await.unwrap();
+    soon(AdminClient::new(channel).get_census(GetCensusRequest::default())).await.unwrap();
     assert_eq!(port.counter(EVICTED), 0);
 }
 

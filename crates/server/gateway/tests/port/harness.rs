@@ -102,7 +102,7 @@ impl Backend for FakeNode {
         self.censuses.lock().front().map(|_| 1).into_iter().collect()
     }
 
-    fn census(&self) -> Census {
+    fn census(&self, _: &[u32]) -> Census {
         std::thread::sleep(std::mem::take(&mut self.census_time.lock()));
         let mut censuses = self.censuses.lock();
         if censuses.len() > 1 { censuses.pop_front() } else { censuses.front().cloned() }

@@ -63,21 +63,22 @@ fn describe(node: &Node, group: u64) -> ReplicaStatus {
     ReplicaStatus { group, role: role.into(), term: status.term, applied: status.applied, replica }
 }
 
-pub(crate) fn census(node: &Node) -> Census {
+pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
     let (waiting, strain) = (complaints(node), node.budget.strain());
     let Some(view) = node.view.load_full() else { return Census { waiting, ..Census::default() } };
     let now = node.clock.now();
     let condition_of = |group| match strain {
         Strain::Stalled => Some(Condition::Stalled),
         _ => {
-            let condition = node.replicas.inspect(group, |it| it.condition(group, &*view, now))?;
+            let condition =
+                node.replicas.inspect(group, |it| it.condition(group, &*view, stopping, now))?;
             let is_bad = node.state.holds_condemned(group);
             Some(if is_bad { condition.with_bad_copy() } else { condition })
         }
     };
     let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
-    let mut census = quillmark_wiring::census(&view, condition_of);
+    let mut census = quillmark_wiring::census(&view, stopping, condition_of);
     census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::copies::notices(node));
     let damaged = [node.state.groups_marked(Mark::Damaged), node.copies.adoptions.disputed()];

@@ -1,0 +1,25 @@
+//! What has become worse between two censuses of one node.
+//!
+//! A change of leader is no setback, though a look may catch it half done.
+
+use crate::census::decode;
+use quillmark_proto::Census;
+use roaring::{MultiOps, RoaringTreemap};
+
+/// The groups whose replica on this node takes part no longer, and those that it still leads, short of
+/// a copy. `now` is `None` if the node has stopped answering.
+pub(crate) fn setbacks(before: &Census, now: Option<&Census>) -> RoaringTreemap {
+    let Some(now) = now else { return taking_part(before) };
+    let still_led = led(before) & led(now);
+    (taking_part(before) - taking_part(now)) | (still_led - decode(&now.caught_up))
+}
+
+fn led(census: &Census) -> RoaringTreemap {
+    census.leading.values().map(|set| decode(set)).union()
+}
+
+fn taking_part(census: &Census) -> RoaringTreemap {
+    let sets = [&census.leading, &census.following, &census.leaderless];
+    let sets = sets.into_iter().flat_map(|it| it.values()).filter(|_| !census.is_strained);
+    sets.map(|set| decode(set)).union() - decode(&census.damaged)
+}
