@@ -3,11 +3,16 @@
 use crate::{output, progress::Progress, target::Target};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use futures::future::join_all;
 use quillmark_backup::{Backup, Counts, Mode, Repository, Saved, Tally, Verified, back_up};
-use quillmark_proto::UnprovedGroup;
+use quillmark_proto::{BackupNote, UnprovedGroup};
+use rand::seq::IndexedRandom;
 use std::time::Duration;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// The status page asks every node, and needs only one of these to be up.
+const NODES_TOLD: usize = 16;
+const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_NAMED_GROUPS: usize = 100;
 
 #[derive(clap::Args)]
@@ -79,9 +84,25 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
          is up, and if that does not help, run `cluster mend`",
         flaw(&unproved)
     );
+    if let Err(error) = tell_nodes(&target, &repository, &id).await {
+        eprintln!("The status page will not show this backup: {error:#}");
+    }
     let unchanged = tally.counts().unchanged_groups;
     println!("Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged.");
     Ok(())
+}
+
+/// Fails if none has heard.
+async fn tell_nodes(target: &Target, repository: &Repository, id: &str) -> Result<()> {
+    let unix_micros = Backup::open(repository, Some(id)).await?.began_unix_micros;
+    let (client, note) = (target.connect().await?, BackupNote { id: id.into(), unix_micros });
+    let tell = async |node| {
+        let call = target.ask(&client, node, async |it| it.admin().note_backup(note.clone()).await);
+        tokio::time::timeout(TELLING_TIMEOUT, call).await?.map(drop)
+    };
+    let map = client.map();
+    let nodes = map.nodes().choose_multiple(&mut rand::rng(), NODES_TOLD).map(|it| tell(it.id));
+    join_all(nodes).await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
 }
 
 async fn list_backups(repository: &Repository) -> Result<()> {

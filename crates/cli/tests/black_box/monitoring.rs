@@ -1,7 +1,7 @@
 //! What an operator watches: the status page, and the metrics behind the alert rules.
 
-use crate::harness::{Browser, Cluster, Load, Move, account_in, until};
-use quillmark_proto::unix_micros;
+use crate::harness::{Browser, Cluster, Load, Move, UNTHROTTLED, account_in, until};
+use quillmark_proto::{InjectFaultRequest, unix_micros};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
@@ -60,6 +60,61 @@ async fn the_status_page_follows_a_cluster_in_a_real_browser() {
     shows(&mut page, "#causes li", |text| text == "Nodes that do not answer: 2").await;
     cluster.kill(1).await;
     shows(&mut page, "#state", |text| text == "not answering").await;
+    page.close().await;
+}
+
+#[tokio::test]
+async fn the_status_page_of_one_node_shows_the_whole_cluster() {
+    let mut cluster = Cluster::launch(6, |options| {
+        options.zones = Some(3);
+        let flags = [UNTHROTTLED, "--memory=256MiB", "--allow-fault-injection"];
+        options.node_arguments = flags.map(String::from).into();
+    })
+    .await;
+    let mut page = Browser::open(&format!("http://{}/", cluster.address(1))).await;
+    shows(&mut page, "#backup", |text| text == "None known").await;
+    shows(&mut page, "#unwell", |text| text == "None of 6").await;
+    shows(&mut page, "#zones tr:nth-child(4)", |row| row.contains("\t2 of 2\t")).await;
+    shows(&mut page, "#disks tr:nth-child(7)", |row| row.contains("iB") && row.ends_with('%'))
+        .await;
+
+    let said =
+        cluster.shell(&format!("backup {}", cluster.path("backups").display())).await.succeeds();
+    let id = said.split(' ').nth(1).unwrap();
+    shows(&mut page, "#backup-id", |text| text.starts_with(id)).await;
+
+    // The page's own node has no part in this account.
+    let group = (0..).find(|&it| !cluster.client.map().nodes_of(it).contains(&1)).unwrap();
+    let merchant = account_in(group, "<i>merchant</i>");
+    let put = |key: u32, bytes| {
+        let value = Vec::from_iter((0..bytes).map(|_| rand::random::<u8>()));
+        cluster.client.put(merchant.clone(), key.to_string(), value)
+    };
+    for key in 0..600 {
+        put(key, 60_000).await.unwrap();
+    }
+    let is_merchants = |row: &str| row.starts_with(&format!("{merchant}\t"));
+    shows(&mut page, "#largest tr:nth-child(2)", |it| is_merchants(it) && it.contains("MiB")).await;
+    let rush = async {
+        loop {
+            futures::future::try_join_all((0..16).map(|_| put(600, 1))).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = shows(&mut page, "#hottest tr:nth-child(2)", is_merchants) => {}
+        () = rush => {}
+    }
+
+    cluster.restart_all().await;
+    cluster.shell("cluster wait").await.succeeds();
+    assert!(cluster.http_get(2, "/cluster.json").await.1.contains(id));
+    cluster.kill(6).await;
+    let slow = InjectFaultRequest { sync_delay_micros: 200_000, ..Default::default() };
+    cluster.connect(3).await.admin().inject_fault(slow).await.unwrap();
+    let load = Load::everywhere(&cluster);
+    shows(&mut page, "#symptoms", |it| it.contains("slow: 3") && it.contains("down: 6")).await;
+    shows(&mut page, "#zones tr", |row| row.contains("\t1 of 2\t")).await;
+    load.finish().await;
     page.close().await;
 }
 

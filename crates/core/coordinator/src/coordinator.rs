@@ -246,6 +246,9 @@ impl Coordinator {
             }
             _ if !running => {}
             Event::Tick => {}
+            Event::Remember(key, value) => {
+                self.outbox.store(Storing::Memo, vec![(key.into(), Some(value))]);
+            }
             Event::DamageMap(damage) => self.map_store.damage(damage),
             Event::Leap { from, is_last } => self.leap(from, is_last),
             Event::Newest(version) => self.recovery.take_as_newest(version),
@@ -304,7 +307,7 @@ impl Coordinator {
             Some(Storing::Destroyed) => {
                 self.recovery.destroyed.finish_store(self.map_store.version(), &mut self.outbox);
             }
-            Some(Storing::Parting | Storing::Probe) | None => {}
+            Some(Storing::Parting | Storing::Memo | Storing::Probe) | None => {}
         }
     }
 

@@ -97,6 +97,8 @@ pub enum Event {
     Newest(MapVersion),
     /// An operator says that the disk of this boot has not gone back in time. It takes a view.
     Trust(BootId),
+    /// The node wants this among the values that its next start recovers. It means nothing here.
+    Remember(&'static str, Bytes),
     /// For tests: this happens to the map in memory.
     DamageMap(Damage),
     /// The node is shutting down, and should hand its leaderships over.

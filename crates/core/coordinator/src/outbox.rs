@@ -9,7 +9,7 @@ use bytes::Bytes;
 use quillmark_model::{DiskId, NodeId, Urgency};
 use std::collections::{BTreeMap, VecDeque};
 
-/// What a store is for. At most one of each kind is in flight, but for `Boots`.
+/// What a store is for. At most one of each kind is in flight, but for `Boots` and `Memo`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) enum Storing {
     Identity,
@@ -22,6 +22,8 @@ pub(crate) enum Storing {
     Destroyed,
     /// That this very disk was declared destroyed.
     Banishment,
+    /// What the node has asked to have remembered.
+    Memo,
     /// Nothing, to see how long a sync takes.
     Probe,
 }

@@ -1,19 +1,27 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{
-    Backend, Options, Removals, archive::Destinations, connection::caller::Caller,
-    group_reads::GroupReads, monitoring::latency_history::LatencyHistory, monitoring::process,
-    monitoring::surveyor::Surveyor, now::Timekeeper, shared::Shared,
+    Backend, Options, Removals,
+    archive::Destinations,
+    connection::caller::Caller,
+    group_reads::GroupReads,
+    monitoring::latency_history::LatencyHistory,
+    monitoring::overview::{NAMED_ACCOUNTS, Overview},
+    monitoring::process,
+    monitoring::surveyor::Surveyor,
+    now::Timekeeper,
+    shared::Shared,
 };
 use futures::StreamExt;
 use prost::Message;
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply, CondemnRequest,
-    CopyReport, GetCensusRequest, GetHealthRequest, GetHorizonRequest, GetMapRequest,
-    GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
-    InspectCopyRequest, InspectRequest, Inspection, ListSurvivorsRequest, MendReply, MendRequest,
-    MoveRequest, NodeHorizon, NodeStatus, ReadMembershipReply, ReadMembershipRequest,
-    ReadRecordsRequest, Records, Refusal, ReviveReply, ReviveRequest, Survivors,
+    BackupNote, Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply,
+    CondemnRequest, CopyReport, Figures, GetCensusRequest, GetFiguresRequest, GetHealthRequest,
+    GetHorizonRequest, GetMapRequest, GetStatusRequest, InitReply, InitRequest, InjectFaultReply,
+    InjectFaultRequest, InspectCopyRequest, InspectRequest, Inspection, ListSurvivorsRequest,
+    MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NoteBackupReply,
+    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Refusal, ReviveReply,
+    ReviveRequest, Survivors,
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
@@ -28,7 +36,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
-const HOT_SPOTS: usize = 10;
+const BACKUP_ID_BYTES: usize = 256;
 /// How many threads may be describing the node at once.
 const DESCRIBERS: usize = 2;
 /// How many calls may be waiting for a move or a change.
@@ -45,6 +53,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) timekeeper: Arc<Timekeeper<B>>,
+    pub(crate) overview: Overview,
     pub(crate) history: LatencyHistory,
     pub(crate) destinations: Destinations,
     pub(crate) group_reads: GroupReads,
@@ -68,6 +77,7 @@ impl<B: Backend> AdminService<B> {
             shared,
             surveyor,
             timekeeper,
+            overview: Overview::default(),
             history: LatencyHistory::default(),
             destinations: Destinations::default(),
             group_reads: GroupReads::new(options),
@@ -101,8 +111,18 @@ impl<B: Backend> AdminService<B> {
             inspection.threads = process::threads() as u32;
             inspection.stages = shared.telemetry.stages();
             inspection.counters.extend(shared.telemetry.counters());
-            inspection.hottest = shared.admission.lock().hottest(HOT_SPOTS, Instant::now());
+            inspection.hottest = shared.admission.lock().hottest(NAMED_ACCOUNTS, Instant::now());
             inspection
+        })
+        .await
+    }
+
+    pub(crate) async fn figures(&self) -> Result<Figures, Status> {
+        self.describe(|backend, shared| {
+            let mut figures = backend.figures();
+            figures.largest.truncate(NAMED_ACCOUNTS);
+            figures.hottest = shared.admission.lock().hottest(NAMED_ACCOUNTS, Instant::now());
+            figures
         })
         .await
     }
@@ -181,6 +201,19 @@ impl<B: Backend> Admin for AdminService<B> {
         let health =
             self.surveyor.survey(Duration::from_micros(call.get_ref().max_age_micros)).await;
         health.map(Response::new).ok_or_else(|| Status::unavailable("this node has no map yet"))
+    }
+
+    async fn get_figures(&self, _: Request<GetFiguresRequest>) -> Outcome<Figures> {
+        self.figures().await.map(Response::new)
+    }
+
+    async fn note_backup(&self, call: Request<BackupNote>) -> Outcome<NoteBackupReply> {
+        if call.get_ref().id.len() > BACKUP_ID_BYTES {
+            let message = format!("a backup's id has at most {BACKUP_ID_BYTES} bytes");
+            return Err(self.shared.refuse(Refusal::new(Reason::Invalid, message)));
+        }
+        self.backend.note_backup(self.require_admin(call)?);
+        Ok(Response::new(NoteBackupReply {}))
     }
 
     async fn init(&self, call: Request<InitRequest>) -> Outcome<InitReply> {

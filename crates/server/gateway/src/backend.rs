@@ -184,6 +184,19 @@ pub trait Backend: Send + Sync + 'static {
         async { None }
     }
 
+    /// The node's figures, but for the hottest accounts. It may take a millisecond.
+    fn figures(&self) -> quillmark_proto::Figures {
+        Default::default()
+    }
+
+    /// The zone of a node, if it has one.
+    fn zone(&self, _node: u32) -> Option<String> {
+        None
+    }
+
+    /// Remembers a backup, if it is the latest.
+    fn note_backup(&self, _: quillmark_proto::BackupNote) {}
+
     /// Has a damaged replica replaced.
     fn condemn(&self, _: CondemnRequest) -> impl Future<Output = Result<(), Status>> + Send {
         async { Ok(()) }

@@ -115,6 +115,18 @@ impl Backend for Front {
         revival::survivors(&self.0, request)
     }
 
+    fn figures(&self) -> quillmark_proto::Figures {
+        crate::admin::figures::figures(&self.0)
+    }
+
+    fn zone(&self, node: u32) -> Option<String> {
+        self.0.view.load().as_ref()?.map().node(node)?.location.zone.clone()
+    }
+
+    fn note_backup(&self, backup: quillmark_proto::BackupNote) {
+        self.0.last_backup.note(backup, &self.0.control);
+    }
+
     fn revive(&self, order: ReviveRequest) -> Result<(), Status> {
         revival::revive(&self.0, order)
     }

@@ -79,6 +79,7 @@ struct Node {
     control: control::Control,
     client_ports: control::ClientPorts,
     watches: admin::watches::Watches,
+    last_backup: admin::figures::LastBackup,
 }
 
 impl Node {

@@ -60,7 +60,7 @@ pub(crate) fn notices(node: &Node, view: &View) -> Vec<String> {
     refusals.chain((space.is_at_limit() && !space.is_full).then(|| limit.into())).collect()
 }
 
-fn accounts(usage: &Usage) -> impl Iterator<Item = (&[u8], AccountSize)> {
+pub(crate) fn accounts(usage: &Usage) -> impl Iterator<Item = (&[u8], AccountSize)> {
     usage.accounts.iter().filter_map(|&(ref key, bytes)| {
         let name = account_of(key)?;
         Some((name, AccountSize { hash: account_hash(name), bytes }))

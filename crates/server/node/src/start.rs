@@ -140,6 +140,7 @@ fn assemble(
         disk: DiskId(rand::random()),
         versions: settings.versions,
     };
+    let last_backup = crate::admin::figures::LastBackup::recover(&values);
     let coordinator = Coordinator::start(coordinator_settings, values, clock.now())?;
     let gate = coordinator.gate();
 
@@ -172,6 +173,7 @@ fn assemble(
         unloaded: groups.into_iter().collect(),
         loaded: false.into(),
         watches: Default::default(),
+        last_backup,
         replicas: Mailboxes::new(Config {
             expected_groups,
             reserved_workers: 2,

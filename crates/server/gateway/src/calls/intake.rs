@@ -33,6 +33,7 @@ const QUESTIONS: &[&str] = &[
     "Admin/Inspect",
     "Admin/GetCensus",
     "Admin/GetHealth",
+    "Admin/GetFigures",
     "Accounts/List",
     "Archive/ReadGroups",
     "Changes/Now",

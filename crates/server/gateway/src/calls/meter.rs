@@ -29,9 +29,10 @@ const HEADER_BYTES: usize = 128;
 const PIECE_BYTES: usize = 512;
 /// How nodes learn that others are well. These share a connection with what the caller forwards,
 /// and a refusal would make a busy node look dead.
-const SURVEYS: [&str; 3] = [
+const SURVEYS: [&str; 4] = [
     "/grpc.health.v1.Health/Check",
     "/quillmark.v1.Admin/GetCensus",
+    "/quillmark.v1.Admin/GetFigures",
     "/quillmark.v1.Admin/GetHealth",
 ];
 

@@ -137,7 +137,7 @@ impl<B: Backend> Surveyor<B> {
         spawn_blocking(add_up).await.ok()
     }
 
-    async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
+    pub(super) async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         node: u32,
         limit: Duration,

@@ -1,6 +1,11 @@
 //! Plain HTTP: metrics, probes, and the status page with its data.
 
-use crate::{Backend, admin::AdminService, connection::cross_site::is_grpc};
+use crate::{
+    Backend,
+    admin::AdminService,
+    connection::cross_site::is_grpc,
+    monitoring::overview::{Member, hot_spot},
+};
 use axum::{
     Router,
     extract::State,
@@ -8,8 +13,11 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::get,
 };
+use futures::{StreamExt, stream};
 use quillmark_health::Verdict;
-use quillmark_proto::{HotSpot, Inspection, NodeStatus, NodeView, StageWait};
+use quillmark_proto::{
+    GetFiguresRequest, Inspection, NodeStatus, NodeView, StageWait, admin_client::AdminClient,
+};
 use serde_json::{Value, json};
 use std::{
     sync::Arc,
@@ -25,6 +33,9 @@ const MAX_AGE_FOR_PAGE: Duration = Duration::from_secs(4);
 const MAX_AGE_FOR_METRICS: Duration = Duration::from_secs(10);
 /// After this a scrape makes do with the last survey.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+const FIGURES_TIMEOUT: Duration = Duration::from_secs(2);
+/// So that asking a large cluster never holds a thread's clients up for long.
+const ASKED_AT_ONCE: usize = 32;
 
 type Node<B> = State<Arc<AdminService<B>>>;
 
@@ -32,6 +43,7 @@ pub(crate) fn routes<B: Backend>(admin: Arc<AdminService<B>>) -> Router {
     Router::new()
         .route("/", get(Html(PAGE)))
         .route("/status.json", get(status::<B>))
+        .route("/cluster.json", get(overview::<B>))
         .route("/metrics", get(metrics::<B>))
         .route("/health.json", get(cluster_health::<B>))
         .with_state(admin.clone())
@@ -120,6 +132,29 @@ async fn metrics<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse,
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 
+async fn overview<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse, StatusCode> {
+    let text = admin.overview.json(members(admin.clone())).await;
+    let text = text.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    Ok(([(CONTENT_TYPE, "application/json")], text))
+}
+
+async fn members<B: Backend>(admin: Arc<AdminService<B>>) -> Vec<Member> {
+    let (admin, own) = (&admin, admin.backend.status(&[]).id);
+    let member = |id| async move {
+        let call =
+            |mut it: AdminClient<_>| async move { it.get_figures(GetFiguresRequest {}).await };
+        let figures = match id == own {
+            true => admin.figures().await.ok(),
+            false => admin.surveyor.ask(id, FIGURES_TIMEOUT, call).await,
+        };
+        Member { id, zone: admin.backend.zone(id), figures }
+    };
+    let asked = stream::iter(admin.backend.members()).map(member).buffer_unordered(ASKED_AT_ONCE);
+    let mut members: Vec<_> = asked.collect().await;
+    members.sort_unstable_by_key(|it| it.id);
+    members
+}
+
 async fn status<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse, StatusCode> {
     let inspection = admin.inspection().await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
     let history = admin.history.seconds();
@@ -165,14 +200,6 @@ fn node(node: &NodeView) -> Value {
         "replicas": node.replicas,
         "leaders": node.leaders,
         "replicas_leaving": node.replicas_leaving,
-    })
-}
-
-fn hot_spot(spot: &HotSpot) -> Value {
-    json!({
-        "group": spot.group,
-        "account": spot.account.escape_ascii().to_string(),
-        "requests_per_second": spot.requests_per_second,
     })
 }
 

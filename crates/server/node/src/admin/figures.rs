@@ -1,0 +1,45 @@
+//! What a node adds to the status page of any node.
+
+use crate::{Node, control::Control, space};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prost::Message;
+use quillmark_coordinator::Event;
+use quillmark_proto::{BackupNote, Figures, LargeAccount};
+use std::collections::BTreeMap;
+
+const KEY: &str = "last-backup";
+
+/// The latest backup that this disk has been told of.
+pub(crate) struct LastBackup(Mutex<Option<BackupNote>>);
+
+impl LastBackup {
+    pub(crate) fn recover(values: &BTreeMap<String, Bytes>) -> LastBackup {
+        LastBackup(Mutex::new(values.get(KEY).and_then(|it| BackupNote::decode(&it[..]).ok())))
+    }
+
+    pub(crate) fn note(&self, backup: BackupNote, control: &Control) {
+        let mut last = self.0.lock();
+        if last.as_ref().is_none_or(|it| it.unix_micros <= backup.unix_micros) {
+            control.tell(Event::Remember(KEY, last.insert(backup).encode_to_vec().into()));
+        }
+    }
+}
+
+pub(crate) fn figures(node: &Node) -> Figures {
+    let (room, usage, view) = (node.state.room(), node.state.usage(), node.view.load_full());
+    let largest = space::accounts(&usage)
+        .map(|(name, size)| LargeAccount { account: name.to_vec().into(), bytes: size.bytes });
+    Figures {
+        health: view.map_or("starting", |it| it.health(node.settings.id).name()).into(),
+        disk_bytes: room.total_bytes,
+        disk_free_bytes: room.free_bytes,
+        disk_full: room.is_full,
+        data_bytes: usage.bytes,
+        replicas: node.metrics.replicas.get(),
+        leaders: node.metrics.leaders.get(),
+        hottest: Vec::new(),
+        largest: largest.collect(),
+        last_backup: node.last_backup.0.lock().clone(),
+    }
+}
