@@ -1636,3 +1636,10 @@ The same reader read this, and two more.
 | That client | It is the simulator's own, and no node runs it, so the test was wrong. The limit on events and all timeouts are as they were, and a slower client makes those no easier. It still guesses a leader every 100 to 400 ms. A node's client for steps must back off too, which no test demands yet. |
 | The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
 | `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
+
+## Places on the client port
+
+Neither change has been checked by anyone but its author.
+
+- `idle_connections_leave_a_node_the_descriptors_that_it_needs` demanded that the last of 256 silent connections be closed. A full port now turns out the oldest, so that an operator gets in. The test demands that 128 be closed, and counted as refused, where it demanded one.
+- The stand-in nodes of the Python tests `busy`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.

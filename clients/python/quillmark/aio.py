@@ -18,7 +18,7 @@ from .links import Links
 from .ops import Send
 from .routing import Map
 
-REFRESH_SECONDS = 2.0
+REFRESH_SECONDS, LONGEST_REFRESH_SECONDS = 2.0, 10.0
 # How long the finding that only another cluster answers is trusted. It outlasts the next search.
 VERDICT_SECONDS = 5.0
 MAX_TIMEOUT_SECONDS = 55.0
@@ -169,6 +169,8 @@ class AsyncClient(Calls):
             if call.was_held and not may_have_run and time.monotonic() > call.last_chance:
                 break
             backoff = random.uniform(0, min(0.001 * 2**tries, 0.1)) if tries else 0
+            if has_no_room and tries > 1:
+                backoff = max(backoff, self._links.busy_seconds(self._candidates(request)))
             await asyncio.sleep(min(max(backoff, refusal.retry_after_micros / 1e6), left))
             tries = min(tries + 1, 10)
         if call.answer:
@@ -266,13 +268,16 @@ class AsyncClient(Calls):
             self._refresh = asyncio.create_task(self._refresh_map())
 
     async def _refresh_map(self) -> None:
+        began = time.monotonic()
         try:
             self._adopt(await self._discovery.next_map(cast(Map, self._map)))
         except errors.OtherCluster:
             self._supplanted_until = time.monotonic() + VERDICT_SECONDS
         except errors.NotRun:
             pass  # Requests report it.
-        await asyncio.sleep(REFRESH_SECONDS)
+        # If the nodes or this process are swamped, asking again at once would keep them so.
+        rest = min(4 * (time.monotonic() - began), LONGEST_REFRESH_SECONDS)
+        await asyncio.sleep(REFRESH_SECONDS if self._supplanted_until else max(REFRESH_SECONDS, rest))
 
 
 def _aborted(reply: wire.Reply) -> errors.Aborted:

@@ -25,8 +25,8 @@ PROBE_SECONDS = 1.0
 # With TLS, a connection takes three round trips before a probe can leave.
 CONNECT_SECONDS = 4.0
 RECONNECT_SECONDS = 0.1
-# The pause doubles up to this while a node has no room, since each try costs it a handshake.
-LONGEST_BUSY_SECONDS = 4.0
+# The pause grows fourfold up to this while a node has no room, as each try costs a handshake.
+LONGEST_BUSY_SECONDS = 6.0
 # Well within the calls that a node allows a connection, so that probes get through.
 MAX_RELAYS = 128
 
@@ -67,7 +67,7 @@ class Link:
         """The next try, once this one has ended."""
         link = Link(node, False, self.is_busy, self.patience)
         if self.is_busy:
-            link._busy_seconds = min(2 * self._busy_seconds, LONGEST_BUSY_SECONDS)
+            link._busy_seconds = min(4 * self._busy_seconds, LONGEST_BUSY_SECONDS)
         return link
 
     def close(self) -> None:
@@ -239,6 +239,11 @@ class Link:
     async def _write(self, call: grpc.aio.StreamStreamCall) -> None:
         # Nothing counts as sent while there is no connection to send it on.
         await call.wait_for_connection()
+        # Nor before the node has taken the stream. A write that fails hides the call's refusal.
+        await call.initial_metadata()
+        await asyncio.sleep(0)
+        if call.done():
+            return
         self._connected.set()
         while True:
             await self._wakeup.wait()

@@ -12,6 +12,8 @@ from .routing import Map
 
 # A failover takes no longer. A leader that is missed for so long may be one that others can reach.
 RELAY_AFTER_SECONDS = 0.5
+# Meanwhile a node that has room may become the leader.
+LONGEST_REST_SECONDS = 0.5
 
 
 class Links(dict[int, Link]):
@@ -64,6 +66,11 @@ class Links(dict[int, Link]):
     def is_busy(self, node: int) -> bool:
         """Whether it has no room for this client's stream."""
         return node in self and self[node].is_busy
+
+    def busy_seconds(self, nodes: Iterable[int]) -> float:
+        """How long a request may as well rest, since some of these have no room for a stream."""
+        tries = [self[it].retry_at or 0 for it in nodes if self.is_busy(it)]
+        return min(min(tries, default=0) - time.monotonic(), LONGEST_REST_SECONDS)
 
     def unanswering(self, nodes: Iterable[int]) -> list[str]:
         """The addresses of those that have been tried in vain."""

@@ -13,13 +13,16 @@ from quillmark.link import Attempt, Link
 from quillmark.node import Node
 
 cluster = wire.ClusterMap(version=1, groups=1, spans=[wire.Span(start=0, end=1, nodes=[1, 2])])
+refusals = []
 
 
 async def refuse(_, context):
+    refusals.append(context)
     await context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "full", (("quillmark-refusal", "BUSY"),))
 
 
-async def redirect(batches, _):
+async def redirect(batches, context):
+    await context.send_initial_metadata(())
     refusal = wire.Refusal(reason=wire.Refusal.NOT_LEADER, leader=1)
     async for batch in batches:
         yield wire.ReplyBatch(replies=[wire.Reply(tag=it.tag, refusal=refusal) for it in batch.requests])
@@ -68,6 +71,10 @@ async def main() -> None:
                 continue
         else:
             raise AssertionError("it never ended as Busy")
+    refusals.clear()
+    async with AsyncClient([cluster.nodes[0].client_address], timeout=30) as client:
+        await asyncio.gather(client.execute("alice", [ops.get("key")], 2), return_exceptions=True)
+    assert len(refusals) <= 5, f"it tried {len(refusals)} streams in 2 s"
     servers.append(await start(3, redirect, is_crowded=True))
     # On a crowded machine a probe may time out, which rightly ends the stream.
     assert any([await survives_a_probe(cluster.nodes[2].client_address) for _ in range(20)])

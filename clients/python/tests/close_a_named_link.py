@@ -16,6 +16,12 @@ class Prompt:
     async def wait_for_connection(self):
         pass
 
+    async def initial_metadata(self):
+        pass
+
+    def done(self):
+        return False
+
     async def probe(self, _):
         pass
 

@@ -15,7 +15,8 @@ link.WINDOW_SECONDS = math.inf
 cluster = wire.ClusterMap(version=1, groups=1, spans=[wire.Span(start=0, end=1, nodes=[1])])
 
 
-async def serve_slowly(batches, _):
+async def serve_slowly(batches, context):
+    await context.send_initial_metadata(())
     async for batch in batches:
         for request in batch.requests:
             await asyncio.sleep(SECONDS_EACH)

@@ -13,7 +13,8 @@ from quillmark import quillmark_pb2 as wire
 cluster = wire.ClusterMap(version=1, groups=1, spans=[wire.Span(start=0, end=1, nodes=[1])])
 
 
-async def serve(batches, _):
+async def serve(batches, context):
+    await context.send_initial_metadata(())
     async for batch in batches:
         for request in batch.requests:
             value = bytes(900_000 if request.ops[0].HasField("get") else 0)

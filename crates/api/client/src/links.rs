@@ -20,8 +20,8 @@ pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 /// between. Counting sweeps, not time, keeps a client that was itself paused from blaming anyone.
 const SILENCE: Duration = Duration::from_millis(250);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-/// The pause doubles up to this while a node has no room, since each try costs it a handshake.
-const LONGEST_BUSY_PAUSE: Duration = Duration::from_secs(4);
+/// The pause grows fourfold up to this while a node has no room, as each try costs a handshake.
+const LONGEST_BUSY_PAUSE: Duration = Duration::from_secs(6);
 /// A failover takes no longer. A leader that is missed for so long may be one that others can reach.
 const RELAY_AFTER: Duration = Duration::from_millis(500);
 
@@ -151,7 +151,7 @@ impl Links {
     pub(crate) fn closed(&mut self, node: u32, how: &Closure, now: Instant) {
         let (last, mut pause) = (self.busy.remove(&node), RECONNECT_PAUSE);
         if matches!(how, Closure::Busy) {
-            let least = last.map_or(pause, |last| LONGEST_BUSY_PAUSE.min(last * 2));
+            let least = last.map_or(pause, |last| LONGEST_BUSY_PAUSE.min(last * 4));
             self.busy.insert(node, least);
             pause = least.mul_f64(rand::random_range(1.0..2.0));
         }

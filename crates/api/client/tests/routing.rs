@@ -220,6 +220,15 @@ async fn a_leader_that_has_no_room_for_a_pipeline_is_busy() {
 }
 
 #[tokio::test]
+async fn a_node_that_has_no_room_is_dialed_ever_less_often() {
+    let (cluster, _) = cluster(|node, _| led_by(1, node));
+    *cluster.full.lock() = vec![1];
+    let client = cluster.client(patient()).await;
+    assert!(tokio::time::timeout(Duration::from_secs(2), write(&client)).await.is_err());
+    assert!(cluster.refused.lock().len() <= 5);
+}
+
+#[tokio::test]
 async fn a_leader_that_stays_out_of_reach_is_asked_through_each_other_member_in_turn() {
     let (cluster, seen) =
         cluster(|node, _| if node == RELAY + 3 { Act::Commit } else { led_by(5, node) });

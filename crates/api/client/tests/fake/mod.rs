@@ -41,6 +41,8 @@ pub(crate) struct FakeCluster {
     pub(crate) crowded: Arc<Mutex<Vec<u32>>>,
     /// The node of each pipeline that has been opened.
     pub(crate) opened: Arc<Mutex<Vec<u32>>>,
+    /// The same for those that it has refused.
+    pub(crate) refused: Arc<Mutex<Vec<u32>>>,
     script: Arc<Script>,
 }
 
@@ -53,6 +55,7 @@ impl FakeCluster {
             full: Arc::default(),
             crowded: Arc::default(),
             opened: Arc::default(),
+            refused: Arc::default(),
             script: Arc::new(script),
         };
         for id in 1..=4 {
@@ -144,6 +147,7 @@ impl ledger_server::Ledger for FakeNode {
         batches: tonic::Request<Streaming<RequestBatch>>,
     ) -> Answer<Self::PipelineStream> {
         if self.cluster.full.lock().contains(&self.id) {
+            self.cluster.refused.lock().push(self.id);
             return Err(Refusal::busy(1_000_000).into());
         }
         self.cluster.opened.lock().push(self.id);

@@ -1,0 +1,45 @@
+# More clients than a node has room for
+
+**Status:** in use. The limit on connections follows memory and open files. The excess is refused as busy, and places are kept for operators and nodes.
+
+## The problem
+
+Of the writes of 5,000 Python clients, each of which wrote every 4 s, none was served, and `status` could not connect. A node of 8 GiB with 20,000 open files took 2,344 connections, and closed any other without a word.
+A client takes that for a dead node. It dialed ten times a second, fetched the map and relayed through other nodes, until its own process had no time for the links that worked.
+
+## Three limits stood in the way
+
+| Limit | Before | Now |
+|---|---|---|
+| Memory for connections, at 64 KiB each | 4,096 at most | A sixteenth of the memory |
+| Open files | An eighth | What the other shares leave: 5,800 of 20,000 |
+| Memory for calls | Idle pipelines would have filled it at 5,900, and then every call is refused | A connection's first pipeline comes with its place |
+
+A plain connection with its pipeline took about 55 KiB. One with TLS was not measured.
+
+## Who gets a place
+
+| Option | Verdict |
+|---|---|
+| A port for operators | Not built. It is a third address in every file, and commands also need the map and the ledger. |
+| Judge by the certificate | Built, but a plain port has none. |
+| Close the connection that has been idle longest | Not built. With more clients than places, every write would pay for a handshake, and a closed stream leaves writes in doubt. |
+| **Judge by the calls, and let a connection without a place wait in the lobby** | Built (`gateway/connection/places.rs`). |
+
+## Runs
+
+Six processes ran the clients, on a machine that was busy with other work. Each row is one run. `status` answered in all but the first.
+
+| Clients | Places | Client | Served | The rest |
+|---|---|---|---|---|
+| 5,000 | 2,344 | Before | 0% | |
+| 5,000 | 5,360 | Backs off twofold | 100% of 24,927 | |
+| 3,000 | 890 | The same | 0% | Mostly not run |
+| 3,000 | 890 | The same, with over a core for each process | 36% | 61% busy, 3% unknown |
+| 3,000 | 890 | Backs off fourfold, and rests between attempts; half a core for each process | 0% | Mostly not run |
+
+**Refusing was not enough.** gRPC's Python library replaces a call's status with an internal error if a write meets the end of the stream. So 124 of 173 writes that were refused unread ended as unknown.
+The client now waits for the stream's headers, as the Rust one does, and all 173 were busy. That costs a new link one round trip.
+
+**What is left.** Once a process's event loop lags by a second, its 500 clients take every node for silent, and their new connections keep it lagging. A slow fetch of the map is now followed by a rest four times as long.
+Links that fail are still dialed again after 100 ms, since a longer pause would slow the end of every partition.
