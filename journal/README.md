@@ -95,6 +95,9 @@ Older entries name files and flags as they were then, and `inf` in a table means
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 83. [Trusted disks](83-trusted-disks.md). An operator's word lets one boot do without the absent disks, but never without the witness of a parting.
 84. [Leaders](84-leaders.md). Leaderships follow zones and load, by the order of replicas in the map. Counts rule out flapping.
+106. [What grows with the cluster](106-rolls.md). Notes bring only unread boots, and the map has a bound that does not follow the groups.
+107. [Many clients](107-many-clients.md). Connections follow memory. The excess is busy, and operators keep their places.
+108. [Deployment](108-deployment.md). A plain port for probes, a chart that restarts nothing by itself, and the whole cluster on one page.
 
 ## Checks
 

@@ -1,0 +1,116 @@
+{{- range $place, $zone := .Values.zones | default (list "") }}
+{{- $set := include "quillmark.set" (list $.Release.Name $zone) }}
+{{- with $ }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $set }}
+  labels: {{- include "quillmark.labels" . | nindent 4 }}
+spec:
+  serviceName: {{ .Release.Name }}
+  replicas: {{ .Values.nodes }}
+  ordinals:
+    start: {{ add (mul $place 1000) 1 }}
+  podManagementPolicy: Parallel
+  # Kubernetes would stop a node though another is down, or has yet to catch up.
+  updateStrategy:
+    type: OnDelete
+  selector:
+    matchLabels:
+      {{- include "quillmark.labels" . | nindent 6 }}
+      app.kubernetes.io/component: {{ $set }}
+  template:
+    metadata:
+      labels:
+        {{- include "quillmark.labels" . | nindent 8 }}
+        app.kubernetes.io/component: {{ $set }}
+    spec:
+      # SIGTERM hands the leaderships over first.
+      terminationGracePeriodSeconds: 120
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      tolerations: {{ toJson .Values.tolerations }}
+      nodeSelector: {{ merge (empty $zone | ternary (dict) (dict "topology.kubernetes.io/zone" $zone)) .Values.nodeSelector | toJson }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "quillmark.labels" . | nindent 18 }}
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 7100
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: node
+          image: {{ required "set image to one made from deploy/Containerfile" .Values.image | quote }}
+          args:
+            - node
+            - --id=$(NODE_ID)
+            - --cluster=$(QUILLMARK_CLUSTER)
+            - --tls=$(QUILLMARK_TLS)
+            - --data=/var/lib/quillmark/data
+            - --listen-client=0.0.0.0:7100
+            - --listen-peer=0.0.0.0:7200
+            - --listen-probes=0.0.0.0:7300
+            - --log-json
+            {{- range .Values.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          env:
+            - name: NODE_ID
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['apps.kubernetes.io/pod-index']
+            - { name: QUILLMARK_CLUSTER, value: /etc/quillmark/cluster/cluster.toml }
+            - { name: QUILLMARK_TLS, value: /etc/quillmark/certs }
+          ports:
+            - { name: client, containerPort: 7100 }
+            - { name: peer, containerPort: 7200 }
+            - { name: probes, containerPort: 7300 }
+          # A node is silent while it opens its store, which it may have to migrate.
+          startupProbe:
+            httpGet: { path: /livez, port: probes }
+            periodSeconds: 2
+            failureThreshold: 1800
+          livenessProbe:
+            httpGet: { path: /livez, port: probes }
+            timeoutSeconds: 5
+            failureThreshold: 6
+          # Unlike /healthz and /readyz, this speaks of one node only.
+          readinessProbe:
+            grpc: { port: 7300 }
+            timeoutSeconds: 5
+          resources: {{- toYaml .Values.resources | nindent 12 }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/quillmark }
+            - { name: cluster, mountPath: /etc/quillmark/cluster }
+            - { name: certs, mountPath: /etc/quillmark/certs }
+      volumes:
+        - name: cluster
+          configMap:
+            name: {{ .Release.Name }}
+        - name: certs
+          secret:
+            secretName: {{ required "set tlsSecret to a Secret with the certificates" .Values.tlsSecret | quote }}
+            defaultMode: 0440
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storage.className }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests:
+            storage: {{ .Values.storage.size }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,31 @@
+# Required: an image made from deploy/Containerfile.
+image: ""
+# Required: a Secret with the files that `quillmark certs` makes, but for authority.key.
+tlsSecret: ""
+
+# Fixed at bootstrap. Choose about one for each 2 MiB of the data that you expect in the end.
+groups: 240000
+
+# Values of the label topology.kubernetes.io/zone: three or more, or none. Never reorder them, since
+# the first zone's nodes are numbered from 1, the second's from 1001, and so on.
+zones: []
+# In each zone, or in all if there are none. Retire a node before you lower this.
+nodes: 3
+
+storage:
+  className: ""
+  size: 800Gi
+
+# A node uses three quarters of its memory limit. A limit on CPU would stall quiet writes.
+resources:
+  requests:
+    cpu: 8
+    memory: 12Gi
+  limits:
+    memory: 12Gi
+
+# More flags for `quillmark node`.
+extraArgs: []
+nodeSelector: {}
+tolerations: []
+imagePullSecrets: []
