@@ -1662,3 +1662,10 @@ Their author changed these. **Nobody else has checked them yet.**
 | `flood_beyond_refusing.py` is removed | **Its successor is less strict about time.** It demanded 128,000 answers from one core within a second, and [still missed that](../bugs/133-flood-of-calls.md#refusing-calls-unread) on a crowded machine. The new test demands an answer to every call, no closed connection, and that a light caller is served. |
 | `the_metadata_group_goes_first_and_the_rest_are_paced` | It follows the new pace of reviews, and stages no fault. |
 | The benchmark's `await-rebuild` | It ended once the map wanted the replicas elsewhere. It now waits until they are there. |
+
+## Places on the client port
+
+Neither change has been checked by anyone but its author.
+
+- `idle_connections_leave_a_node_the_descriptors_that_it_needs` demanded that the last of 256 silent connections be closed. A full port now turns out the oldest, so that an operator gets in. The test demands that 128 be closed, and counted as refused, where it demanded one.
+- The stand-in nodes of the Python tests `busy`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.

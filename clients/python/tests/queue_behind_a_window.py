@@ -14,7 +14,8 @@ WINDOW, SECONDS_EACH, TIMEOUT, CALLS = 10, 0.02, 8, 800
 link.WINDOW_SECONDS = math.inf
 
 
-async def serve_slowly(batches, _):
+async def serve_slowly(batches, context):
+    await context.send_initial_metadata(())
     async for batch in batches:
         for request in batch.requests:
             await asyncio.sleep(SECONDS_EACH)
