@@ -41,5 +41,5 @@ The simulator asks that of a changing set of nodes four times a second, in every
 
 - **Faster reviews alone gained nothing.** At 75,000 a second `cluster wait` took 10.4 s, against 9.5. They only reached the silent replicas sooner.
 - **A review when the restarted node stops awaiting its peers** came too early for 70,000 of 240,000 groups, since it was still loading its own.
-- **A faster fixed pace missed writes on starved cores:** 613 in one run of six restarts, nearly all in one stop. So a node now has only so many handovers under way: what its pace begins in 8 ms and two syncs, or in 30 ms when it should not lead. A slow successor then slows the pace by itself.
+- **A faster fixed pace missed writes on starved cores:** 613 in one run of six restarts, nearly all in one stop. So a node now has only so many handovers under way: what its pace begins in 8 ms and two syncs, or in 30 ms when it should not lead. A slow successor then slows the pace by itself. The next run, on a machine as crowded, missed none.
   Catching up has no such limit. The governor was not used for this, since it is the successor that suffers, and the giver that sets the pace.

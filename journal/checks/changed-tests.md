@@ -1657,7 +1657,7 @@ Their author changed these. **Nobody else has checked them yet.**
 |---|---|
 | `haunt`, in the simulator's disasters | It was wrong. It demanded that destroyed disks exit though every other node was retired or dead, as in seed 9013000527. Its excuse now counts dead nodes as it did retired ones. |
 | The oracle of which writes are refused as forgotten | It ran the entries in the format of version 0.2, which issues no ids. It runs them in the present one. A refusal must still be of a deadline that may be forgotten, and a second run still fails. |
-| `they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` | It is no longer expected to fail. Its staging and demands are the same, but the simulator's client now takes a fresh id, as the real ones do. |
+| `they_do_so_even_if_the_clocks_showed_it_for_over_a_minute` | It is no longer expected to fail. Its staging and demands are the same, but its client now takes a fresh id, as the real ones do. In every other test of jumps a write must still be taken under its own. |
 | `stream_fills_the_brief_search.py` is removed | [Its bug](../bugs/263-waiting-calls-stop-forwarding.md) is fixed, and it passed. Two tests of the gateway fill both rooms, and demand that a sound group is served. |
 | `flood_beyond_refusing.py` is removed | **Its successor is less strict about time.** It demanded 128,000 answers from one core within a second, and [still missed that](../bugs/133-flood-of-calls.md#refusing-calls-unread) on a crowded machine. The new test demands an answer to every call, no closed connection, and that a light caller is served. |
 | `the_metadata_group_goes_first_and_the_rest_are_paced` | It follows the new pace of reviews, and stages no fault. |

@@ -154,6 +154,14 @@ fn jump_and_return(seed: u64, seconds: Micros) {
 }
 
 fn jump_and_return_beside(seed: u64, seconds: Micros, fault: impl Fn(&mut Simulation)) {
+    let mut simulation = reach_a_past_jump(seed, seconds, fault);
+    for _ in 0..seconds {
+        assert!(simulation.takes_write(0, 0, SECOND), "the jump has returned");
+        simulation.run_for(SECOND);
+    }
+}
+
+fn reach_a_past_jump(seed: u64, seconds: Micros, fault: impl Fn(&mut Simulation)) -> Simulation {
     let mut simulation = Simulation::calm(seed, 3, 1);
     let showed = simulation.event_queue.now() + 300 * SECOND;
     simulation.set_all_clocks(300 * SECOND as i64);
@@ -166,10 +174,7 @@ fn jump_and_return_beside(seed: u64, seconds: Micros, fault: impl Fn(&mut Simula
     simulation.run_for(70 * SECOND);
     simulation.demand_writes(0);
     simulation.run_for(showed + 4 * SECOND - simulation.event_queue.now());
-    for _ in 0..seconds {
-        assert!(simulation.takes_write(0, 0, SECOND), "the jump has returned");
-        simulation.run_for(SECOND);
-    }
+    simulation
 }
 
 #[test]
@@ -229,5 +234,17 @@ fn writes_with_short_deadlines_go_on_after_a_long_jump() {
 /// Each write is then refused once, and runs under a fresh id.
 #[test]
 fn they_do_so_even_if_the_clocks_showed_it_for_over_a_minute() {
-    jump_and_return(0, 90);
+    let mut simulation = reach_a_past_jump(0, 90, |_| {});
+    let (deposit, leader) =
+        (Deposit { amount: 1, padding: 0, has_id: true }, simulation.nodes_of(0)[0]);
+    for _ in 0..90 {
+        let mut write = simulation.begin_operation(0, Some(deposit), SECOND);
+        for _ in 0..4 {
+            write = simulation.oracle.history.latest(write);
+            simulation.attempt(write, leader);
+            simulation.run_for(SECOND / 4);
+        }
+        assert!(simulation.oracle.history.is_complete(write), "the jump has returned");
+    }
+    assert!(simulation.counts.get("operations: writes under fresh ids") > 0);
 }

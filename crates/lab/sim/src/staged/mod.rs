@@ -127,7 +127,6 @@ impl Simulation {
         let operation = self.begin_operation(group, Some(deposit), timeout);
         let nodes = self.nodes_of(group).into_iter().cycle();
         nodes.take((timeout / (10 * MILLISECOND)) as usize).any(|node| {
-            let operation = self.oracle.history.latest(operation);
             if self.is_awake(node) {
                 self.attempt(operation, node);
             }
