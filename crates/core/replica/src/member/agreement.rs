@@ -130,6 +130,11 @@ impl Agreement {
         self.slots = SmallVec::new();
     }
 
+    /// Forgets what others made of the entries after `index`, which are lost with them.
+    pub(super) fn forget_opinions_after(&mut self, index: u64) {
+        self.opinions.retain(|(_, it)| it.receipt.position.index <= index);
+    }
+
     /// Of the entries beyond those with the applier, only a source's latest opinion is kept. The entries
     /// themselves bring the others.
     pub(super) fn note(&mut self, source: Source, opinion: Opinion) {

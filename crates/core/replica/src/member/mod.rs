@@ -211,6 +211,9 @@ impl<T> Member<T> {
             // What it proposed as leader is now committed, but on this disk alone.
             self.requests.abandon_in_flight(0, turn);
             self.lasting.election = Election::default();
+            // The lost members may have used its new term, and so that entry's position.
+            let agreement = self.lasting.agreement.iter_mut();
+            agreement.for_each(|it| it.forget_opinions_after(revival.last.index));
         }
     }
 

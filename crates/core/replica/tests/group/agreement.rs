@@ -6,9 +6,9 @@ use crate::{
     scrubbing::{assert_all_alike, settle},
 };
 use quillmark_ledger::{Adoption, Proof, Sums, prove};
-use quillmark_model::{Body, BootId, Condition, CopyId, Data, Envelope, NodeId};
+use quillmark_model::{Body, BootId, Condition, CopyId, Data, Envelope, NodeId, Opinion};
 use quillmark_proto::{Op, Request, refusal::Reason, reply::Outcome};
-use quillmark_replica::{Input, Limits, Role};
+use quillmark_replica::{Input, Limits, Revival, Role};
 use std::{mem, time::Duration};
 
 pub(crate) const DONE: &str = "done";
@@ -375,4 +375,25 @@ fn reads_that_wait_for_a_second_copy_cost_no_write_its_outcome() {
     send(&mut group, 0, vec![Op::delete("none"), Op::get("key")]);
     group.deliver(|it| !matches!(it.body, Body::Read { .. }));
     assert_eq!(told(&mut group), [DONE]);
+}
+
+#[test]
+fn a_survivor_is_not_contradicted_by_the_receipt_of_an_entry_that_was_lost() {
+    let mut group = Group::new();
+    group.write(1);
+    group.deliver_all();
+    let floor = group.floor_set_by(3);
+    // The others go on into the next term, and one late message tells of their first entry there.
+    group.receive(envelope(1, 2, floor.term, Body::TimeoutNow));
+    let withheld = group.deliver(|it| it.to != id(3));
+    let mut opinions = withheld.iter().filter_map(|it| it.opinion);
+    let receipt = opinions.find(|it| it.receipt.position.term > floor.term).unwrap().receipt;
+    let opinion = Some(Opinion { receipt, is_agreed: true });
+    let late = Body::ReadChecksums { number: 0, checksums: <_>::default() };
+    group.receive(Envelope { opinion, ..envelope(2, 3, floor.term, late) });
+
+    (group.boots[1], group.boots[2]) = (None, None);
+    group.turn(3, Some(Input::Revive(Revival { last: floor.last, term: floor.term + 1 })));
+    assert!(group.status(3).applied > floor.last.index);
+    assert_eq!(group.proofs, []);
 }
