@@ -137,7 +137,8 @@ impl Simulation {
     fn begin_some_limp(&mut self, node: NodeId) {
         let now = self.event_queue.now();
         if self.nodes().all(|it| self.network.limp_of(it, now).is_none()) || self.rng.percent(5) {
-            self.network.limps[node as usize] = Some((self.rng.pick(&Limp::ALL), self.storm_until));
+            let limp = if self.rng.percent(40) { Limp::FLAPS } else { self.rng.pick(&Limp::ALL) };
+            self.network.limps[node as usize] = Some((limp, self.storm_until));
         }
     }
 

@@ -19,12 +19,14 @@ pub(crate) enum Limp {
 }
 
 impl Limp {
+    pub(crate) const FLAPS: Limp =
+        Limp::Stops { length: 1_500 * MILLISECOND, period: 5_000 * MILLISECOND };
     pub(crate) const ALL: [Limp; 5] = [
         Limp::Loss(10),
         Limp::Delay(10 * MILLISECOND),
         Limp::Stops { length: 50 * MILLISECOND, period: 100 * MILLISECOND },
         Limp::Stops { length: 400 * MILLISECOND, period: 450 * MILLISECOND },
-        Limp::Stops { length: 1_500 * MILLISECOND, period: 5_000 * MILLISECOND },
+        Limp::FLAPS,
     ];
 
     /// What it adds to the journey of a packet to or from the node.
