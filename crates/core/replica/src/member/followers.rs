@@ -69,7 +69,7 @@ impl Followers {
         &mut self,
         consensus: &mut Consensus,
         is_reviewing: bool,
-        has_spool: bool,
+        (has_spool, has_requests): (bool, bool),
         urgency: Urgency,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
@@ -92,7 +92,8 @@ impl Followers {
         let is_at_leisure = urgency == Urgency::Quiet
             && turn.group != METADATA_GROUP
             && consensus.membership().has_quorum(is_supplied);
-        let situation = Situation { is_reviewing, is_at_leisure, has_spool };
+        let has_clients = has_requests || urgency == Urgency::Hot;
+        let situation = Situation { is_reviewing, is_at_leisure, has_spool, has_clients };
         self.laggards.iter_mut().filter_map(|it| it.tend(consensus, situation, turn)).min()
     }
 

@@ -71,6 +71,9 @@ pub(super) struct Situation {
     pub(super) is_at_leisure: bool,
     /// Whether the spool was given any of the group's entries.
     pub(super) has_spool: bool,
+    /// Whether a client waits, or soon will. A second failure stops thousands of groups at once, and
+    /// those with clients must not wait for all the others' entries.
+    pub(super) has_clients: bool,
 }
 
 impl Laggard {
@@ -194,7 +197,7 @@ impl Laggard {
         situation: Situation,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        let Situation { is_reviewing, is_at_leisure, has_spool } = situation;
+        let Situation { is_reviewing, is_at_leisure, has_clients, .. } = situation;
         self.note_progress(consensus, turn.now);
         if consensus.is_nearby(self.id) || !turn.is_present(self.id) {
             (self.pursuit, self.refill) = (None, None);
@@ -210,8 +213,10 @@ impl Laggard {
                 }
                 return self.next_look(consensus, turn);
             }
-            Wait::Entries { is_urgent: false, .. } if self.blocks_group(consensus, turn) => {
-                self.order_entries(consensus, turn);
+            Wait::Entries { is_urgent: false, .. }
+                if has_clients && self.blocks_group(consensus, turn) =>
+            {
+                self.order_entries(consensus, has_clients, turn);
                 return None;
             }
             Wait::Entries { .. } => return None,
@@ -236,7 +241,7 @@ impl Laggard {
                 self.resend(consensus, turn.now);
             }
         } else if is_due || self.is_about_to_answer() {
-            self.begin_transfer(consensus, is_due, has_spool, turn);
+            self.begin_transfer(consensus, is_due, situation, turn);
         }
         self.next_look(consensus, turn)
     }
@@ -295,10 +300,10 @@ impl Laggard {
         &mut self,
         consensus: &mut Consensus,
         was_silent: bool,
-        has_spool: bool,
+        situation: Situation,
         turn: &mut Turn<'_, T>,
     ) {
-        if !has_spool {
+        if !situation.has_spool {
             return self.resort_to_snapshot(consensus, turn);
         }
         // It may be ignoring appends, or have forgotten some. So a probe goes first.
@@ -306,13 +311,19 @@ impl Laggard {
             consensus.forget_matched(self.id);
             self.matched = 0;
         }
-        self.order_entries(consensus, turn);
+        self.order_entries(consensus, situation.has_clients, turn);
     }
 
-    fn order_entries<T>(&mut self, consensus: &Consensus, turn: &mut Turn<'_, T>) {
+    fn order_entries<T>(
+        &mut self,
+        consensus: &Consensus,
+        has_clients: bool,
+        turn: &mut Turn<'_, T>,
+    ) {
         let after = consensus.presumed_matched(self.id);
         let is_probe = after != consensus.matched(self.id);
-        let is_urgent = turn.group == METADATA_GROUP || self.blocks_group(consensus, turn);
+        let is_urgent =
+            turn.group == METADATA_GROUP || has_clients && self.blocks_group(consensus, turn);
         let lags =
             |&id: &ReplicaId| ![self.id, consensus.id()].contains(&id) && !consensus.is_nearby(id);
         let others = consensus.membership().members().filter(lags);

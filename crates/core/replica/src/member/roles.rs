@@ -53,8 +53,8 @@ impl<T> Member<T> {
 
         let urgency = self.lasting.pace.urgency(turn.now);
         let Lasting { followers, leader_transfer, retention, .. } = &mut self.lasting;
-        let has_spool = retention.has_spool();
-        let retry = followers.tend(&mut self.consensus, reviewing, has_spool, urgency, turn);
+        let has = (retention.has_spool(), !self.requests.is_empty());
+        let retry = followers.tend(&mut self.consensus, reviewing, has, urgency, turn);
         let probe =
             is_condemned.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
         retention.settled = followers.settled(&self.consensus);

@@ -79,6 +79,8 @@ pub(crate) struct Group {
     pub(crate) replies: Vec<Reply>,
     pub(crate) is_withdrawn: fn(&()) -> bool,
     pub(crate) orders: Vec<SnapshotOrder>,
+    /// Whether each order for spooled entries was urgent. If this is set, they stay under way.
+    pub(crate) spool_orders: Option<Vec<bool>>,
     pub(crate) sealed: Vec<(GroupId, MapVersion)>,
 }
 
@@ -190,6 +192,7 @@ impl Group {
             replies: Vec::new(),
             is_withdrawn: |()| false,
             orders: Vec::new(),
+            spool_orders: None,
             sealed: Vec::new(),
         }
     }
@@ -385,6 +388,12 @@ impl Group {
             Outcome::Enforced(_) => {}
         });
         returned.into_iter().for_each(|input| self.turn(node, Some(input)));
+        if let Some(orders) = &mut self.spool_orders {
+            orders.extend(effects.spool_tasks.drain(..).filter_map(|(_, task)| match task {
+                SpoolTask::Send(order) => Some(order.is_urgent),
+                SpoolTask::Keep(_) | SpoolTask::Release => None,
+            }));
+        }
         // These nodes have no room for a spool.
         let orders = effects.spool_tasks.into_iter().filter_map(|(_, task)| match task {
             SpoolTask::Send(order) => Some(Input::EntriesEnded(order.to, Delivery::Missing)),

@@ -12,6 +12,7 @@ mod reinstatement;
 mod rejoining;
 mod room;
 mod scrubbing;
+mod second_failure;
 mod steady;
 mod traps;
 mod wire;

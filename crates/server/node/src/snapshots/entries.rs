@@ -3,6 +3,7 @@
 use super::{
     frame::{self, Opening},
     lanes::Lane,
+    outbox::Order,
 };
 use crate::Node;
 use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
@@ -21,7 +22,9 @@ pub(super) async fn send(
     order: EntriesOrder,
     lane: &mut Lane,
 ) -> io::Result<Delivery> {
+    let has_become_urgent = || node.snapshots.has_become_urgent(group, Order::Entries(order));
     let check = || match spool::may_send(node, group, order) {
+        true if has_become_urgent() => Err(io::Error::other("an urgent order takes its place")),
         true => Ok(()),
         false => Err(io::Error::other("the receiver is away, or the sender has been removed")),
     };

@@ -116,6 +116,12 @@ impl Snapshots {
         self.scrubbing.spend(bytes.max(4096)).await;
     }
 
+    /// Whether a transfer that is under way should make room for an urgent order of the same.
+    fn has_become_urgent(&self, group: GroupId, order: Order) -> bool {
+        !order.is_urgent()
+            && self.outboxes.lock()[&order.outbox()].is_wanted_urgently(group, order.to())
+    }
+
     /// Whether a snapshot of the group is arriving.
     pub(crate) fn is_receiving(&self, group: GroupId) -> bool {
         self.partials.lock().get(&group).is_some_and(|it| it.term > 0)

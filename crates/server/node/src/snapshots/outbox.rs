@@ -1,6 +1,6 @@
 //! The transfers of one kind that are owed to one peer, and which goes next.
 
-use quillmark_model::{GroupId, ReplicaId};
+use quillmark_model::{GroupId, NodeId, ReplicaId};
 use quillmark_replica::{EntriesOrder, SnapshotOrder};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -29,6 +29,15 @@ impl Order {
         let (Order::Snapshot(SnapshotOrder { to, .. }) | Order::Entries(EntriesOrder { to, .. })) =
             self;
         to
+    }
+
+    /// The peer and the kind whose outbox it goes in.
+    pub(super) fn outbox(self) -> (NodeId, Kind) {
+        let kind = match self {
+            Order::Snapshot(_) => Kind::Snapshots,
+            Order::Entries(_) => Kind::Entries,
+        };
+        (self.to().node(), kind)
     }
 
     pub(super) fn term(self) -> u64 {

@@ -4,7 +4,7 @@ use super::{
     STRIDE_BYTES, blocking_if,
     frame::{self, LastKey, Opening},
     lanes::Lane,
-    outbox::Kind,
+    outbox::Order,
     reading_head,
     resumption::{Interrupted, RESUME_POLL, RESUME_TIMEOUT},
 };
@@ -231,9 +231,7 @@ fn check_still_wanted(
     if !status.is_none_or(holds) && order.term != SnapshotOrder::NO_TERM {
         return Err("whoever ordered it no longer leads");
     }
-    let outboxes = node.snapshots.outboxes.lock();
-    let outbox = &outboxes[&(order.to.node(), Kind::Snapshots)];
-    if !order.is_urgent && outbox.is_wanted_urgently(group, order.to) {
+    if node.snapshots.has_become_urgent(group, Order::Snapshot(order)) {
         return Err("it will go on as an urgent one");
     }
     Ok(())

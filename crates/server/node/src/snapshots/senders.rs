@@ -17,11 +17,7 @@ use std::{sync::Arc, time::Duration};
 
 /// Queues a transfer. Whatever becomes of it, the replica is told when it has ended.
 pub(crate) fn send(node: &Node, group: GroupId, order: Order) {
-    let kind = match order {
-        Order::Snapshot(_) => Kind::Snapshots,
-        Order::Entries(_) => Kind::Entries,
-    };
-    let outbox = (order.to().node(), kind);
+    let outbox = order.outbox();
     if node.snapshots.outboxes.lock().entry(outbox).or_default().push(group, order) {
         let shared = node.this.upgrade().expect("the node is running");
         node.snapshots.runtime.spawn(run(shared, outbox, order.is_urgent()));
