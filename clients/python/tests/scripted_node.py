@@ -16,9 +16,9 @@ async def start(pipeline) -> grpc.aio.Server:
         "Cluster": {"GetMap": answer(cluster), "GetStatus": answer(wire.NodeStatus(map_version=1))},
         "Ledger": {"Pipeline": grpc.stream_stream_rpc_method_handler(pipeline, *codec)},
     }
-    server = grpc.aio.server(
-        handlers=[grpc.method_handlers_generic_handler(f"quillmark.v1.{name}", it) for name, it in services.items()]
-    )
+    handler = grpc.method_handlers_generic_handler
+    handlers = [handler(f"quillmark.v1.{name}", it) for name, it in services.items()]
+    server = grpc.aio.server(handlers=handlers)
     cluster.nodes.add(id=1, client_address=f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}")
     await server.start()
     return server
