@@ -18,7 +18,8 @@ With 100 requests a second on a node, a reading takes a second, and the rise tak
 | Give repair the share of backups, which falls only while quiet requests miss their target | 139 MB/s on a machine with three times as much work as cores. The governor all but pauses such work to measure the host, and that lasts 8 s at this rate of requests. |
 | **The same, but never under half** | 210 MB/s, with p99 over the target even before, on a machine with twice as much work as cores. |
 
-Those are single runs, with the data in memory. So short a repair spends a quarter of its time on its start and end, and on 2,000 empty groups. At half their share, four receivers take 320 MB/s.
+With so little load that the governor took nothing away, the last gave 199 and 414 MB/s, on a machine with three times as much work as cores. In the second each receiver took 130 MB/s, and a sixth of the data had left before the node died.
+Those are single runs, with the data in memory. At half their share, four receivers take 320 MB/s by calculation. The aim has not been shown under load.
 
 ## Cost
 

@@ -77,3 +77,11 @@ The metadata group's sole voter accepts its copy only if the records restore to 
 - Two copies to which version 0.2 gave the same damage still answer reads together. They are adopted if the third is given up on, or replaced for its lag. It is then shelved.
 - Nothing covers a head that has no receipt, and no seed damages one. The simulator takes no backup of an unadopted group.
 - The comparison of a map from version 0.2 with the metadata group's has no test in which they differ.
+
+## Two later findings
+
+In seeds 913000206 and 913004972 a damaged leader differed from one follower, and was cut off from the other, which could have settled it. Such a leader now makes way after three vain drafts, if a follower sees the missing voter (`replica/member/roles.rs`).
+Without that condition, two copies that wait for a dead third would pass the lead back and forth. `a_leader_that_differs_from_one_follower_and_is_cut_off_from_the_other_makes_way` fails without the rule, and both seeds pass with it.
+
+Seed 900100024 fails on e72ecd91, and is **not fixed**: a right copy fails its proof. All three copies had been damaged, and an operator accepted the one that had a single wrong read pending.
+By the trace alone, the measurement for that acceptance met the wrong read, so the adoption stated a wrong surplus. Measuring the accepted copy twice should cure it.
