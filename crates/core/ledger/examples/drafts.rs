@@ -1,7 +1,8 @@
 //! Times the drafts of postings to one account, on one thread, over a store that costs next to nothing.
 //!
-//! `cargo run --profile quick -p quillmark-ledger --example drafts -- POSTINGS IN_AN_ENTRY [history|legs]`
+//! `cargo run --profile quick -p quillmark-ledger --example drafts -- POSTINGS IN_AN_ENTRY [timeless|legs]`
 //!
+//! With `timeless`, entries have no ledger time, and so make no history.
 //! With `legs`, each is a leg of a payment: one entry prepares it, and the next but two resolves it.
 //!
 //! Entries of one posting come every 12 s, as in a quiet group, and others at 250,000 postings a second.
@@ -13,7 +14,7 @@ use quillmark_ledger::{
 };
 use quillmark_model::{
     Applied, CopyId, Data, Membership, PackedChanges, Position, ReplicaId,
-    section::{NUMBERS, OUTCOMES},
+    section::{HISTORY, NUMBERS},
 };
 use quillmark_proto::{Leg, Op, Request, Transact};
 use std::time::{Duration, Instant};
@@ -27,7 +28,7 @@ const DEADLINE_MICROS: u64 = 5_000_000;
 fn main() {
     let argument = |place| std::env::args().nth(place).and_then(|it| it.parse::<u64>().ok());
     let (postings, in_entry) = (argument(1).unwrap_or(3_000_000), argument(2).unwrap_or(150));
-    let keeps_history = std::env::args().any(|it| it == "history");
+    let has_times = std::env::args().all(|it| it != "timeless");
     let has_legs = std::env::args().any(|it| it == "legs");
     let entries = postings / in_entry;
     let (pause, unstored) = if in_entry == 1 { (12_000_000, 0) } else { (4 * in_entry, 8) };
@@ -55,7 +56,8 @@ fn main() {
         };
         let command = Command::Writes(Batch::new(now, requests));
         let start = Instant::now();
-        let entry = command.to_entry(1, Heading { agreed: None, time: now * 1000, keeps_history });
+        let entry =
+            command.to_entry(1, Heading { agreed: None, time: now * 1000 * u64::from(has_times) });
         let built = Instant::now();
         let stack =
             Stack { data: &data, group: 0, stored: &stored, drafts: &drafts, is_careful: false };
@@ -114,7 +116,7 @@ fn resolve(vote: u64) -> Step {
 /// Only these are read again.
 fn store(draft: Draft, data: &MemoryData) -> Applied {
     let mut kept = Vec::new();
-    for (key, value) in draft.changes().filter(|(key, _)| matches!(key[0], NUMBERS | OUTCOMES..)) {
+    for (key, value) in draft.changes().filter(|(key, _)| matches!(key[0], NUMBERS..HISTORY)) {
         PackedChanges::push(&mut kept, key, value);
     }
     data.write_packed(0, &draft.applied, PackedChanges::new(&kept));

@@ -1,7 +1,7 @@
 //! Works out what an entry would make of a copy, without storing it.
 
 use crate::{
-    Cache, Command, EncodedReply, Ledger, Oversized, Write,
+    Cache, Command, EncodedReply, Ledger, News, Oversized, Write,
     entry::{Body, Opened, Writes},
     format,
     head::{self, BadHead},
@@ -19,6 +19,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub struct Draft {
     /// The head after it.
     pub applied: Applied,
+    /// What it has settled, if that was [asked for](Desk::gather_news).
+    pub news: Option<Box<News>>,
     pub(crate) run: Run,
 }
 
@@ -47,6 +49,8 @@ pub struct Findings {
     pub trusted: Option<ReplicaId>,
     /// The group's ledger time after it.
     pub time: u64,
+    /// The time of the last change that the group has lost.
+    pub kept_after: u64,
     /// Present if it held a step of a transaction, or begins a term with some left over.
     pub unfinished: Option<crate::Unfinished>,
 }
@@ -96,6 +100,11 @@ impl Desk<'_> {
     /// From now on it gives up, with no effect, where it would have waited for the store or taken long.
     pub fn stay_in_memory(&mut self) {
         self.ledger.overlay.stay_in_memory();
+    }
+
+    /// Has the draft bring its [`News`].
+    pub fn gather_news(&mut self) {
+        self.ledger.gather_news();
     }
 
     /// Answers a request that does not write, with a checksum of that answer and of all that it rests on.
@@ -182,6 +191,7 @@ impl Desk<'_> {
         ledger.summary.time = ledger.summary.time.max(heading.time);
         (findings.sweep_after, findings.backdate) = (ledger.sweep_after, ledger.backdate);
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
+        findings.kept_after = ledger.summary.extent.kept_after;
         let run = ledger.finish();
         // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.
         if findings.unfinished.is_some() {
@@ -194,7 +204,8 @@ impl Desk<'_> {
             ledger.encoded.clear();
         }
         let (membership, summary) = (membership.clone(), Bytes::copy_from_slice(&ledger.encoded));
-        Some((Draft { applied: Applied { position, membership, summary, ..*head }, run }, findings))
+        let applied = Applied { position, membership, summary, ..*head };
+        Some((Draft { applied, news: ledger.news(), run }, findings))
     }
 }
 

@@ -4,7 +4,7 @@
 //! the last entry and its replies, and then with the receipt: a hash of the whole head. The link's
 //! last two bytes check the head's *place* alone, which is its position and its membership.
 
-use crate::{Sums, encoding::Writer, format, summary::Summary};
+use crate::{Extent, Sums, encoding::Writer, format, summary::Summary};
 use quillmark_model::{Applied, Membership, Position, Receipt, ReplicaId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -24,6 +24,11 @@ pub struct Head {
     pub adoptions: u32,
     /// The greatest ledger time of any entry or write.
     pub time: u64,
+    /// All changes up to this time have settled, and there will never be another. It is `time` unless
+    /// a transaction is under way.
+    pub final_through: u64,
+    /// Which changes it holds.
+    pub extent: Extent,
 }
 
 /// A head that is malformed, or that does not match its own receipt.
@@ -59,7 +64,15 @@ impl Head {
     /// `None` if it is [bad](BadHead).
     pub fn of(applied: &Applied) -> Option<Head> {
         let (receipt, summary) = (receipt_of(applied).ok()?, Summary::decode(&applied.summary)?);
-        Some(Head { receipt, sums: summary.sums, adoptions: summary.adoptions, time: summary.time })
+        let Summary { sums, adoptions, time, extent, .. } = summary;
+        Some(Head {
+            receipt,
+            sums,
+            adoptions,
+            time,
+            final_through: summary.final_through(),
+            extent,
+        })
     }
 
     /// Whether its sums cover all that the copy should hold.

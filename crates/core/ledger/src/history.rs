@@ -6,15 +6,30 @@
 //! their own. No operation can name them.
 //!
 //! Decisions arrive out of order. So while a group has intents, its changes wait until they [settle](settling).
+//!
+//! Old changes [expire](expiry). The feed takes the newest as [news], and reads others by the [stretch].
 
+mod cutoff;
+mod errand;
+mod expiry;
+mod extent;
+mod news;
 mod page;
 mod preimages;
 mod settling;
 mod statement;
+mod stretch;
 mod trail;
+mod walk;
 
+pub use errand::Errand;
+pub use expiry::Expiry;
+pub use extent::{Extent, Thresholds};
+pub use news::News;
 pub(crate) use statement::answer;
+pub use stretch::{Excerpt, Stretch};
 pub(crate) use trail::{KeyChange, Trail};
+pub use walk::Place;
 
 use crate::{
     keys::Account,
@@ -23,6 +38,7 @@ use crate::{
     operations::locate,
     overlay::Overlay,
 };
+use bytes::Bytes;
 use page::OpenPages;
 use serde::{Deserialize, Serialize};
 use settling::Unsettled;
@@ -36,8 +52,6 @@ const BALANCE: &[u8] = b"balance";
 /// What a group's head says of its history, once the group has had a part in a transaction.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Settlement {
-    /// Whether one has changed an account here. All the group's changes are kept from then on.
-    pub(crate) has_transacted: bool,
     /// The earliest time of a change that is stored, and has not settled.
     pub(crate) first_unsettled: Option<u64>,
     next_serial: u32,
@@ -50,12 +64,14 @@ pub(crate) struct Label<'a> {
     pub(crate) id: &'a [u8],
     pub(crate) accounts: u32,
     pub(crate) memo: &'a [u8],
+    pub(crate) is_transaction: bool,
 }
 
 /// The parts of a ledger that history works on.
 pub(crate) struct Group<'a, 'b> {
     pub(crate) overlay: &'a mut Overlay<'b>,
     pub(crate) settlement: &'a mut Settlement,
+    pub(crate) extent: &'a mut Extent,
     pub(crate) numbers: NumberNames,
 }
 
@@ -66,6 +82,9 @@ pub(crate) struct Recorder {
     pub(crate) trail: Trail,
     pages: OpenPages,
     unsettled: Vec<Unsettled>,
+    /// The time of the last change before this entry, if its news is wanted.
+    pub(crate) news_after: Option<u64>,
+    told: Vec<u8>,
 }
 
 impl Recorder {
@@ -83,17 +102,29 @@ impl Recorder {
     ) {
         let may_be_unsettled = self.has_unsettled(group.settlement);
         let Recorder { trail, pages, .. } = self;
-        let page = pages.page_for(account, label.time, group.overlay);
+        let (page, gap) = pages.page_for(account, label.time, group.overlay);
         if page.is_empty() {
             match trail.keys().find(|it| it.key == BALANCE) {
                 Some(balance) => page::begin(page, balance.before),
                 None => page::begin(page, group.settled_value(account, BALANCE, may_be_unsettled)),
             }
         }
-        page::append(page, label, trail);
-        for change in trail.keys().filter(|it| it.key != BALANCE || page::is_long(it.before)) {
-            preimages::add(account, change.key, label.time, change.before, group.overlay);
+        let mut surplus = 0_u64;
+        for it in trail.keys().filter(|it| it.key != BALANCE || page::is_long(it.before)) {
+            let own = preimages::add(account, it.key, label.time, it.before, group.overlay);
+            surplus = surplus.wrapping_add(own);
         }
+        page::append(page, (gap, surplus), label, trail);
+        group.extent.note_change(label.time);
+        if self.news_after.is_some() {
+            news::tell(account.name, label, trail, &mut self.told);
+        }
+    }
+
+    /// What the entry has settled, which ends at `through`.
+    pub(crate) fn news(&self, through: u64) -> Option<Box<News>> {
+        let after = self.news_after.filter(|_| !self.told.is_empty())?;
+        Some(Box::new(News { after, through, changes: Bytes::copy_from_slice(&self.told) }))
     }
 
     pub(crate) fn end_pages(&mut self, overlay: &mut Overlay<'_>) {
@@ -136,7 +167,9 @@ impl Reusable for Recorder {
 
     fn clear(&mut self) -> usize {
         self.unsettled.clear();
-        self.trail.clear() + self.pages.clear()
+        self.told.clear();
+        self.news_after = None;
+        self.trail.clear() + self.pages.clear() + self.told.capacity()
     }
 }
 

@@ -7,7 +7,7 @@ pub use flaws::Flaw;
 use crate::overlay::{Span, Visit, scan_through};
 use bytes::Bytes;
 use flaws::Flaws;
-use quillmark_model::{Applied, Change, CopyId, Data, GroupId, PackedChanges};
+use quillmark_model::{Applied, Change, CopyId, Cutoffs, Data, GroupId, PackedChanges};
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
@@ -30,15 +30,25 @@ pub struct MemoryData {
 }
 
 impl MemoryData {
-    /// Everything in a copy.
+    /// Everything in a copy that has not expired.
     pub fn contents(&self, group: GroupId, copy: CopyId) -> Contents {
-        self.copies.borrow().get(&(group, copy)).cloned().unwrap_or_default()
+        let mut contents = self.copies.borrow().get(&(group, copy)).cloned().unwrap_or_default();
+        drop_expired(&mut contents);
+        contents
     }
 
-    /// Hashes everything in a copy, past any flaw.
+    /// Drops what has expired, as a merge would.
+    pub fn merge(&self) {
+        self.copies.borrow_mut().values_mut().for_each(drop_expired);
+    }
+
+    /// Hashes the contents of a copy, past any flaw.
     pub fn hash_contents(&self, group: GroupId, copy: CopyId, hasher: &mut impl Hasher) {
-        let copies = self.copies.borrow();
-        copies.get(&(group, copy)).into_iter().flatten().for_each(|record| record.hash(hasher));
+        let (copies, mut cutoffs) = (self.copies.borrow(), Cutoffs::default());
+        let stored = copies.get(&(group, copy)).into_iter().flatten();
+        stored
+            .filter(|(key, value)| !cutoffs.has_expired(key, value))
+            .for_each(|it| it.hash(hasher));
     }
 
     /// Has the group's current copy make `change` of a key, whenever `flaw` says.
@@ -83,6 +93,11 @@ impl MemoryData {
     pub fn discard(&self, group: GroupId, copy: CopyId) {
         self.copies.borrow_mut().remove(&(group, copy));
     }
+}
+
+fn drop_expired(contents: &mut Contents) {
+    let mut cutoffs = Cutoffs::default();
+    contents.retain(|key, value| !cutoffs.has_expired(key, value));
 }
 
 impl Data for MemoryData {

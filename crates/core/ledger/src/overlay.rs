@@ -36,8 +36,10 @@ struct Below<'a> {
     may_wait: bool,
     has_missed: Cell<bool>,
     prompt_bytes: Cell<usize>,
-    scanned: RefCell<Option<Box<Scanned>>>,
+    scanned: Memo,
 }
+
+type Memo = RefCell<Option<Box<Scanned>>>;
 
 impl<'a> Overlay<'a> {
     #[inline]
@@ -116,8 +118,17 @@ impl<'a> Overlay<'a> {
     }
 
     pub(crate) fn scan(&self, span: Span<'_>, visit: Visit<'_>) {
+        self.scan_with(Some(&self.below.scanned), span, visit);
+    }
+
+    /// The same, for a span that will not be scanned again.
+    pub(crate) fn scan_once(&self, span: Span<'_>, visit: Visit<'_>) {
+        self.scan_with(None, span, visit);
+    }
+
+    fn scan_with(&self, memo: Option<&Memo>, span: Span<'_>, visit: Visit<'_>) {
         if span.start < span.end && self.may_wait() {
-            let below = |visit: Visit<'_>| self.below.scan(self.below.drafts, span, visit);
+            let below = |visit: Visit<'_>| self.below.scan(self.below.drafts, memo, span, visit);
             amend(self.edits.within(span).into_iter(), span.reverse, below, visit);
         }
     }
@@ -149,11 +160,11 @@ impl Below<'_> {
     }
 
     /// Scans a span of what is stored, as amended by `drafts`.
-    fn scan(&self, drafts: &[Draft], span: Span<'_>, visit: Visit<'_>) {
+    fn scan(&self, drafts: &[Draft], memo: Option<&Memo>, span: Span<'_>, visit: Visit<'_>) {
         for (place, draft) in drafts.iter().enumerate().rev() {
             let within = draft.run.within(span);
             if within.len() > 0 {
-                let below = |visit: Visit<'_>| self.scan(&drafts[..place], span, visit);
+                let below = |visit: Visit<'_>| self.scan(&drafts[..place], memo, span, visit);
                 return amend(within, span.reverse, below, visit);
             }
         }
@@ -161,6 +172,9 @@ impl Below<'_> {
             false => self.data.scan(self.group, self.copy, start, end, visit),
             true => self.data.scan_reverse(self.group, self.copy, start, end, visit),
         };
-        self.scanned.borrow_mut().get_or_insert_default().scan(span, stored, visit);
+        match memo {
+            Some(memo) => memo.borrow_mut().get_or_insert_default().scan(span, stored, visit),
+            None => stored(span, visit),
+        }
     }
 }

@@ -5,7 +5,7 @@ use crate::{
     encoding::{Reader, Writer},
     format::{self, Style},
     head::SIGNATURE_BYTES,
-    history::Settlement,
+    history::{Extent, Settlement},
     numbers::NumberNames,
     outcomes::Outcomes,
     transactions::Tally,
@@ -30,8 +30,7 @@ pub(crate) struct Summary {
     pub(crate) adoptions: u32,
     /// The greatest ledger time of any entry or write.
     pub(crate) time: u64,
-    /// Every change with a later time is kept. It is stored as its distance from `time`.
-    pub(crate) kept_after: u64,
+    pub(crate) extent: Extent,
     /// These two are left out until the group has had a part in a transaction.
     pub(crate) tally: Tally,
     pub(crate) settlement: Settlement,
@@ -66,7 +65,7 @@ impl Summary {
                 self.sums = Sums::decode(from)?;
                 self.adoptions = from.varint32()?;
                 self.time = from.word()?;
-                self.kept_after = self.time.checked_sub(from.varint()?)?;
+                self.extent = Extent::decode(from, self.time)?;
                 if from.0.len() > SIGNATURE_BYTES {
                     ((self.tally, self.settlement), from.0) =
                         postcard::take_from_bytes(from.0).ok()?;
@@ -76,6 +75,16 @@ impl Summary {
             _ => return None,
         }
         from.0.is_empty().then_some(())
+    }
+
+    /// All changes up to this time have settled, and there will never be another.
+    pub(crate) fn final_through(&self) -> u64 {
+        self.first_open().map_or(self.time, |first| first.saturating_sub(1))
+    }
+
+    /// The earliest time of an intent, or of a change that has not settled.
+    pub(crate) fn first_open(&self) -> Option<u64> {
+        self.tally.oldest_vote().into_iter().chain(self.settlement.first_unsettled).min()
     }
 
     /// One of the signed format has yet to be signed.
@@ -92,7 +101,7 @@ impl Summary {
             self.sums.encode(out);
             out.varint(self.adoptions.into());
             out.word(self.time);
-            out.varint(self.time - self.kept_after);
+            self.extent.encode(self.time, out);
             if (self.tally, self.settlement) != Default::default() {
                 out.value(&(self.tally, self.settlement));
             }

@@ -34,10 +34,6 @@ impl Applied {
 pub mod section {
     /// What clients put: nearly all of the data, mostly written once and seldom read.
     pub const ENTRIES: u8 = b'a';
-    /// Pages of accounts' changes. Each is written once, and only ever scanned.
-    pub const HISTORY: u8 = b'h';
-    /// The values that those changes replaced. They are used in the same way.
-    pub const PREIMAGES: u8 = b'm';
     /// What clients add to: small, and read and changed by every posting.
     pub const NUMBERS: u8 = b'n';
     /// The outcomes of recent writes. Each key is set only once, and deleted soon after.
@@ -48,6 +44,10 @@ pub mod section {
     pub const TRANSACTIONS: u8 = b't';
     /// Changes that wait to settle. Each key is set once, and deleted soon.
     pub const BACKLOG: u8 = b'u';
+    /// Pages of accounts' changes. Each is written once, only ever scanned, and ended by a [cutoff](crate::Cutoffs).
+    pub const HISTORY: u8 = b'x';
+    /// The values that those changes replaced. They are used in the same way.
+    pub const PREIMAGES: u8 = b'y';
 }
 
 /// A key within a copy, and its new value or `None` to delete it.
@@ -99,6 +99,7 @@ pub trait Data {
     }
 
     /// Shows `visit` the keys in `[start, end)` of a copy, ascending, until it returns false.
+    /// It may show records that have [expired](crate::Cutoffs).
     fn scan(
         &self,
         group: GroupId,

@@ -3,6 +3,7 @@
 
 mod applied;
 mod condition;
+mod cutoffs;
 mod excerpt;
 mod floor;
 mod ids;
@@ -19,6 +20,7 @@ mod world;
 
 pub use applied::{Applied, Change, Data, section};
 pub use condition::{Condition, Strain};
+pub use cutoffs::Cutoffs;
 pub use excerpt::Excerpt;
 pub use floor::{LogSummary, VoteFloor};
 pub use ids::{

@@ -29,10 +29,6 @@ pub struct Limits {
     pub index_bytes: usize,
     /// What all hot groups together may propose and read. One alone may have twice this.
     pub hot_bytes_per_second: u64,
-    /// Whether all plain writes that this node proposes make history, so that every account has statements.
-    /// It is off because nothing expires history yet, and it stores up to half as much again. Turn it on
-    /// once expiry exists. See journal/68-history.md.
-    pub keeps_history: bool,
 }
 
 impl Default for Limits {
@@ -43,7 +39,6 @@ impl Default for Limits {
             entry_bytes: 512 << 20,
             index_bytes: 512 << 20,
             hot_bytes_per_second: 25_000_000,
-            keeps_history: false,
         }
     }
 }

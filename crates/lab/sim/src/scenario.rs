@@ -134,7 +134,8 @@ impl Scenario {
             _ => {}
         }
         self.trade = Some(Trade::draw(rng));
-        self.limits.keeps_history = rng.percent(50);
+        // Drawn so that each seed keeps the faults that it was found with.
+        rng.percent(50);
     }
 
     pub(crate) fn add_trust(&mut self, rng: &mut Rng) {
@@ -299,7 +300,6 @@ impl Scenario {
 fn draw_limits(rng: &mut Rng) -> Limits {
     let entry_bytes = rng.pick(&[8 << 10, 64 << 10, 16 << 20]);
     Limits {
-        keeps_history: false,
         index_bytes: entry_bytes / 16,
         group_log_bytes: rng.pick(&[500, 4 << 10, 1 << 20]).min(entry_bytes / 10),
         retained_bytes: entry_bytes * rng.pick(&[1, 6]) / 8,

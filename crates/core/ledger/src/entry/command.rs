@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 1 | A mark that no older entry begins with |
 //! | 4 | Its [growth](Batch::growth) |
-//! | 1 | The kind of command, and in the highest bit whether it keeps history |
+//! | 1 | The kind of command |
 //! | 8 | A checksum of all the rest |
 //! | 8 | Its ledger time |
 //! | 24 | The last receipt that its proposer knew two copies to have had, or zeros |
@@ -30,7 +30,6 @@ const WRITES: u8 = 1;
 const SWEEP: u8 = 2;
 const CONFIGURE: u8 = 3;
 const ADOPT: u8 = 4;
-const KEEPS_HISTORY: u8 = 0x80;
 
 /// What a proposer says in every entry, beside its command.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -39,8 +38,6 @@ pub struct Heading {
     pub agreed: Option<Receipt>,
     /// The least ledger time of the entry's writes, and of its group afterwards. 0 if it has none.
     pub time: u64,
-    /// Whether plain writes make history in every account.
-    pub keeps_history: bool,
 }
 
 /// What an entry has a copy do.
@@ -123,7 +120,7 @@ impl Command {
         let mut data = Vec::with_capacity(BODY_AT + length);
         data.push(MARK);
         data.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
-        data.push(if heading.keeps_history { kind | KEEPS_HISTORY } else { kind });
+        data.push(kind);
         let [index, agreed_term, hash] =
             heading.agreed.map_or([0; 3], |it| [it.position.index, it.position.term, it.hash]);
         let words = [0, heading.time, index, agreed_term, hash].map(u64::to_le_bytes);
@@ -212,11 +209,11 @@ fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
     let words = header[HEADING_AT..].as_chunks().0;
     let [time, index, term, hash] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
     let agreed = (index != 0).then_some(Receipt { position: Position { index, term }, hash });
-    Some((Heading { agreed, time, keeps_history: header[KIND_AT] & KEEPS_HISTORY != 0 }, body))
+    Some((Heading { agreed, time }, body))
 }
 
 fn kind_of(data: &[u8]) -> Option<u8> {
-    data.get(KIND_AT).map(|kind| kind & !KEEPS_HISTORY)
+    data.get(KIND_AT).copied()
 }
 
 fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {

@@ -1,13 +1,16 @@
 //! Consecutive changes of one account, under that account and the time of the last.
 //!
-//! A page begins with the balance brought forward. Each change then has its time as a word, its id, its
-//! number of accounts, its memo and its number of keys, and for each of those the key and its value.
+//! A page begins with the balance brought forward. Each change then has its distance in time from the one
+//! before, its id, a varint, its memo and its number of keys, and for each of those the key and its value.
+//! The varint is four times its number of accounts, plus 2 for a transaction, plus 1 if a word follows with the
+//! [surplus](super::preimages::add) of its preimages. The balance's key is written as an empty one.
+//!
 //! A value begins with a varint. Its lowest bit says whether a delta comes after the value. The rest is
 //! 0 for a missing value, 1 for a long one that is left out, and otherwise 2 more than its length.
 //!
 //! Changes of equal time are in one page.
 
-use super::{Label, Trail};
+use super::{BALANCE, Label, Trail};
 use crate::{
     encoding::{Reader, Writer, unzigzag, zigzag},
     keys::Account,
@@ -35,6 +38,8 @@ pub(super) struct Page<'a> {
 /// One change.
 pub(super) struct Line<'a> {
     pub(super) label: Label<'a>,
+    /// Of its preimages.
+    pub(super) surplus: u64,
     /// Each with its value and its delta.
     pub(super) keys: Vec<(&'a [u8], Value<'a>, Option<i64>)>,
 }
@@ -57,12 +62,13 @@ struct OpenPage {
 
 impl OpenPages {
     /// The page that an account's next change goes to. It is empty if it is new.
+    /// Also the distance from its last change.
     pub(super) fn page_for(
         &mut self,
         account: Account<'_>,
         time: u64,
         overlay: &mut Overlay<'_>,
-    ) -> &mut Vec<u8> {
+    ) -> (&mut Vec<u8>, u64) {
         let is_its = |it: &OpenPage| it.hash == account.hash && it.name == account.name;
         let place = self.pages[..self.count].iter().position(is_its).unwrap_or(self.count);
         if place == self.pages.len() {
@@ -76,8 +82,9 @@ impl OpenPages {
         } else if page.bytes.len() > PAGE_BYTES && time != page.last_time {
             page.store(overlay);
         }
+        let gap = if page.bytes.is_empty() { 0 } else { time.wrapping_sub(page.last_time) };
         page.last_time = time;
-        &mut page.bytes
+        (&mut page.bytes, gap)
     }
 
     pub(super) fn store(&mut self, overlay: &mut Overlay<'_>) {
@@ -113,31 +120,45 @@ pub(super) fn begin(page: &mut Vec<u8>, balance: Option<&[u8]>) {
     write_value(page, balance, None);
 }
 
-pub(super) fn append(page: &mut Vec<u8>, label: Label<'_>, trail: &Trail) {
-    page.word(label.time);
+pub(super) fn append(
+    page: &mut Vec<u8>,
+    (gap, surplus): (u64, u64),
+    label: Label<'_>,
+    trail: &Trail,
+) {
+    page.varint(gap);
     page.string(label.id);
-    page.varint(label.accounts.into());
+    let flags = u64::from(label.is_transaction) << 1 | u64::from(surplus != 0);
+    page.varint(u64::from(label.accounts) << 2 | flags);
+    if surplus != 0 {
+        page.word(surplus);
+    }
     page.string(label.memo);
     page.varint(trail.keys().len() as u64);
     for change in trail.keys() {
-        page.string(change.key);
+        page.string(if change.key == BALANCE { &[] } else { change.key });
         write_value(page, change.after, change.delta);
     }
 }
 
-/// `None` if it is malformed.
-pub(super) fn decode(page: &[u8]) -> Option<Page<'_>> {
-    let (from, mut changes) = (&mut Reader(page), Vec::new());
+/// Reads the page that is kept under `last_time`. `None` if it is malformed.
+pub(super) fn decode(last_time: u64, page: &[u8]) -> Option<Page<'_>> {
+    let (from, mut changes, mut time) = (&mut Reader(page), Vec::new(), 0_u64);
     let (brought_forward, _) = read_value(from)?;
     while !from.0.is_empty() {
-        let (time, id, accounts) = (from.word()?, from.string()?, from.varint32()?);
-        let (label, count) = (Label { time, id, accounts, memo: from.string()? }, from.varint()?);
-        let keys = (0..count).map(|_| {
+        time = time.checked_add(from.varint()?)?;
+        let (id, front) = (from.string()?, from.varint32()?);
+        let surplus = if front & 1 == 1 { from.word()? } else { 0 };
+        let (accounts, is_transaction) = (front >> 2, front & 2 != 0);
+        let label = Label { time, id, accounts, memo: from.string()?, is_transaction };
+        let keys = (0..from.varint()?).map(|_| {
             let (key, (value, delta)) = (from.string()?, read_value(from)?);
-            Some((key, value, delta))
+            Some((if key.is_empty() { BALANCE } else { key }, value, delta))
         });
-        changes.push(Line { label, keys: keys.collect::<Option<_>>()? });
+        changes.push(Line { label, surplus, keys: keys.collect::<Option<_>>()? });
     }
+    let first_time = last_time.checked_sub(time)?;
+    changes.iter_mut().for_each(|line| line.label.time += first_time);
     Some(Page { brought_forward, changes })
 }
 

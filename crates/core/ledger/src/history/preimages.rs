@@ -3,25 +3,45 @@
 //! So one seek finds what a key held at any time, however much has happened since. A preimage's value is
 //! empty if the key was missing, and otherwise is the old value and one more byte.
 
+use super::{BALANCE, page::Line};
 use crate::{
     keys::Account,
     overlay::{Overlay, Span, Value},
+    sums::weight,
 };
 use quillmark_model::section::PREIMAGES;
 
 /// Of several changes at one time, only the first leaves a preimage.
+///
+/// Returns its *surplus*: what it weighs beyond the usual, which is an empty one for any key but the balance.
 pub(super) fn add(
     account: Account<'_>,
     key: &[u8],
     time: u64,
     before: Option<&[u8]>,
     overlay: &mut Overlay<'_>,
-) {
+) -> u64 {
     let slot = overlay.edits.slot(|out| write_key(account, key, time, out));
-    if matches!(overlay.edits.place_of(slot), Value::Unknown) {
-        let value = before.map_or_else(Vec::new, |before| [before, &[1]].concat());
+    let is_first = matches!(overlay.edits.place_of(slot), Value::Unknown);
+    let value = before.map_or_else(Vec::new, |before| [before, &[1]].concat());
+    if is_first {
         overlay.edits.overwrite(slot, 0, Some(&value));
     }
+    if is_first && before.is_none() && key != BALANCE {
+        return 0;
+    }
+    let weigh = |exists, value| if exists { weight(overlay.edits.key(slot), value) } else { 0 };
+    weigh(is_first, &value[..]).wrapping_sub(weigh(key != BALANCE, &[]))
+}
+
+/// What the preimages of a change weigh together. It reads none.
+pub(super) fn weight_for(account: Account<'_>, line: &Line<'_>, scratch: &mut Vec<u8>) -> u64 {
+    let usual = line.keys.iter().filter(|it| it.0 != BALANCE).map(|(key, ..)| {
+        scratch.clear();
+        write_key(account, key, line.label.time, scratch);
+        weight(scratch, &[])
+    });
+    usual.fold(line.surplus, u64::wrapping_add)
 }
 
 /// What was replaced by the first change of a key after `time` that has a preimage, if there is one.

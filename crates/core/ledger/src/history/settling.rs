@@ -37,6 +37,7 @@ struct Details<'a> {
     account: &'a [u8],
     accounts: u32,
     memo: &'a [u8],
+    is_transaction: bool,
     keys: SmallVec<[(&'a [u8], Effect<'a>); 2]>,
 }
 
@@ -60,7 +61,8 @@ impl Recorder {
         label: Label<'_>,
         group: &mut Group<'_, '_>,
     ) {
-        let (Label { time, id, accounts, memo }, overlay) = (label, &mut *group.overlay);
+        let (Label { time, id, accounts, memo, is_transaction }, overlay) =
+            (label, &mut *group.overlay);
         let has_backlog = group.settlement.first_unsettled.is_some();
         let keys = self.trail.keys().map(|KeyChange { key, before, after, delta }| {
             let slot = standing_of(account, key, has_backlog, overlay);
@@ -69,7 +71,8 @@ impl Recorder {
             overlay.edits.set(slot, Some(&new));
             (key, delta.map_or(Effect::Set(after), Effect::Add))
         });
-        let details = Details { id, account: account.name, accounts, memo, keys: keys.collect() };
+        let (keys, account) = (keys.collect(), account.name);
+        let details = Details { id, account, accounts, memo, is_transaction, keys };
         self.unsettled.push(Unsettled { time, details: encode(&details).into() });
     }
 
@@ -125,7 +128,8 @@ impl Recorder {
     }
 
     fn settle_one(&mut self, time: u64, details: &[u8], group: &mut Group<'_, '_>) -> Option<()> {
-        let Details { id, account, accounts, memo, keys } = postcard::from_bytes(details).ok()?;
+        let Details { id, account, accounts, memo, is_transaction, keys } =
+            postcard::from_bytes(details).ok()?;
         let (account, mut digits) = (Account::new(account), itoa::Buffer::new());
         self.trail.clear();
         for (key, effect) in keys {
@@ -144,7 +148,7 @@ impl Recorder {
                 (waiting > 1).then(|| encode(&Standing { waiting: waiting - 1, value: after }));
             group.overlay.edits.set(slot, left.as_deref());
         }
-        self.record(account, Label { time, id, accounts, memo }, group);
+        self.record(account, Label { time, id, accounts, memo, is_transaction }, group);
         Some(())
     }
 }

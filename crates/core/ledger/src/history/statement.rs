@@ -2,6 +2,7 @@
 
 use super::{
     BALANCE, Group, RECORD,
+    cutoff::Cutoff,
     page::{self, Line, Page, Value},
     preimages, time_of,
 };
@@ -21,7 +22,7 @@ use std::ops::RangeInclusive;
 
 const MAX_CHANGES: u32 = 1000;
 /// It stops once its changes are this large, which keeps a turn short.
-const CHANGES_BYTES: usize = 128 << 10;
+pub(super) const CHANGES_BYTES: usize = 128 << 10;
 
 /// A change, and the places of its keys whose values are still to be found.
 type Sketch = (Change, Vec<usize>);
@@ -33,15 +34,17 @@ pub(crate) fn answer(
     summary: &Summary,
     overlay: &mut Overlay<'_>,
 ) -> Reply {
-    let (after, through) = match span(asked, summary) {
+    let may_have_lost = asked.after < summary.extent.kept_after;
+    let kept_after = if may_have_lost { Cutoff::of(account, overlay).time } else { 0 };
+    let (after, through) = match span(asked, summary, kept_after) {
         Ok(span) => span,
         Err(refusal) => {
             let reply = Reply::from(refusal);
             return Reply { time: if reply.is_held() { summary.time } else { 0 }, ..reply };
         }
     };
-    let group =
-        Group { overlay, settlement: &mut { summary.settlement }, numbers: summary.numbers };
+    let (settlement, extent) = &mut (summary.settlement, summary.extent);
+    let group = Group { overlay, settlement, extent, numbers: summary.numbers };
     let mut past = Past { account, group };
     let (changes, more) = match asked.limit.min(MAX_CHANGES) as usize {
         limit @ 1.. if after < through => past.changes(after + 1..=through, limit, asked.reverse),
@@ -60,8 +63,8 @@ pub(crate) fn answer(
 fn span(
     &Statement { after, through, .. }: &Statement,
     summary: &Summary,
+    kept_after: u64,
 ) -> Result<(u64, u64), Refusal> {
-    let &Summary { time, kept_after, tally, settlement, .. } = summary;
     if through != 0 && after > through {
         return Err(Refusal::new(Reason::Invalid, Invalid::StatementSpan.to_string()));
     }
@@ -69,18 +72,17 @@ fn span(
         let message = format!("this account keeps only its changes after {kept_after}");
         return Err(Refusal::new(Reason::TooOld, message));
     }
-    let through = if through == 0 { time.max(after) } else { through };
-    let mut open = tally.oldest_vote().into_iter().chain(settlement.first_unsettled);
-    if through > time || open.any(|first| first <= through) {
+    let through = if through == 0 { summary.time.max(after) } else { through };
+    if through > summary.final_through() {
         return Err(Refusal::held(false));
     }
     Ok((after.max(kept_after), through))
 }
 
 /// One account's settled history.
-struct Past<'a, 'b> {
-    account: Account<'a>,
-    group: Group<'a, 'b>,
+pub(super) struct Past<'a, 'b> {
+    pub(super) account: Account<'a>,
+    pub(super) group: Group<'a, 'b>,
 }
 
 impl Past<'_, '_> {
@@ -103,18 +105,23 @@ impl Past<'_, '_> {
             !more
         });
         let (mut changes, mut bytes) = (Vec::<Change>::with_capacity(sketches.len()), 0);
-        for (mut change, long) in sketches {
-            if bytes >= CHANGES_BYTES && changes.last().is_some_and(|it| it.time != change.time) {
+        for sketch in sketches {
+            if bytes >= CHANGES_BYTES && changes.last().is_some_and(|it| it.time != sketch.0.time) {
                 return (changes, true);
             }
-            for place in long {
-                change.keys[place].value =
-                    self.unpaged_value_at(&change.keys[place].key, change.time);
-            }
+            let change = self.complete(sketch);
             bytes += change.encoded_len();
             changes.push(change);
         }
         (changes, more)
+    }
+
+    /// Finds the long values of a change.
+    pub(super) fn complete(&mut self, (mut change, long): Sketch) -> Change {
+        for place in long {
+            change.keys[place].value = self.unpaged_value_at(&change.keys[place].key, change.time);
+        }
+        change
     }
 
     /// Shows `visit` the changes of a span, until it returns false.
@@ -147,8 +154,8 @@ impl Past<'_, '_> {
             [*times.start(), times.end().saturating_add(1)].map(|it| page::key(self.account, it));
         let overlay = &*self.group.overlay;
         overlay.scan(Span { start: &start, end: &end, reverse }, &mut |key, value| {
-            let page = overlay.demand(RECORD, time_of(key).zip(page::decode(value)));
-            page.is_some_and(|(time, page)| visit(time, page))
+            let page = time_of(key).and_then(|time| Some((time, page::decode(time, value)?)));
+            overlay.demand(RECORD, page).is_some_and(|(time, page)| visit(time, page))
         });
     }
 
@@ -182,7 +189,7 @@ impl Past<'_, '_> {
     }
 }
 
-fn sketch(account: Account<'_>, Line { label, keys }: &Line<'_>) -> Sketch {
+pub(super) fn sketch(account: Account<'_>, Line { label, keys }: &Line<'_>) -> Sketch {
     let (own, mut long) = (Bytes::copy_from_slice, Vec::new());
     let keys = keys.iter().enumerate().map(|(place, &(key, value, delta))| {
         let value = match value {

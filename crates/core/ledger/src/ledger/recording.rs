@@ -2,7 +2,7 @@
 
 use super::Ledger;
 use crate::{
-    history::{Group, Label, Recorder},
+    history::{Group, Label, News, Recorder},
     keys::Account,
 };
 use quillmark_model::METADATA_GROUP;
@@ -11,12 +11,8 @@ impl<'a> Ledger<'a> {
     /// Whether a plain write with this restore epoch makes a change. While others wait to settle it must,
     /// or their running balances would lack it.
     pub(super) fn keeps_history(&self, restore_epoch: u64) -> bool {
-        let is_wanted = self.heading.keeps_history || self.summary.settlement.has_transacted;
         self.must_defer()
-            || is_wanted
-                && restore_epoch == 0
-                && self.next_time() != 0
-                && self.overlay.group() != METADATA_GROUP
+            || restore_epoch == 0 && self.next_time() != 0 && self.overlay.group() != METADATA_GROUP
     }
 
     /// Whether a change at the group's next time could yet be overtaken, or would overtake others.
@@ -35,9 +31,8 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// Notes that the last write has made no change. No page may go on past it.
-    pub(super) fn lose_change(&mut self) {
-        self.summary.kept_after = self.summary.time;
+    /// No page may go on past a write that makes no change, or past an expiry.
+    pub(super) fn end_pages(&mut self) {
         if let Some(recorder) = &mut self.recorder {
             recorder.end_pages(&mut self.overlay);
         }
@@ -52,10 +47,19 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    fn history(&mut self) -> (&mut Recorder, Group<'_, 'a>) {
+    /// Has the present entry keep its [`News`].
+    pub(crate) fn gather_news(&mut self) {
+        self.recorder.get_or_insert_default().news_after = Some(self.summary.extent.last_change);
+    }
+
+    pub(crate) fn news(&self) -> Option<Box<News>> {
+        self.recorder.as_ref()?.news(self.summary.extent.last_change)
+    }
+
+    pub(super) fn history(&mut self) -> (&mut Recorder, Group<'_, 'a>) {
         let Ledger { overlay, summary, recorder, .. } = self;
-        let group =
-            Group { overlay, settlement: &mut summary.settlement, numbers: summary.numbers };
+        let (settlement, extent) = (&mut summary.settlement, &mut summary.extent);
+        let group = Group { overlay, settlement, extent, numbers: summary.numbers };
         (recorder.get_or_insert_default(), group)
     }
 }

@@ -149,9 +149,10 @@ impl Ledger<'_> {
         }
         (self.summary.version, self.summary.time) = (version, time);
         if ending == Ending::Changed && is_kept {
-            self.record(account, Label { time, id, accounts: 1, memo: &[] }, self.must_defer());
+            let label = Label { time, id, accounts: 1, memo: &[], is_transaction: false };
+            self.record(account, label, self.must_defer());
         } else if ending == Ending::Changed {
-            self.lose_change();
+            self.end_pages();
         }
         identity.inspect(|identity| self.keep_outcome(identity));
         Ok(())

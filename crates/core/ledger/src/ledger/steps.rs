@@ -2,7 +2,7 @@
 
 use super::Ledger;
 use crate::{
-    EncodedReply, Oversized,
+    EncodedReply, Errand, Expiry, Oversized, Stretch,
     entry::OpRef,
     history::Label,
     keys::Account,
@@ -58,6 +58,11 @@ impl Records for Ledger<'_> {
         self.outcome()
     }
 
+    fn read_changes(&mut self, stretch: &Stretch) -> Reply {
+        let excerpt = stretch.read(&self.summary, &mut self.overlay);
+        excerpt.map_or_else(Reply::from, |it| Errand::reply(&it, self.summary.time))
+    }
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.overlay.get(key)
     }
@@ -79,7 +84,8 @@ impl Books for Ledger<'_> {
     fn commit(&mut self, commit: Commit<'_>) {
         // Only after a recovery that has lost votes could it be earlier. What has settled is final.
         let Commit { accounts, memo, ref id, .. } = commit;
-        let label = Label { time: commit.time.max(self.open_from), id, accounts, memo };
+        let time = commit.time.max(self.open_from);
+        let label = Label { time, id, accounts, memo, is_transaction: true };
         self.summary.time = self.summary.time.max(label.time);
         self.summary.version += u64::from(!commit.legs.is_empty());
         for leg in commit.legs {
@@ -89,10 +95,17 @@ impl Books for Ledger<'_> {
             });
             let account = Account::new(&leg.account);
             if self.run_operations(account, ops, true) == Ending::Changed {
-                self.summary.settlement.has_transacted = true;
                 self.record(account, label, true);
             }
         }
+    }
+
+    fn expire(&mut self, expiry: &Expiry) -> Reply {
+        self.end_pages();
+        let mut sums = self.summary.sums;
+        let next = expiry.run(&mut self.history().1, &mut sums);
+        self.summary.sums = sums;
+        Errand::reply(&next, self.summary.time)
     }
 
     fn recall(&mut self, name: Identity) -> Option<Reply> {

@@ -1,5 +1,6 @@
 //! Ledger time, history and statements.
 
+mod expiry;
 mod replay;
 
 use super::*;
@@ -9,7 +10,7 @@ use quillmark_proto::{Leg, Statement, StatementResult, Transact, op::Kind};
 
 /// Its first write has the time 100.
 fn keeping() -> Group {
-    Group { heading: Heading { agreed: None, time: 100, keeps_history: true }, ..Group::default() }
+    Group { heading: Heading { agreed: None, time: 100 }, ..Group::default() }
 }
 
 fn attempt(id: u128) -> Attempt {
@@ -81,30 +82,11 @@ fn each_write_gets_a_later_time_though_the_entries_times_go_back() {
 }
 
 #[test]
-fn a_write_that_keeps_no_history_stores_none_and_makes_earlier_times_too_old() {
-    let mut group = keeping();
-    group.heading.keeps_history = false;
-    group.apply(1, vec![deposit(1, 9), deposit(2, 9)]);
-    assert_eq!(group.sections(), [NUMBERS]);
-    for (after, through) in [(100, 0), (0, 100)] {
-        let reply = group.statement(after, through);
-        assert_eq!((reply.refusal().unwrap().reason(), reply.time), (refusal::Reason::TooOld, 0));
-    }
-    let vote = group.post(7, 10);
-    group.apply(1, vec![resolve(7, Some(Counted { time: vote, vote }))]);
-    group.apply(1, vec![deposit(3, 9)]);
-    assert_eq!(told(group.statement(0, 0)).after, 101);
-    assert_eq!(told(group.statement(0, 101)).values[0].value, "2");
-    let kept = [(102, "12".into()), (104, "13".into())];
-    assert_eq!(balances(group.statement(0, 0)), kept, "from the first payment on, all are kept");
-}
-
-#[test]
 fn a_restores_write_makes_no_change_but_counts_in_later_values() {
     let mut group = keeping();
     let restoring = Request { restore_epoch: 1, ..deposit(2, 9) };
     group.apply(1, vec![deposit(1, 9), restoring, deposit(3, 9)]);
-    assert_eq!(balances(group.statement(0, 0)), [(102, "3".into())]);
+    assert_eq!(balances(group.statement(0, 0)), [(100, "1".into()), (102, "3".into())]);
     assert_eq!(told(group.statement(0, 101)).values[0].value, "2");
 }
 
@@ -129,7 +111,7 @@ fn a_stuck_intent_holds_up_statements_but_no_payment_and_its_backlog_settles_in_
         (all.changes.len(), all.more, &all.values[0].value[..]),
         (1000, true, &b"1003000"[..])
     );
-    assert_eq!((group.sections(), group.findings.sweep_after), (vec![HISTORY, NUMBERS], None));
+    assert_eq!((group.sections(), group.findings.sweep_after), (vec![NUMBERS, HISTORY], None));
 }
 
 #[test]
@@ -174,7 +156,7 @@ fn history_is_hidden_from_operations_and_covered_by_the_sums() {
     let mut group = keeping();
     group.run([Op::put("note", "1"), Op::add("balance", 1, None)]);
     assert_eq!(last_result(group.run([Op::scan("", "", 0)])).entries.len(), 2);
-    assert_eq!(group.sections(), [ENTRIES, HISTORY, PREIMAGES, NUMBERS]);
+    assert_eq!(group.sections(), [ENTRIES, NUMBERS, HISTORY, PREIMAGES]);
     let weights = ["note", "balance"].map(|it| crate::weight_of(b"shop", it.as_bytes(), b"1"));
     let sums = crate::Head::of(&group.head()).unwrap().sums;
     assert_eq!(sums.contents(), weights[0].wrapping_add(weights[1]));

@@ -1,6 +1,6 @@
 //! What the rules of transactions need from a group's ledger.
 
-use crate::{Oversized, outcomes::Identity};
+use crate::{Expiry, Oversized, Stretch, outcomes::Identity};
 use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.
@@ -12,6 +12,8 @@ pub(crate) trait Records {
 
     /// What would come of a leg, whatever locks there are. It changes nothing.
     fn try_leg(&mut self, leg: &Leg) -> Outcome;
+
+    fn read_changes(&mut self, stretch: &Stretch) -> Reply;
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
@@ -29,6 +31,8 @@ pub(crate) trait Books: Records {
 
     /// Makes the changes of some legs, without their conditions, and raises the group's time to theirs.
     fn commit(&mut self, commit: Commit<'_>);
+
+    fn expire(&mut self, expiry: &Expiry) -> Reply;
 
     /// The reply for a write that must not run, since it has run or may have.
     fn recall(&mut self, name: Identity) -> Option<Reply>;

@@ -20,7 +20,7 @@ pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Verdict, Work};
 
-use crate::Oversized;
+use crate::{Errand, Oversized};
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
 
 /// Runs a step of an entry, at the time that `books` has just given it.
@@ -40,6 +40,7 @@ pub(crate) fn run(
         Some(Step::Decide(attempt, verdict)) => decide::decide(attempt, verdict, tally, books),
         Some(Step::Resolve(attempt, counted)) => decide::resolve(attempt, counted, tally, books),
         Some(Step::Forget(attempts)) => decide::forget(&attempts, tally, books),
+        Some(Step::Errand(Errand::Expire(expiry))) => return Ok(books.expire(&expiry)),
         _ => return Ok(malformed()),
     };
     Ok(answer.at(books.time().max(tally.bar)))
@@ -52,6 +53,7 @@ pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Repl
         Some(Step::Survey { through, from }) => {
             survey::survey(through, from, books).at(books.time())
         }
+        Some(Step::Errand(Errand::Read(stretch))) => books.read_changes(&stretch),
         _ => malformed(),
     }
 }

@@ -1,13 +1,10 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
 use super::Commit;
-use crate::outcomes::Identity;
+use crate::{Errand, outcomes::Identity};
 use bytes::Bytes;
 use prost::Message;
-use quillmark_proto::{
-    Done, Leg, Op, OpResult, Reply, Request, Transact, limits::ID_BYTES, op::Kind, reply::Outcome,
-    step_class,
-};
+use quillmark_proto::{Leg, Op, Reply, Request, Transact, limits::ID_BYTES, op::Kind, step_class};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -104,6 +101,8 @@ pub enum Step {
     Release(Attempt),
     /// Lists what is unfinished though it was voted on by `through`, beginning at an attempt.
     Survey { through: u64, from: Attempt },
+    /// No part of a transaction.
+    Errand(Errand),
 }
 
 /// What a step finds.
@@ -177,6 +176,7 @@ impl Step {
                 (step_class::BEGINS, work.room() as u32)
             }
             Step::Look { .. } | Step::Release(_) | Step::Survey { .. } => (step_class::READS, 0),
+            Step::Errand(Errand::Read(_)) => (step_class::READS, 0),
             _ => (step_class::ENDS, 0),
         };
         let step = postcard::to_stdvec(&(class, room, self)).expect("plain data always encodes");
@@ -229,14 +229,12 @@ impl Step {
 impl Answer {
     /// `None` for a refusal, and for the outcome of the client's request itself.
     pub fn of(reply: &Reply) -> Option<Answer> {
-        let Some(Outcome::Done(Done { results })) = &reply.outcome else { return None };
-        postcard::from_bytes(results.first()?.value.as_ref()?).ok()
+        Errand::result_in(reply)
     }
 
     /// The reverse, from a group whose time is `time`.
     pub fn at(&self, time: u64) -> Reply {
-        let value = postcard::to_stdvec(self).expect("plain data always encodes");
-        Reply::done(OpResult { value: Some(value.into()), ..OpResult::default() }, time)
+        Errand::reply(self, time)
     }
 }
 

@@ -87,11 +87,11 @@ struct Arguments {
     /// Replace entries instead of adding them. The fill needs it too
     #[arg(long)]
     overwrite: bool,
-    // Gains the cost of history, which journal/68-history.md has. Off because no node keeps any yet.
-    // Turn it on to measure a change to what history stores.
-    /// Have postings make history
+    // Gains the figures that journal/98-expiry.md compares history's cost with. Off because every node
+    // keeps history. Turn it on to measure a change to what history stores.
+    /// Give entries no ledger time, so that they make no history
     #[arg(long)]
-    history: bool,
+    no_history: bool,
 }
 
 fn main() {

@@ -123,7 +123,7 @@ fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Entry {
         restore_epoch: 0,
     };
     let heading =
-        Heading { agreed: None, time: unix_micros * 1000, keeps_history: arguments.history };
+        Heading { agreed: None, time: if arguments.no_history { 0 } else { unix_micros * 1000 } };
     Command::Writes(Batch::new(unix_micros, vec![request])).to_entry(1, heading)
 }
 

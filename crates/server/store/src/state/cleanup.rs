@@ -14,7 +14,6 @@ use crate::{
     error::OrFatal,
     signal::{self, Signal},
 };
-use parking_lot::Mutex;
 use quillmark_model::{CopyId, GroupId};
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -44,8 +43,6 @@ pub(super) struct Cleanup {
     stop: Signal<()>,
     /// Copies that are durably listed, with all their writes flushed.
     ready: Signal<Vec<Garbage>>,
-    /// The numbers of the copies that snapshots are reading, once for each.
-    pins: Mutex<Vec<u64>>,
     /// Copies that are not yet ready, and all that are not yet durably deleted.
     unready: AtomicUsize,
     pending: AtomicUsize,
@@ -57,7 +54,7 @@ struct Purger {
     retry: Duration,
 }
 
-/// Keeps a copy from being purged.
+/// Keeps a copy from being purged, and its expired history from being dropped.
 pub(super) struct Pin(State, u64);
 
 impl Cleanup {
@@ -130,7 +127,7 @@ impl State {
     }
 
     pub(super) fn pin(&self, number: u64) -> Pin {
-        self.0.cleanup.pins.lock().push(number);
+        self.0.compaction.filters.pins.lock().push(number);
         Pin(self.clone(), number)
     }
 
@@ -180,7 +177,9 @@ impl State {
             let is_wave = cleanup.unready.load(Relaxed) > 0 && began.elapsed() < WAVE_TIMEOUT;
             is_wave && !self.room().is_short()
         } {}
-        let is_free = |garbage: &mut Garbage| !cleanup.pins.lock().contains(&garbage.number());
+        let is_free = |garbage: &mut Garbage| {
+            !self.0.compaction.filters.pins.lock().contains(&garbage.number())
+        };
         let batch: Vec<_> = cleanup.ready.lock().extract_if(.., is_free).collect();
         if batch.is_empty() {
             return Some(());
@@ -224,7 +223,7 @@ impl Pin {
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        let mut pins = self.0.0.cleanup.pins.lock();
+        let mut pins = self.0.0.compaction.filters.pins.lock();
         let place = pins.iter().position(|&number| number == self.1).expect("it was pinned");
         pins.swap_remove(place);
     }

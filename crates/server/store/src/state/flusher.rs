@@ -154,14 +154,17 @@ impl State {
         let frozen = buffer.freeze();
         let stamp = history::stamp(self.synced());
         let write = |share| self.write_share(share, (&stamp_key, &stamp));
-        let [meta, garbage, entries, numbers, outcomes] = frozen.shares();
-        // At the peak rate one thread could not keep up. Entries are about half of the work.
+        let [meta, garbage, entries, numbers, outcomes, past] = frozen.shares();
+        // At the peak rate one thread could not keep up. Entries and history are each about a third of the work.
         let files = thread::scope(|scope| {
-            let helper = thread::Builder::new().name("flusher".into());
-            let entries = helper.spawn_scoped(scope, || write(entries)).or_fatal(FLUSH);
+            let helpers = [entries, past].map(|share| {
+                let helper = thread::Builder::new().name("flusher".into());
+                helper.spawn_scoped(scope, move || write(share)).or_fatal(FLUSH)
+            });
             let [meta, garbage, numbers, outcomes] = [meta, garbage, numbers, outcomes].map(write);
-            let entries = entries.join().expect("files are written, or the node stops");
-            [meta, garbage, entries, numbers, outcomes].concat()
+            let [entries, past] =
+                helpers.map(|it| it.join().expect("files are written, or the node stops"));
+            [meta, garbage, entries, numbers, outcomes, past].concat()
         });
         let mut ingestion = Ingestion::new(self, &self.0.flush_options, FLUSH);
         ingestion.append(files);
@@ -171,7 +174,11 @@ impl State {
 
     /// Returns the files, which are synced.
     fn write_share(&self, share: Share<'_>, (stamp_key, stamp): (&[u8], &[u8])) -> Vec<PathBuf> {
-        let mut ingestion = Ingestion::new(self, &self.0.flush_options, FLUSH);
+        let options = match share.table {
+            Table::History => &self.0.history_options,
+            _ => &self.0.flush_options,
+        };
+        let mut ingestion = Ingestion::new(self, options, FLUSH);
         let mut balances = (share.table == Table::Numbers).then(|| self.0.balances.updates());
         self.drain_at_pace(share, |key, value| {
             balances.iter_mut().for_each(|balances| balances.set(key, value));

@@ -5,10 +5,11 @@
 //! groups could one day point to different ranges of the same one.
 
 use super::Mark;
-use quillmark_model::{CopyId, GroupId, section};
+use quillmark_model::{CopyId, Cutoffs, GroupId, section};
 use smallvec::SmallVec;
+use std::ops::Range;
 
-pub(super) const TABLES: usize = 5;
+pub(super) const TABLES: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Table {
@@ -17,6 +18,7 @@ pub(super) enum Table {
     Entries,
     Numbers,
     Outcomes,
+    History,
 }
 
 /// The kinds of record that are read all together at start-up.
@@ -72,14 +74,22 @@ pub(super) const COPY_PREFIX_BYTES: usize = 9;
 pub(super) type SmallKey = SmallVec<[u8; 128]>;
 
 impl Table {
-    pub(super) const ALL: [Table; TABLES] =
-        [Table::Meta, Table::Garbage, Table::Entries, Table::Numbers, Table::Outcomes];
+    pub(super) const ALL: [Table; TABLES] = [
+        Table::Meta,
+        Table::Garbage,
+        Table::Entries,
+        Table::Numbers,
+        Table::Outcomes,
+        Table::History,
+    ];
     /// Those that hold copies, in the order of the keys within a copy.
-    pub(super) const DATA: [Table; 3] = [Table::Entries, Table::Numbers, Table::Outcomes];
+    pub(super) const DATA: [Table; 4] =
+        [Table::Entries, Table::Numbers, Table::Outcomes, Table::History];
 
     pub(super) fn of(key_within_copy: &[u8]) -> Table {
         match key_within_copy.first() {
             Some(&section::NUMBERS) => Table::Numbers,
+            Some(&(section::HISTORY..)) => Table::History,
             Some(&(section::OUTCOMES..)) => Table::Outcomes,
             _ => Table::Entries,
         }
@@ -107,7 +117,8 @@ impl Table {
     /// The least key within a copy that it may hold, and the least above those, if any.
     pub(super) fn bounds(self) -> (&'static [u8], Option<&'static [u8]>) {
         match self {
-            Table::Outcomes => (&[section::OUTCOMES], None),
+            Table::History => (&[section::HISTORY], None),
+            Table::Outcomes => (&[section::OUTCOMES], Some(&[section::HISTORY])),
             Table::Numbers => (&[section::NUMBERS], Some(&[section::OUTCOMES])),
             _ => (&[], Some(&[section::NUMBERS])),
         }
@@ -216,6 +227,13 @@ pub(super) fn number_of(group: GroupId, copy: CopyId) -> u64 {
 pub(super) fn number_in(key: &[u8]) -> Option<u64> {
     let (&table, rest) = key.split_first()?;
     (table >= Table::Entries as u8).then_some(u64::from_be_bytes(*rest.first_chunk()?))
+}
+
+/// The range that holds just the cutoff which concerns an encoded key, if that is of history.
+pub(super) fn cutoff_for(key: &[u8]) -> Option<Range<Vec<u8>>> {
+    let length = Cutoffs::key_for(key.get(COPY_PREFIX_BYTES..)?)?.len();
+    let cutoff = &key[..COPY_PREFIX_BYTES + length];
+    Some(cutoff.to_vec()..[cutoff, &[0]].concat())
 }
 
 /// Whether an encoded key is in [`Table::Numbers`].

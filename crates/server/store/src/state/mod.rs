@@ -117,6 +117,7 @@ struct Inner {
     latest: Latest,
     options: rocksdb::Options,
     flush_options: rocksdb::Options,
+    history_options: rocksdb::Options,
     /// Whether tables bypass the page cache.
     is_direct: bool,
     balances: Balances,
@@ -169,7 +170,8 @@ impl State {
             latest: Latest::new(&database),
             database,
             options,
-            flush_options: tuning::flush_options(),
+            flush_options: tuning::flush_options(true),
+            history_options: tuning::flush_options(false),
             is_direct,
             balances: Balances::within(caching.share_of_balances()),
             sieve: Sieve::default(),

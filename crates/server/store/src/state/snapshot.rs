@@ -9,14 +9,14 @@ use super::{
     chunk::ChunkBuilder,
     cleanup::Pin,
     detour::Moment,
-    keys::{COPY_PREFIX_BYTES, TABLES, Table},
+    keys::{COPY_PREFIX_BYTES, TABLES, Table, cutoff_for},
     merge::{Direction, Visit},
     window::{Window, furthest_end},
 };
 use crate::{error::Unreadable, files::REQUEST_BYTES};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::Applied;
+use quillmark_model::{Applied, Cutoffs};
 use rocksdb::Snapshot;
 use std::{
     collections::VecDeque,
@@ -222,8 +222,26 @@ impl SnapshotReader {
         })
     }
 
-    /// Shows `visit` the stored keys in `range`, of which it will take about `bytes`.
+    /// Shows `visit` the stored keys in `range` that have not expired, of which it will take about `bytes`.
     fn read(&self, range: Range<&[u8]>, bytes: usize, visit: Visit) -> Result<bool, Unreadable> {
+        if range.start[0] != Table::History as u8 {
+            return self.read_all(range, bytes, visit);
+        }
+        let mut cutoffs = Cutoffs::default();
+        let mut has_expired =
+            |key: &[u8], value: &[u8]| cutoffs.has_expired(&key[COPY_PREFIX_BYTES..], value);
+        if let Some(cutoff) = cutoff_for(range.start) {
+            self.read_all(&cutoff.start[..]..&cutoff.end[..], 0, &mut has_expired)?;
+        }
+        self.read_all(range, bytes, &mut |key, value| has_expired(key, value) || visit(key, value))
+    }
+
+    fn read_all(
+        &self,
+        range: Range<&[u8]>,
+        bytes: usize,
+        visit: Visit,
+    ) -> Result<bool, Unreadable> {
         let (state, mut options) = (self.frozen.borrow_owner(), uncached());
         options.set_snapshot(self.frozen.borrow_dependent());
         if bytes >= AHEAD_BYTES {

@@ -56,6 +56,37 @@ struct Run {
 }
 
 impl Run {
+    fn check_stretch(&mut self, after: u64, through: u64) {
+        let (found, quiet_through) = self.group.changes(after, through.max(after)).unwrap();
+        for account in ACCOUNTS {
+            let due = self.replay(account).into_iter().map(|it| it.0);
+            let due = due.filter(|it| after < it.time && it.time <= quiet_through);
+            assert!(due.eq(found.iter().filter(|it| it.account == account).cloned()));
+        }
+        assert!(quiet_through >= through);
+    }
+
+    /// Changes may have expired through the first time, and plain ones through the second.
+    fn check_expired(
+        &mut self,
+        account: &'static str,
+        asked: &Statement,
+        (all, plain): (u64, u64),
+    ) {
+        let cutoff = told(self.group.ask(account, Statement::default())).after;
+        let lost =
+            Vec::from_iter(self.replay(account).into_iter().filter(|it| it.0.time <= cutoff));
+        assert_eq!(lost.last().map_or(0, |it| it.0.time), cutoff);
+        assert!(cutoff <= if lost.iter().all(|it| it.0.memo.is_empty()) { plain } else { all });
+        let reply = self.group.ask(account, asked.clone());
+        if [asked.after, asked.through].iter().any(|it| (1..cutoff).contains(it)) {
+            return assert_eq!(reply.refusal().unwrap().reason(), refusal::Reason::TooOld);
+        }
+        let asked = Statement { after: asked.after.max(cutoff), ..asked.clone() };
+        assert_eq!(self.expected(account, &asked, reply.time), told(reply));
+        self.check_stretch(self.group.extent().kept_after, asked.through);
+    }
+
     fn apply(&mut self, events: Vec<Event>) {
         let (requests, begun): (_, Vec<_>) =
             events.into_iter().filter_map(|it| self.begin(it)).unzip();
@@ -162,6 +193,7 @@ proptest! {
     #[test]
     fn a_statement_is_final_and_shows_the_replay_whatever_the_order_of_decisions(
         entries in vec((vec(event(), 0..7), vec(statement(), 4)), 1..25),
+        expiries in vec((90..150u64, 90..150u64, any::<bool>()), 0..3),
     ) {
         let mut run = Run { group: keeping(), writes: Vec::new(), intents: Vec::new(), ids: 0 };
         let mut asked = Vec::new();
@@ -173,12 +205,27 @@ proptest! {
         }
         run.group.heading.time = 1_000;
         run.apply(vec![Event::Resolve(0, 4); run.intents.len()]);
-        prop_assert!(run.group.sections().iter().all(|&it| it <= NUMBERS));
-        for (account, statement, early) in asked {
+        prop_assert!(run.group.sections().iter().all(|&it| !(NUMBERS + 1..HISTORY).contains(&it)));
+        for (account, statement, early) in asked.clone() {
             let late = run.group.ask(account, statement.clone());
             for reply in [late].into_iter().chain(Some(early).filter(|it| !it.is_held())) {
                 prop_assert!([0, reply.time].contains(&statement.through));
                 prop_assert_eq!(run.expected(account, &statement, reply.time), told(reply));
+            }
+            run.check_stretch(statement.after, statement.through);
+        }
+        let mut most = (0, 0);
+        for (all, plain, merges) in expiries {
+            most = (most.0.max(all), most.1.max(plain).max(all));
+            // As a node would, it goes by the head.
+            if run.group.extent().is_due(crate::Thresholds { all, plain }) {
+                run.group.expire(all, plain);
+            }
+            if merges {
+                run.group.data.merge();
+            }
+            for (account, statement, _) in &asked {
+                run.check_expired(account, statement, most);
             }
         }
     }

@@ -1,8 +1,9 @@
-//! What RocksDB calls for each value that it compacts. It drops removed copies, and keeps the pace.
+//! What RocksDB calls for each value that it compacts. It drops removed copies and expired history, and keeps the pace.
 
 use super::pace::Pace;
-use crate::state::keys::number_in;
+use crate::state::keys::{COPY_PREFIX_BYTES, Table, number_in};
 use parking_lot::Mutex;
+use quillmark_model::Cutoffs;
 use rocksdb::{
     compaction_filter::{CompactionFilter, Decision},
     compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory},
@@ -16,11 +17,17 @@ const SLICE_BYTES: usize = 128 << 10;
 pub(in crate::state) struct Filters {
     pub(super) pace: Arc<Pace>,
     unwanted: Arc<Mutex<Arc<BTreeSet<u64>>>>,
+    /// The numbers of the copies that snapshots are reading, once for each.
+    pub(in crate::state) pins: Arc<Mutex<Vec<u64>>>,
 }
 
 pub(in crate::state) struct Filter {
     pace: Arc<Pace>,
     unwanted: Arc<BTreeSet<u64>>,
+    /// RocksDB would drop even what their snapshots see. Any later snapshot sees this compaction's cutoffs.
+    pinned: Vec<u64>,
+    /// Of the copy with this number.
+    cutoffs: (u64, Cutoffs),
     slice_bytes: usize,
     slice_began: Instant,
 }
@@ -36,6 +43,16 @@ impl Filters {
     }
 }
 
+impl Filter {
+    fn has_expired(&mut self, number: u64, key: &[u8], value: &[u8]) -> bool {
+        if self.cutoffs.0 != number {
+            self.cutoffs = (number, Cutoffs::default());
+        }
+        self.cutoffs.1.has_expired(&key[COPY_PREFIX_BYTES..], value)
+            && !self.pinned.contains(&number)
+    }
+}
+
 impl CompactionFilter for Filter {
     fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> Decision {
         self.slice_bytes += key.len() + value.len();
@@ -45,6 +62,11 @@ impl CompactionFilter for Filter {
         }
         match number_in(key) {
             Some(number) if self.unwanted.contains(&number) => Decision::Remove,
+            Some(number)
+                if key[0] == Table::History as u8 && self.has_expired(number, key, value) =>
+            {
+                Decision::Remove
+            }
             _ => Decision::Keep,
         }
     }
@@ -59,7 +81,8 @@ impl CompactionFilterFactory for Filters {
 
     fn create(&mut self, _: CompactionFilterContext) -> Filter {
         let (pace, unwanted) = (Arc::clone(&self.pace), self.unwanted());
-        Filter { pace, unwanted, slice_bytes: 0, slice_began: Instant::now() }
+        let (pinned, cutoffs) = (self.pins.lock().clone(), Default::default());
+        Filter { pace, unwanted, pinned, cutoffs, slice_bytes: 0, slice_began: Instant::now() }
     }
 
     fn name(&self) -> &CStr {

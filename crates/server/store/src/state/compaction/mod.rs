@@ -3,6 +3,7 @@
 //! RocksDB's own choices are levels, which rewrite each byte dozens of times, and tiers, which at
 //! times rewrite everything at once. These are tiers, merged in steps of a bounded size.
 
+mod expired;
 mod ffi;
 mod filter;
 mod join;
@@ -45,14 +46,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Entries are nearly all of the data. The other tables have a thread that they never wait behind.
+/// Entries and history are nearly all of the data. The other tables have a thread that they never wait behind.
 /// A full node may have a merge under way for each of five sizes of run, and they mostly sleep.
 const THREADS: [&[Table]; 6] = [
-    &[Table::Entries],
-    &[Table::Entries],
-    &[Table::Entries],
-    &[Table::Entries],
-    &[Table::Entries, Table::Numbers, Table::Outcomes, Table::Meta],
+    &[Table::Entries, Table::History],
+    &[Table::Entries, Table::History],
+    &[Table::Entries, Table::History],
+    &[Table::Entries, Table::History],
+    &[Table::Entries, Table::History, Table::Numbers, Table::Outcomes, Table::Meta],
     &[Table::Numbers, Table::Outcomes, Table::Meta, Table::Garbage],
 ];
 /// RocksDB's own "low priority" is 19, which on busy cores starves compaction.
@@ -93,6 +94,7 @@ struct Shared {
     files: [Arc<Vec<File>>; TABLES],
     /// Of the files of entries, as they lately were.
     survey: Survey,
+    expired: expired::Expired,
     /// By table, the levels that are being merged.
     claimed: [Vec<Levels>; TABLES],
     /// By table, whether the last merge to end passed over a step for lack of room.
@@ -244,9 +246,12 @@ impl State {
             let files = &shared.files[table as usize];
             let mut claimed = shared.claimed[table as usize].clone();
             claimed.extend(self.damaged_levels(files).map(|level| level..=level));
-            let is_lazy = matches!(table, Table::Entries | Table::Meta);
+            let is_lazy = matches!(table, Table::Entries | Table::History | Table::Meta);
             let policy = if is_lazy { Policy::LAZY } else { Policy::EAGER };
-            let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
+            let stack = match table {
+                Table::History => Stack::of(files).with_expired(shared.expired.bytes),
+                _ => Stack::of(files).hiding(files, &shared.survey.hidden_bytes),
+            };
             // Debt holds back hot groups and repairs, so some merge must be paying it off.
             let is_owing = compaction.filters.pace.debts[table as usize].load(Relaxed) > 0
                 && shared.claimed[table as usize].is_empty();
@@ -256,6 +261,9 @@ impl State {
         let Some((table, levels)) = due else {
             let seen = shared.version;
             drop(shared);
+            if tables.contains(&Table::Garbage) {
+                self.survey_expired();
+            }
             if tables.contains(&Table::Garbage) && self.settle_next(room.is_full)? {
                 return Some(());
             }
@@ -265,6 +273,9 @@ impl State {
             return compaction.shared.wait_for(RECHECK_INTERVAL, |it| it.version != seen).map(drop);
         };
         shared.claimed[table as usize].push(levels.clone());
+        if table == Table::History && levels.contains(&BOTTOM) {
+            shared.expired.bytes = 0;
+        }
         drop(shared);
         self.merge(table, levels)
     }

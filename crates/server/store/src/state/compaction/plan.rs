@@ -100,6 +100,15 @@ impl Stack {
         self
     }
 
+    /// Takes in how many of its `bytes` have expired. Only a merge with the newest run is sure to free them.
+    pub(super) fn with_expired(mut self, bytes: u64) -> Stack {
+        if let [newest, _, ..] = &mut self.0[..] {
+            newest.hidden_bytes = bytes;
+            newest.deletions += u64::from(bytes > 0);
+        }
+        self
+    }
+
     /// How many levels are left above the newest run.
     pub(super) fn headroom(&self) -> i32 {
         self.0.first().map_or(LEVELS, |top| top.level)

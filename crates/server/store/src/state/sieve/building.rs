@@ -5,7 +5,8 @@
 
 #![expect(unsafe_code, reason = "it calls building.cc")]
 
-use crate::state::State;
+use super::probed;
+use crate::state::{State, keys::Table};
 use librocksdb_sys as sys;
 use rocksdb::{AsRawPtr, Options};
 use std::{
@@ -61,10 +62,13 @@ pub(super) fn samples_in(mut property: &[u8]) -> impl Iterator<Item = Sample<'_>
 impl State {
     /// Chooses the filters of the files that this thread writes next, for the run that these `levels` become.
     pub(in crate::state) fn choose_filters(&self, table: u8, levels: RangeInclusive<i32>) {
+        if table == Table::History as u8 {
+            return quillmark_set_strength(-1.0);
+        }
         let Some(tables) = self.0.sieve.tables() else { return };
         let runs = tables.get(usize::from(table)).into_iter().flatten();
         let own = runs.filter(|run| levels.contains(&run.level)).map(|run| run.keys).sum();
-        let all = tables.iter().flatten().map(|run| run.keys).sum();
+        let all = probed(&tables).map(|run| run.keys).sum();
         quillmark_set_strength(strength(own, all, self.share_of_filters()).unwrap_or(0.0));
     }
 }

@@ -4,6 +4,7 @@ use super::{
     Properties, Run, Slot, Survey, Tables,
     building::SAMPLE,
     filter::{Filter, describe},
+    probed,
 };
 use crate::{
     signal,
@@ -47,7 +48,7 @@ impl State {
     fn load_filters(&self, tables: &Tables) -> Option<bool> {
         let sieve = &self.0.sieve;
         // Every run is asked as often, so the smallest spare the most reads for their memory.
-        let mut runs: Vec<&Run> = tables.iter().flatten().collect();
+        let mut runs: Vec<&Run> = probed(tables).collect();
         runs.sort_by_key(|run| run.keys);
         let (mut bytes, mut has_evicted) = (0, false);
         for slot in runs.iter().flat_map(|run| &run.slots) {
@@ -74,7 +75,7 @@ impl State {
         Some(has_evicted)
     }
 
-    fn properties_of(&self, slot: &Slot) -> Properties {
+    pub(super) fn properties_of(&self, slot: &Slot) -> Properties {
         let mut sample = Vec::new();
         let filter_bytes = describe(&self.0.database, slot.number, &mut |name, value| {
             if name == SAMPLE.to_bytes() {

@@ -16,7 +16,10 @@ mod survey;
 pub(super) use building::{BLOOM_BITS, sample_keys, vary_filters};
 pub(super) use survey::Survey;
 
-use super::{compaction::File, keys::TABLES};
+use super::{
+    compaction::File,
+    keys::{TABLES, Table},
+};
 use crate::signal::Signal;
 use arc_swap::ArcSwapOption;
 use bounds::{Bounds, PerRun, Probe};
@@ -148,6 +151,11 @@ impl Slot {
     fn filter(&self) -> Option<&Filter> {
         self.filter.get()?.as_ref()
     }
+}
+
+/// The runs in which keys are looked up. History is only ever scanned.
+fn probed(tables: &Tables) -> impl Iterator<Item = &Run> {
+    tables[..Table::History as usize].iter().flatten()
 }
 
 /// Whether any file of `runs` may hold `key`. What their filters say is left in `verdicts`.

@@ -4,12 +4,14 @@
 //! or deleted. Counts of keys could not tell that: a deletion of twenty bytes may hide a value of a megabyte.
 
 use super::{Run, Sieve, Slot, Verdicts, bounds::Probe, building::samples_in, sift};
-use crate::state::compaction::File;
+use crate::state::{State, compaction::File, keys::Table};
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// About so many files of a table are looked at, and at least one of each run.
 const FILES: usize = 64;
+/// Of history, where each key that is judged costs a read in every run.
+const KEYS_OF_RUN: usize = 24;
 /// A scan passes so many deletions in about a millisecond.
 const MANY_DELETIONS: u64 = 8192;
 
@@ -75,6 +77,26 @@ impl Sieve {
         runs.iter().flat_map(|run| &run.slots).find(|slot| slot.number == number)?;
         let runs = runs.iter().filter(|run| run.level > file.level).cloned().collect();
         Some(Beneath { runs, checked: FxHashSet::default() })
+    }
+}
+
+impl State {
+    /// Some keys from each run of history, each with the bytes that it stands for.
+    pub(in crate::state) fn sample_history(&self) -> Vec<(Vec<u8>, u64)> {
+        let (tables, mut keys) = (self.0.sieve.tables().unwrap_or_default(), Vec::new());
+        for run in &tables[Table::History as usize] {
+            let stride = run.slots.len().div_ceil(KEYS_OF_RUN);
+            for slots in run.slots.chunks(stride) {
+                let (slot, wanted) =
+                    (&slots[slots.len() / 2], KEYS_OF_RUN.div_ceil(run.slots.len()));
+                let properties = slot.properties.get_or_init(|| self.properties_of(slot));
+                let samples = samples_in(&properties.sample).take(wanted);
+                let each = slots.iter().map(|it| it.bytes).sum::<u64>()
+                    / samples.clone().count().max(1) as u64;
+                keys.extend(samples.map(|sample| (sample.key.to_vec(), each)));
+            }
+        }
+        keys
     }
 }
 

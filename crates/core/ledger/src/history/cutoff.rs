@@ -1,0 +1,53 @@
+//! What is left of the changes that an account has lost.
+//!
+//! It is stored in both sections of history, before the account's other records: its time, and then a flag.
+//! By those the store [drops](quillmark_model::Cutoffs) what has expired.
+
+use super::RECORD;
+use crate::{
+    keys::Account,
+    overlay::{Overlay, Span},
+    sums::weight,
+};
+use quillmark_model::section::{HISTORY, PREIMAGES};
+
+/// The default stands for an account that has lost nothing, and is not stored.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Cutoff {
+    /// That of the last change that has expired.
+    pub(super) time: u64,
+    /// Whether a transaction made any of them.
+    pub(super) has_transacted: bool,
+}
+
+impl Cutoff {
+    /// It is scanned for, since history's files have hardly any filters.
+    pub(super) fn of(account: Account<'_>, overlay: &Overlay<'_>) -> Cutoff {
+        let ([start, end], mut found) =
+            ([&[][..], &[0]].map(|it| account.key_in(HISTORY, it)), None);
+        overlay.scan(Span::ascending(&start, &end), &mut |_, value| {
+            found = overlay.demand(RECORD, Cutoff::decode(value));
+            false
+        });
+        found.unwrap_or_default()
+    }
+
+    pub(super) fn decode(value: &[u8]) -> Option<Cutoff> {
+        let (time, &[flag @ (0 | 1)]) = value.split_first_chunk()? else { return None };
+        Some(Cutoff { time: u64::from_be_bytes(*time), has_transacted: flag == 1 })
+    }
+
+    /// Stores it in place of `old`.
+    pub(super) fn replace(self, old: Cutoff, account: Account<'_>, overlay: &mut Overlay<'_>) {
+        for key in [HISTORY, PREIMAGES].map(|section| account.key_in(section, &[])) {
+            let old_weight = if old.time == 0 { 0 } else { weight(&key, &old.encode()) };
+            overlay.overwrite(&key, old_weight, Some(&self.encode()));
+        }
+    }
+
+    fn encode(self) -> [u8; 9] {
+        let mut value = [self.has_transacted.into(); 9];
+        value[..8].copy_from_slice(&self.time.to_be_bytes());
+        value
+    }
+}

@@ -1,0 +1,35 @@
+//! What nodes ask of a group's history.
+
+use super::{Expiry, Stretch};
+use crate::Step;
+use bytes::Bytes;
+use quillmark_proto::{OpResult, Reply, Request, reply::Outcome};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// It travels as a [`Step`], but needs no manager, since no intent holds it up.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// A write. Its result is the next step, if any.
+    Expire(Expiry),
+    /// A read. Its result is an [`Excerpt`](super::Excerpt).
+    Read(Stretch),
+}
+
+impl Errand {
+    /// A request without a deadline, for any group.
+    pub fn into_request(self) -> Request {
+        Step::Errand(self).to_request(Bytes::new())
+    }
+
+    /// The result in a reply, unless that is a refusal.
+    pub fn result_in<T: DeserializeOwned>(reply: &Reply) -> Option<T> {
+        let Some(Outcome::Done(done)) = &reply.outcome else { return None };
+        postcard::from_bytes(done.results.first()?.value.as_ref()?).ok()
+    }
+
+    /// The reverse.
+    pub(crate) fn reply(result: &impl Serialize, time: u64) -> Reply {
+        let value = postcard::to_stdvec(result).expect("plain data always encodes");
+        Reply::done(OpResult { value: Some(value.into()), ..OpResult::default() }, time)
+    }
+}

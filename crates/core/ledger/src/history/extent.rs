@@ -1,0 +1,114 @@
+//! What a group's head says of the changes that it holds.
+
+use super::time_of;
+use crate::encoding::{Reader, Writer};
+use quillmark_model::{Cutoffs, section::HISTORY};
+use serde::{Deserialize, Serialize};
+
+/// A bound that is rounded down by so many bits, which is about four seconds, is stored more briefly.
+const FINE_BITS: u32 = 32;
+
+/// A time for each class of changes.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Thresholds {
+    /// For those of any account.
+    pub all: u64,
+    /// For those before their account's first transaction.
+    pub plain: u64,
+}
+
+/// The times of a group's settled changes.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Extent {
+    /// The last, or 0 if there has been none.
+    pub last_change: u64,
+    /// The last that has expired, or 0.
+    pub kept_after: u64,
+    /// No page that is left ends by these. They may be too early.
+    pub(super) bare_through: Thresholds,
+}
+
+impl Extent {
+    /// Whether any change may be left that expires by these times.
+    pub fn is_due(&self, through: Thresholds) -> bool {
+        let has_any = |bare: u64, through: u64| bare < through.min(self.last_change);
+        has_any(self.bare_through.all, through.all)
+            || has_any(self.bare_through.plain, through.plain)
+    }
+
+    /// About the time of the oldest plain change, and no later. `None` if none is left.
+    pub fn oldest_plain(&self) -> Option<u64> {
+        Some(self.bare_through.plain).filter(|&it| it < self.last_change)
+    }
+
+    /// Takes in a record of history that is stored just as another group had it.
+    pub fn note_record(&mut self, key: &[u8], value: &[u8]) {
+        if Cutoffs::key_for(key) == Some(key) {
+            let time = value.first_chunk().copied().map_or(0, u64::from_be_bytes);
+            self.kept_after = self.kept_after.max(time);
+            self.note_change(time);
+        } else if key.first() == Some(&HISTORY) {
+            self.note_change(time_of(key).unwrap_or(0));
+        }
+    }
+
+    #[inline]
+    pub(super) fn note_change(&mut self, time: u64) {
+        let (before, Thresholds { all, plain }) =
+            (coarse(time.saturating_sub(1)), &mut self.bare_through);
+        for bare in [all, plain] {
+            *bare = if *bare >= self.last_change { before } else { before.min(*bare) };
+        }
+        self.last_change = self.last_change.max(time);
+    }
+
+    /// An expiry `through` those times has found that no page is left which ends by `bare`.
+    pub(super) fn note_expiry(&mut self, through: Thresholds, bare: Thresholds) {
+        let brief = |bare: u64, through: u64| match coarse(bare) {
+            rounded if rounded >= through && bare < self.last_change => rounded,
+            _ => bare.min(self.last_change),
+        };
+        self.bare_through = Thresholds {
+            all: brief(bare.all, through.all),
+            plain: brief(bare.plain, through.plain),
+        };
+    }
+
+    /// Each time is stored by its distance from the group's, which is `now`.
+    #[inline]
+    pub(crate) fn encode(&self, now: u64, out: &mut Vec<u8>) {
+        out.varint(now.wrapping_sub(self.last_change));
+        for time in [self.kept_after, self.bare_through.all, self.bare_through.plain] {
+            let distance = ((now >> FINE_BITS) as u32).wrapping_sub((time >> FINE_BITS) as u32);
+            let is_fine = time != coarse(time);
+            out.varint(if time == 0 {
+                0
+            } else {
+                2 * u64::from(distance) + 2 + u64::from(is_fine)
+            });
+            if is_fine {
+                out.extend_from_slice(&(time as u32).to_le_bytes());
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn decode(from: &mut Reader<'_>, now: u64) -> Option<Extent> {
+        let last_change = now.wrapping_sub(from.varint()?);
+        let mut time = || {
+            let Some(front) = from.varint()?.checked_sub(2) else { return Some(0) };
+            let fine = if front % 2 == 1 { u32::from_le_bytes(*from.array()?) } else { 0 };
+            Some(coarse(now).wrapping_sub((front / 2) << FINE_BITS) | u64::from(fine))
+        };
+        let kept_after = time()?;
+        Some(Extent {
+            last_change,
+            kept_after,
+            bare_through: Thresholds { all: time()?, plain: time()? },
+        })
+    }
+}
+
+fn coarse(time: u64) -> u64 {
+    time >> FINE_BITS << FINE_BITS
+}

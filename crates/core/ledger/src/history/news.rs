@@ -1,0 +1,47 @@
+//! The changes that one entry settles, ready for the feed, which then need not read them from the store.
+
+use super::{Label, Trail};
+use crate::encoding::{OpenField, Writer, string_key, varint_key, zigzag};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The key of `Change.time`, which is a fixed64.
+const TIME_KEY: u8 = 2 << 3 | 1;
+
+/// All of a group's changes in `(after, through]`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct News {
+    /// The time of the change before them.
+    pub after: u64,
+    /// That of the last.
+    pub through: u64,
+    /// Each is encoded as field 1 of a message.
+    pub changes: Bytes,
+}
+
+/// Appends a change.
+pub(super) fn tell(account: &[u8], label: Label<'_>, trail: &Trail, out: &mut Vec<u8>) {
+    let string = |field, value: &[u8], out: &mut Vec<u8>| {
+        out.push(string_key(field));
+        out.string(value);
+    };
+    let change = OpenField::new(out, 1);
+    string(1, account, out);
+    out.push(TIME_KEY);
+    out.word(label.time);
+    string(3, label.id, out);
+    out.push(varint_key(4));
+    out.varint(label.accounts.into());
+    string(5, label.memo, out);
+    for it in trail.keys() {
+        let key = OpenField::new(out, 6);
+        string(1, it.key, out);
+        it.after.inspect(|value| string(2, value, out));
+        if let Some(delta) = it.delta {
+            out.push(varint_key(3));
+            out.varint(zigzag(delta));
+        }
+        key.close(out);
+    }
+    change.close(out);
+}

@@ -1,0 +1,131 @@
+//! Expiry, and reading a group's changes by their times.
+
+use super::*;
+use crate::{Errand, Excerpt, Expiry, Extent, Head, Place, Stretch, Thresholds};
+use prost::Message;
+use quillmark_proto::{Change, ChangeBatch};
+
+impl Group {
+    /// Returns how many entries it took.
+    pub(super) fn expire(&mut self, all: u64, plain: u64) -> usize {
+        let (through, mut entries) = (Thresholds { all, plain }, 0);
+        let mut next = Some(Expiry::through(through));
+        while let Some(step) = next {
+            let reply = self.apply(1, vec![Errand::Expire(step).into_request()]).remove(0);
+            (next, entries) = (Errand::result_in(&reply).unwrap(), entries + 1);
+            assert_eq!(self.prove(), Proof::Sound);
+        }
+        assert!(!self.extent().is_due(through));
+        entries
+    }
+
+    /// The changes of a span, and how far there are no others. `None` if it is too old.
+    pub(super) fn changes(&mut self, after: u64, through: u64) -> Option<(Vec<Change>, u64)> {
+        let (mut changes, mut quiet, mut next) = (Vec::new(), u64::MAX, Some(Place::default()));
+        while let Some(from) = next {
+            let request = Errand::Read(Stretch { after, through, from }).into_request();
+            let reply =
+                Ledger::open(&self.data, 0, CopyId::BOOTSTRAP, &self.summary, &mut self.cache)
+                    .read(&request);
+            assert!(reply.encoded_len() < 512 << 10);
+            let excerpt: Excerpt = Errand::result_in(&reply)?;
+            changes.extend(ChangeBatch::decode(excerpt.changes).unwrap().changes);
+            (quiet, next) = (quiet.min(excerpt.quiet_through), excerpt.rest);
+        }
+        Some((changes, quiet))
+    }
+
+    pub(super) fn extent(&self) -> Extent {
+        Head::of(&self.head()).unwrap().extent
+    }
+
+    fn credit(&mut self, account: impl Into<Bytes>) -> u64 {
+        let request = Request { account: account.into(), ..request([Op::add("balance", 1, None)]) };
+        self.apply(1, vec![request])[0].time
+    }
+
+    /// From when an account answers, and the times of its changes.
+    fn kept(&mut self, account: &'static str) -> (u64, Vec<u64>) {
+        let all = told(self.ask(account, Statement { limit: 1000, ..Statement::default() }));
+        (all.after, all.changes.iter().map(|it| it.time).collect())
+    }
+}
+
+#[test]
+fn an_account_answers_for_any_time_after_its_own_last_lost_change() {
+    let mut group = keeping();
+    let times = ["shop", "shop", "bank"].map(|account| group.credit(account));
+    group.expire(0, 500);
+    assert_eq!(group.extent().kept_after, times[2]);
+    assert_eq!(["shop", "new"].map(|it| group.kept(it)), [(times[1], vec![]), (0, vec![])]);
+    assert_eq!(told(group.statement(0, times[1])).values[0].value, "2");
+    for (after, through) in [(times[0], 0), (0, times[0])] {
+        let reply = group.statement(after, through);
+        assert_eq!((reply.refusal().unwrap().reason(), reply.time), (refusal::Reason::TooOld, 0));
+    }
+    assert!(group.changes(times[1], 500).is_none() && group.changes(times[2], 500).is_some());
+}
+
+#[test]
+fn from_its_first_transaction_on_an_account_loses_changes_only_to_an_operator() {
+    let mut group = keeping();
+    let (before, vote) = (group.credit("shop"), group.post(7, 10));
+    group.apply(1, vec![resolve(7, Some(Counted { time: vote, vote }))]);
+    let [later, neighbour] = ["shop", "bank"].map(|account| group.credit(account));
+    group.expire(0, 500);
+    assert_eq!(group.kept("shop"), (before, vec![vote, later]));
+    assert_eq!(group.kept("bank"), (neighbour, vec![]));
+    assert!(group.extent().is_due(Thresholds { all: vote, plain: 0 }));
+    group.expire(vote, 0);
+    let last = group.credit("shop");
+    group.expire(vote, 500);
+    assert_eq!(group.kept("shop"), (vote, vec![later, last]), "though its transaction has gone");
+}
+
+#[test]
+fn much_history_is_read_and_expires_in_bounded_steps_and_no_record_is_deleted() {
+    let mut group = keeping();
+    let posting = |number: u32| {
+        let account = if number.is_multiple_of(4) { format!("a{number}") } else { "shop".into() };
+        let ops =
+            [Op::put(format!("entry/{number:040}"), vec![7; 300]), Op::add("balance", 1, None)];
+        Request { account: account.into(), ..request(ops) }
+    };
+    (0..2_000).for_each(|it| _ = group.apply(1, (3 * it..3 * it + 3).map(posting).collect()));
+    let (changes, quiet_through) = group.changes(1_099, 5_099).unwrap();
+    let mut times = Vec::from_iter(changes.iter().map(|it| it.time));
+    times.sort_unstable();
+    assert!(times.into_iter().eq(1_100..5_100) && quiet_through == 5_099);
+
+    let stored = |group: &Group| {
+        let mut count = 0;
+        group.data.scan(0, CopyId::BOOTSTRAP, &[HISTORY], &[0xff], &mut |_, _| {
+            count += 1;
+            true
+        });
+        count
+    };
+    let (before, cutoffs) = (stored(&group), 2 * 1_501);
+    assert!(group.expire(0, 10_000) > 6);
+    assert_eq!(stored(&group), before + cutoffs);
+    group.data.merge();
+    assert_eq!((stored(&group), group.prove()), (cutoffs, Proof::Sound));
+}
+
+#[test]
+fn a_change_that_is_made_behind_a_running_expiry_is_found_by_the_next() {
+    let mut group = keeping();
+    group.heading.time = 1_800_000_000_123_456_789;
+    (0..300).for_each(|it| _ = group.credit(format!("a{it}")));
+    let everything = Thresholds { all: 0, plain: u64::MAX };
+    let step = |group: &mut Group, expiry| {
+        let reply = group.apply(1, vec![Errand::Expire(expiry).into_request()]).remove(0);
+        Errand::result_in::<Option<Expiry>>(&reply).unwrap()
+    };
+    let second = step(&mut group, Expiry::through(everything)).unwrap();
+    (0..300).for_each(|it| _ = group.credit(format!("a{it}")));
+    assert_eq!(step(&mut group, second), None);
+    assert!(group.extent().is_due(everything));
+    group.expire(0, u64::MAX);
+    assert_eq!(group.extent().oldest_plain(), None);
+}
