@@ -189,7 +189,7 @@ impl Past<'_, '_> {
     }
 }
 
-pub(super) fn sketch(account: Account<'_>, Line { label, keys }: &Line<'_>) -> Sketch {
+pub(super) fn sketch(account: Account<'_>, Line { label, keys, .. }: &Line<'_>) -> Sketch {
     let (own, mut long) = (Bytes::copy_from_slice, Vec::new());
     let keys = keys.iter().enumerate().map(|(place, &(key, value, delta))| {
         let value = match value {

@@ -7,6 +7,7 @@ mod cleanup;
 mod damage;
 mod deletions;
 mod directory;
+mod expiry;
 mod fixture;
 mod footers;
 mod full_disk;
