@@ -1,16 +1,15 @@
 //! Estimates how much of history's files has [expired](Cutoffs), so that a merge comes for it.
 
-use super::{File, Table};
+use super::{File, Table, plan};
 use crate::state::{
     State, caching::uncached, changes::Changes, keys::COPY_PREFIX_BYTES, keys::cutoff_for,
     merge::Direction,
 };
 use quillmark_model::Cutoffs;
-use std::{sync::Arc, time::Instant};
+use std::{sync::Arc, time::{Duration, Instant}};
 
-/// It rests so many times as long as it has taken, or far less while the disk is short of room.
-const REST: u32 = 400;
-const SHORT_REST: u32 = 10;
+/// For each block that an estimate has read. A full node then makes one about every 30 s.
+const REST: Duration = Duration::from_millis(5);
 
 /// The latest estimate.
 #[derive(Default)]
@@ -35,9 +34,10 @@ impl State {
             return;
         }
         drop(shared);
-        let samples = self.sample_history().into_iter();
-        let bytes = samples.filter(|(key, _)| self.has_expired(key)).map(|it| it.1).sum();
-        let rest = began.elapsed() * if self.room().is_short() { SHORT_REST } else { REST };
+        let samples = self.sample_history();
+        let bytes: u64 = samples.iter().filter(|(key, _)| self.has_expired(key)).map(|it| it.1).sum();
+        let rest = REST * samples.len() as u32 * plan::depth(&files);
+        eprintln!("SURVEY {} {bytes} {:?} {:?}", samples.len(), began.elapsed(), files.iter().map(|f| (f.level,f.bytes)).collect::<Vec<_>>());
         compaction
             .change(|it| it.expired = Expired { bytes, files, rests_until: Some(began + rest) });
     }
