@@ -43,7 +43,7 @@ impl Extent {
 
     /// Takes in a record of history that is stored just as another group had it.
     pub fn note_record(&mut self, key: &[u8], value: &[u8]) {
-        if Cutoffs::key_for(key) == Some(key) {
+        if Cutoffs::is_cutoff(key) {
             let time = value.first_chunk().copied().map_or(0, u64::from_be_bytes);
             self.kept_after = self.kept_after.max(time);
             self.note_change(time);

@@ -114,7 +114,11 @@ impl Books for Ledger<'_> {
 
     fn allow(&self, reply: &Reply) -> Result<(), Oversized> {
         let reply_bytes = reply.encoded_len();
-        if reply_bytes > self.allowed_bytes { Err(Oversized { reply_bytes }) } else { Ok(()) }
+        if reply_bytes > self.allowed_bytes {
+            Err(Oversized { reply_bytes, only_moves: false })
+        } else {
+            Ok(())
+        }
     }
 
     fn remember(&mut self, name: Identity, reply: &Reply) {

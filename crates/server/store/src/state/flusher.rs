@@ -1,10 +1,17 @@
 //! Moves the buffer's writes into RocksDB, as seldom as memory and those who wait allow.
 
-use super::{Key, State, buffer::Share, history, ingest::Ingestion, keys::Table};
+use super::{
+    Key, State,
+    buffer::Share,
+    history,
+    ingest::Ingestion,
+    keys::{COPY_PREFIX_BYTES, Table},
+};
 use crate::{
     error::OrFatal,
     signal::{self, Signal},
 };
+use quillmark_model::Cutoffs;
 use std::{
     mem,
     path::PathBuf,
@@ -32,6 +39,8 @@ pub(super) struct Flusher {
     /// Whether an entry or a number has been deleted since a flush was last called for on that account.
     has_deletion: AtomicBool,
     deletion_timeout: Duration,
+    /// Whether the flush under way has one.
+    has_cutoff: AtomicBool,
     /// The threads that are writing a flush, and share its pace.
     writers: AtomicU32,
 }
@@ -170,6 +179,9 @@ impl State {
         ingestion.append(files);
         ingestion.commit();
         buffer.release(frozen);
+        if self.0.flusher.has_cutoff.swap(false, Relaxed) {
+            self.0.compaction.thinning.call_for_round();
+        }
     }
 
     /// Returns the files, which are synced.
@@ -182,6 +194,9 @@ impl State {
         let mut balances = (share.table == Table::Numbers).then(|| self.0.balances.updates());
         self.drain_at_pace(share, |key, value| {
             balances.iter_mut().for_each(|balances| balances.set(key, value));
+            if key[0] == Table::History as u8 && Cutoffs::is_cutoff(&key[COPY_PREFIX_BYTES..]) {
+                self.0.flusher.has_cutoff.store(true, Relaxed);
+            }
             ingestion.add(key, if key == stamp_key { Some(stamp) } else { value });
         });
         ingestion.into_files()

@@ -4,14 +4,12 @@
 //! or deleted. Counts of keys could not tell that: a deletion of twenty bytes may hide a value of a megabyte.
 
 use super::{Run, Sieve, Slot, Verdicts, bounds::Probe, building::samples_in, sift};
-use crate::state::{State, compaction::File, keys::Table};
+use crate::state::{State, compaction::File};
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// About so many files of a table are looked at, and at least one of each run.
 const FILES: usize = 64;
-/// Of history, where each key that is judged costs a read in every run.
-const KEYS_OF_RUN: usize = 24;
 /// A scan passes so many deletions in about a millisecond.
 const MANY_DELETIONS: u64 = 8192;
 
@@ -81,22 +79,10 @@ impl Sieve {
 }
 
 impl State {
-    /// Some keys from each run of history, each with the bytes that it stands for.
-    pub(in crate::state) fn sample_history(&self) -> Vec<(Vec<u8>, u64)> {
-        let (tables, mut keys) = (self.0.sieve.tables().unwrap_or_default(), Vec::new());
-        for run in &tables[Table::History as usize] {
-            let stride = run.slots.len().div_ceil(KEYS_OF_RUN);
-            for slots in run.slots.chunks(stride) {
-                let (slot, wanted) =
-                    (&slots[slots.len() / 2], KEYS_OF_RUN.div_ceil(run.slots.len()));
-                let properties = slot.properties.get_or_init(|| self.properties_of(slot));
-                let samples = samples_in(&properties.sample).take(wanted);
-                let each = slots.iter().map(|it| it.bytes).sum::<u64>()
-                    / samples.clone().count().max(1) as u64;
-                keys.extend(samples.map(|sample| (sample.key.to_vec(), each)));
-            }
-        }
-        keys
+    /// Some keys of a file, each drawn with a chance in proportion to the size of its record.
+    pub(in crate::state) fn sample_of(&self, file: &File) -> Vec<Vec<u8>> {
+        let properties = self.properties_of(&Slot { number: file.number(), ..Slot::default() });
+        samples_in(&properties.sample).map(|sample| sample.key.to_vec()).collect()
     }
 }
 
