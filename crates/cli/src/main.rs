@@ -11,6 +11,7 @@ mod backup;
 mod bench;
 mod certs;
 mod change;
+mod changes;
 mod chaos;
 mod cluster;
 mod confirm;
@@ -20,6 +21,7 @@ mod exit;
 mod export;
 mod get;
 mod help;
+mod history;
 mod init;
 mod limit;
 mod logging;
@@ -62,6 +64,10 @@ enum Command {
     Transact(transact::Arguments),
     /// Print an account's history, as one JSON object to a line
     Statement(statement::Arguments),
+    /// Follow every account's changes, as one JSON object to a line
+    Changes(changes::Arguments),
+    /// Let old changes expire, or say for how long they are kept
+    History(history::Arguments),
     /// Print the value at a key
     Get(get::Arguments),
     /// Set a key to a value
@@ -106,6 +112,8 @@ fn main() -> ExitCode {
         Command::Transfer(arguments) => block_on(transfer::run(arguments)),
         Command::Transact(arguments) => block_on(transact::run(arguments)),
         Command::Statement(arguments) => block_on(statement::run(arguments)),
+        Command::Changes(arguments) => block_on(changes::run(arguments)),
+        Command::History(arguments) => block_on(history::run(arguments)),
         Command::Get(arguments) => {
             runtime().map_err(exit::unanswered).and_then(|it| it.block_on(get::run(arguments)))
         }

@@ -62,7 +62,17 @@ impl Client {
         Ok(self.open(address).await?.only_to(id))
     }
 
-    async fn open(&self, address: &str) -> Result<NodeConnection, ConnectError> {
+    /// Where to ask for what any node can do, in order.
+    pub(crate) fn addresses(&self) -> Vec<String> {
+        let map = self.map();
+        self.seeds
+            .around(&map)
+            .into_iter()
+            .filter_map(|id| Some(self.seeds.address_of(id, &map)?.into()))
+            .collect()
+    }
+
+    pub(crate) async fn open(&self, address: &str) -> Result<NodeConnection, ConnectError> {
         let connection = NodeConnection::open(address, self.options.tls.as_ref()).await?;
         Ok(connection.only_in(self.map().cluster()))
     }

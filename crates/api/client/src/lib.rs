@@ -28,6 +28,7 @@ mod answer;
 mod call;
 mod client;
 mod dispatcher;
+mod feed;
 mod hints;
 mod init;
 mod lane;
@@ -49,6 +50,7 @@ mod wire;
 
 pub use answer::{Committed, Error, Page, Transacted};
 pub use client::Client;
+pub use feed::{Feed, FeedError};
 pub use init::{Init, InitError};
 pub use map::Map;
 pub use node::{ConnectError, NodeConnection};

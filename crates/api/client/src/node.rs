@@ -129,7 +129,7 @@ impl NodeConnection {
         ArchiveClient::new(self.channel())
     }
 
-    /// `Now`.
+    /// `Now`, `Follow` and `Expire`.
     pub fn changes(&self) -> ChangesClient<NamedChannel> {
         ChangesClient::new(self.channel())
     }

@@ -32,7 +32,22 @@ pub fn account_hash(account: &[u8]) -> u64 {
 
 /// The group that holds `account` in a cluster of `groups` groups.
 pub fn group_of(account: &[u8], groups: u64) -> u64 {
-    ((u128::from(account_hash(account)) * u128::from(groups)) >> 64) as u64
+    group_of_hash(account_hash(account), groups)
+}
+
+/// The same, given its hash.
+pub fn group_of_hash(hash: u64, groups: u64) -> u64 {
+    ((u128::from(hash) * u128::from(groups)) >> 64) as u64
+}
+
+impl FollowRequest {
+    /// For all the changes of one of `count` equal shares of the hashes. The first has the `place` 0.
+    pub fn for_share(place: u64, count: u64) -> FollowRequest {
+        assert!(place < count, "there is no such share");
+        let start = |place: u64| (u128::from(place) << 64).div_ceil(count.into());
+        let (first_hash, last_hash) = (start(place) as u64, Some((start(place + 1) - 1) as u64));
+        FollowRequest { first_hash, last_hash, ..FollowRequest::default() }
+    }
 }
 
 /// The wall clock, in the unit of `Request::deadline_unix_micros`.

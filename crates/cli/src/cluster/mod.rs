@@ -167,7 +167,7 @@ async fn discard_shelved(node: u32, yes: bool, target: &Target) -> Result<()> {
 
 /// Returns the version of the map that holds the change. Several nodes may be asked, and each
 /// passes it on for some seconds, so all the copies have one id.
-async fn record(target: &Target, change: Change) -> Result<u64> {
+pub(crate) async fn record(target: &Target, change: Change) -> Result<u64> {
     let (client, id) = (target.connect().await?, rand::random::<[u8; 16]>().to_vec().into());
     let request = ChangeRequest { change: Some(change), id, ..Default::default() };
     let reply =

@@ -12,8 +12,8 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream};
 use quillmark_client::Client;
 use quillmark_proto::{
-    InspectCopyRequest, ListSurvivorsRequest, Survivors, copy_report::Finding,
-    inspect_copy_request::Depth,
+    ChangeRequest, InspectCopyRequest, ListSurvivorsRequest, Survivors, change_request::Change,
+    copy_report::Finding, inspect_copy_request::Depth,
 };
 use quillmark_revival::{Obstacle, Recovery, Step};
 use std::{
@@ -43,6 +43,7 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     let (mut recovery, mut has_acted) = (Recovery::new(without_metadata), false);
     let mut addresses = find(target, &client).await;
     let (mut obstacles, mut progress_at) = (Vec::new(), Instant::now());
+    let (mut are_cursors_ended, mut has_revived) = (false, false);
     // The revived groups, and where each has been seen to survive.
     let mut revived = BTreeMap::<u64, BTreeSet<String>>::new();
     let (beyond_help, condemned, is_map_gone) = loop {
@@ -75,6 +76,12 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
             Step::Wait(obstacle) => (Vec::new(), obstacle),
             Step::Order(orders, obstacle) => (orders, obstacle),
         };
+        // A leap has ended them already, and there may be no metadata group to ask.
+        are_cursors_ended |= orders.iter().any(|(_, order)| order.leap);
+        let revives = orders.iter().any(|(_, order)| !order.survivors.is_empty());
+        if !are_cursors_ended && revives && !std::mem::replace(&mut has_revived, true) {
+            are_cursors_ended = end_cursors(target, &client).await.is_ok();
+        }
         for (disk, order) in orders {
             let sender = answers.iter().position(|answer| answer.disk == Some(disk));
             let address = senders[sender.expect("an order is for a disk that answered")];
@@ -93,6 +100,15 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
             addresses = find(target, &client).await;
         }
     };
+    if has_acted
+        && !are_cursors_ended
+        && !is_map_gone
+        && let Err(error) = end_cursors(target, &client).await
+    {
+        eprintln!(
+            "warning: the feed's consumers have not been told, and must reconcile too: {error}"
+        );
+    }
     println!(
         "{}",
         match has_acted {
@@ -133,6 +149,12 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
         "every account has a copy: back this cluster up now, and restore that backup"
     );
     Ok(())
+}
+
+/// Tells the feed's consumers that changes which they were sent may be lost.
+async fn end_cursors(target: &Target, client: &Client) -> Result<()> {
+    let request = ChangeRequest { change: Some(Change::NoteRecovery(true)), ..Default::default() };
+    target.ask_any(client, async |node| node.admin().change(request.clone()).await).await.map(drop)
 }
 
 /// Those of `groups` of which no address proves a copy. One that has no sums yet passes if it can be read.

@@ -93,6 +93,7 @@ impl Coordinator {
         let boots = Boots::recover(&recovered, (node, boot))?;
         let mut outbox = Actions::new(node, boots.first_roll(boot));
         outbox.disk = Some(disk.id);
+        outbox.actions.extend(crate::ceiling::recover(&recovered)?.map(Action::Hear));
         outbox.header.address = Some(location.peer.clone());
         let addresses = Addresses::new(node, &settings.file, &mut outbox);
         identity::store(disk, &boots, &mut outbox);

@@ -8,6 +8,7 @@
 //! a node and a simulator run the same code.
 
 mod advice;
+mod ceiling;
 mod codec;
 mod coordinator;
 mod error;
@@ -25,6 +26,7 @@ mod waiting;
 mod warnings;
 
 pub use advice::{notices, objection_to_destroying};
+pub use ceiling::ceiling_value;
 pub use coordinator::Coordinator;
 pub use error::{CommandError, StartError, StopReason};
 pub use interface::{Action, Counts, Event, Settings};

@@ -125,6 +125,11 @@ impl View {
                 && !self.is_fenced()
     }
 
+    /// The nodes that are present on their current disks, with their boots.
+    pub fn present_nodes(&self) -> impl Iterator<Item = (NodeId, BootId)> {
+        self.presences.iter().filter_map(|(&node, (_, presence))| Some((node, (*presence)?.boot)))
+    }
+
     /// Whether every replica that the current map has here has its vote floor.
     pub fn vouches_for_all(&self) -> bool {
         self.verdict().silent == 0 && self.is_map_current()

@@ -56,8 +56,10 @@ fn main() {
         };
         let command = Command::Writes(Batch::new(now, requests));
         let start = Instant::now();
-        let entry =
-            command.to_entry(1, Heading { agreed: None, time: now * 1000 * u64::from(has_times) });
+        let entry = command.to_entry(
+            1,
+            Heading { agreed: None, is_short: false, time: now * 1000 * u64::from(has_times) },
+        );
         let built = Instant::now();
         let stack =
             Stack { data: &data, group: 0, stored: &stored, drafts: &drafts, is_careful: false };

@@ -39,6 +39,7 @@ use crate::{
     overlay::Overlay,
 };
 use bytes::Bytes;
+use cutoff::Cutoff;
 use page::OpenPages;
 use serde::{Deserialize, Serialize};
 use settling::Unsettled;
@@ -115,10 +116,19 @@ impl Recorder {
             surplus = surplus.wrapping_add(own);
         }
         page::append(page, (gap, surplus), label, trail);
-        group.extent.note_change(label.time);
+        group.extent.note_change(label.time, label.is_transaction);
         if self.news_after.is_some() {
             news::tell(account.name, label, trail, &mut self.told);
         }
+    }
+
+    /// Keeps nothing of the account's change at `time`, so it no longer answers for any earlier time.
+    pub(crate) fn forgo(&mut self, account: Account<'_>, time: u64, group: &mut Group<'_, '_>) {
+        self.end_pages(group.overlay);
+        let old = Cutoff::of(account, group.overlay);
+        Cutoff { kept_after: time, ..old }.replace(old, account, group.overlay);
+        group.extent.note_change(time, false);
+        (group.extent.kept_after, self.news_after) = (time, None);
     }
 
     /// What the entry has settled, which ends at `through`.

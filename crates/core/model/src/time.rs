@@ -21,13 +21,19 @@ pub struct Horizon {
     pub time: u64,
     /// A version of the map, which the node need not have. A group's membership can name it.
     pub map_version: MapVersion,
+    /// The time of a change that has expired.
+    pub kept_after: u64,
 }
 
 impl Horizon {
     /// The nearest that is as far as both.
     pub fn max(self, other: Horizon) -> Horizon {
         let map_version = self.map_version.max(other.map_version);
-        Horizon { time: self.time.max(other.time), map_version }
+        Horizon {
+            time: self.time.max(other.time),
+            map_version,
+            kept_after: self.kept_after.max(other.kept_after),
+        }
     }
 }
 

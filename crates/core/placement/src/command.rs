@@ -104,6 +104,12 @@ pub enum Change {
     Upgrade(ClusterVersion),
     /// Has the groups led from these zones, or from all alike if none is named.
     PreferLeaders(Vec<String>),
+    /// Lets every change up to this ledger time go. It never takes that back.
+    ExpireHistory(u64),
+    /// Sets [`Retention::keep_for`](crate::Retention::keep_for).
+    KeepHistory(Duration),
+    /// Ends the feed's cursors, since groups are being revived.
+    NoteRecovery,
 }
 
 impl From<Change> for Command {

@@ -57,6 +57,11 @@ impl Draft<'_> {
                     Change::PauseRebalancer(paused) => self.map.rebalancer.paused = paused,
                     Change::Upgrade(version) => self.upgrade(version)?,
                     Change::PreferLeaders(ref zones) => self.prefer_leaders(zones)?,
+                    Change::ExpireHistory(through) => self.map.rebalancer.retention.expire(through),
+                    Change::KeepHistory(time) => {
+                        self.map.rebalancer.retention.kept_for = Some(time)
+                    }
+                    Change::NoteRecovery => self.map.rebalancer.retention.note_recovery(),
                 }
                 self.remember(*id)?;
             }

@@ -1,5 +1,6 @@
-//! What the map tells the rebalancer.
+//! What the map tells the rebalancer. Its [`Retention`] is stored in the same record.
 
+use crate::Retention;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -12,6 +13,7 @@ pub(crate) struct Rebalancer {
     pub(crate) has_work: bool,
     /// The zones in which an operator wants the leaders. Empty if any will do.
     pub(crate) leader_zones: BTreeSet<String>,
+    pub(crate) retention: Retention,
 }
 
 /// Quillmark 0.2 stored two flags. The tags of the first two variants are the bytes of its `paused`.
@@ -19,15 +21,15 @@ pub(crate) struct Rebalancer {
 enum Encoded {
     Running { has_work: bool },
     Paused { has_work: bool },
-    WithLeaderZones { paused: bool, has_work: bool, leader_zones: BTreeSet<String> },
+    Whole { paused: bool, has_work: bool, leader_zones: BTreeSet<String>, retention: Retention },
 }
 
 impl From<Rebalancer> for Encoded {
-    fn from(Rebalancer { paused, has_work, leader_zones }: Rebalancer) -> Encoded {
-        match (leader_zones.is_empty(), paused) {
+    fn from(Rebalancer { paused, has_work, leader_zones, retention }: Rebalancer) -> Encoded {
+        match (leader_zones.is_empty() && retention == Retention::default(), paused) {
             (true, false) => Encoded::Running { has_work },
             (true, true) => Encoded::Paused { has_work },
-            (false, _) => Encoded::WithLeaderZones { paused, has_work, leader_zones },
+            (false, _) => Encoded::Whole { paused, has_work, leader_zones, retention },
         }
     }
 }
@@ -37,8 +39,8 @@ impl From<Encoded> for Rebalancer {
         match encoded {
             Encoded::Running { has_work } => Rebalancer { has_work, ..<_>::default() },
             Encoded::Paused { has_work } => Rebalancer { paused: true, has_work, ..<_>::default() },
-            Encoded::WithLeaderZones { paused, has_work, leader_zones } => {
-                Rebalancer { paused, has_work, leader_zones }
+            Encoded::Whole { paused, has_work, leader_zones, retention } => {
+                Rebalancer { paused, has_work, leader_zones, retention }
             }
         }
     }

@@ -177,12 +177,14 @@ impl Applier {
     fn store(&mut self, context: Context<'_>, emit: &mut dyn FnMut(Outcome)) {
         while self.is_in_service(context, emit) {
             let stored = self.stored.as_mut().expect("it has just been loaded");
-            let Some(next) = self.drafts.first().filter(|it| index_of(it) <= self.agreed) else {
+            let Some(next) = self.drafts.first_mut().filter(|it| index_of(it) <= self.agreed)
+            else {
                 let is_named = |to| stored.membership.members().any(|member| member == to);
                 let due = self.early_orders.extract_if(.., |order| is_named(order.to));
                 due.for_each(|order| emit(Outcome::SendSnapshot(order)));
                 break;
             };
+            publish(next, context);
             // One that was written just as the copy was condemned is met again when it resumes.
             if index_of(next) > stored.position.index {
                 context.data.write_packed(context.group, &next.applied, next.changes());
@@ -212,6 +214,14 @@ impl Applier {
             self.cache = Cache::default();
             budget.resize_index(after, 0);
         }
+    }
+}
+
+/// It comes before the draft is stored, so that no poll sees the head and misses the news.
+#[inline]
+fn publish(draft: &mut Draft, Context { group, budget, .. }: Context<'_>) {
+    if let Some(news) = draft.news.take() {
+        budget.bulletin.publish(group, *news, budget.limits.news_bytes / 4);
     }
 }
 

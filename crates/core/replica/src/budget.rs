@@ -29,6 +29,8 @@ pub struct Limits {
     pub index_bytes: usize,
     /// What all hot groups together may propose and read. One alone may have twice this.
     pub hot_bytes_per_second: u64,
+    /// For the latest changes, while the feed is followed. A quarter as much again may wait for a poll.
+    pub news_bytes: usize,
 }
 
 impl Default for Limits {
@@ -39,6 +41,7 @@ impl Default for Limits {
             entry_bytes: 512 << 20,
             index_bytes: 512 << 20,
             hot_bytes_per_second: 25_000_000,
+            news_bytes: 64 << 20,
         }
     }
 }
@@ -124,7 +127,8 @@ impl Drop for HeldBytes {
 /// One node's shared allowances.
 #[derive(Debug, Default)]
 pub struct Budget {
-    pub(crate) limits: Limits,
+    /// They never change.
+    pub limits: Limits,
     pending_bytes: AtomicUsize,
     retained_bytes: AtomicUsize,
     stranded_bytes: AtomicUsize,
@@ -142,6 +146,8 @@ pub struct Budget {
     hot_micros: AtomicU64,
     /// Which groups the hot work was for.
     pub bookings: Bookings,
+    /// What the feed is told.
+    pub bulletin: quillmark_feed::Bulletin,
     /// The last group to book a large slot.
     last_heavy_group: AtomicU64,
     /// When it took over from another.

@@ -5,6 +5,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+/// The largest values in as many operations as a request may have, with the margin of an allowance.
+const MAX_MOVED_BYTES: u64 = 21 << 20;
+
 /// Who wants room. Each may fill only one part in so many of it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Claim {
@@ -39,6 +42,11 @@ impl Headroom {
 
     pub(crate) fn is_gone(&self) -> bool {
         self.free_bytes.load(Relaxed) == 0
+    }
+
+    /// Whether it may be too little for what one request can move to history.
+    pub(crate) fn is_scant(&self) -> bool {
+        self.free_bytes.load(Relaxed) / (Claim::Modest as u64) < MAX_MOVED_BYTES
     }
 
     /// Counts `bytes`, if they fit.

@@ -164,7 +164,7 @@ impl<T> Turn<'_, T> {
     /// For an entry of `count` writes, which get ledger times that nothing here has had.
     pub(crate) fn heading(&self, count: usize) -> Heading {
         let time = self.budget.clock.take(count as u64, self.steady_unix_micros);
-        Heading { agreed: None, time }
+        Heading { agreed: None, is_short: false, time }
     }
 
     pub(crate) fn hold(&mut self, (request, reply): (Request, Reply), ticket: T) {

@@ -8,11 +8,13 @@ const NANOS_PER_MICRO: u64 = 1_000;
 
 /// A counter that never falls. It follows the time of day, and rises to any time that the node hears of.
 ///
-/// It is not stored. A node that starts hears the times of its logs and copies, and those of its vote floors.
+/// It is not stored. A node that starts hears the times of its logs and copies, those of its vote floors,
+/// and the ceiling that it has stored for the feed.
 #[derive(Debug, Default)]
 pub struct Clock {
     time: AtomicU64,
     map_version: AtomicU64,
+    kept_after: AtomicU64,
 }
 
 impl Clock {
@@ -37,6 +39,13 @@ impl Clock {
     pub fn hear_of(&self, horizon: Horizon) {
         raise(&self.time, horizon.time);
         raise(&self.map_version, horizon.map_version);
+        raise(&self.kept_after, horizon.kept_after);
+    }
+
+    /// The same for the time of a change that has expired.
+    #[inline]
+    pub fn hear_of_loss(&self, kept_after: u64) {
+        raise(&self.kept_after, kept_after);
     }
 
     /// The same for a record of the log. That must be done before anyone is told that this node has it.
@@ -49,18 +58,27 @@ impl Clock {
 
     /// The same for a copy's head, unless that is bad.
     pub fn hear_head(&self, applied: &Applied) {
-        if let Some(Head { time, .. }) = Head::of(applied) {
-            self.hear_of(Horizon { time, map_version: applied.membership.epoch });
+        if let Some(Head { time, extent, .. }) = Head::of(applied) {
+            self.hear_of(Horizon {
+                time,
+                map_version: applied.membership.epoch,
+                kept_after: extent.kept_after,
+            });
         }
     }
 
     /// The latest that it has given or heard.
     pub fn horizon(&self) -> Horizon {
-        Horizon { time: self.time.load(SeqCst), map_version: self.map_version.load(SeqCst) }
+        Horizon {
+            time: self.time.load(SeqCst),
+            map_version: self.map_version.load(SeqCst),
+            kept_after: self.kept_after.load(SeqCst),
+        }
     }
 }
 
 /// It looks first, since all workers share the counter and it is usually ahead.
+#[inline]
 fn raise(counter: &AtomicU64, to: u64) {
     if counter.load(SeqCst) < to {
         counter.fetch_max(to, SeqCst);

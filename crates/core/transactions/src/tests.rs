@@ -83,7 +83,7 @@ fn a_cut_needs_all_but_one_replica_of_every_group_and_the_latest_map() {
     };
     let groups = [on(&[1, 2, 3]), on(&[3, 4, 5, 6])];
     let cut = |version, silent: &[u64]| {
-        let answer = |id: ReplicaId| Horizon { time: id.0 * 10, map_version: 7 };
+        let answer = |id: ReplicaId| Horizon { time: id.0 * 10, map_version: 7, kept_after: 0 };
         let answer_of = |id: ReplicaId| (!silent.contains(&id.0)).then(|| answer(id));
         time_for_cut(version, &groups, answer_of, |id| [5, 6].contains(&id.0))
     };

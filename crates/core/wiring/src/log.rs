@@ -12,7 +12,7 @@ pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
         AfterSync::Replica { then_send, urgency, .. } => {
             Some(then_send.iter_mut().zip(repeat(*urgency)))
         }
-        AfterSync::Coordinator(_) => None,
+        AfterSync::Coordinator(_) | AfterSync::Ceiling(_) => None,
     });
     let late: Vec<_> =
         messages.flatten().filter_map(|(it, urgency)| add_receipt(io, it, urgency)).collect();
@@ -24,18 +24,20 @@ pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
         AfterSync::Replica { group, then_send, urgency } => {
             Some(persisted(*group, then_send, *urgency))
         }
-        AfterSync::Coordinator(_) => None,
+        AfterSync::Coordinator(_) | AfterSync::Ceiling(_) => None,
     }));
     for waiting in &done {
-        if let AfterSync::Coordinator(token) = waiting {
-            io.tell(Event::Stored(*token));
+        match *waiting {
+            AfterSync::Replica { .. } => {}
+            AfterSync::Coordinator(token) => io.tell(Event::Stored(token)),
+            AfterSync::Ceiling(time) => io.budget().bulletin.note_stored(time),
         }
     }
     let messages = done.into_iter().filter_map(|waiting| match waiting {
         AfterSync::Replica { then_send, urgency, .. } => {
             Some(then_send.into_iter().map(move |envelope| (envelope, urgency)))
         }
-        AfterSync::Coordinator(_) => None,
+        AfterSync::Coordinator(_) | AfterSync::Ceiling(_) => None,
     });
     send(io, messages.flatten());
 }

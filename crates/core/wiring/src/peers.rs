@@ -8,7 +8,14 @@ use quillmark_replica::Input;
 /// they rest on, so that a mark which follows the fence follows those writes too.
 pub(crate) fn send(io: &impl Io, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
     if let Some(view) = io.view() {
-        io.send(messages.into_iter().filter(|(envelope, _)| !view.is_out_of_bounds(envelope.to)));
+        let allowed =
+            messages.into_iter().filter(|(envelope, _)| !view.is_out_of_bounds(envelope.to));
+        io.send(allowed.map(|mut message| {
+            if let Body::Vote { time, .. } = &mut message.0.body {
+                *time = io.budget().clock.horizon().time;
+            }
+            message
+        }));
     }
 }
 
@@ -23,6 +30,9 @@ pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>
         if is_log_full && matches!(envelope.body, Body::Append { .. }) {
             shed_for_log += 1;
             return None;
+        }
+        if let Body::Vote { time, .. } = envelope.body {
+            io.budget().clock.hear(time);
         }
         let (group, cost) = (envelope.group, envelope.cost() as u32);
         let handling = match envelope.body {

@@ -7,7 +7,7 @@ use crate::{
 };
 use quillmark_coordinator::Event;
 use quillmark_model::{GroupId, Moment};
-use quillmark_replica::{Effects, Input, LogWrite, Replica, Turn};
+use quillmark_replica::{Effects, Input, LogWrite, Replica, Role, Status, Turn};
 use quillmark_transactions::Event as Managed;
 
 /// Has `replica` act on `inputs`, and returns when it wants its next turn, if no mail comes first.
@@ -37,7 +37,17 @@ pub fn take_turn<I: Io>(
         with_idle_applier: &|run| io.with_idle_applier(group, run),
         effects,
     };
-    replica.turn(inputs.drain(..), &mut turn)
+    let before = replica.status();
+    if before.role == Role::Leader {
+        budget.bulletin.touch(group);
+    }
+    let timer = replica.turn(inputs.drain(..), &mut turn);
+    if before.role != Role::Leader
+        && before != (Status { applied: before.applied, ..replica.status() })
+    {
+        budget.bulletin.touch(group);
+    }
+    timer
 }
 
 /// Passes on the effects of any number of turns. Only their counters are left, for the caller.

@@ -65,7 +65,11 @@ pub fn take_turn<I: Io>(
 pub fn horizon(io: &impl Io, heard: u64) -> Option<(Disk, Horizon)> {
     io.budget().clock.hear(heard);
     let view = io.view().filter(|view| view.vouches_for_all())?;
-    let own = Horizon { time: 0, map_version: view.map().version() };
+    let own = Horizon {
+        time: 0,
+        map_version: view.map().version(),
+        kept_after: view.map().retention().expired_through,
+    };
     Some((view.disk(), io.budget().clock.horizon().max(own)))
 }
 

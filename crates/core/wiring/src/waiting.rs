@@ -36,6 +36,12 @@ pub enum Write {
 /// Who waits for a write to the log.
 #[allow(missing_docs)]
 pub enum AfterSync {
-    Replica { group: GroupId, then_send: Vec<Envelope>, urgency: Urgency },
+    Replica {
+        group: GroupId,
+        then_send: Vec<Envelope>,
+        urgency: Urgency,
+    },
     Coordinator(u64),
+    /// The feed, for this ceiling of ledger time.
+    Ceiling(u64),
 }

@@ -33,6 +33,7 @@ mod disasters;
 mod disk;
 mod event_queue;
 mod faults;
+mod feed;
 mod founding;
 mod health;
 mod heritage;
@@ -64,7 +65,7 @@ pub use counts::Counts;
 pub use founding::{Founder, found};
 pub use runner::{Failure, Report, replay, run, run_all};
 pub use scenario::{
-    FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
+    FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_CONSUMERS, SEEDS_WITH_DAMAGE,
     SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
     SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_TRUST,
     SEEDS_WITH_UNADOPTED_DAMAGE,

@@ -136,6 +136,9 @@ impl Simulation {
             Packet::Step(..) | Packet::Stepped(..) if self.is_ghost(to) => {}
             Packet::Step(call, group, step) => self.receive_step(from, to, call, group, *step),
             Packet::Stepped(call, reply) => self.receive_reply(to, call, *reply),
+            Packet::Question(..) | Packet::Answer(..) if self.is_ghost(to) => {}
+            Packet::Question(call, question) => self.receive_question(from, to, call, *question),
+            Packet::Answer(call, answer) => self.receive_answer(to, call, *answer),
             Packet::Reset => self.coordinate(to, Control::LinkReset(from)),
             Packet::Spooled(stamp, append) => {
                 let has_entries =

@@ -61,6 +61,7 @@ impl Simulation {
             require!(Verdict::of(&health) == Verdict::Healthy, "it is said to be ill: {health:?}");
             simulation.is_quiet()
         })?;
+        self.await_goal("feed its consumers", Simulation::feeds_its_consumers)?;
         // This comes last, since a write would hide what the metadata group's followers had missed.
         self.await_goal("edit the map", |simulation| {
             if simulation.map()?.is_paused() {

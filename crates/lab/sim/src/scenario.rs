@@ -59,6 +59,10 @@ pub(crate) struct Scenario {
     pub(crate) adopts_late: bool,
     /// Present if the clients make payments.
     pub(crate) trade: Option<Trade>,
+    /// How many share the feed among them.
+    pub(crate) consumers: u64,
+    /// The chance in a hundred that some history expires, each time that clients act.
+    pub(crate) expiries: u64,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -81,6 +85,8 @@ pub(crate) const VICTIM: NodeId = 1;
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 /// In these, clients make payments, amid the faults of any of the other ranges.
 pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
+/// The same, while consumers follow the feed, and history expires.
+pub const SEEDS_WITH_CONSUMERS: Range<u64> = 200_000_000..300_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
 pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, leaderships follow load and leader zones.
@@ -136,6 +142,12 @@ impl Scenario {
         self.trade = Some(Trade::draw(rng));
         // Drawn so that each seed keeps the faults that it was found with.
         rng.percent(50);
+    }
+
+    pub(crate) fn add_consumers(&mut self, rng: &mut Rng) {
+        self.add_payments(rng);
+        (self.consumers, self.expiries) = (rng.pick(&[1, 1, 2, 3]), rng.pick(&[0, 3, 15]));
+        self.limits.news_bytes = rng.pick(&[0, 1 << 10, 1 << 20, 1 << 20]);
     }
 
     pub(crate) fn add_trust(&mut self, rng: &mut Rng) {
@@ -252,6 +264,8 @@ impl Scenario {
             adopts_late: false,
             scrubbing: 0,
             trade: None,
+            consumers: 0,
+            expiries: 0,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),
@@ -305,5 +319,6 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         retained_bytes: entry_bytes * rng.pick(&[1, 6]) / 8,
         entry_bytes,
         hot_bytes_per_second: rng.pick(&[100_000, 26_000_000]),
+        news_bytes: 0,
     }
 }

@@ -7,14 +7,14 @@ use crate::{
     rescue::Stranded,
     rng::Rng,
     scenario::{
-        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
-        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
+        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_CONSUMERS,
+        SEEDS_WITH_DAMAGE, SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
         SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_TRUST,
         SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
     },
     world::{
-        Absence, Accidents, Call, Clients, Damages, Disaster, Event, Machine, Network, Payments,
-        Process, Rescue, Surveys, Twin,
+        Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
+        Payments, Process, Rescue, Surveys, Twin,
     },
 };
 use quillmark_model::NodeId;
@@ -33,6 +33,7 @@ pub(crate) struct Simulation {
     pub(crate) machines: Vec<Machine>,
     pub(crate) clients: Clients,
     pub(crate) payments: Payments,
+    pub(crate) consumers: Vec<Consumer>,
     pub(crate) calls: Vec<Call>,
     pub(crate) oracle: Oracle,
     pub(crate) surveys: Surveys,
@@ -87,6 +88,9 @@ impl Simulation {
         if SEEDS_WITH_PAYMENTS.contains(&seed) {
             scenario.add_payments(&mut rng);
         }
+        if SEEDS_WITH_CONSUMERS.contains(&seed) {
+            scenario.add_consumers(&mut rng);
+        }
         let mut oracle = Oracle::default();
         oracle.history.has_only_probes = scenario.trade.is_some();
         oracle.history.has_scans = scenario.has_damage();
@@ -102,6 +106,7 @@ impl Simulation {
             machines: Vec::new(),
             clients: Clients::default(),
             payments: Payments::default(),
+            consumers: Vec::new(),
             calls: Vec::new(),
             oracle,
             surveys: Surveys::new(),
@@ -123,6 +128,7 @@ impl Simulation {
     pub(crate) fn run(mut self) -> Counts {
         trace!(self, "{:?}", self.scenario);
         (0..self.scenario.initial_nodes).for_each(|_| self.add_machine());
+        self.start_consumers();
         self.event_queue.at(0, Event::Init);
         self.event_queue.at(0, Event::NextOperation);
         self.event_queue.at(self.scenario.faults_begin, Event::NextFault);
@@ -135,6 +141,7 @@ impl Simulation {
         }
         if self.scenario.has_disaster {
             self.check_books();
+            self.dismiss_consumers();
         }
         let disaster = if self.scenario.has_disaster { self.run_disaster() } else { Ok(()) };
         if let Err(stranded) = disaster.and_then(|()| self.recover()) {
@@ -244,6 +251,7 @@ impl Simulation {
             Event::Arrival { from, to, packet } => self.arrive(from, to, packet),
             Event::Start(node) => self.start(node),
             Event::FollowMove(token) => self.follow_move(token),
+            Event::Consume(number) => self.ring_consumer(number),
             Event::Init => self.init(),
             Event::Revive(disk, order) => self.deliver_order(disk, *order),
             Event::Attempt(operation, node) => self.attempt(operation, node),

@@ -257,3 +257,21 @@ fn a_seed_replays_exactly() {
         assert_eq!(quillmark_sim::run(seed), quillmark_sim::run(seed));
     }
 }
+
+#[test]
+fn three_hundred_seeds_feed_their_consumers_every_change_while_history_expires() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_CONSUMERS.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in [
+        "feed: batches in storms",
+        "feed: changes",
+        "feed: consumers that fell behind expiry",
+        "feed: entries asked for",
+        "feed: expiries",
+        "feed: reads of history",
+    ] {
+        assert!(report.counts.get(name) > 50, "few seeds reached `{name}`");
+    }
+}

@@ -1,15 +1,15 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{
-    Backend, Options, Removals, archive::Destinations, connection::caller::Caller,
+    Backend, FeedPeers, Options, Removals, archive::Destinations, connection::caller::Caller,
     group_reads::GroupReads, monitoring::latency_history::LatencyHistory, monitoring::process,
-    monitoring::surveyor::Surveyor, now::Timekeeper, shared::Shared,
+    monitoring::surveyor::Surveyor, now::Timekeeper, peers::Peers, shared::Shared,
 };
 use futures::StreamExt;
 use prost::Message;
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply, CondemnRequest,
-    CopyReport, GetCensusRequest, GetHealthRequest, GetHorizonRequest, GetMapRequest,
+    CopyReport, FeedMessage, GetCensusRequest, GetHealthRequest, GetHorizonRequest, GetMapRequest,
     GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
     InspectCopyRequest, InspectRequest, Inspection, ListSurvivorsRequest, MendReply, MendRequest,
     MoveRequest, NodeHorizon, NodeStatus, ReadMembershipReply, ReadMembershipRequest,
@@ -45,6 +45,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) timekeeper: Arc<Timekeeper<B>>,
+    pub(crate) feed_peers: Arc<FeedPeers>,
     pub(crate) history: LatencyHistory,
     pub(crate) destinations: Destinations,
     pub(crate) group_reads: GroupReads,
@@ -63,7 +64,11 @@ impl<B: Backend> AdminService<B> {
     ) -> AdminService<B> {
         let describers = Arc::new(Semaphore::new(DESCRIBERS));
         let open_commands = Arc::new(Semaphore::new(OPEN_COMMANDS));
+        let node = backend.clone();
         AdminService {
+            feed_peers: Arc::new(FeedPeers(Peers::new(options.tls.as_ref(), move || {
+                node.cluster()
+            }))),
             backend,
             shared,
             surveyor,
@@ -238,6 +243,10 @@ impl<B: Backend> Admin for AdminService<B> {
         let request = self.require_admin_quietly(call)?;
         let horizon = self.describe(move |backend, _| backend.horizon(request)).await?;
         horizon.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
+    }
+
+    async fn ask_feed(&self, call: Request<FeedMessage>) -> Outcome<FeedMessage> {
+        self.backend.ask_feed(self.require_admin_quietly(call)?).await.map(Response::new)
     }
 
     async fn condemn(&self, call: Request<CondemnRequest>) -> Outcome<CondemnReply> {

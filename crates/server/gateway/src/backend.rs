@@ -1,13 +1,14 @@
 //! What the gateway needs from the node behind it.
 
-use crate::Ticket;
+use crate::{FeedPeers, Ticket};
 use futures::stream::BoxStream;
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, GetHorizonRequest,
-    GetMapRequest, InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection,
-    ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest,
-    MoveRequest, NodeHorizon, NodeStatus, NowReply, Piece, ReadGroupsRequest, ReadMembershipReply,
-    ReadRecordsRequest, Records, Removed, Request, ReviveRequest, Survivors,
+    Census, ChangeBatch, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport,
+    FeedMessage, FollowRequest, GetHorizonRequest, GetMapRequest, InitReply, InitRequest,
+    InjectFaultRequest, InspectCopyRequest, Inspection, ListAccountsReply, ListAccountsRequest,
+    ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NowReply,
+    Piece, ReadGroupsRequest, ReadMembershipReply, ReadRecordsRequest, Records, Removed, Request,
+    ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -17,6 +18,9 @@ pub type Removals = BoxStream<'static, Result<Removed, Status>>;
 
 /// The contents of some groups.
 pub type Pieces = BoxStream<'static, Result<Piece, Status>>;
+
+/// The feed.
+pub type ChangeBatches = BoxStream<'static, Result<ChangeBatch, Status>>;
 
 /// Takes so many bytes for a frozen copy, if it can, until what it returns is dropped.
 pub type Room = Arc<dyn Fn(usize) -> Option<Box<dyn Send + Sync>> + Send + Sync>;
@@ -139,6 +143,21 @@ pub trait Backend: Send + Sync + 'static {
     /// A time for a cut, if these answers are enough. May block.
     fn now(&self, _: &[NodeHorizon]) -> Result<NowReply, Status> {
         Err(Status::unimplemented(""))
+    }
+
+    /// Streams the feed. The work must be done on other threads, and end when the stream is dropped.
+    fn follow(&self, _: FollowRequest, _: Arc<FeedPeers>) -> Result<ChangeBatches, Status> {
+        Err(Status::unimplemented(""))
+    }
+
+    /// Answers another node's stream.
+    fn ask_feed(&self, _: FeedMessage) -> impl Future<Output = Result<FeedMessage, Status>> + Send {
+        async { Err(Status::unimplemented("")) }
+    }
+
+    /// Lets the changes up to a time go, which has passed.
+    fn expire(&self, _through: u64) -> impl Future<Output = Result<(), Status>> + Send {
+        async { Err(Status::unimplemented("")) }
     }
 
     /// Streams whole groups from this node's copies. The work must be done on other threads, and

@@ -27,7 +27,8 @@ mod shared;
 mod strangers;
 
 pub use admission::Credits;
-pub use backend::{Admitted, Backend, Pieces, Removals, Room};
+pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
+pub use changes::FeedPeers;
 pub use options::Options;
 pub use replies::ticket::Ticket;
 

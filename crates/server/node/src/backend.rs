@@ -1,15 +1,15 @@
 //! The node as its client port sees it.
 
 use crate::admin::{changes, faults, init, moves, now, revival, status};
-use crate::{Node, copies, path::Waiter};
-use quillmark_gateway::{Admitted, Backend, Pieces, Removals, Room};
+use crate::{Node, copies, feed, path::Waiter};
+use quillmark_gateway::{Admitted, Backend, ChangeBatches, FeedPeers, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, GetHorizonRequest,
-    GetMapRequest, InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection,
-    ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest,
-    MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest, ReadMembershipReply,
-    ReadRecordsRequest, Records, Request, ReviveRequest, Survivors,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, FeedMessage,
+    FollowRequest, GetHorizonRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest,
+    InspectCopyRequest, Inspection, ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest,
+    MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest,
+    ReadMembershipReply, ReadRecordsRequest, Records, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -125,6 +125,22 @@ impl Backend for Front {
 
     fn now(&self, answers: &[NodeHorizon]) -> Result<NowReply, Status> {
         now::conclude(&self.0, answers)
+    }
+
+    fn follow(
+        &self,
+        request: FollowRequest,
+        peers: Arc<FeedPeers>,
+    ) -> Result<ChangeBatches, Status> {
+        feed::follow(&self.0, &request, peers)
+    }
+
+    async fn ask_feed(&self, question: FeedMessage) -> Result<FeedMessage, Status> {
+        feed::answer_peer(&self.0, question).await
+    }
+
+    async fn expire(&self, through: u64) -> Result<(), Status> {
+        changes::expire(&self.0, through).await
     }
 
     fn read_groups(&self, request: ReadGroupsRequest, room: Room) -> Result<Pieces, Status> {

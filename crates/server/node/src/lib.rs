@@ -1,7 +1,7 @@
 //! A running node: the threads, sockets and files that the wiring runs on.
 //!
 //! A write comes in by `backend`, and `path` is the rest of its way. Off to the side are `control`,
-//! which runs the coordinator, `snapshots`, `copies` and `admin`. `start` puts them together.
+//! which runs the coordinator, `snapshots`, `copies`, `feed` and `admin`. `start` puts them together.
 
 mod admin;
 mod archive;
@@ -11,6 +11,7 @@ mod control;
 mod copies;
 mod custody;
 mod error;
+mod feed;
 mod gauges;
 mod governor;
 mod loading;
@@ -73,6 +74,7 @@ struct Node {
     gate: Arc<Gate>,
     snapshots: snapshots::Snapshots,
     copies: copies::Copies,
+    feed: feed::Feed,
     vigil: custody::Vigil,
     archive: quillmark_backup::Server,
     manager: Arc<manager::Handle>,

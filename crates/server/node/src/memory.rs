@@ -35,6 +35,7 @@ pub(crate) struct Shares {
     group_reads: u64,
     requests: u64,
     interrupted: u64,
+    feed: u64,
     store: u64,
 }
 
@@ -54,6 +55,7 @@ impl Shares {
             (part / 2).min(port.group_reads as u64 * GROUP_READ_BYTES),
             (spare / 32).min(port.credits.node_bytes),
             spare / 32,
+            spare / 32,
         ];
         let (usable, sum) = (spare - PROGRAM_BYTES - spare / 32, wanted.iter().sum::<u64>());
         // The allocator's waste grows with the cache, so a large node leaves about a quarter.
@@ -71,6 +73,7 @@ impl Shares {
             group_reads,
             requests,
             interrupted,
+            feed,
         ] = wanted.map(fit);
         Shares {
             entries,
@@ -82,6 +85,7 @@ impl Shares {
             group_reads,
             requests,
             interrupted,
+            feed,
             store,
         }
     }
@@ -92,7 +96,8 @@ impl Shares {
         let (entry_bytes, index_bytes) = (self.entries as usize, self.indexes as usize);
         let retained_bytes = entry_bytes / 4 * 3;
         let group_log_bytes = most.group_log_bytes.min(retained_bytes / 2);
-        Limits { entry_bytes, retained_bytes, group_log_bytes, index_bytes, ..most }
+        let news_bytes = most.news_bytes.min(self.feed as usize / 4);
+        Limits { news_bytes, entry_bytes, retained_bytes, group_log_bytes, index_bytes, ..most }
     }
 
     /// For admitted requests, calls, unsent replies, connections, and reads of whole groups.
@@ -113,6 +118,11 @@ impl Shares {
     /// For snapshots that broke off, and wait to be resumed.
     pub(crate) fn interrupted_snapshots(self) -> usize {
         self.interrupted as usize
+    }
+
+    /// For the streams of the feed that this node runs.
+    pub(crate) fn streams(self) -> usize {
+        self.feed as usize - self.entries().news_bytes / 4 * 5
     }
 
     /// For the store's buffers and cache.

@@ -6,6 +6,7 @@ use crate::{
     clock::Clock,
     control::{Control, Driver, Mailbox, Report},
     copies::{self, Copies, adoption::Adoptions},
+    feed::{self, Feed},
     gauges,
     metrics::Metrics,
     path::{Appliers, ApplyWorker, Mailboxes, Peers, Synced, Worker, poller},
@@ -82,6 +83,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
     copies::start(&node);
+    feed::start(&node);
     let (runtime, managing) = (single_threaded("manager")?, node.clone());
     let manage = move || runtime.block_on(crate::manager::run(managing));
     thread::Builder::new().name("manager".into()).spawn(manage)?;
@@ -99,7 +101,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         let usual = node.settings.shares().client_port();
         let options = quillmark_gateway::Options {
             connections: usual.connections.min(descriptors.clients(nodes)),
-            kept_connections: usual.kept_connections + nodes,
+            kept_connections: usual.kept_connections + 2 * nodes,
             tls: node.identity.clone(),
             runtimes,
             poller: Some(poller),
@@ -155,7 +157,10 @@ fn assemble(
     let transport = Transport::new(settings.id, transport_options, telemetry.clone(), links);
     transport.set_versions(settings.versions);
     let (control, mailbox) = Control::new(Report::of(&coordinator));
-    let bulk_runtime = start_runtime("snapshot", threads(2))?;
+    let bulk_runtime = start_runtime("snapshot", threads(2), Some(Priority::Bulk))?;
+    // Its priority is the usual one, since a poll holds replicas' locks for a moment.
+    let feed_runtime = start_runtime("feed", threads(2), None)?;
+    let feed = Feed::new(feed_runtime, settings.shares().streams(), &telemetry);
     let snapshots = Snapshots::new(bulk_runtime.clone());
     let expected_groups = settings.replicas() as usize;
     let is_inherited = store.state().is_inherited();
@@ -192,6 +197,7 @@ fn assemble(
         spool: store.spool(),
         snapshots,
         copies,
+        feed,
         vigil: Default::default(),
         archive: quillmark_backup::Server::new(bulk_runtime),
         settings,
@@ -299,11 +305,11 @@ fn start_alone(name: &str) -> io::Result<Handle> {
 }
 
 /// Each kind of network work has its own threads, so that none waits behind another.
-fn start_runtime(name: &str, threads: usize) -> io::Result<Handle> {
+fn start_runtime(name: &str, threads: usize, priority: Option<Priority>) -> io::Result<Handle> {
     let runtime = runtime::Builder::new_multi_thread()
         .thread_name(name)
         .worker_threads(threads)
-        .on_thread_start(|| Priority::Bulk.adopt())
+        .on_thread_start(move || priority.into_iter().for_each(Priority::adopt))
         .enable_all()
         .build()?;
     Ok(ManuallyDrop::new(runtime).handle().clone())

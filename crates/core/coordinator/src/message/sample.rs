@@ -122,7 +122,7 @@ fn every_body() -> Vec<Body> {
             page,
             answer,
             Some(4),
-            quillmark_model::Horizon { time: 5, map_version: 6 },
+            quillmark_model::Horizon { time: 5, map_version: 6, kept_after: 4 },
         ),
         Body::Destroyed(vec![DISK]),
         Body::Superseded(BOOT),

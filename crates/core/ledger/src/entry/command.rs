@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 1 | A mark that no older entry begins with |
 //! | 4 | Its [growth](Batch::growth) |
-//! | 1 | The kind of command |
+//! | 1 | The kind of command, and in the highest bit whether it is short of room |
 //! | 8 | A checksum of all the rest |
 //! | 8 | Its ledger time |
 //! | 24 | The last receipt that its proposer knew two copies to have had, or zeros |
@@ -30,6 +30,7 @@ const WRITES: u8 = 1;
 const SWEEP: u8 = 2;
 const CONFIGURE: u8 = 3;
 const ADOPT: u8 = 4;
+const IS_SHORT: u8 = 0x80;
 
 /// What a proposer says in every entry, beside its command.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -38,6 +39,8 @@ pub struct Heading {
     pub agreed: Option<Receipt>,
     /// The least ledger time of the entry's writes, and of its group afterwards. 0 if it has none.
     pub time: u64,
+    /// Whether a disk of the group is short of room. Large values that a plain write replaces are then not kept.
+    pub is_short: bool,
 }
 
 /// What an entry has a copy do.
@@ -120,7 +123,7 @@ impl Command {
         let mut data = Vec::with_capacity(BODY_AT + length);
         data.push(MARK);
         data.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
-        data.push(kind);
+        data.push(if heading.is_short { kind | IS_SHORT } else { kind });
         let [index, agreed_term, hash] =
             heading.agreed.map_or([0; 3], |it| [it.position.index, it.position.term, it.hash]);
         let words = [0, heading.time, index, agreed_term, hash].map(u64::to_le_bytes);
@@ -179,8 +182,8 @@ impl Command {
         let time = heading.map_or(0, |(it, body)| it.time.saturating_add(body.len() as u64));
         let membership = (entry.kind == EntryKind::Membership).then(|| Command::decode(entry));
         match membership.flatten().map(|it| it.command) {
-            Some(Command::Configure(it)) => Horizon { time, map_version: it.epoch },
-            _ => Horizon { time, map_version: 0 },
+            Some(Command::Configure(it)) => Horizon { time, map_version: it.epoch, kept_after: 0 },
+            _ => Horizon { time, ..Horizon::default() },
         }
     }
 
@@ -209,11 +212,11 @@ fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
     let words = header[HEADING_AT..].as_chunks().0;
     let [time, index, term, hash] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
     let agreed = (index != 0).then_some(Receipt { position: Position { index, term }, hash });
-    Some((Heading { agreed, time }, body))
+    Some((Heading { agreed, time, is_short: header[KIND_AT] & IS_SHORT != 0 }, body))
 }
 
 fn kind_of(data: &[u8]) -> Option<u8> {
-    data.get(KIND_AT).copied()
+    data.get(KIND_AT).map(|kind| kind & !IS_SHORT)
 }
 
 fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {

@@ -1,6 +1,6 @@
 //! What is left of the changes that an account has lost.
 //!
-//! It is stored in both sections of history, before the account's other records: its time, and then a flag.
+//! It is stored in both sections of history, before the account's other records: its fields, in their order.
 //! By those the store [drops](quillmark_model::Cutoffs) what has expired.
 
 use super::RECORD;
@@ -14,8 +14,10 @@ use quillmark_model::section::{HISTORY, PREIMAGES};
 /// The default stands for an account that has lost nothing, and is not stored.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Cutoff {
-    /// That of the last change that has expired.
+    /// That of the last page that has expired.
     pub(super) time: u64,
+    /// That of the last change that is lost. It is later if a disk was too short of room to keep one.
+    pub(super) kept_after: u64,
     /// Whether a transaction made any of them.
     pub(super) has_transacted: bool,
 }
@@ -33,21 +35,23 @@ impl Cutoff {
     }
 
     pub(super) fn decode(value: &[u8]) -> Option<Cutoff> {
-        let (time, &[flag @ (0 | 1)]) = value.split_first_chunk()? else { return None };
-        Some(Cutoff { time: u64::from_be_bytes(*time), has_transacted: flag == 1 })
+        let (&[time, kept_after], &[flag @ (0 | 1)]) = value.as_chunks() else { return None };
+        let [time, kept_after] = [time, kept_after].map(u64::from_be_bytes);
+        Some(Cutoff { time, kept_after, has_transacted: flag == 1 })
     }
 
     /// Stores it in place of `old`.
     pub(super) fn replace(self, old: Cutoff, account: Account<'_>, overlay: &mut Overlay<'_>) {
         for key in [HISTORY, PREIMAGES].map(|section| account.key_in(section, &[])) {
-            let old_weight = if old.time == 0 { 0 } else { weight(&key, &old.encode()) };
+            let old_weight = if old == Cutoff::default() { 0 } else { weight(&key, &old.encode()) };
             overlay.overwrite(&key, old_weight, Some(&self.encode()));
         }
     }
 
-    fn encode(self) -> [u8; 9] {
-        let mut value = [self.has_transacted.into(); 9];
-        value[..8].copy_from_slice(&self.time.to_be_bytes());
+    fn encode(self) -> [u8; 17] {
+        let mut value = [self.has_transacted.into(); 17];
+        value[..16]
+            .copy_from_slice([self.time, self.kept_after].map(u64::to_be_bytes).as_flattened());
         value
     }
 }

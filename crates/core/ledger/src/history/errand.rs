@@ -13,6 +13,8 @@ pub enum Errand {
     Expire(Expiry),
     /// A read. Its result is an [`Excerpt`](super::Excerpt).
     Read(Stretch),
+    /// A write that only raises the group's time.
+    Pass,
 }
 
 impl Errand {

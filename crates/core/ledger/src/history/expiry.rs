@@ -57,7 +57,11 @@ impl Expiry {
                     if has_transacted { bare.plain } else { bare.plain.min(last_time - 1) };
                 return Some(Next::Account);
             }
-            let new = Cutoff { time: last_time, has_transacted };
+            let new = Cutoff {
+                time: last_time,
+                kept_after: old.kept_after.max(last_time),
+                has_transacted,
+            };
             match earlier {
                 Some(earlier) => earlier.2 = new,
                 None => raised.push((account.name.into(), old, new)),

@@ -1,6 +1,6 @@
 //! What a group's head says of the changes that it holds.
 
-use super::time_of;
+use super::{cutoff::Cutoff, page, time_of};
 use crate::encoding::{Reader, Writer};
 use quillmark_model::{Cutoffs, section::HISTORY};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,9 @@ pub struct Extent {
     /// The last that has expired, or 0.
     pub kept_after: u64,
     /// No page that is left ends by these. They may be too early.
-    pub(super) bare_through: Thresholds,
+    pub bare_through: Thresholds,
+    /// Whether a transaction has made any.
+    pub has_transacted: bool,
 }
 
 impl Extent {
@@ -44,16 +46,19 @@ impl Extent {
     /// Takes in a record of history that is stored just as another group had it.
     pub fn note_record(&mut self, key: &[u8], value: &[u8]) {
         if Cutoffs::is_cutoff(key) {
-            let time = value.first_chunk().copied().map_or(0, u64::from_be_bytes);
-            self.kept_after = self.kept_after.max(time);
-            self.note_change(time);
-        } else if key.first() == Some(&HISTORY) {
-            self.note_change(time_of(key).unwrap_or(0));
+            let Cutoff { kept_after, has_transacted, .. } =
+                Cutoff::decode(value).unwrap_or_default();
+            self.kept_after = self.kept_after.max(kept_after);
+            self.note_change(kept_after, has_transacted);
+        } else if let Some(time) = time_of(key).filter(|_| key[0] == HISTORY) {
+            let lines = page::decode(time, value).map(|it| it.changes).unwrap_or_default();
+            self.note_change(time, lines.iter().any(|it| it.label.is_transaction));
         }
     }
 
     #[inline]
-    pub(super) fn note_change(&mut self, time: u64) {
+    pub(super) fn note_change(&mut self, time: u64, is_transaction: bool) {
+        self.has_transacted |= is_transaction;
         let (before, Thresholds { all, plain }) =
             (coarse(time.saturating_sub(1)), &mut self.bare_through);
         for bare in [all, plain] {
@@ -77,6 +82,7 @@ impl Extent {
     /// Each time is stored by its distance from the group's, which is `now`.
     #[inline]
     pub(crate) fn encode(&self, now: u64, out: &mut Vec<u8>) {
+        out.push(self.has_transacted.into());
         out.varint(now.wrapping_sub(self.last_change));
         for time in [self.kept_after, self.bare_through.all, self.bare_through.plain] {
             let distance = ((now >> FINE_BITS) as u32).wrapping_sub((time >> FINE_BITS) as u32);
@@ -94,7 +100,7 @@ impl Extent {
 
     #[inline]
     pub(crate) fn decode(from: &mut Reader<'_>, now: u64) -> Option<Extent> {
-        let last_change = now.wrapping_sub(from.varint()?);
+        let (has_transacted, last_change) = (from.byte()? != 0, now.wrapping_sub(from.varint()?));
         let mut time = || {
             let Some(front) = from.varint()?.checked_sub(2) else { return Some(0) };
             let fine = if front % 2 == 1 { u32::from_le_bytes(*from.array()?) } else { 0 };
@@ -102,6 +108,7 @@ impl Extent {
         };
         let kept_after = time()?;
         Some(Extent {
+            has_transacted,
             last_change,
             kept_after,
             bare_through: Thresholds { all: time()?, plain: time()? },

@@ -35,7 +35,7 @@ pub(crate) fn answer(
     overlay: &mut Overlay<'_>,
 ) -> Reply {
     let may_have_lost = asked.after < summary.extent.kept_after;
-    let kept_after = if may_have_lost { Cutoff::of(account, overlay).time } else { 0 };
+    let kept_after = if may_have_lost { Cutoff::of(account, overlay).kept_after } else { 0 };
     let (after, through) = match span(asked, summary, kept_after) {
         Ok(span) => span,
         Err(refusal) => {

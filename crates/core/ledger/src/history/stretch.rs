@@ -32,6 +32,8 @@ pub struct Excerpt {
     pub through: u64,
     /// The accounts that it has dealt with have no further change up to this time, which is final too.
     pub quiet_through: u64,
+    /// The time of the group's last.
+    pub last_change: u64,
     /// Where the rest begins, if there is any.
     pub rest: Option<Place>,
 }
@@ -90,7 +92,13 @@ impl Stretch {
             let change = Past { account: Account::new(&name), group }.complete(sketch);
             prost::encoding::message::encode(1, &change, &mut changes);
         }
-        Ok(Excerpt { changes: changes.into(), through, quiet_through, rest })
+        Ok(Excerpt {
+            changes: changes.into(),
+            through,
+            quiet_through,
+            last_change: summary.extent.last_change,
+            rest,
+        })
     }
 }
 

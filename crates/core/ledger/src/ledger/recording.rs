@@ -15,6 +15,11 @@ impl<'a> Ledger<'a> {
             || restore_epoch == 0 && self.next_time() != 0 && self.overlay.group() != METADATA_GROUP
     }
 
+    /// Whether a plain write may lose its change at once. It is not known which accounts have had transactions.
+    pub(super) fn may_forgo(&self) -> bool {
+        self.heading.is_short && !self.summary.extent.has_transacted && !self.must_defer()
+    }
+
     /// Whether a change at the group's next time could yet be overtaken, or would overtake others.
     pub(super) fn must_defer(&self) -> bool {
         let settlement = &self.summary.settlement;

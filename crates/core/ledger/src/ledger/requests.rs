@@ -146,12 +146,16 @@ impl Ledger<'_> {
             let excess = bytes.saturating_sub(write.allowance as usize);
             excess == 0 || excess <= write.to_request().encoded_len()
         };
-        if !fits(reply_bytes) {
+        let is_forgone = !fits(reply_bytes);
+        if is_forgone && !(fits(stored) && self.may_forgo()) {
             self.roll_back(start);
             return Err(Oversized { reply_bytes, only_moves: fits(stored) });
         }
         (self.summary.version, self.summary.time) = (version, time);
-        if ending == Ending::Changed && is_kept {
+        if is_forgone {
+            let (recorder, mut group) = self.history();
+            recorder.forgo(account, time, &mut group);
+        } else if ending == Ending::Changed && is_kept {
             let label = Label { time, id, accounts: 1, memo: &[], is_transaction: false };
             self.record(account, label, self.must_defer());
         } else if ending == Ending::Changed {

@@ -10,7 +10,7 @@ use quillmark_proto::{Leg, Statement, StatementResult, Transact, op::Kind};
 
 /// Its first write has the time 100.
 fn keeping() -> Group {
-    Group { heading: Heading { agreed: None, time: 100 }, ..Group::default() }
+    Group { heading: Heading { agreed: None, is_short: false, time: 100 }, ..Group::default() }
 }
 
 fn attempt(id: u128) -> Attempt {

@@ -1,6 +1,6 @@
 //! Works out an entry, or some reads, on a copy and its drafts.
 
-use super::{Answer, Answers, DraftOrder, Drafted, Reading, Readout};
+use super::{Answer, Answers, Beside, DraftOrder, Drafted, Reading, Readout};
 use crate::{Budget, budget::Holder};
 use prost::Message;
 use quillmark_ledger::{Cache, Draft, Stack};
@@ -29,6 +29,9 @@ pub(super) fn draft(
     let mut desk = Stack { is_careful: is_careful || stack.is_careful, ..stack }.open(cache);
     if reach == Reach::Memory {
         desk.stay_in_memory();
+    }
+    if (is_awaited || beside == Beside::Replication) && budget.bulletin.wants_news() {
+        desk.gather_news();
     }
     let mut answers = Answers::default();
     let (draft, findings) = desk.draft(index, entry, |write, result| {

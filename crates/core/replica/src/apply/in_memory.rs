@@ -4,7 +4,7 @@
 
 use super::{
     Applier, Context, DraftOrder, Drafted, MAX_SMALL_WRITE_BYTES, Reach, Reading, Readout,
-    evaluate, index_of, stack,
+    evaluate, index_of, publish, stack,
 };
 
 impl Applier {
@@ -38,7 +38,8 @@ impl Applier {
             return false;
         }
         self.agreed = index;
-        while let Some(next) = self.drafts.first().filter(|it| index_of(it) <= index) {
+        while let Some(next) = self.drafts.first_mut().filter(|it| index_of(it) <= index) {
+            publish(next, context);
             let is_written = context.data.try_write(context.group, &next.applied, next.changes());
             if !is_written || !self.is_ready(context) {
                 return false;

@@ -111,10 +111,11 @@ impl Consensus {
             || unwritten.any(|entry| joins(&entry))
     }
 
-    pub(crate) fn propose_membership(&mut self, membership: &Membership) {
+    /// Its ledger time keeps new voters from going back on a closing.
+    pub(crate) fn propose_membership(&mut self, membership: &Membership, heading: Heading) {
         assert!(self.may_reconfigure(), "two membership changes at once");
         self.library();
-        self.propose(&Command::Configure(membership.clone()));
+        self.propose_at(&Command::Configure(membership.clone()), heading);
     }
 
     /// Asks a quorum to confirm that this replica still leads. Reusing a `round` within a term

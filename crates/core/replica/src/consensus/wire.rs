@@ -93,7 +93,7 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
             (message.commit, message.commit_term) = (commit.index, commit.term);
             if pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
         }
-        Body::Vote { pre_vote, granted, commit } => {
+        Body::Vote { pre_vote, granted, commit, .. } => {
             (message.reject, message.commit, message.commit_term) =
                 (!granted, commit.index, commit.term);
             if pre_vote {
@@ -140,6 +140,7 @@ pub(super) fn from_raft(message: Message, group: GroupId, settled: u64) -> Optio
         },
         MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
             Body::Vote {
+                time: 0,
                 pre_vote: message.msg_type == MessageType::MsgRequestPreVoteResponse,
                 granted: !message.reject,
                 commit,

@@ -179,6 +179,7 @@ impl<T> Member<T> {
             let drafted = slot.drafted.expect("only a draft that has come back is matched");
             (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
             self.plan_sweep(drafted.findings, turn);
+            turn.budget.clock.hear_of_loss(drafted.findings.kept_after);
             if let Some(left) = drafted.findings.unfinished.filter(|_| self.consensus.is_leader()) {
                 turn.effects.unfinished.push((turn.group, left, drafted.findings.time));
             }

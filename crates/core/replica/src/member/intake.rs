@@ -89,6 +89,21 @@ pub(super) fn full_voter<T>(consensus: &Consensus, turn: &Turn<'_, T>) -> Option
     voter_without_room(consensus, turn, is_full)
 }
 
+/// Whether these writes must free what they replace at once, and not by way of history. A backup comes first.
+pub(super) fn is_short<T>(
+    writes: &[Waiting<T>],
+    consensus: &Consensus,
+    turn: &Turn<'_, T>,
+) -> bool {
+    let has_no_room = |id| {
+        let is_refused =
+            |it: &Waiting<T>| turn.world.refuses_account(id, account_hash(&it.request.account));
+        turn.world.presence(id).is_some_and(|it| it.is_disk_full) || writes.iter().any(is_refused)
+    };
+    (turn.budget.disk.is_scant() || voter_without_room(consensus, turn, has_no_room).is_some())
+        && turn.budget.holds.earliest(turn.now).is_none()
+}
+
 /// Only the leader can ask this, before it proposes: every replica must apply what is committed,
 /// whatever room it has.
 fn voter_without_room<T>(

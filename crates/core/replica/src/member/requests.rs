@@ -146,7 +146,9 @@ impl<T> Requests<T> {
             writes.push(waiting);
         }
         if !writes.is_empty() {
-            let times = (entry_time(pace, turn), turn.heading(writes.len()));
+            let is_short = intake::is_short(&writes, consensus, turn);
+            let times =
+                (entry_time(pace, turn), Heading { is_short, ..turn.heading(writes.len()) });
             self.propose(writes, consensus, times);
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, weight, turn.now);

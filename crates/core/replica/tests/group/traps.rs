@@ -172,7 +172,8 @@ fn a_vote_that_nobody_has_asked_for_elects_nobody() {
     for is_same_turn in [false, true] {
         let mut group = written_once();
         group.node(2).stalled = true;
-        let vote = Body::Vote { pre_vote: false, granted: true, commit: Position::default() };
+        let vote =
+            Body::Vote { pre_vote: false, granted: true, commit: Position::default(), time: 0 };
         let messages = [envelope(1, 2, 1, Body::TimeoutNow), envelope(3, 2, 2, vote)];
         match is_same_turn {
             true => group.turn(2, messages.map(Input::Message)),

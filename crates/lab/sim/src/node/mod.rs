@@ -5,6 +5,7 @@
 mod appliers;
 mod care;
 mod control;
+mod feed;
 mod io;
 mod log;
 mod manager;
@@ -140,6 +141,9 @@ impl Simulation {
             Step::Manage => self.manage(node),
             Step::Dial(call, hint) => self.dial(node, call, hint),
             Step::GiveUp(call) => self.give_up(node, call),
+            Step::GiveUpQuestion(call) => {
+                self.receive_answer(node, call, quillmark_feed::Answer::Again(0))
+            }
             Step::BeginSync => self.begin_sync(node),
             Step::EndSync => self.end_sync(node),
             Step::Flush => self.flush_now_and_then(node),

@@ -22,7 +22,8 @@ impl Expiry {
             membership: Membership::bootstrap(Default::default()),
             summary: Default::default(),
         });
-        let entry = Command::Writes(batch.clone()).to_entry(1, Heading { agreed: None, time: 1 });
+        let entry = Command::Writes(batch.clone())
+            .to_entry(1, Heading { agreed: None, is_short: false, time: 1 });
         let stack = Stack { data: &self.data, group: 0, stored, drafts: &[], is_careful: false };
         let mut refusals = Vec::new();
         let drafted =

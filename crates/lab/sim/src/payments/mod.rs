@@ -23,6 +23,7 @@ const RESENDS: u8 = 6;
 impl Simulation {
     /// Begins one request, or a burst in which they meet.
     pub(crate) fn next_payments(&mut self, trade: &Trade) {
+        self.disturb_consumers();
         let node = self.any_node();
         if self.rng.percent(trade.leaps) && self.is_awake(node) {
             let (leap, budget) =
@@ -101,6 +102,10 @@ impl Simulation {
             Caller::Node(to, call) => {
                 return self.carry(node, to, Packet::Stepped(call, reply.into()));
             }
+            Caller::Stream(to, call) => {
+                return self.carry(node, to, Packet::Answer(call, Box::new(reply.into())));
+            }
+            Caller::Expiry(group) => return self.go_on_expiring(node, group, reply.into()),
             Caller::Client(number, resends) => (number, resends),
         };
         trace!(self, "node {node} answers request {number}: {reply:?}");

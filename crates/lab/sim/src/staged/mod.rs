@@ -7,6 +7,7 @@ mod damage;
 mod detours;
 mod empty_voters;
 mod entries;
+mod feed;
 mod fences;
 mod forgetting;
 mod ghosts;

@@ -21,7 +21,7 @@ fn account_in(group: GroupId) -> Bytes {
 }
 
 /// Five calm nodes, with an account in each group.
-fn market(seed: u64) -> Simulation {
+pub(super) fn market(seed: u64) -> Simulation {
     market_with(seed, &[])
 }
 
@@ -34,18 +34,18 @@ fn market_with(seed: u64, damages: &[Damage]) -> Simulation {
     simulation
 }
 
-fn on(group: GroupId, op: Op) -> Leg {
+pub(super) fn on(group: GroupId, op: Op) -> Leg {
     Leg::new(account_in(group), [op])
 }
 
-fn transfer(payer: GroupId, payee: GroupId, amount: i64, floor: Option<i64>) -> Leg {
+pub(super) fn transfer(payer: GroupId, payee: GroupId, amount: i64, floor: Option<i64>) -> Leg {
     let (debit, credit) = (Op::add("balance", -amount, floor), Op::add("balance", amount, None));
     whole(vec![on(payer, debit), on(payee, credit)], "")
 }
 
 impl Simulation {
     /// Sends a request once, to the node that should lead its group.
-    fn ask(&mut self, leg: Leg) -> usize {
+    pub(super) fn ask(&mut self, leg: Leg) -> usize {
         let node = self.nodes_of(group_of(&leg.account, GROUPS))[0];
         let number = self.begin_order(leg, 5 * SECOND);
         self.deliver_payment(number, 0, node);
@@ -53,7 +53,7 @@ impl Simulation {
     }
 
     #[track_caller]
-    fn outcome_within(&mut self, timeout: Micros, number: usize) -> Outcome {
+    pub(super) fn outcome_within(&mut self, timeout: Micros, number: usize) -> Outcome {
         let is_answered = self.run_until(timeout, |it| it.oracle.books.reply(number).is_some());
         assert!(is_answered, "request {number} is not answered in time");
         self.oracle.books.reply(number).unwrap().outcome.clone().unwrap()
@@ -68,13 +68,13 @@ impl Simulation {
         (0..duration / 500).map(pay).collect()
     }
 
-    fn withhold_steps(&mut self, matches: impl Fn(NodeId, &Step) -> bool + 'static) {
+    pub(super) fn withhold_steps(&mut self, matches: impl Fn(NodeId, &Step) -> bool + 'static) {
         self.network.filters.push(Box::new(move |from, _, packet| {
             matches!(packet, Packet::Step(.., step) if matches(from, &Step::of(step).unwrap()))
         }));
     }
 
-    fn demand_balanced_books(mut self) {
+    pub(super) fn demand_balanced_books(mut self) {
         self.recover_unaided();
         assert_eq!(self.check_books().get("payments: books balanced"), 1);
     }

@@ -24,6 +24,8 @@ pub(crate) enum Event {
         resends: u8,
         node: NodeId,
     },
+    /// The timer of the consumer with this number.
+    Consume(usize),
     NextCommand,
     FollowMove(u64),
     NextFault,
@@ -48,6 +50,7 @@ pub(crate) enum Step {
     Manage,
     Dial(CallId, Option<NodeId>),
     GiveUp(CallId),
+    GiveUpQuestion(CallId),
     BeginSync,
     EndSync,
     Flush,

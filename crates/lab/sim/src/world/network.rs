@@ -7,6 +7,7 @@ use crate::{
     scenario::MAX_NODES,
 };
 use bytes::Bytes;
+use quillmark_feed::{Answer, Question};
 use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
 use quillmark_proto::{Reply, Request};
 use quillmark_wiring::snapshots::Header;
@@ -23,6 +24,9 @@ pub(crate) enum Packet {
     /// A step of a transaction, and its reply.
     Step(CallId, GroupId, Box<Request>),
     Stepped(CallId, Box<Reply>),
+    /// What a stream of the feed asks, and its answer.
+    Question(CallId, Box<Question>),
+    Answer(CallId, Box<Answer>),
     /// The connection has closed.
     Reset,
 }

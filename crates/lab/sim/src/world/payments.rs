@@ -23,6 +23,10 @@ pub(crate) enum Caller {
     /// With the number of its request, and how often it will yet send that again.
     Client(usize, u8),
     Node(NodeId, CallId),
+    /// A stream of the feed, on that node.
+    Stream(NodeId, CallId),
+    /// The expiry of this group.
+    Expiry(GroupId),
 }
 
 /// A step that a manager awaits the reply to.

@@ -36,6 +36,7 @@ const QUESTIONS: &[&str] = &[
     "Accounts/List",
     "Archive/ReadGroups",
     "Changes/Now",
+    "Changes/Follow",
 ];
 /// So much is read of a command whose caller may not give it, for the sake of the audit log.
 const REFUSED_COMMAND_BYTES: usize = 1 << 10;

@@ -7,8 +7,10 @@ use quillmark_placement::{Change, Command, CommandId, MAX_NAME_BYTES, Refused, h
 use quillmark_proto::{
     ChangeReply, ChangeRequest, DiskName, LeaderZones, Reservation, change_request::Change as Asked,
 };
+use std::time::Duration;
 use tonic::Status;
 
+const MAP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LEADER_ZONES: usize = 64;
 
 pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<ChangeReply, Status> {
@@ -29,6 +31,13 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
             }
             once(Change::PreferLeaders(zones))
         }
+        Asked::KeepHistorySeconds(0) => {
+            return Err(Status::invalid_argument("history must be kept for at least a second"));
+        }
+        Asked::KeepHistorySeconds(seconds) => {
+            once(Change::KeepHistory(Duration::from_secs(seconds)))
+        }
+        Asked::NoteRecovery(_) => once(Change::NoteRecovery),
         Asked::Upgrade(version) => match version.try_into() {
             Ok(version) => once(Change::Upgrade(version)),
             Err(_) => return Err(Status::invalid_argument("there is no such version")),
@@ -51,6 +60,19 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
             Command::Destroy(vec![disk])
         }
     };
+    commit(node, command).await
+}
+
+/// `Changes.Expire`, for a time that has passed.
+pub(crate) async fn expire(node: &Node, through: u64) -> Result<(), Status> {
+    let ChangeReply { map_version } = commit(node, Change::ExpireHistory(through).into()).await?;
+    // So that its caller is not then told otherwise by this node.
+    let has_it = || node.view.load().as_ref().is_some_and(|it| it.map().version() >= map_version);
+    crate::copies::comes_true(MAP_TIMEOUT, has_it).await;
+    Ok(())
+}
+
+async fn commit(node: &Node, command: Command) -> Result<ChangeReply, Status> {
     let recorded = node.control.command(command).await?;
     let committed = recorded.map_err(|refused| match refused {
         _ if refused.is_retryable() => Status::unavailable(refused.to_string()),

@@ -13,16 +13,22 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
     let is_bad = |group| node.state.applied(group).is_some_and(|it| Head::of(&it).is_none());
     let has_read_heads =
         node.loaded.load(SeqCst) && !node.state.troubled_groups().into_iter().any(is_bad);
-    let (disk, Horizon { time, map_version }) = transactions::horizon(node, request.heard)?;
+    let (disk, Horizon { time, map_version, kept_after }) =
+        transactions::horizon(node, request.heard)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
-    has_read_heads.then_some(NodeHorizon { disk, time, map_version })
+    has_read_heads.then_some(NodeHorizon { disk, time, map_version, kept_after })
 }
 
 pub(crate) fn conclude(node: &Node, answers: &[NodeHorizon]) -> Result<NowReply, Status> {
-    let answers = answers.iter().filter_map(|&NodeHorizon { disk, time, map_version }| {
-        Some((Disk { node: disk?.node, id: DiskId(disk?.id) }, Horizon { time, map_version }))
-    });
+    let kept_after = answers.iter().map(|it| it.kept_after).max().unwrap_or(0);
+    let answers =
+        answers.iter().filter_map(|&NodeHorizon { disk, time, map_version, kept_after }| {
+            Some((
+                Disk { node: disk?.node, id: DiskId(disk?.id) },
+                Horizon { time, map_version, kept_after },
+            ))
+        });
     let time = transactions::now(node, &answers.collect());
     let time = time.map_err(|refusal| Status::unavailable(refusal.message))?;
-    Ok(NowReply { time, kept_after: time })
+    Ok(NowReply { time, kept_after })
 }

@@ -151,6 +151,7 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
         nodes: node_views(node, &view),
         groups_moving: groups_moving(map),
         rebalancer_paused: map.is_paused(),
+        keep_history_seconds: map.retention().keep_for().as_secs(),
         leader_zones: map.leader_zones().iter().cloned().collect(),
         groups_unranked: map.groups_unranked(),
         metadata: map.metadata().wanted.iter().map(|replica| replica.node()).collect(),

@@ -104,7 +104,7 @@ async fn in_background<T: Send + 'static>(
 }
 
 /// Whether `condition` holds within `patience`.
-async fn comes_true(patience: Duration, mut condition: impl FnMut() -> bool) -> bool {
+pub(crate) async fn comes_true(patience: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let until = Instant::now() + patience;
     while !condition() {
         if Instant::now() >= until {

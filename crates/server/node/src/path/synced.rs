@@ -63,7 +63,7 @@ impl Durable {
 fn group_of(job: &AfterSync) -> Option<GroupId> {
     match job {
         AfterSync::Replica { group, .. } => Some(*group),
-        AfterSync::Coordinator(_) => None,
+        AfterSync::Coordinator(_) | AfterSync::Ceiling(_) => None,
     }
 }
 

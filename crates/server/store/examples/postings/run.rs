@@ -122,8 +122,11 @@ fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Entry {
         request_id: noise(random, 16),
         restore_epoch: 0,
     };
-    let heading =
-        Heading { agreed: None, time: if arguments.no_history { 0 } else { unix_micros * 1000 } };
+    let heading = Heading {
+        agreed: None,
+        is_short: false,
+        time: if arguments.no_history { 0 } else { unix_micros * 1000 },
+    };
     Command::Writes(Batch::new(unix_micros, vec![request])).to_entry(1, heading)
 }
 

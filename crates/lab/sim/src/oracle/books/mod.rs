@@ -4,6 +4,7 @@
 //! was told of. It shares no code with the ledger.
 
 mod accounts;
+mod feeds;
 mod order;
 mod replay;
 mod statements;
@@ -33,6 +34,9 @@ pub(crate) struct Books {
     times: Vec<u64>,
     /// The latest of any write that was answered.
     latest_write: u64,
+    pub(crate) feeds: Vec<feeds::Feed>,
+    /// How far any changes may have expired, and how far plain ones may.
+    expired: (u64, u64),
     /// Whether `cluster recover` has lost committed entries, after which the rules do not hold.
     pub(super) is_void: bool,
 }
@@ -102,6 +106,11 @@ impl Books {
 
     pub(crate) fn answered(&mut self, number: usize, reply: Reply) {
         self.instant += 1;
+        if let (Some(Reason::TooOld), Kind::Statement(asked)) =
+            (reply.refusal().map(|it| it.reason()), self.orders[number].kind())
+        {
+            self.check_expired(if asked.after == 0 { asked.through } else { asked.after });
+        }
         let order = &mut self.orders[number];
         if let Some(refusal) = reply.refusal() {
             assert!(reply.time == 0, "a refusal of request {number} has a time");
@@ -175,11 +184,12 @@ impl Oracle {
         let unfinished: Vec<_> = (0..groups).map(|group| self.has_unfinished(group)).collect();
         let logs = self.copies.references.range(..groups).flat_map(|(_, it)| &it.replies);
         let (orders, writes) = (&self.books.orders, self.books.writes(logs, &mut counts));
-        let replay = Replay::of(orders, &writes);
+        let replay = Replay::of(orders, &writes, self.expired);
         replay.check_reads(&mut counts);
         order::check(orders, &writes);
         let mut money = Some(0);
         for account in accounts {
+            self.books.feeds.iter().for_each(|feed| replay.check_feed(feed, account));
             let group = group_of(account, groups);
             if unfinished[group as usize] {
                 money = None;

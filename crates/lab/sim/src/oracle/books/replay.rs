@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 
 pub(super) struct Replay<'a> {
     pub(super) orders: &'a [Order],
+    /// As in the books.
+    pub(super) expired: (u64, u64),
     /// Each account's, in order.
     versions: BTreeMap<&'a Bytes, Vec<Version<'a>>>,
 }
@@ -26,10 +28,14 @@ pub(super) struct Version<'a> {
 }
 
 impl<'a> Replay<'a> {
-    pub(super) fn of(orders: &'a [Order], writes: &BTreeMap<usize, u64>) -> Replay<'a> {
+    pub(super) fn of(
+        orders: &'a [Order],
+        writes: &BTreeMap<usize, u64>,
+        expired: (u64, u64),
+    ) -> Replay<'a> {
         let mut writes: Vec<_> = writes.iter().map(|(&number, &time)| (time, number)).collect();
         writes.sort_by_key(|&(time, number)| (time, &orders[number].request.request_id));
-        let mut replay = Replay { orders, versions: BTreeMap::new() };
+        let mut replay = Replay { orders, expired, versions: BTreeMap::new() };
         for (time, number) in writes {
             let order = &orders[number];
             for leg in &order.legs {

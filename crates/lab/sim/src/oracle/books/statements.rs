@@ -28,8 +28,15 @@ impl Replay<'_> {
         );
         let first_payment = self.versions(account).iter().find(|it| it.order.is_transact());
         assert!(
-            asked.after != 0 || first_payment.is_none_or(|it| after < it.time),
+            asked.after != 0
+                || after <= self.expired.0
+                || first_payment.is_none_or(|it| after < it.time),
             "{account:?} has lost a change since its first payment"
+        );
+        let is_lost = |it: &Version<'_>| it.time == after && after <= self.expired.1;
+        assert!(
+            after == asked.after || self.versions(account).iter().any(is_lost),
+            "{account:?} answers only after {after}, when it has lost no change"
         );
         let within =
             self.versions(account).iter().filter(|it| after < it.time && it.time <= through);
@@ -72,7 +79,10 @@ impl Replay<'_> {
     }
 }
 
-fn change(account: &Bytes, &Version { time, order, ops, ref keys }: &Version<'_>) -> Change {
+pub(super) fn change(
+    account: &Bytes,
+    &Version { time, order, ops, ref keys }: &Version<'_>,
+) -> Change {
     let mut deltas = BTreeMap::new();
     for op in ops.iter().filter(|op| op.writes()) {
         let delta = if let Some(Kind::Add(add)) = &op.kind { Some(add.delta) } else { None };

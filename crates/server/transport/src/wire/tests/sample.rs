@@ -20,7 +20,7 @@ fn every_message() -> Vec<Envelope> {
         Body::ReadIndex { round: 11 },
         Body::ReadIndexAck { round: 12 },
         Body::RequestVote { pre_vote: true, leader_transfer: false, last: late, commit: early },
-        Body::Vote { pre_vote: false, granted: true, commit: early },
+        Body::Vote { pre_vote: false, granted: true, commit: early, time: 9 },
         Body::TimeoutNow,
         Body::Doubt,
         Body::NotLeading,

@@ -1,0 +1,210 @@
+//! What a node keeps for polls. It keeps nothing for any one stream, and nothing at all before the first poll.
+
+use crate::{Poll, Report};
+use quillmark_ledger::News;
+use quillmark_model::{GroupId, Moment};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Mutex, MutexGuard, OnceLock,
+        atomic::{
+            AtomicBool, AtomicU64, AtomicUsize,
+            Ordering::{Relaxed, SeqCst},
+        },
+        mpsc::{Receiver, Sender, channel},
+    },
+    time::Duration,
+};
+
+/// How far ahead of ledger time the ceiling is stored. It is raised once half of that is left.
+const CEILING_NANOS: u64 = 1_000_000_000;
+/// News is gathered for so long after a poll.
+const INTEREST: Duration = Duration::from_secs(30);
+const PAGE_GROUPS: usize = 8 << 10;
+/// A report takes no further news once it has this much. News that is larger is left to be read.
+const PAGE_BYTES: usize = 1 << 20;
+const OVERHEAD_BYTES: usize = 80;
+
+/// Workers and appliers tell it things without a lock.
+#[derive(Debug)]
+pub struct Bulletin {
+    /// A bit for each group whose stance may have changed since the last poll.
+    touched: OnceLock<Box<[AtomicU64]>>,
+    wants_news: AtomicBool,
+    inbox: Sender<(GroupId, News)>,
+    inbox_bytes: AtomicUsize,
+    /// No later boot on this disk begins below this ledger time.
+    ceiling: AtomicU64,
+    sorted: Mutex<Sorted>,
+}
+
+/// What only polls touch.
+#[derive(Debug)]
+struct Sorted {
+    inbox: Receiver<(GroupId, News)>,
+    polled_at: Moment,
+    /// The highest that has been given to the log.
+    ceiling: u64,
+    edition: u64,
+    /// The last in which each group was touched.
+    editions: Vec<u64>,
+    news: VecDeque<(GroupId, News)>,
+    news_bytes: usize,
+    /// How much came before that.
+    news_dropped: u64,
+}
+
+impl Default for Bulletin {
+    fn default() -> Bulletin {
+        let (sender, inbox) = channel();
+        let (polled_at, ceiling, edition, editions, news, news_bytes, news_dropped) =
+            Default::default();
+        let sorted = Mutex::new(Sorted {
+            inbox,
+            polled_at,
+            ceiling,
+            edition,
+            editions,
+            news,
+            news_bytes,
+            news_dropped,
+        });
+        let (touched, wants_news, inbox_bytes, ceiling) = Default::default();
+        Bulletin { touched, wants_news, inbox: sender, inbox_bytes, ceiling, sorted }
+    }
+}
+
+impl Bulletin {
+    /// Must be called within a group's turn: by a leader before it takes a time, and by any replica whose
+    /// term or role has changed. A poll then waits for that turn's end, and looks.
+    #[inline]
+    pub fn touch(&self, group: GroupId) {
+        let bit = 1 << (group % 64);
+        if let Some(word) = self.touched.get().and_then(|it| it.get((group / 64) as usize))
+            && word.load(SeqCst) & bit == 0
+        {
+            word.fetch_or(bit, SeqCst);
+        }
+    }
+
+    /// Whether leaders should gather news.
+    #[inline]
+    pub fn wants_news(&self) -> bool {
+        self.wants_news.load(Relaxed)
+    }
+
+    /// Takes the news of a draft that is agreed on, unless `max_bytes` wait for a poll already.
+    pub fn publish(&self, group: GroupId, news: News, max_bytes: usize) {
+        if news.changes.len() <= PAGE_BYTES && self.inbox_bytes.load(Relaxed) < max_bytes {
+            self.inbox_bytes.fetch_add(bytes_of(&news), Relaxed);
+            _ = self.inbox.send((group, news));
+        }
+    }
+
+    /// The latest that the node may close, whose ledger time is `time`. A new ceiling is passed to `store`.
+    pub fn close(&self, time: u64, store: impl FnOnce(u64)) -> u64 {
+        let mut sorted = self.sorted();
+        if sorted.ceiling < time.saturating_add(CEILING_NANOS / 2) {
+            sorted.ceiling = time.saturating_add(CEILING_NANOS);
+            store(sorted.ceiling);
+        }
+        time.min(self.ceiling.load(SeqCst))
+    }
+
+    /// That ceiling is durable.
+    pub fn note_stored(&self, ceiling: u64) {
+        self.ceiling.fetch_max(ceiling, SeqCst);
+    }
+
+    /// Takes in all that has happened to a cluster of so many `groups`.
+    pub fn gather(&self, groups: u64, now: Moment) {
+        let sorted = &mut *self.sorted();
+        let touched =
+            self.touched.get_or_init(|| (0..groups.div_ceil(64)).map(|_| 0.into()).collect());
+        (sorted.polled_at, sorted.edition) = (now, sorted.edition + 1);
+        sorted.editions.resize(64 * touched.len(), 0);
+        for (word, editions) in touched.iter().zip(sorted.editions.chunks_mut(64)) {
+            let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
+            while bits != 0 {
+                editions[bits.trailing_zeros() as usize] = sorted.edition;
+                bits &= bits - 1;
+            }
+        }
+        self.wants_news.store(true, Relaxed);
+    }
+
+    /// The groups whose stances are due in `report`. `is_held` says
+    /// whether the node should have a replica of one.
+    pub fn list(
+        &self,
+        poll: &Poll,
+        is_held: impl Fn(GroupId) -> bool,
+        report: &mut Report,
+    ) -> Vec<GroupId> {
+        let (sorted, end) = (self.sorted(), poll.groups.end);
+        let (from, edition) = match poll.boot == Some(report.boot) {
+            true => (poll.from, poll.edition),
+            false => (poll.groups.start, 0),
+        };
+        let groups = (from..end).zip(sorted.editions.get(from as usize..).unwrap_or_default());
+        let is_due = |&(group, &touched): &(GroupId, &u64)| {
+            if edition == 0 { is_held(group) } else { touched > edition }
+        };
+        let mut due = groups.filter(is_due).map(|(group, _)| group);
+        let page = due.by_ref().take(PAGE_GROUPS).collect();
+        (report.edition, report.rest) = (sorted.edition, due.next());
+        page
+    }
+
+    /// Must follow the stances, so that it has the news of all that they show. It keeps `max_bytes` of news.
+    pub fn add_news(&self, poll: &Poll, max_bytes: usize, report: &mut Report) {
+        let sorted = &mut *self.sorted();
+        self.keep_news(sorted, max_bytes);
+        let had = if poll.boot == Some(report.boot) { poll.news } else { 0 };
+        report.news_through = had.max(sorted.news_dropped);
+        let mut bytes = 0;
+        for (group, news) in
+            sorted.news.iter().skip((report.news_through - sorted.news_dropped) as usize)
+        {
+            report.has_more_news = bytes >= PAGE_BYTES;
+            if report.has_more_news {
+                break;
+            } else if poll.groups.contains(group) {
+                bytes += bytes_of(news);
+                report.news.push((*group, news.clone()));
+            }
+            report.news_through += 1;
+        }
+    }
+
+    /// Stops gathering news, and frees it, if nobody has polled for a while. Call it now and then.
+    pub fn rest(&self, now: Moment) {
+        let sorted = &mut *self.sorted();
+        if now - sorted.polled_at > INTEREST {
+            self.wants_news.store(false, Relaxed);
+            self.keep_news(sorted, 0);
+            sorted.news.shrink_to_fit();
+        }
+    }
+
+    fn keep_news(&self, sorted: &mut Sorted, max_bytes: usize) {
+        for (group, news) in sorted.inbox.try_iter() {
+            self.inbox_bytes.fetch_sub(bytes_of(&news), Relaxed);
+            sorted.news_bytes += bytes_of(&news);
+            sorted.news.push_back((group, news));
+        }
+        while let Some((_, news)) = sorted.news.pop_front_if(|_| sorted.news_bytes > max_bytes) {
+            sorted.news_bytes -= bytes_of(&news);
+            sorted.news_dropped += 1;
+        }
+    }
+
+    fn sorted(&self) -> MutexGuard<'_, Sorted> {
+        self.sorted.lock().expect("a panic ends the process")
+    }
+}
+
+/// Roughly the memory that it takes.
+pub(crate) fn bytes_of(news: &News) -> usize {
+    news.changes.len() + OVERHEAD_BYTES
+}

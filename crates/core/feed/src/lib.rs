@@ -1,0 +1,31 @@
+//! The change feed, free of I/O.
+//!
+//! The node that a consumer calls runs a [`Stream`]. Five times a second that [polls](Poll) each node which holds
+//! any of its groups. The node's [`Bulletin`] answers with three things:
+//!
+//! 1. A *closing*: a ledger time that it has passed for good.
+//! 2. The [`Stance`] of each group that has had a turn since the last poll. So an idle group costs nothing.
+//! 3. The news of the groups that it leads, from memory.
+//!
+//! Suppose that a leader has applied its whole log, that another voter is still in its term, and that both their
+//! nodes have closed a time. The two are a majority, so any later leader has a vote from one of them. Votes carry
+//! ledger time, and so do changes of membership. So no write will ever get that time or an earlier one.
+//!
+//! Changes that the news lacks are read from the group's history, by ordinary reads. A group that no closing covers
+//! is given an entry, which makes a time final as a `Statement` does. No clock bears on safety.
+
+mod bulletin;
+mod coverage;
+mod cursor;
+mod message;
+mod outlet;
+mod readings;
+mod sources;
+mod stream;
+mod strides;
+
+pub use bulletin::Bulletin;
+pub use cursor::{Cursor, Refused};
+pub use message::{Answer, Lead, Poll, Question, Report, Seat, Stance};
+pub use outlet::Batch;
+pub use stream::{Call, Stream, Surroundings, Token};

@@ -1,0 +1,139 @@
+//! What a stream asks of nodes, and what they answer.
+
+use bytes::Bytes;
+use quillmark_ledger::{Errand, News};
+use quillmark_model::{BootId, GroupId, NodeId, ReplicaId};
+use quillmark_proto::{Reply, refusal::Reason, reply::Outcome};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// It may be lost, repeated or late.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Question {
+    Poll(Poll),
+    /// For the group's leader, whose ledger time first rises to `heard`.
+    Errand {
+        group: GroupId,
+        errand: Errand,
+        heard: u64,
+    },
+}
+
+/// What comes of one.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// To a poll.
+    Report(Report),
+    /// The encoded result of an errand.
+    Done(Bytes),
+    /// Some of the changes that were asked for have expired.
+    TooOld,
+    /// It is to be asked again, and of this node unless that is 0.
+    Again(NodeId),
+}
+
+/// Asks a node what has happened to some groups.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    /// Those whose news is wanted.
+    pub groups: Range<GroupId>,
+    /// The first whose stance is.
+    pub from: GroupId,
+    /// The asker's ledger time.
+    pub heard: u64,
+    /// The process that the next two refer to. Any other tells all that it has.
+    pub boot: Option<BootId>,
+    /// The asker has the stances of this edition, or of none if it is 0.
+    pub edition: u64,
+    /// It has had the news up to this number.
+    pub news: u64,
+}
+
+/// One page of a node's answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The node's.
+    pub boot: BootId,
+    /// It had passed this time, and stored that, before it looked at anything below.
+    pub closing: u64,
+    /// The processes that it deals with as their nodes' latest.
+    pub peers: Vec<(NodeId, BootId)>,
+    /// Of the stances.
+    pub edition: u64,
+    /// Those that may have changed, ascending.
+    pub stances: Vec<(GroupId, Stance)>,
+    /// Where those go on, unless that was all.
+    pub rest: Option<GroupId>,
+    /// The oldest first. Any may be missing.
+    pub news: Vec<(GroupId, News)>,
+    /// The number up to which that goes.
+    pub news_through: u64,
+    /// Whether there is more at once.
+    pub has_more_news: bool,
+}
+
+/// What a node's replica is to its group. The default stands for none.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Stance {
+    #[default]
+    Absent,
+    Following(Seat),
+    Leading(Lead),
+}
+
+/// Stands for one replica in one term.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub(crate) node: NodeId,
+    #[serde(with = "postcard::fixint::le")]
+    token: u32,
+}
+
+/// What a leader knows, though it may have been deposed.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    /// Its own.
+    pub term: u64,
+    /// The other two of three voters, if it has stored its whole log and no transaction is under way.
+    pub followers: Option<[Seat; 2]>,
+    /// The rest is from its stored head.
+    pub final_through: u64,
+    /// The time of the last change.
+    pub last_change: u64,
+    /// That of the last which has expired.
+    pub kept_after: u64,
+    /// The next is later than this.
+    pub bare_through: u64,
+}
+
+impl Seat {
+    /// Two terms of a replica have the same only if they are billions apart.
+    pub fn of(replica: ReplicaId, term: u64) -> Seat {
+        let token = xxh3_64(&replica.0.to_le_bytes()).wrapping_add(term) as u32;
+        Seat { node: replica.node(), token }
+    }
+}
+
+impl Answer {
+    /// The result of an errand, if it is done.
+    pub fn result<T: DeserializeOwned>(&self) -> Option<T> {
+        let Answer::Done(bytes) = self else { return None };
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+impl From<Reply> for Answer {
+    fn from(reply: Reply) -> Answer {
+        match reply.outcome {
+            Some(Outcome::Done(mut done)) => {
+                done.results.pop().and_then(|it| it.value).map_or(Answer::Again(0), Answer::Done)
+            }
+            Some(Outcome::Refusal(it)) if it.reason() == Reason::TooOld => Answer::TooOld,
+            Some(Outcome::Refusal(it)) => Answer::Again(it.leader),
+            _ => Answer::Again(0),
+        }
+    }
+}

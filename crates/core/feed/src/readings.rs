@@ -1,0 +1,102 @@
+//! The groups whose history a stream is reading, each from whichever node leads it.
+
+use crate::Answer;
+use quillmark_ledger::{Errand, Excerpt, Place, Stretch};
+use quillmark_model::{GroupId, Moment, NodeId};
+use std::{collections::BTreeMap, time::Duration};
+
+const AT_ONCE: usize = 16;
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+/// After so many failures in a row it makes way for others, and is begun again later.
+const TRIES: u32 = 7;
+
+#[derive(Default)]
+pub(crate) struct Readings(BTreeMap<GroupId, Reading>);
+
+struct Reading {
+    /// Whether the group must first commit an entry.
+    needs_entry: bool,
+    stretch: Stretch,
+    /// By the pages so far.
+    quiet_through: u64,
+    /// Whom to ask, or 0 for any replica.
+    node: NodeId,
+    failures: u32,
+    /// `None` while a call is in flight.
+    due: Option<Moment>,
+}
+
+impl Readings {
+    pub(crate) fn has_room(&self) -> bool {
+        self.0.len() < AT_ONCE
+    }
+
+    /// Begins to read the changes in `(after, through]`, unless the group is being read already.
+    pub(crate) fn begin(
+        &mut self,
+        (group, node): (GroupId, NodeId),
+        (after, through): (u64, u64),
+        needs_entry: bool,
+    ) {
+        let (stretch, due) = (Stretch { after, through, from: Place::default() }, Some(Moment(0)));
+        self.0.entry(group).or_insert(Reading {
+            needs_entry,
+            stretch,
+            quiet_through: u64::MAX,
+            node,
+            failures: 0,
+            due,
+        });
+    }
+
+    pub(crate) fn next_due(&self) -> Option<Moment> {
+        self.0.values().filter_map(|reading| reading.due).min()
+    }
+
+    /// With the node to ask, if that is known.
+    pub(crate) fn next_errand(&mut self, now: Moment) -> Option<(GroupId, NodeId, Errand)> {
+        let (&group, reading) =
+            self.0.iter_mut().find(|it| it.1.due.is_some_and(|at| at <= now))?;
+        reading.due = None;
+        let errand =
+            if reading.needs_entry { Errand::Pass } else { Errand::Read(reading.stretch.clone()) };
+        Some((group, reading.node, errand))
+    }
+
+    /// Returns the page in an answer, if any. Its `quiet_through` then covers the earlier pages too.
+    pub(crate) fn hear(
+        &mut self,
+        (group, node): (GroupId, NodeId),
+        answer: &Answer,
+        now: Moment,
+    ) -> Option<Excerpt> {
+        let reading = self.0.get_mut(&group)?;
+        if reading.needs_entry && matches!(answer, Answer::Done(_)) {
+            (reading.needs_entry, reading.node, reading.due) = (false, node, Some(now));
+            return None;
+        }
+        let Some(mut excerpt) = answer.result::<Excerpt>() else {
+            reading.node = if let &Answer::Again(hint) = answer { hint } else { 0 };
+            reading.due = Some(now + FIRST_PAUSE * (1 << reading.failures));
+            reading.failures += 1;
+            if reading.failures == TRIES {
+                self.end(group);
+            }
+            return None;
+        };
+        excerpt.quiet_through = excerpt.quiet_through.min(reading.quiet_through);
+        if let Some(from) = excerpt.rest.clone() {
+            reading.stretch = Stretch { through: excerpt.through, from, ..reading.stretch };
+            (reading.quiet_through, reading.failures) = (excerpt.quiet_through, 0);
+            (reading.node, reading.due) = (node, Some(now));
+        } else {
+            self.end(group);
+        }
+        Some(excerpt)
+    }
+
+    /// It must have no call in flight.
+    pub(crate) fn end(&mut self, group: GroupId) {
+        self.0.remove(&group);
+    }
+}

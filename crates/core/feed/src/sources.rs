@@ -1,0 +1,148 @@
+//! The nodes that a stream polls, and how far each has closed.
+
+use crate::{Poll, Report};
+use quillmark_model::{BootId, GroupId, Moment, NodeId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+const INTERVAL: Duration = Duration::from_millis(200);
+/// A node's first closing waits for a sync, so the second poll comes sooner.
+const FIRST_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY: Duration = Duration::from_millis(500);
+/// Bounds the memory of the reports that are on their way.
+const IN_FLIGHT: usize = 32;
+/// A node whose news is always ahead is waited for through no more polls than this.
+const MAX_HASTY_POLLS: u32 = 64;
+
+#[derive(Default)]
+pub(crate) struct Sources {
+    nodes: BTreeMap<NodeId, Source>,
+    /// Those that have no poll in flight.
+    due: BTreeSet<(Moment, NodeId)>,
+    in_flight: usize,
+}
+
+#[derive(Default)]
+struct Source {
+    boot: Option<BootId>,
+    /// Its stances, as the stream has them, are no older than this.
+    whole: Closing,
+    /// That of the first page of a report that goes on, and where it does.
+    begun: Option<(Closing, GroupId)>,
+    news: u64,
+    /// How many reports in a row have had more news.
+    hasty_polls: u32,
+    has_failed: bool,
+    is_wanted: bool,
+}
+
+#[derive(Default)]
+struct Closing {
+    time: u64,
+    edition: u64,
+    peers: Vec<(NodeId, BootId)>,
+}
+
+impl Sources {
+    /// From now on these are polled. Others still are until one of their polls fails.
+    pub(crate) fn want(&mut self, nodes: &BTreeSet<NodeId>, now: Moment) {
+        self.due
+            .extend(nodes.iter().filter(|it| !self.nodes.contains_key(it)).map(|&it| (now, it)));
+        self.nodes.values_mut().for_each(|source| source.is_wanted = false);
+        nodes.iter().for_each(|&node| self.nodes.entry(node).or_default().is_wanted = true);
+    }
+
+    /// The time that two nodes have both closed, while each took the other's process for its latest.
+    ///
+    /// If either later loses its ceiling with its disk, it hears that time again in the other's vote floor.
+    pub(crate) fn closed_by(&self, one: NodeId, other: NodeId) -> u64 {
+        let closed = |node, peer| {
+            let (whole, boot) = (&self.nodes.get(&node)?.whole, self.nodes.get(&peer)?.boot?);
+            whole.peers.binary_search(&(peer, boot)).ok().map(|_| whole.time)
+        };
+        closed(one, other).min(closed(other, one)).unwrap_or(0)
+    }
+
+    /// Whether every node has told of all its groups, or has failed to.
+    pub(crate) fn are_heard(&self) -> bool {
+        self.nodes.values().all(|it| it.has_failed || it.whole.edition > 0)
+    }
+
+    /// Whether the news that `node` has is known to go further.
+    pub(crate) fn has_more_news(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.hasty_polls % MAX_HASTY_POLLS > 0)
+    }
+
+    pub(crate) fn answers(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| !it.has_failed)
+    }
+
+    pub(crate) fn next_due(&self) -> Option<Moment> {
+        self.due.first().filter(|_| self.in_flight < IN_FLIGHT).map(|it| it.0)
+    }
+
+    pub(crate) fn next_poll(
+        &mut self,
+        groups: Range<GroupId>,
+        heard: u64,
+        now: Moment,
+    ) -> Option<(NodeId, Poll)> {
+        self.next_due().filter(|&at| at <= now)?;
+        let (_, node) = self.due.pop_first()?;
+        let &Source { boot, ref whole, ref begun, news, .. } = &self.nodes[&node];
+        let from = begun.as_ref().map_or(groups.start, |it| it.1);
+        self.in_flight += 1;
+        Some((node, Poll { groups, from, heard, boot, edition: whole.edition, news }))
+    }
+
+    /// Ends a poll that has failed. Returns whether the node has been given up.
+    pub(crate) fn note_failure(&mut self, node: NodeId, now: Moment) -> bool {
+        self.in_flight -= 1;
+        let source = self.source(node);
+        (source.has_failed, source.hasty_polls) = (true, 0);
+        if !source.is_wanted {
+            return self.nodes.remove(&node).is_some();
+        }
+        self.due.insert((now + RETRY, node));
+        false
+    }
+
+    /// Returns whether the node has restarted, which voids all that it has told.
+    pub(crate) fn note_boot(&mut self, node: NodeId, boot: BootId) -> bool {
+        let source = self.source(node);
+        let has_restarted = source.boot.replace(boot).is_some_and(|it| it != boot);
+        if has_restarted {
+            (source.whole, source.begun) = Default::default();
+        }
+        has_restarted
+    }
+
+    /// Ends a poll, once its stances have been taken in.
+    pub(crate) fn note_report(&mut self, node: NodeId, report: Report, now: Moment) {
+        let Report { closing: time, edition, mut peers, rest, news_through, has_more_news, .. } =
+            report;
+        peers.sort_unstable();
+        let source = self.source(node);
+        let pause = match source.whole.edition {
+            _ if rest.is_some() || has_more_news => Duration::ZERO,
+            0 => FIRST_INTERVAL,
+            _ => INTERVAL,
+        };
+        let closing = source.begun.take().map_or(Closing { time, edition, peers }, |it| it.0);
+        match rest {
+            Some(rest) => source.begun = Some((closing, rest)),
+            None => source.whole = closing,
+        }
+        source.hasty_polls = if has_more_news { source.hasty_polls + 1 } else { 0 };
+        (source.news, source.has_failed) = (news_through, false);
+        self.in_flight -= 1;
+        self.due.insert((now + pause, node));
+    }
+
+    fn source(&mut self, node: NodeId) -> &mut Source {
+        self.nodes.get_mut(&node).expect("a node is kept while it is being polled")
+    }
+}

@@ -1,0 +1,322 @@
+//! One call of `Follow`.
+
+use crate::{
+    Answer, Batch, Question, Refused, Report, bulletin::bytes_of, coverage::Coverage,
+    outlet::Outlet, readings::Readings, sources::Sources, strides::Strides,
+};
+use quillmark_ledger::{Excerpt, News};
+use quillmark_model::{GroupId, MapVersion, Moment, NodeId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
+
+/// A group that has not got past a time so long after is given an entry.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Between two of those, so that a dead node's idle groups are not all woken at once.
+const ENTRY_PAUSE: Duration = Duration::from_millis(2);
+/// What the batches that wait for a consumer may take.
+const BUFFER_BYTES: usize = 2 << 20;
+
+/// It takes the answers to its [calls](Stream::calls), and gives batches.
+pub struct Stream {
+    through: u64,
+    sources: Sources,
+    coverage: Coverage,
+    outlet: Outlet,
+    strides: Strides,
+    readings: Readings,
+    /// Groups that may have to be read.
+    behind: BTreeSet<GroupId>,
+    /// Those that may not, by the node whose further news will tell.
+    undecided: BTreeMap<NodeId, BTreeSet<GroupId>>,
+    /// Groups that no closing has taken past `overdue`.
+    stalled: Vec<GroupId>,
+    overdue: u64,
+    next_entry: Moment,
+    /// When those are next looked for, and the ledger time that will then be overdue.
+    review: Option<(Moment, u64)>,
+    map_version: MapVersion,
+    /// By group, and the time that it follows.
+    early: BTreeMap<(GroupId, u64), News>,
+    early_bytes: usize,
+    guesses: usize,
+}
+
+/// What a stream may know of its node.
+#[allow(missing_docs)]
+pub struct Surroundings<'a> {
+    pub now: Moment,
+    pub ledger_time: u64,
+    pub map_version: MapVersion,
+    /// The nodes on which that map places any of some groups.
+    pub holders: &'a dyn Fn(Range<GroupId>) -> BTreeSet<NodeId>,
+}
+
+/// A question for a node. It must get exactly one answer, which is [`Answer::Again`] if none comes in time.
+#[allow(missing_docs)]
+pub struct Call {
+    pub token: Token,
+    pub question: Question,
+}
+
+/// Goes back with the answer.
+#[derive(Debug, Clone, Copy)]
+pub struct Token {
+    /// Who is asked.
+    pub node: NodeId,
+    group: Option<GroupId>,
+}
+
+impl Stream {
+    /// Roughly the most memory that one takes for these `groups`.
+    pub fn memory_for(groups: &Range<GroupId>) -> usize {
+        groups.clone().count() * Coverage::GROUP_BYTES + max_early_bytes(groups) + BUFFER_BYTES
+    }
+
+    /// For the changes in `(after, through]` of the accounts with these `hashes`, which lie in `groups`.
+    pub fn new(
+        groups: Range<GroupId>,
+        hashes: RangeInclusive<u64>,
+        (after, through): (u64, u64),
+    ) -> Stream {
+        Stream {
+            through,
+            sources: Sources::default(),
+            coverage: Coverage::new(groups, after),
+            outlet: Outlet::new(hashes, after),
+            strides: Strides::default(),
+            readings: Readings::default(),
+            behind: BTreeSet::new(),
+            undecided: BTreeMap::new(),
+            stalled: Vec::new(),
+            overdue: 0,
+            next_entry: Moment(0),
+            review: None,
+            map_version: 0,
+            early: BTreeMap::new(),
+            early_bytes: 0,
+            guesses: 0,
+        }
+    }
+
+    /// The next batch that has a change or a later watermark.
+    pub fn next_batch(&mut self) -> Option<Batch> {
+        self.outlet.take()
+    }
+
+    /// The calls to make now, and when to ask again if no answer comes and no batch is taken.
+    /// A consumer that takes nothing causes none.
+    pub fn calls(&mut self, outside: &Surroundings<'_>) -> (Vec<Call>, Option<Moment>) {
+        let (&Surroundings { now, ledger_time: heard, .. }, mut calls) = (outside, Vec::new());
+        if self.outlet.is_full() || self.coverage.watermark() >= self.through {
+            self.review = None;
+            return (calls, None);
+        }
+        if self.review.is_none_or(|(at, _)| at <= now) {
+            self.review(outside);
+        }
+        while let Some((node, poll)) =
+            self.sources.next_poll(self.coverage.groups.clone(), heard, now)
+        {
+            calls.push(Call { token: Token { node, group: None }, question: Question::Poll(poll) });
+        }
+        self.begin_readings(now);
+        while let Some((group, hint, errand)) = self.readings.next_errand(now) {
+            let node = if hint == 0 { self.guess(group, outside) } else { hint };
+            let question = Question::Errand { group, errand, heard };
+            calls.push(Call { token: Token { node, group: Some(group) }, question });
+        }
+        let entry =
+            Some(self.next_entry).filter(|_| !self.stalled.is_empty() && self.readings.has_room());
+        let timers =
+            [self.sources.next_due(), self.readings.next_due(), self.review.map(|it| it.0), entry];
+        (calls, timers.into_iter().flatten().min())
+    }
+
+    /// Takes the answer to a call.
+    pub fn hear(
+        &mut self,
+        Token { node, group }: Token,
+        answer: Answer,
+        now: Moment,
+    ) -> Result<(), Refused> {
+        match (group, answer) {
+            (None, Answer::Report(report)) => self.take_report(node, report, now),
+            (None, _) if self.sources.note_failure(node, now) => {
+                self.coverage.forget(node, &self.sources)
+            }
+            (None, _) => {}
+            (Some(group), Answer::TooOld) => {
+                return Err(Refused::Expired(self.coverage.sent(group)));
+            }
+            (Some(group), answer) => {
+                let excerpt = self.readings.hear((group, node), &answer, now);
+                excerpt.into_iter().for_each(|excerpt| self.take_excerpt(group, excerpt));
+            }
+        }
+        if self.coverage.advance(self.through, &self.sources) {
+            self.outlet.raise(self.coverage.watermark());
+        }
+        if self.strides.go_on_from(self.coverage.watermark()) {
+            Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));
+        }
+        Ok(())
+    }
+
+    fn take_report(&mut self, node: NodeId, mut report: Report, now: Moment) {
+        if self.sources.note_boot(node, report.boot) {
+            self.coverage.forget(node, &self.sources);
+        }
+        for (group, news) in mem::take(&mut report.news) {
+            self.take_news(group, news);
+        }
+        let stances = mem::take(&mut report.stances);
+        for &(group, stance) in &stances {
+            self.coverage.note_stance(node, group, stance, &self.sources);
+        }
+        self.sources.note_report(node, report, now);
+        let earlier = (!self.sources.has_more_news(node)).then(|| self.undecided.remove(&node));
+        let groups =
+            stances.into_iter().map(|it| it.0).chain(earlier.flatten().into_iter().flatten());
+        groups.for_each(|group| self.consider(group));
+    }
+
+    fn take_news(&mut self, group: GroupId, news: News) {
+        if news.after <= self.coverage.sent(group) {
+            self.send(group, news);
+            return self.take_early_news(group);
+        }
+        if self.early_bytes > max_early_bytes(&self.coverage.groups) {
+            (self.early, self.early_bytes) = Default::default();
+        }
+        self.early_bytes += bytes_of(&news);
+        self.early_bytes -=
+            self.early.insert((group, news.after), news).as_ref().map_or(0, bytes_of);
+    }
+
+    fn take_early_news(&mut self, group: GroupId) {
+        while let Some((_, news)) = {
+            self.early
+                .extract_if((group, 0)..=(group, self.coverage.sent(group)), |_, _| true)
+                .next()
+        } {
+            self.early_bytes -= bytes_of(&news);
+            self.send(group, news);
+        }
+    }
+
+    /// It must follow on what has been sent.
+    fn send(&mut self, group: GroupId, News { through, changes, .. }: News) {
+        let sent = self.coverage.sent(group);
+        if through > sent && self.outlet.add(changes, (sent, self.through)).is_some() {
+            self.coverage.edit(group, |progress| progress.sent = through);
+        }
+    }
+
+    fn take_excerpt(&mut self, group: GroupId, excerpt: Excerpt) {
+        let (Excerpt { changes, through, quiet_through, last_change, rest }, sent) =
+            (excerpt, self.coverage.sent(group));
+        let Some(count) = self.outlet.add(changes, (sent, self.through)) else {
+            return self.readings.end(group);
+        };
+        self.strides.changes_read += count;
+        if rest.is_none() {
+            self.coverage.edit(group, |progress| {
+                progress.sent = progress.sent.max(quiet_through);
+                progress.last_change = progress.last_change.max(last_change);
+            });
+            self.take_early_news(group);
+        } else if through <= sent {
+            // The news has overtaken it.
+            self.readings.end(group);
+        }
+        // A group that has lost changes to a recovery would be read without a pause.
+        if self.coverage.sent(group) > sent || last_change > sent {
+            self.consider(group);
+        }
+    }
+
+    /// Has a group read, if the present stride needs that.
+    fn consider(&mut self, group: GroupId) {
+        let leader = self.coverage.of(group).leader;
+        match self.needs_reading(group) {
+            true if self.sources.has_more_news(leader) => {
+                _ = self.undecided.entry(leader).or_default().insert(group)
+            }
+            true => _ = self.behind.insert(group),
+            false => {}
+        }
+    }
+
+    fn needs_reading(&self, group: GroupId) -> bool {
+        self.coverage.is_behind(group) && self.coverage.sent(group) < self.goal()
+    }
+
+    fn is_stalled(&self, group: GroupId) -> bool {
+        !self.coverage.is_behind(group) && self.coverage.bound(group, &self.sources) < self.overdue
+    }
+
+    fn goal(&self) -> u64 {
+        self.strides.goal.min(self.through)
+    }
+
+    /// Follows the map, and looks for the groups that hold the watermark up with nothing being done about it.
+    fn review(&mut self, outside: &Surroundings<'_>) {
+        if mem::replace(&mut self.map_version, outside.map_version) != outside.map_version {
+            self.sources.want(&(outside.holders)(self.coverage.groups.clone()), outside.now);
+        }
+        let next = if self.sources.are_heard() { outside.ledger_time.min(self.through) } else { 0 };
+        let Some((_, overdue)) = self.review.replace((outside.now + PATIENCE, next)) else {
+            return;
+        };
+        self.coverage.regroup(overdue, &self.sources);
+        if self.coverage.watermark() < overdue {
+            Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));
+            if self.stalled.is_empty() {
+                self.overdue = overdue;
+                self.stalled =
+                    self.coverage.groups.clone().filter(|&it| self.is_stalled(it)).collect();
+            }
+        }
+    }
+
+    fn begin_readings(&mut self, now: Moment) {
+        while self.readings.has_room() {
+            let stalled = self.stalled.pop_if(|_| self.behind.is_empty() && self.next_entry <= now);
+            let Some(group) = stalled.or_else(|| self.behind.pop_first()) else { return };
+            let through = match stalled {
+                Some(_) if self.is_stalled(group) => {
+                    self.next_entry = now + ENTRY_PAUSE;
+                    // It only finds out how far the group has got.
+                    self.coverage.sent(group)
+                }
+                None if self.needs_reading(group) => {
+                    self.strides.groups_read += 1;
+                    self.goal()
+                }
+                _ => continue,
+            };
+            let leader =
+                Some(self.coverage.of(group).leader).filter(|&it| self.sources.answers(it));
+            let times = (self.coverage.sent(group), through);
+            self.readings.begin((group, leader.unwrap_or(0)), times, stalled.is_some());
+        }
+    }
+
+    fn guess(&mut self, group: GroupId, outside: &Surroundings<'_>) -> NodeId {
+        let mut holders = Vec::from_iter((outside.holders)(group..group + 1));
+        if holders.iter().any(|&it| self.sources.answers(it)) {
+            holders.retain(|&it| self.sources.answers(it));
+        }
+        self.guesses += 1;
+        holders[self.guesses % holders.len()]
+    }
+}
+
+/// Of the news that waits for earlier changes to be read.
+fn max_early_bytes(groups: &Range<GroupId>) -> usize {
+    (groups.clone().count() << 10).clamp(1 << 20, 16 << 20)
+}

@@ -1,0 +1,169 @@
+//! A node's two parts in the feed: it runs streams, and it answers them. Also which of its history is due to expire.
+
+use crate::{AfterSync, Io, Job, Waiter, Write, clients::submit_to_replicas};
+use quillmark_coordinator::{View, ceiling_value};
+use quillmark_feed::{
+    Call, Cursor, Lead, Poll, Refused, Report, Seat, Stance, Stream, Surroundings,
+};
+use quillmark_ledger::{Errand, Head, Thresholds};
+use quillmark_model::{Applied, GroupId, LogSummary, Moment, Position, ReplicaId, Urgency, World};
+use quillmark_proto::{FollowRequest, group_of_hash};
+use quillmark_replica::{Replica, Role};
+use std::{ops::Range, time::Duration};
+
+/// How long a group has for an errand.
+pub const ERRAND_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A replica, as seen between its turns.
+pub struct Glimpse {
+    id: ReplicaId,
+    term: u64,
+    /// Only a leader's is taken.
+    log: Option<LogSummary>,
+}
+
+impl Glimpse {
+    /// `None` if the group's place is vacant.
+    pub fn of<T>(replica: &Replica<T>) -> Option<Glimpse> {
+        let status = replica.status();
+        let log = (status.role == Role::Leader).then(|| replica.summary()).flatten();
+        Some(Glimpse { id: status.id?, term: status.term, log })
+    }
+}
+
+/// Where a stream begins, and the groups that it follows.
+pub fn admit(io: &impl Io, request: &FollowRequest) -> Result<(Cursor, Range<GroupId>), Refused> {
+    let view = io.view().ok_or(Refused::NotReady)?;
+    let (map, retention) = (view.map(), view.map().retention());
+    let cursor = Cursor::at_start(request, map.cluster(), retention.recoveries)?;
+    if cursor.watermark < retention.expired_through {
+        return Err(Refused::Expired(cursor.watermark));
+    }
+    let [first, last] =
+        [cursor.hashes.start(), cursor.hashes.end()].map(|&it| group_of_hash(it, map.groups()));
+    Ok((cursor, first..last + 1))
+}
+
+/// See [`Stream::calls`]. The stream must end if its `cursor` is no longer good.
+pub fn calls(
+    io: &impl Io,
+    stream: &mut Stream,
+    cursor: &Cursor,
+) -> Result<(Vec<Call>, Option<Moment>), Refused> {
+    let view = io.view().ok_or(Refused::NotReady)?;
+    let map = view.map();
+    cursor.check(map.cluster(), map.retention().recoveries)?;
+    let holders = &|groups| {
+        let mut nodes = std::collections::BTreeSet::new();
+        map.spans_in(groups)
+            .for_each(|span| nodes.extend(span.assignment.replicas().map(ReplicaId::node)));
+        nodes
+    };
+    let ledger_time = io.budget().clock.next(steady_unix_micros(io, &view));
+    Ok(stream.calls(&Surroundings {
+        now: io.now(),
+        ledger_time,
+        map_version: map.version(),
+        holders,
+    }))
+}
+
+/// Answers a poll, unless this node may have forgotten a time. The [`loading`](crate::loading) must be over.
+///
+/// `glimpse` must wait for a turn that is under way. `head_of` reads the state store.
+pub fn report(
+    io: &impl Io,
+    poll: &Poll,
+    glimpse: impl Fn(GroupId) -> Option<Glimpse>,
+    head_of: impl Fn(GroupId) -> Option<Applied>,
+) -> Option<Report> {
+    let (budget, bulletin) = (io.budget(), &io.budget().bulletin);
+    budget.clock.hear(poll.heard);
+    let time = budget.clock.next(steady_unix_micros(io, &*io.view()?));
+    let closing = bulletin.close(time, |ceiling| {
+        let write = Write::Values(vec![ceiling_value(ceiling)]);
+        io.write([Job { write, urgency: Urgency::Hot, then: AfterSync::Ceiling(ceiling) }]);
+    });
+    // All that follows is at least as recent as the closing.
+    let view = &*io.view().filter(|view| view.vouches_for_all())?;
+    let peers = view.present_nodes().filter(|&(node, boot)| io.gate().admits(node, boot)).collect();
+    let (boot, (edition, stances, rest, news, news_through, has_more_news)) =
+        (io.boot(), Default::default());
+    let mut report =
+        Report { boot, closing, peers, edition, stances, rest, news, news_through, has_more_news };
+    bulletin.gather(view.map().groups(), io.now());
+    for group in bulletin.list(poll, |group| view.own_replica(group).is_some(), &mut report) {
+        let (stance, is_lasting) = glimpse(group).map_or((Stance::Absent, true), |it| {
+            stance(it, view.floor(group).term, || head_of(group))
+        });
+        if !is_lasting {
+            bulletin.touch(group);
+        }
+        report.stances.push((group, stance));
+    }
+    bulletin.add_news(poll, budget.limits.news_bytes, &mut report);
+    Some(report)
+}
+
+/// Also whether that can change only in a turn. A head may be stored after the last.
+fn stance(
+    Glimpse { id, term, log }: Glimpse,
+    floor: u64,
+    head: impl FnOnce() -> Option<Applied>,
+) -> (Stance, bool) {
+    // One that has restarted takes up the term of its floor only as it wakes.
+    let Some(LogSummary { last, latest, .. }) = log.filter(|_| floor <= term) else {
+        return (Stance::Following(Seat::of(id, term.max(floor))), true);
+    };
+    let (mut lead, mut is_stored, mut is_settled) = (Lead { term, ..Lead::default() }, true, true);
+    if last != Position::BOOTSTRAP {
+        let stored = head().filter(|it| it.replica == id);
+        let Some((position, head)) = stored.and_then(|it| Some((it.position, Head::of(&it)?)))
+        else {
+            return (Stance::Leading(lead), false);
+        };
+        (lead.final_through, lead.last_change) = (head.final_through, head.extent.last_change);
+        (lead.kept_after, lead.bare_through) =
+            (head.extent.kept_after, head.extent.bare_through.all);
+        (is_stored, is_settled) = (position == last, head.final_through == head.time);
+    }
+    let mut others = latest.voters.iter().filter(|&&it| it != id).map(|&it| Seat::of(it, term));
+    let is_plain = latest.voters.len() == 3 && latest.outgoing.is_empty() && latest.votes(id);
+    // An entry of its own term shows that no earlier leader's can still commit.
+    if is_stored && is_settled && is_plain && last.term == term {
+        lead.followers = others.next().zip(others.next()).map(Into::into);
+    }
+    (Stance::Leading(lead), is_stored)
+}
+
+/// Submits an errand here, once the node's ledger time has risen to `heard`.
+pub fn run_errand<I: Io>(
+    io: &I,
+    group: GroupId,
+    errand: Errand,
+    heard: u64,
+    waiter: Waiter<I::Ticket>,
+) {
+    io.budget().clock.hear(heard);
+    let time_of_day = io.view().map(|view| view.time_of_day()).unwrap_or_default();
+    let mut request = errand.into_request();
+    request.deadline_unix_micros =
+        time_of_day.unix_micros(io.now(), io.unix_micros()) + ERRAND_TIMEOUT.as_micros() as u64;
+    submit_to_replicas(io, [(group, request, waiter)]);
+}
+
+/// The times up to which changes should be gone. A short disk may want plain ones gone through `pressed`.
+pub fn due_to_expire(io: &impl Io, pressed: u64) -> Option<Thresholds> {
+    let view = io.view()?;
+    let retention = view.map().retention();
+    let aged =
+        Duration::from_micros(steady_unix_micros(io, &view)).saturating_sub(retention.keep_for());
+    let held = io.budget().holds.earliest(io.now()).unwrap_or(u64::MAX);
+    let plain = pressed.max(aged.as_nanos() as u64);
+    Some(Thresholds { all: retention.expired_through.min(held), plain: plain.min(held) })
+}
+
+fn steady_unix_micros(io: &impl Io, view: &View) -> u64 {
+    let (time_of_day, now) = (view.time_of_day(), io.now());
+    time_of_day.steady_unix_micros(now, time_of_day.unix_micros(now, io.unix_micros()))
+}

@@ -1,0 +1,76 @@
+//! A node's answers to the feed's questions, and the streams that it runs.
+
+use crate::{
+    event_queue::{MILLISECOND, Micros, SECOND},
+    simulation::Simulation,
+    world::{CallId, Caller, Packet, Running, Step, Ticket, Waiter},
+};
+use quillmark_feed::{Answer, Call, Question, Refused};
+use quillmark_ledger::Errand;
+use quillmark_model::{Data, GroupId, NodeId};
+use quillmark_wiring::feed::{self as wiring, Glimpse};
+
+impl Simulation {
+    pub(crate) fn receive_question(
+        &mut self,
+        from: NodeId,
+        node: NodeId,
+        call: CallId,
+        question: Question,
+    ) {
+        let process = self.process(node);
+        let is_loaded = process.loading.iter().all(|group| process.replicas[group].has_had_turn);
+        let report = match question {
+            _ if !is_loaded => None,
+            Question::Errand { group, errand, heard } => {
+                return self.run_errand(node, (group, errand, heard), Caller::Stream(from, call));
+            }
+            Question::Poll(poll) => self.wire(node, |io| {
+                let glimpse = |group| {
+                    Glimpse::of(&io.simulation().process(node).replicas.get(&group)?.replica)
+                };
+                wiring::report(io, &poll, glimpse, |group| {
+                    io.simulation().process(node).data.applied(group)
+                })
+            }),
+        };
+        trace!(self, "node {node} reports to node {from}: {report:?}");
+        self.carry(
+            node,
+            from,
+            Packet::Answer(call, report.map_or(Answer::Again(0), Answer::Report).into()),
+        );
+    }
+
+    pub(crate) fn run_errand(
+        &mut self,
+        node: NodeId,
+        (group, errand, heard): (GroupId, Errand, u64),
+        caller: Caller,
+    ) {
+        trace!(self, "node {node} gets an errand for group {group}: {errand:?}");
+        self.counts.note(match errand {
+            Errand::Expire(_) => "feed: expiries",
+            Errand::Read(_) => "feed: reads of history",
+            Errand::Pass => "feed: entries asked for",
+        });
+        let ticket = self.issue_ticket(caller);
+        self.open_ticket(node, Ticket::Client(ticket));
+        self.wire(node, |io| wiring::run_errand(io, group, errand, heard, Waiter::Client(ticket)));
+    }
+
+    /// Makes a stream's calls, and returns when it wants its next turn.
+    pub(crate) fn make_calls(&mut self, running: &mut Running) -> Result<Option<Micros>, Refused> {
+        let &mut Running { node, ref mut stream, ref cursor, .. } = running;
+        let (calls, timer) = self.wire(node, |io| wiring::calls(io, stream, cursor))?;
+        for Call { token, question } in calls {
+            self.payments.issued += 1;
+            let (id, timeout) =
+                (self.payments.issued, self.rng.duration(250 * MILLISECOND..5 * SECOND));
+            running.calls.insert(id, token);
+            self.later(node, timeout, Step::GiveUpQuestion(id));
+            self.carry(node, token.node, Packet::Question(id, question.into()));
+        }
+        Ok(timer.map(|at| self.process(node).started_at + at.0))
+    }
+}

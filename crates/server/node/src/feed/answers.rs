@@ -1,0 +1,63 @@
+//! Answers what streams ask of this node, its own among them.
+
+use super::{decode, encode};
+use crate::{Node, path::Waiter};
+use quillmark_feed::{Answer, Poll, Question};
+use quillmark_ledger::Errand;
+use quillmark_model::{Data, GroupId};
+use quillmark_proto::FeedMessage;
+use quillmark_wiring::feed::{self as wiring, Glimpse};
+use std::sync::{Arc, atomic::Ordering::SeqCst};
+use tokio::{sync::oneshot, task::spawn_blocking};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+
+/// `Admin.AskFeed`.
+pub(crate) async fn answer_peer(
+    node: &Arc<Node>,
+    message: FeedMessage,
+) -> Result<FeedMessage, Status> {
+    let question =
+        decode(&message).ok_or_else(|| Status::invalid_argument("the question is malformed"))?;
+    let shared = node.clone();
+    let task = node.feed.runtime.spawn(async move { encode(&answer(&shared, question).await) });
+    AbortOnDropHandle::new(task).await.map_err(|_| Status::unavailable("the node is stopping"))
+}
+
+pub(super) async fn answer(node: &Arc<Node>, question: Question) -> Answer {
+    let answer = match question {
+        _ if !node.loaded.load(SeqCst) => None,
+        Question::Poll(poll) => report(node.clone(), poll).await,
+        Question::Errand { group, .. } if group >= node.settings.cluster.groups => None,
+        Question::Errand { group, errand, heard } => run_errand(node, group, errand, heard).await,
+    };
+    answer.unwrap_or(Answer::Again(0))
+}
+
+async fn report(node: Arc<Node>, poll: Poll) -> Option<Answer> {
+    let place = node.feed.reporters.clone().acquire_owned().await;
+    let report = spawn_blocking(move || {
+        let _held_even_if_the_caller_leaves = place;
+        let glimpse = |group| node.replicas.inspect(group, Glimpse::of)?;
+        wiring::report(&*node, &poll, glimpse, |group| node.state.applied(group))
+    });
+    report.await.ok()?.map(Answer::Report)
+}
+
+async fn run_errand(node: &Node, group: GroupId, errand: Errand, heard: u64) -> Option<Answer> {
+    let _place = node.feed.errands.acquire().await;
+    let counter = match errand {
+        Errand::Expire(_) => &node.feed.expiries,
+        Errand::Read(_) => &node.feed.reads,
+        Errand::Pass => &node.feed.entries,
+    };
+    let (sender, reply) = oneshot::channel();
+    let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
+    wiring::run_errand(node, group, errand, heard, waiter);
+    let answer = Answer::from(reply.await.ok()?);
+    if let Answer::Done(result) = &answer {
+        counter.add(1);
+        node.snapshots.pace_archiving(result.len()).await;
+    }
+    Some(answer)
+}

@@ -1,0 +1,70 @@
+//! The threads of the feed and of expiry. The crate `feed` decides.
+
+mod answers;
+mod expiry;
+mod streams;
+
+pub(crate) use answers::answer_peer;
+pub(crate) use streams::follow;
+
+use crate::Node;
+use quillmark_proto::FeedMessage;
+use quillmark_telemetry::{Counter, Gauge, Telemetry};
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+use tokio::{runtime::Handle, sync::Semaphore};
+
+/// However little memory a node has, a few consumers can share a small cluster's feed.
+const MIN_STREAM_BYTES: usize = 32 << 20;
+const REPORTS_AT_ONCE: usize = 4;
+/// Each may hold an excerpt.
+const ERRANDS_AT_ONCE: usize = 32;
+
+pub(crate) struct Feed {
+    runtime: Handle,
+    /// In KiB.
+    stream_memory: Arc<Semaphore>,
+    stream_bytes: usize,
+    reporters: Arc<Semaphore>,
+    errands: Semaphore,
+    streams: Gauge,
+    changes_sent: Counter,
+    reads: Counter,
+    entries: Counter,
+    expiries: Counter,
+}
+
+impl Feed {
+    pub(crate) fn new(runtime: Handle, stream_bytes: usize, telemetry: &Telemetry) -> Feed {
+        let stream_bytes = stream_bytes.max(MIN_STREAM_BYTES);
+        Feed {
+            runtime,
+            stream_memory: Arc::new(Semaphore::new(stream_bytes >> 10)),
+            stream_bytes,
+            reporters: Arc::new(Semaphore::new(REPORTS_AT_ONCE)),
+            errands: Semaphore::new(ERRANDS_AT_ONCE),
+            streams: telemetry.gauge("feed_streams", "Consumers that follow the feed here"),
+            changes_sent: telemetry.counter("feed_changes_total", "Changes sent to them"),
+            reads: telemetry.counter(
+                "feed_reads_total",
+                "Reads of stored history for any stream, in groups led here",
+            ),
+            entries: telemetry
+                .counter("feed_entries_total", "Entries for groups that held a watermark up"),
+            expiries: telemetry
+                .counter("history_expiries_total", "Entries that have expired history"),
+        }
+    }
+}
+
+pub(crate) fn start(node: &Arc<Node>) {
+    node.feed.runtime.spawn(expiry::run(node.clone()));
+}
+
+fn encode(message: &impl Serialize) -> FeedMessage {
+    FeedMessage { encoded: postcard::to_stdvec(message).expect("plain data always encodes").into() }
+}
+
+fn decode<T: DeserializeOwned>(message: &FeedMessage) -> Option<T> {
+    postcard::from_bytes(&message.encoded).ok()
+}

@@ -1,0 +1,126 @@
+//! `Changes.Follow`: carries a stream's calls, and passes its batches on.
+
+use super::{answers::answer, decode, encode};
+use crate::Node;
+use futures::{StreamExt, stream};
+use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
+use quillmark_gateway::{ChangeBatches, FeedPeers};
+use quillmark_proto::{ChangeBatch, FollowRequest};
+use quillmark_wiring::feed as wiring;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+use tonic::Status;
+
+/// A consumer is promised a batch every second.
+const HEARTBEAT: Duration = Duration::from_millis(700);
+/// For a consumer that takes nothing.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// A node's first report may have to read thousands of heads.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct Follower {
+    node: Arc<Node>,
+    peers: Arc<FeedPeers>,
+    /// That of the last batch.
+    cursor: Cursor,
+    through: u64,
+    batches: mpsc::Sender<ChangeBatch>,
+}
+
+pub(crate) fn follow(
+    node: &Arc<Node>,
+    request: &FollowRequest,
+    peers: Arc<FeedPeers>,
+) -> Result<ChangeBatches, Status> {
+    let ((cursor, groups), feed) = (wiring::admit(&**node, request).map_err(status)?, &node.feed);
+    let kibibytes = Stream::memory_for(&groups).min(feed.stream_bytes) >> 10;
+    let memory = feed.stream_memory.clone().try_acquire_many_owned(kibibytes as u32);
+    let memory = memory.map_err(|_| {
+        Status::resource_exhausted("this node runs as many streams as it may: ask another")
+    })?;
+    let through = if request.through == 0 { u64::MAX } else { request.through };
+    let (batches, mut taken) = mpsc::channel(1);
+    let mut follower = Follower { node: node.clone(), peers, cursor, through, batches };
+    let task = feed.runtime.spawn(async move {
+        let Cursor { hashes, watermark, .. } = follower.cursor.clone();
+        follower.node.feed.streams.add(1);
+        let outcome = follower.run(Stream::new(groups, hashes, (watermark, through))).await;
+        follower.node.feed.streams.add(-1);
+        drop(memory);
+        outcome
+    });
+    let failure = stream::once(task).filter_map(async |outcome| match outcome {
+        Ok(outcome) => outcome.err().map(Err),
+        Err(_) => Some(Err(Status::unavailable("the node is stopping"))),
+    });
+    Ok(stream::poll_fn(move |cx| taken.poll_recv(cx)).map(Ok).chain(failure).boxed())
+}
+
+impl Follower {
+    async fn run(&mut self, mut stream: Stream) -> Result<(), Status> {
+        let (node, batches) = (self.node.clone(), self.batches.clone());
+        let (mut calls, mut next, mut sent_at) = (JoinSet::new(), None, Instant::now());
+        loop {
+            let is_owed = sent_at.elapsed() >= HEARTBEAT || self.cursor.watermark >= self.through;
+            next = next.or_else(|| stream.next_batch()).or_else(|| is_owed.then(Batch::default));
+            let (due, timer) = wiring::calls(&*node, &mut stream, &self.cursor).map_err(status)?;
+            for call in due {
+                calls.spawn(carry(node.clone(), self.peers.clone(), call));
+            }
+            let latest = sent_at + if next.is_some() { PATIENCE } else { HEARTBEAT };
+            let wake = timer.map_or(latest, |at| latest.min(node.clock.instant(at).into()));
+            tokio::select! {
+                biased;
+                () = batches.closed() => return Ok(()),
+                Ok(place) = batches.reserve(), if next.is_some() => {
+                    place.send(self.finish(next.take().unwrap_or_default()));
+                    sent_at = Instant::now();
+                    if self.cursor.watermark >= self.through {
+                        return Ok(());
+                    }
+                }
+                Some(Ok((token, answer))) = calls.join_next() => {
+                    stream.hear(token, answer, node.clock.now()).map_err(status)?;
+                }
+                () = sleep_until(wake) => if sent_at.elapsed() >= PATIENCE {
+                    return Err(Status::unavailable("the consumer has read nothing for a minute"));
+                }
+            }
+        }
+    }
+
+    fn finish(&mut self, Batch { changes, watermark, .. }: Batch) -> ChangeBatch {
+        self.node.feed.changes_sent.add(changes.len() as u64);
+        self.cursor.watermark = self.cursor.watermark.max(watermark);
+        ChangeBatch { changes, watermark: self.cursor.watermark, cursor: self.cursor.encode() }
+    }
+}
+
+async fn carry(
+    node: Arc<Node>,
+    peers: Arc<FeedPeers>,
+    Call { token, question }: Call,
+) -> (Token, Answer) {
+    if token.node == node.settings.id {
+        return (token, answer(&node, question).await);
+    }
+    let asked = async {
+        let peer = (token.node, node.client_address(token.node)?);
+        decode(&peers.ask(peer, encode(&question), CALL_TIMEOUT).await?)
+    };
+    (token, asked.await.unwrap_or(Answer::Again(0)))
+}
+
+fn status(refused: Refused) -> Status {
+    let status = match refused {
+        Refused::Malformed | Refused::NoHashes | Refused::OtherHashes => Status::invalid_argument,
+        Refused::OtherCluster | Refused::Recovered => Status::failed_precondition,
+        Refused::Expired(_) => Status::out_of_range,
+        Refused::NotReady => Status::unavailable,
+    };
+    status(refused.to_string())
+}
