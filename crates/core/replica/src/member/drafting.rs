@@ -180,8 +180,10 @@ impl<T> Member<T> {
             (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
             self.plan_sweep(drafted.findings, turn);
             turn.budget.clock.hear_of_loss(drafted.findings.kept_after);
-            if let Some(left) = drafted.findings.unfinished.filter(|_| self.consensus.is_leader()) {
-                turn.effects.unfinished.push((turn.group, left, drafted.findings.time));
+            if let Some(left) = drafted.findings.unfinished {
+                self.lasting.retention.reserve(left.room, turn);
+                let news = (turn.group, left, drafted.findings.time);
+                turn.effects.unfinished.extend(self.consensus.is_leader().then_some(news));
             }
             self.answer(slot.position, drafted.answers.each, turn);
         }

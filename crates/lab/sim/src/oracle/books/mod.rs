@@ -184,7 +184,7 @@ impl Oracle {
         let unfinished: Vec<_> = (0..groups).map(|group| self.has_unfinished(group)).collect();
         let logs = self.copies.references.range(..groups).flat_map(|(_, it)| &it.replies);
         let (orders, writes) = (&self.books.orders, self.books.writes(logs, &mut counts));
-        let replay = Replay::of(orders, &writes, self.expired);
+        let replay = Replay::of(orders, &writes, self.books.expired);
         replay.check_reads(&mut counts);
         order::check(orders, &writes);
         let mut money = Some(0);
