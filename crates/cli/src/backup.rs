@@ -1,6 +1,6 @@
 //! `quillmark backup`
 
-use crate::{output, progress::Progress, target::Target};
+use crate::{cut, output, progress::Progress, target::Target};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use quillmark_backup::{Backup, Counts, Mode, Repository, Saved, Tally, Verified, back_up};
@@ -12,8 +12,8 @@ const MAX_NAMED_GROUPS: usize = 100;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "A backup holds every write acknowledged before it began. Each group is as of \
-    one moment, but different groups are as of different moments. S3 is configured by the AWS_* \
+    after_help = "A backup is a cut at one ledger time, which it prints. It holds every write acknowledged \
+    before it began, each payment whole or not at all, and their history. S3 is configured by the AWS_* \
     variables, and the keys among them are passed to the nodes."
 )]
 pub(crate) struct Arguments {
@@ -66,7 +66,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     };
     let (reader, tally) = (target.reader().await?, Tally::default());
     let repository = Repository::create(&location).await?;
-    let (Saved { id, unproved }, done) =
+    let (Saved { id, time, unproved }, done) =
         follow("Backing up", &tally, back_up(&reader, &repository, mode, &tally)).await?;
     for (node, reason) in reader.relayed() {
         eprintln!(
@@ -81,6 +81,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     );
     let unchanged = tally.counts().unchanged_groups;
     println!("Backup {id} is complete. Copied: {done}; {unchanged} groups were unchanged.");
+    println!("It is {}.", cut::describe(time));
     Ok(())
 }
 
@@ -101,7 +102,8 @@ pub(crate) fn describe(backup: &Backup) -> String {
     let began = jiff::Timestamp::from_second((backup.began_unix_micros / 1_000_000) as i64);
     let began = began.unwrap_or(jiff::Timestamp::MAX);
     let doubt = doubt(&backup.uncompared).map_or(String::new(), |it| format!("; {it}"));
-    format!("{} (begun {began:.0}{doubt})", backup.id)
+    let cut = if backup.time == 0 { String::new() } else { format!("; cut at {}", backup.time) };
+    format!("{} (begun {began:.0}{cut}{doubt})", backup.id)
 }
 
 /// What is to be said of a backup of format 1 in which these groups are uncompared.

@@ -1,16 +1,16 @@
 //! `quillmark export`
 
-use crate::{backup::name_groups, target::Target};
+use crate::{backup::name_groups, cut::At, target::Target, time};
 use anyhow::{Result, ensure};
 use std::io::{self, BufWriter};
 
 #[derive(clap::Args)]
-#[command(after_help = r#"A line is {"account":"alice","key":"balance","value":"650"}.
+#[command(after_help = format!("{}\n{}", r#"A line is {"account":"alice","key":"balance","value":"650"}.
 A field that is not UTF-8 is given in base64 instead, as account_base64, key_base64 or value_base64.
-Each group is as of one moment, but different groups are as of different moments."#)]
+All accounts are as of one ledger time, which is printed to standard error."#, time::HELP))]
 pub(crate) struct Arguments {
     /// Export only this group, from the copy on --node. A bad copy is printed too, with exit code 1
-    #[arg(long, requires = "node")]
+    #[arg(long, requires = "node", conflicts_with = "at")]
     group: Option<u64>,
     /// The node whose copy of --group is read
     #[arg(long, requires = "group")]
@@ -22,10 +22,12 @@ pub(crate) struct Arguments {
     #[arg(long, requires = "group", num_args = 0..=1, default_missing_value = "1", value_name = "N")]
     shelved: Option<u32>,
     #[command(flatten)]
+    at: At,
+    #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { group, node, shelved, target }: Arguments) -> Result<()> {
+pub(crate) async fn run(Arguments { group, node, shelved, at, target }: Arguments) -> Result<()> {
     let reader = target.reader().await?;
     let is_unwanted = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     let output = &mut BufWriter::new(io::stdout());
@@ -35,7 +37,7 @@ pub(crate) async fn run(Arguments { group, node, shelved, target }: Arguments) -
                 .await
                 .map(|()| Vec::new())
         }
-        None => quillmark_backup::export(&reader, output).await,
+        None => quillmark_backup::export(&reader, at.announce(&reader).await?, output).await,
     };
     let unproved = match exported {
         Err(error) if error.downcast_ref().is_some_and(is_unwanted) => return Ok(()),

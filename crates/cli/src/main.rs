@@ -14,6 +14,7 @@ mod change;
 mod chaos;
 mod cluster;
 mod confirm;
+mod cut;
 mod delete;
 mod execute;
 mod exit;
@@ -38,6 +39,7 @@ mod target;
 mod time;
 mod transact;
 mod transfer;
+mod trial_balance;
 mod up;
 
 use anyhow::Result;
@@ -78,6 +80,8 @@ enum Command {
     Accounts(accounts::Arguments),
     /// Print every key of every account, as one JSON object to a line
     Export(export::Arguments),
+    /// Print the sum of one key over all accounts, at one time
+    TrialBalance(trial_balance::Arguments),
     /// Back up a running cluster to a directory or to S3, or verify a backup
     Backup(backup::Arguments),
     /// Load a backup into a new, empty cluster
@@ -116,6 +120,7 @@ fn main() -> ExitCode {
         Command::Scan(arguments) => block_on(scan::run(arguments)),
         Command::Accounts(arguments) => block_on(accounts::run(arguments)),
         Command::Export(arguments) => block_on(export::run(arguments)),
+        Command::TrialBalance(arguments) => block_on(trial_balance::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::Restore(arguments) => block_on(restore::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),

@@ -177,6 +177,12 @@ impl Client {
         self.ask_any(|node| async move { node.changes().now(NowRequest::default()).await }).await
     }
 
+    /// The same, and for a minute no change with a time beyond `after` expires by itself. It needs the admin role.
+    pub async fn hold_history(&self, after: u64) -> Result<NowReply, Error> {
+        let request = NowRequest { hold_after: Some(after) };
+        self.ask_any(|node| async move { node.changes().now(request).await }).await
+    }
+
     /// Makes a call to one node after another, until one answers it.
     async fn ask_any<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
@@ -193,6 +199,9 @@ impl Client {
                 Ok(Some(Ok(reply))) => return Ok(reply.into_inner()),
                 Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {
                     return Err(Error::Invalid(status.message().into()));
+                }
+                Ok(Some(Err(status))) if status.code() == Code::PermissionDenied => {
+                    return Err(Error::Denied(status.message().into()));
                 }
                 Ok(Some(Err(status))) if status.metadata().contains_key(CLUSTER_HEADER) => {
                     strangers += 1;

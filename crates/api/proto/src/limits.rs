@@ -106,6 +106,7 @@ pub fn check(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
             compound::check_transact(request, transact)
         }
         [Op { kind: Some(Kind::Statement(statement)) }] => compound::check_statement(statement),
+        [Op { kind: Some(Kind::Load(_)) }] if request.restore_epoch != 0 => Ok(()),
         ops => check_operations(ops),
     }?;
     require(request.encoded_len() <= REQUEST_BYTES, Invalid::TooLarge)
@@ -147,7 +148,7 @@ fn check_operations(ops: &[Op]) -> Result<(), Invalid> {
                 continue;
             }
             Kind::Transact(_) | Kind::Statement(_) => return Err(Invalid::NotAlone(index)),
-            Kind::Step(_) => return Err(Invalid::UnknownOperation(index)),
+            Kind::Load(_) | Kind::Step(_) => return Err(Invalid::UnknownOperation(index)),
         };
         require(is_name(key), Invalid::Key(index))?;
         require(value.is_none_or(|value| value.len() <= VALUE_BYTES), Invalid::Value(index))?;

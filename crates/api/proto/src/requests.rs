@@ -63,7 +63,7 @@ impl Op {
     /// Whether it could change its group.
     pub fn writes(&self) -> bool {
         match &self.kind {
-            Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_)) => true,
+            Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) | Kind::Load(_)) => true,
             Some(Kind::Transact(transact)) => transact.legs.iter().any(Leg::writes),
             Some(Kind::Step(step)) => step.first() != Some(&step_class::READS),
             _ => false,
@@ -72,7 +72,7 @@ impl Op {
 
     fn adds_data(&self) -> bool {
         match &self.kind {
-            Some(Kind::Put(_) | Kind::Add(_)) => true,
+            Some(Kind::Put(_) | Kind::Add(_) | Kind::Load(_)) => true,
             Some(Kind::Transact(it)) => it.legs.iter().flat_map(|leg| &leg.ops).any(Op::adds_data),
             Some(Kind::Step(step)) => step.first() == Some(&step_class::BEGINS),
             _ => false,

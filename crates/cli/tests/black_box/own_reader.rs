@@ -20,7 +20,7 @@ impl Source for Node {
         None
     }
 
-    async fn is_member(&self, _: u64) -> bool {
+    async fn is_member(&self, _: u64, _: u64) -> bool {
         false
     }
 

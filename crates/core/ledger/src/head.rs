@@ -29,6 +29,10 @@ pub struct Head {
     pub final_through: u64,
     /// Which changes it holds.
     pub extent: Extent,
+    /// Whether others have had their effect, and have yet to settle.
+    pub has_unsettled: bool,
+    /// Whether a restore has yet to say that all its history is in. Nothing expires until then.
+    pub is_loading: bool,
 }
 
 /// A head that is malformed, or that does not match its own receipt.
@@ -72,7 +76,14 @@ impl Head {
             time,
             final_through: summary.final_through(),
             extent,
+            has_unsettled: summary.settlement.first_unsettled.is_some(),
+            is_loading: summary.settlement.loading != 0,
         })
+    }
+
+    /// Whether its keys may have changed after a time through which it is final.
+    pub fn has_changed_after(&self, time: u64) -> bool {
+        self.has_unsettled || self.extent.last_change > time
     }
 
     /// Whether its sums cover all that the copy should hold.

@@ -8,23 +8,33 @@
 //! Decisions arrive out of order. So while a group has intents, its changes wait until they [settle](settling).
 //!
 //! Old changes [expire](expiry). The feed takes the newest as [news], and reads others by the [stretch].
+//! A [cut] undoes the changes after its time, and a restore [loads](load) the others.
 
+mod audit;
+mod cut;
 mod cutoff;
 mod errand;
 mod expiry;
 mod extent;
+mod load;
 mod news;
 mod page;
+mod portable;
 mod preimages;
+mod section;
 mod settling;
 mod statement;
 mod stretch;
 mod trail;
 mod walk;
 
+pub use audit::{Audit, Remains};
+pub use cut::{CutReader, NoCut};
 pub use errand::Errand;
 pub use expiry::Expiry;
 pub use extent::{Extent, Thresholds};
+pub use load::Load;
+pub(crate) use load::Unloaded;
 pub use news::News;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};
@@ -55,6 +65,8 @@ pub(crate) struct Settlement {
     /// The earliest time of a change that is stored, and has not settled.
     pub(crate) first_unsettled: Option<u64>,
     next_serial: u32,
+    /// The time of the cut whose history is being [loaded](load), or 0.
+    pub(crate) loading: u64,
 }
 
 /// A change, but for its keys.

@@ -93,6 +93,12 @@ pub(crate) fn split(stored: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((account, key.get(1..)?))
 }
 
+/// What all the keys of an account begin with, given one of them. Both are without their section.
+pub(crate) fn prefix_of(name: &[u8]) -> Option<&[u8]> {
+    let length = u16::from_be_bytes(*name.get(8..)?.first_chunk()?);
+    name.get(..FRONT_BYTES + usize::from(length))
+}
+
 /// Where a number is kept in place of the entry that has `key`.
 pub(crate) fn as_number(key: &[u8]) -> Vec<u8> {
     [&[NUMBERS], &key[1..]].concat()

@@ -1,5 +1,6 @@
 //! One group's accounts, and what an entry does to them.
 
+mod loading;
 mod recording;
 mod requests;
 mod steps;

@@ -32,7 +32,10 @@ pub use contents::{Cursor, Scanner, is_well_formed, revision};
 pub use draft::{Desk, Draft, Findings, Stack};
 pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
-pub use history::{Errand, Excerpt, Expiry, Extent, News, Place, Stretch, Thresholds};
+pub use history::{
+    Audit, CutReader, Errand, Excerpt, Expiry, Extent, Load, News, NoCut, Place, Remains, Stretch,
+    Thresholds,
+};
 pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};
 pub use memory::{Flaw, MemoryData};

@@ -131,7 +131,7 @@ impl<'a> Attempt<'a, '_, '_> {
             OpRef::Scan { start, end, limit, reverse } => {
                 self.scan(start..end, limit, reverse, result_bytes);
             }
-            OpRef::Step(_) | OpRef::Malformed => {
+            OpRef::Load(_) | OpRef::Step(_) | OpRef::Malformed => {
                 self.ending = Ending::Malformed;
                 return Err(invalid("an operation is of no known kind"));
             }

@@ -29,6 +29,11 @@ impl Sums {
         self.0[0].wrapping_add(self.0[1])
     }
 
+    /// The sum of all that tells of its past.
+    pub fn history(self) -> u64 {
+        self.0[3]
+    }
+
     #[inline]
     pub(crate) fn add_weight(&mut self, key: &[u8], weight: u64) {
         let sum = match key.first() {

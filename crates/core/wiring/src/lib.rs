@@ -14,13 +14,14 @@
 //! Beside the sync, each entry is drafted in [`apply`], and comes back as mail. So does a read that needs the disk.
 //!
 //! Off to the side are the coordinator's [`control`], the [`loading`] of replicas at start-up,
-//! [`transactions`], [`snapshots`], and the [`custody`] of copies.
+//! [`transactions`], [`cuts`], [`snapshots`], and the [`custody`] of copies.
 
 mod appliers;
 mod census;
 mod clients;
 pub mod control;
 pub mod custody;
+pub mod cuts;
 mod io;
 pub mod loading;
 mod log;

@@ -22,6 +22,13 @@ pub(crate) struct Record {
     pub(crate) value: Bytes,
 }
 
+impl Record {
+    /// Whether it is part of its account's history, and no key of a client's.
+    pub(crate) fn is_history(&self) -> bool {
+        self.key.is_empty()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct BlockBuilder {
     bytes: Vec<u8>,

@@ -6,6 +6,7 @@
 
 use crate::{
     Reader,
+    contents::Contents,
     listing::{PAGE_TIME, page},
 };
 use anyhow::{Context, Result, bail};
@@ -87,11 +88,23 @@ pub(crate) async fn other_account(reader: &Reader) -> Result<Option<Bytes>> {
     Ok(None)
 }
 
-pub(crate) async fn ensure_empty(reader: &Reader) -> Result<()> {
+async fn ensure_empty(reader: &Reader) -> Result<()> {
     let Some(account) = other_account(reader).await? else { return Ok(()) };
     bail!(
         "the cluster is not empty: it has the account `{}`. Restore into a new cluster",
         account.escape_ascii()
+    )
+}
+
+/// Nor may it have any history, which could not be joined with the backup's.
+pub(crate) async fn ensure_unused(reader: &Reader) -> Result<()> {
+    let written = reader.barriers(0..reader.groups()).await?.iter().map(|it| it.group).collect();
+    if Contents::of_groups(reader, written).await?.0 == Contents::default() {
+        return Ok(());
+    }
+    ensure_empty(reader).await?;
+    bail!(
+        "the cluster is not empty: it has the history of deleted accounts. Restore into a new cluster"
     )
 }
 

@@ -12,7 +12,7 @@
 
 use crate::{
     Bookmark, Reader,
-    bookmark::{ACCOUNT, ensure_empty, read_keys, read_version},
+    bookmark::{ACCOUNT, ensure_unused, read_keys, read_version},
     clocks::{self, Judgement},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -82,7 +82,7 @@ impl<'a> Claim<'a> {
         let claim = Claim { reader, bookmark, owner, lease, spent_epoch, strays_end };
         if stage == UNCHECKED {
             // A whole restore may have come between the first look and the claim.
-            if let Err(error) = ensure_empty(reader).await {
+            if let Err(error) = ensure_unused(reader).await {
                 claim.release().await?;
                 return Err(error);
             }

@@ -6,11 +6,12 @@
 use crate::{
     Pieces, Source,
     freezer::{Freezer, Frozen},
-    scan::{Read, SEEK_BYTES, Scan},
+    scan::{Read, Scan},
 };
 use futures::{StreamExt, stream};
-use quillmark_ledger::{Head, Scanner, revision};
-use quillmark_proto::{Piece, Revision, WantedGroup, piece::Kind};
+use quillmark_ledger::{CutReader, Head, NoCut, Scanner, revision};
+use quillmark_model::Applied;
+use quillmark_proto::{Cut, Piece, Revision, WantedGroup, piece::Kind};
 use std::{cell::Cell, sync::Arc, time::Duration};
 use tokio::{
     task::{block_in_place, yield_now},
@@ -23,13 +24,14 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(5);
 
 /// What the groups of one call have in common, as its request describes it.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Call {
     pub(crate) first_hash: u64,
     pub(crate) names_only: bool,
     pub(crate) proves_names: bool,
     pub(crate) looks_ahead_after: Option<u64>,
     pub(crate) inspects: bool,
+    pub(crate) cut: Option<Cut>,
 }
 
 pub(crate) async fn send_group<S: Source>(
@@ -38,25 +40,41 @@ pub(crate) async fn send_group<S: Source>(
     WantedGroup { group, min_version, known_sum }: WantedGroup,
     call: Call,
 ) -> Result<Pieces, Status> {
-    source.pace(SEEK_BYTES).await;
-    await_version(&*source, group, min_version).await;
+    let time = call.cut.as_ref().map_or(0, |cut| cut.time);
+    let is_ready = |it: &Applied| {
+        Head::of(it).is_none_or(|head| head.final_through >= time)
+            && revision(&it.summary).is_none_or(|it| it.version >= min_version)
+    };
+    let stored = await_head(&*source, group, is_ready).await;
+    // Most groups of a young cluster have never been written to, and freezing costs more than their barrier.
+    if call.cut.is_some() && stored.as_ref().is_some_and(is_untouched) {
+        return Ok(only(Kind::End(Revision { sum: Some(0), ..Revision::default() })));
+    }
     let copy = freezer.freeze(source.clone(), group).await?;
     let copy = copy
         .filter(|copy| block_in_place(|| source.may_serve(group, copy)))
         .ok_or_else(|| absent(group))?;
     let head = Head::of(S::head(&copy));
-    let revision = revision(&S::head(&copy).summary).unwrap_or_default();
+    let mut revision = revision(&S::head(&copy).summary).unwrap_or_default();
+    let scan = match head.zip(call.cut.clone()) {
+        Some((head, cut)) => {
+            Scan::cutting(CutReader::new(head, cut).map_err(|it| no_cut(group, it))?)
+        }
+        None if call.names_only && !call.proves_names => Scan::skimming(call.first_hash),
+        None => Scan::proving(),
+    };
     if let Some(head) = head {
         if revision.version < min_version {
             return Err(Status::unavailable(format!("its replica of group {group} is behind")));
         }
-        if head.is_whole() && known_sum == Some(head.sums.contents()) {
-            let kind = Some(Kind::Unchanged(Revision { sum: known_sum, ..revision }));
-            return Ok(stream::iter([Ok(Piece { kind })]).boxed());
+        let is_as_stored = head.is_whole() && !(call.cut.is_some() && head.has_changed_after(time));
+        let all = head.sums.contents().wrapping_add(head.sums.history());
+        (revision.fingerprint, revision.is_loading) =
+            (is_as_stored.then_some(all), head.is_loading);
+        if known_sum.is_some() && known_sum == revision.fingerprint {
+            return Ok(only(Kind::Unchanged(revision)));
         }
     }
-    let skims = call.names_only && !call.proves_names;
-    let scan = if skims { Scan::skimming(call.first_hash) } else { Scan::proving() };
     let reading = Reading { source, group, copy, head, revision, call, scan, bytes: 0 };
     let pieces = stream::try_unfold(Some(reading), async |reading| {
         let Some(mut reading) = reading else { return Ok(None) };
@@ -83,10 +101,42 @@ pub(crate) fn refuted(group: u64) -> Status {
     Status::data_loss(format!("its copy of group {group} fails its proof"))
 }
 
-async fn await_version(source: &impl Source, group: u64, min_version: u64) {
+fn no_cut(group: u64, why: NoCut) -> Status {
+    match why {
+        NoCut::Open => Status::unavailable(format!(
+            "its replica of group {group} is behind, or holds a transaction that is not yet decided"
+        )),
+        NoCut::Expired(time) => Status::out_of_range(format!(
+            "that time is too old: group {group} keeps only its changes after {time}"
+        )),
+    }
+}
+
+fn only(kind: Kind) -> Pieces {
+    stream::iter([Ok(Piece { kind: Some(kind) })]).boxed()
+}
+
+fn is_untouched(applied: &Applied) -> bool {
+    let is_empty = |head: Head| head.is_whole() && head.sums.contents() == 0;
+    Head::of(applied).is_some_and(is_empty)
+        && revision(&applied.summary).is_some_and(|it| it.version == 0)
+}
+
+/// The head of the node's copy, if it is ready in time.
+async fn await_head(
+    source: &impl Source,
+    group: u64,
+    is_ready: impl Fn(&Applied) -> bool,
+) -> Option<Applied> {
     let end = Instant::now() + PATIENCE;
-    let version = || Some(revision(&source.applied(group)?.summary)?.version);
-    while block_in_place(version).is_some_and(|it| it < min_version) && Instant::now() < end {
+    loop {
+        let applied = block_in_place(|| source.applied(group))?;
+        if is_ready(&applied) {
+            return Some(applied);
+        }
+        if Instant::now() >= end {
+            return None;
+        }
         sleep(POLL).await;
     }
 }
@@ -106,7 +156,7 @@ struct Reading<S: Source> {
 
 impl<S: Source> Reading<S> {
     async fn next(&mut self) -> Result<Option<Kind>, Status> {
-        if self.scan.cursor.is_at_end() {
+        if self.scan.is_at_end() {
             return Ok(Some(self.verdict(&self.scan)));
         }
         let (mut scan, first_hash) = (self.scan.clone(), self.call.first_hash);
@@ -118,7 +168,7 @@ impl<S: Source> Reading<S> {
         self.bytes += bytes as u64;
         if self.call.looks_ahead_after.take_if(|it| self.bytes > *it).is_some() {
             let mut ahead = scan.clone();
-            while !ahead.cursor.is_at_end() {
+            while !ahead.is_at_end() {
                 self.step(|copy| ahead.names(copy, u64::MAX)).await?;
                 // So that heartbeats go on.
                 yield_now().await;
@@ -154,17 +204,17 @@ impl<S: Source> Reading<S> {
     }
 
     /// The last piece, for a reading that has ended.
-    fn verdict(&self, Scan { cursor, sum, .. }: &Scan) -> Kind {
-        let revision = Revision { sum: *sum, ..self.revision };
-        if let Some(head) = self.head.filter(|_| !cursor.has_met_damage()) {
-            match sum.map(|sum| sum.wrapping_sub(head.sums.contents())) {
-                surplus if !head.is_whole() => {
-                    let is_independent = surplus.is_some()
-                        && block_in_place(|| self.source.is_independent(self.group, &self.copy));
-                    return Kind::End(Revision { surplus, is_independent, ..revision });
-                }
-                None | Some(0) => return Kind::End(revision),
-                Some(_) => {}
+    fn verdict(&self, scan: &Scan) -> Kind {
+        let revision = Revision { sum: scan.sum, ..self.revision };
+        if let Some((head, surplus)) = self.head.and_then(|it| Some((it, scan.surplus(&it)?))) {
+            let surplus = scan.sum.map(|_| surplus);
+            if !head.is_whole() {
+                let is_independent = surplus.is_some()
+                    && block_in_place(|| self.source.is_independent(self.group, &self.copy));
+                return Kind::End(Revision { surplus, is_independent, ..revision });
+            }
+            if let None | Some(0) = surplus {
+                return Kind::End(revision);
             }
         }
         if !self.call.inspects {

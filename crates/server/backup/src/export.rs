@@ -4,13 +4,14 @@ use crate::{
     Reader,
     block::{self, Record},
     copies::refuted,
+    cut,
     unadopted::{is_confirmed, next_confirmed},
     walk::{Ended, Step, Walk},
 };
 use anyhow::{Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::StreamExt;
-use quillmark_proto::{Block, ReadGroupsRequest, piece::Kind};
+use quillmark_proto::{Block, Cut, ReadGroupsRequest, piece::Kind};
 use std::{
     io::{self, Write},
     time::Instant,
@@ -21,15 +22,18 @@ const GROUPS_AT_ONCE: u64 = 1024;
 const MAX_HELD_BYTES: u64 = 64 << 20;
 
 /// Writes accounts by hash and their keys ascending, so equal contents give equal output in any
-/// cluster. Each group is as of one moment, after this call began.
+/// cluster. All are as of `time`.
 ///
 /// Returns the groups that are left out, since no copy of them could be proved.
-pub async fn export(reader: &Reader, output: &mut impl Write) -> Result<Vec<u64>> {
+pub async fn export(reader: &Reader, time: u64, output: &mut impl Write) -> Result<Vec<u64>> {
     let mut unproved = Vec::new();
     for start in (0..reader.groups()).step_by(GROUPS_AT_ONCE as usize) {
-        let groups = reader.barriers(start..(start + GROUPS_AT_ONCE).min(reader.groups())).await?;
+        let groups = start..(start + GROUPS_AT_ONCE).min(reader.groups());
         let looks_ahead_after = Some(MAX_HELD_BYTES);
-        let request = ReadGroupsRequest { groups, looks_ahead_after, ..<_>::default() };
+        let request = ReadGroupsRequest {
+            looks_ahead_after,
+            ..cut::request(Cut { time, ..<_>::default() }, groups)
+        };
         let (mut walk, mut held, mut bytes) = (Walk::new(reader, request, None), Vec::new(), 0);
         while let Some(step) = next_confirmed(&mut walk).await? {
             match step {

@@ -1,13 +1,15 @@
-//! Reading whole groups: listing, export, backup and restore.
+//! Reading whole groups: listing, export, trial balance, backup and restore.
 //!
-//! A group is read in two steps. First comes a *barrier*: an ordinary read, whose reply gives the
-//! group's version. Then any replica whose copy has reached that version sends it, frozen at one
-//! moment, and proves it on the way (`copies`). So the copy holds every write acknowledged before the
-//! barrier, and the caller need not know who leads the group or whether it is moving. A copy that
-//! fails its proof is passed over for another (`walk`).
+//! All but a listing are *cuts* at one ledger time. Any replica of a group can be asked. It first has its leader
+//! make a *barrier*, after which no new write gets such a time, and waits until its own copy has all the others.
+//! Then it freezes that copy, undoes the later changes, and proves it on the way (`copies`). So the caller need not
+//! know who leads the group or whether it is moving. A copy that fails its proof is passed over for another (`walk`).
+//!
+//! A listing's barrier is an ordinary read, whose reply gives the version that the copy must have reached.
 //!
 //! ```text
-//! listing, export, slice -> unadopted -> walk -> reader (barriers) -> any replica's server
+//! listing, export, slice, cut -> unadopted -> walk -> reader -> any replica's server
+//! trial_balance, contents -> cut
 //! server -> copies -> pack -> repository
 //! save -> slice
 //! save -> series -> repository
@@ -24,6 +26,7 @@ mod claim;
 mod clocks;
 mod contents;
 mod copies;
+mod cut;
 mod export;
 mod freezer;
 mod listing;
@@ -43,6 +46,7 @@ mod slice;
 mod succession;
 mod tally;
 mod throttle;
+mod trial_balance;
 mod unadopted;
 mod verify;
 mod walk;
@@ -57,6 +61,7 @@ pub use restore::{Restored, restore};
 pub use save::{Mode, Saved, back_up};
 pub use server::{Server, Source};
 pub use tally::{Counts, Tally};
+pub use trial_balance::{TrialBalance, trial_balance};
 pub use verify::{Backup, Verified};
 
 type Pieces = futures::stream::BoxStream<'static, Result<quillmark_proto::Piece, tonic::Status>>;

@@ -53,6 +53,15 @@ impl Reader {
         self.probes.len() as u64
     }
 
+    pub(crate) fn all_groups(&self) -> Vec<u64> {
+        (0..self.groups()).collect()
+    }
+
+    /// The name of some account in `group`.
+    pub(crate) fn account_in(&self, group: u64) -> bytes::Bytes {
+        self.probes[group as usize].to_le_bytes().to_vec().into()
+    }
+
     /// The lowest hash in `group`, or `None` past the last group.
     pub(crate) fn first_hash(&self, group: u64) -> Option<u64> {
         (u128::from(group) << 64).div_ceil(self.groups().into()).try_into().ok()
@@ -79,8 +88,7 @@ impl Reader {
     }
 
     pub(crate) async fn barrier(&self, group: u64) -> Result<WantedGroup> {
-        let account = self.probes[group as usize].to_le_bytes();
-        let read = self.execute(account.to_vec().into(), &[Op::get("barrier")]).await;
+        let read = self.execute(self.account_in(group), &[Op::get("barrier")]).await;
         let min_version = read.with_context(|| format!("group {group} does not answer"))?.version;
         Ok(WantedGroup { group, min_version, known_sum: None })
     }

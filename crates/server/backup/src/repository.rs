@@ -27,7 +27,7 @@ pub(crate) trait Stored: Message + Default {
 
 /// If earlier releases could not read it, they would add to a series that is not their cluster's.
 impl Stored for BackupPlan {
-    const FORMAT: u8 = 1;
+    const FORMAT: u8 = 2;
 }
 
 impl Stored for BackupIndex {

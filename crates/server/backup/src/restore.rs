@@ -1,9 +1,10 @@
-//! Loading a backup, by ordinary writes. So the cluster may have any number of nodes and groups,
+//! Loading a backup, by writes that go to its accounts as any others do. So the cluster may have any number of nodes and groups,
 //! and paces the work as it would any other.
 
 use crate::{
     Reader, Tally, Verified,
     block::Record,
+    bookmark::ACCOUNT,
     claim::{Claim, Outbid},
     clocks,
     contents::Contents,
@@ -11,12 +12,11 @@ use crate::{
     throttle::Throttle,
 };
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
-use quillmark_client::{Error, Op};
-use quillmark_proto::{
-    limits::{DEADLINE_AHEAD_MICROS, OPERATIONS},
-    unix_micros,
-};
+use quillmark_client::Error;
+use quillmark_ledger::Load;
+use quillmark_proto::{limits::DEADLINE_AHEAD_MICROS, unix_micros};
 use rand::seq::SliceRandom;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -26,8 +26,10 @@ const SLICES_PER_NODE: usize = 4;
 const MAX_SLICES_AT_ONCE: usize = 128;
 /// A write ends once it passes this size.
 const WRITE_BYTES: usize = 16 << 10;
-/// Each key has a guard.
-const MAX_KEYS_PER_WRITE: usize = OPERATIONS / 2;
+/// The bookmark has this among its slices, once the cluster has been found equal to the backup.
+const CHECKED: u64 = u64::MAX;
+/// For each slice that was loaded at once, so many groups are told at once that they have all.
+const LAST_LOADS_PER_SLICE: usize = 16;
 /// For each slice, whose writes mostly go to one group.
 const IN_FLIGHT_BYTES: usize = 64 << 10;
 /// What a write counts as at least.
@@ -62,7 +64,7 @@ impl Restored {
 }
 
 /// Writes all of the backup that the cluster lacks. If this succeeds, the cluster has been read and
-/// found to hold just the backup's keys, and no command that came before can write to it any more.
+/// found to hold just the backup's keys and history, and no command that came before can write to it any more.
 ///
 /// Only a cluster that `takes_over` may add to the backup's series.
 pub async fn restore(
@@ -109,35 +111,48 @@ async fn load(
     // Neighbouring slices mostly have one leader.
     slices.shuffle(&mut rand::rng());
     let at_once = (reader.client.map().nodes().len() * SLICES_PER_NODE).min(MAX_SLICES_AT_ONCE);
-    let throttle = Throttle::new();
+    let (throttle, time) = (Throttle::new(), backup.time);
     let load = async |slice @ (first_hash, _)| {
         backup
-            .read_slice(slice, tally, async |records| {
-                write(reader, claim, &throttle, records).await
-            })
+            .read_slice(slice, tally, async |records| write(claim, time, &throttle, records).await)
             .await?;
         claim.add(first_hash).await
     };
     stream::iter(slices).map(Ok).try_for_each_concurrent(at_once, load).await?;
+    // From here on `Now` is later than the cut, and the check's own cut takes every group there.
+    write_once(claim, &ACCOUNT.into(), Load { records: Vec::new(), time, is_last: false }).await?;
     claim.outlast_strays().await?;
-    let found = Contents::of_cluster(reader).await?;
-    if found != *contents {
+    let (found, loading) = Contents::of_groups(reader, reader.all_groups()).await?;
+    // Once that has passed, history may expire in the groups that are no longer loading.
+    if found.keys != contents.keys || found != *contents && !claim.bookmark.has(CHECKED) {
         let (found, saved) = (found.keys, contents.keys);
-        let how = format!("the cluster's {found} keys are not the backup's {saved}");
+        let how = format!(
+            "the cluster's {found} keys are not the backup's {saved}, or their history differs"
+        );
         return Err(Disturbed).context(how);
     }
-    Ok(())
+    claim.add(CHECKED).await?;
+    let finish = async |group| {
+        let last = Load { records: Vec::new(), time, is_last: true };
+        write_once(claim, &reader.account_in(group), last).await
+    };
+    stream::iter(loading)
+        .map(Ok)
+        .try_for_each_concurrent(at_once * LAST_LOADS_PER_SLICE, finish)
+        .await
 }
 
 async fn write(
-    reader: &Reader,
     claim: &Claim<'_>,
+    time: u64,
     throttle: &Throttle,
     records: Vec<Record>,
 ) -> Result<()> {
     let send = async |records: Vec<Record>, bytes: usize| {
         let account = &records[0].account;
-        let written = throttle.run(bytes, write_once(reader, claim, &records)).await;
+        let records = records.iter().map(|it| (&it.key[..], &it.value[..])).collect();
+        let load = Load { records, time, is_last: false };
+        let written = throttle.run(bytes, write_once(claim, account, load)).await;
         written
             .map(|()| bytes)
             .with_context(|| format!("cannot write `{}`", account.escape_ascii()))
@@ -146,7 +161,7 @@ async fn write(
     let mut records = records.into_iter().peekable();
     while let Some(account) = records.peek().map(|record| record.account.clone()) {
         let (mut run, mut bytes) = (Vec::new(), MIN_WRITE_BYTES);
-        while run.len() < MAX_KEYS_PER_WRITE
+        while run.len() < Load::MAX_RECORDS
             && bytes < WRITE_BYTES
             && let Some(record) = records.next_if(|it| it.account == account)
         {
@@ -164,19 +179,10 @@ async fn write(
     writes.try_for_each(async |_| Ok(())).await
 }
 
-/// Writes keys of one account, unless any is there already. A backup is always divided into the
-/// same writes, so if one is there, all must be.
-async fn write_once(reader: &Reader, claim: &Claim<'_>, records: &[Record]) -> Result<()> {
-    let account = &records[0].account;
-    let guards = records.iter().map(|it| Op::expect_missing(it.key.clone()));
-    let puts = records.iter().map(|it| Op::put(it.key.clone(), it.value.clone()));
-    match claim.write(account, &guards.chain(puts).collect::<Vec<_>>()).await? {
-        Err(Error::Aborted { .. }) => {}
-        written => return Ok(written?),
-    }
-    let all = records.iter().map(|it| Op::expect(it.key.clone(), it.value.clone()));
-    match reader.execute(account.clone(), &all.collect::<Vec<_>>()).await {
+/// Stores those of an account's records that are not there already. Any that is must be the same.
+async fn write_once(claim: &Claim<'_>, account: &Bytes, load: Load<'_>) -> Result<()> {
+    match claim.write(account, &[load.to_op()]).await? {
         Err(Error::Aborted { .. }) => bail!(Disturbed),
-        found => Ok(found.map(drop)?),
+        written => Ok(written?),
     }
 }

@@ -33,7 +33,7 @@ pub enum Mode {
     Incremental,
     /// Begin a new backup, which refers to no other.
     Full,
-    /// Finish the latest backup. It holds what was acknowledged before it first began.
+    /// Finish the latest backup. It keeps the time of its cut.
     Resume,
 }
 
@@ -41,6 +41,8 @@ pub enum Mode {
 pub struct Saved {
     /// Its name within its repository.
     pub id: String,
+    /// It holds exactly the writes with times up to this.
+    pub time: u64,
     /// The groups of which no copy could be proved, so that it may hold wrong values for them.
     pub unproved: Vec<UnprovedGroup>,
 }
@@ -62,27 +64,32 @@ pub async fn back_up(
     repository.close_to_others().await?;
     let place = &match mode {
         Mode::Resume => Place::resume(repository, &cluster).await?,
-        _ => Place::begin(repository, plan(reader, cluster.clone(), mode, was_empty)).await?,
+        _ => {
+            let plan = plan(reader, cluster.clone(), mode, was_empty).await?;
+            Place::begin(repository, plan).await?
+        }
     };
     tally.update(|counts| counts.slices = place.plan.slices.len() as u64);
     let was_empty = was_empty || place.plan.was_empty();
     let saver = Saver { reader, repository, place, mode, was_empty, tally };
-    let index_checksums = saver.save_all(&place.plan.slices).await?;
+    let index_checksums =
+        reader.holding(place.plan.time, saver.save_all(&place.plan.slices)).await?;
     bookmark::ensure_no_restore(reader).await?;
     ensure_may_add(repository, &candidate).await?;
     let finished = saver.finish(index_checksums).await;
     let BackupManifest { unproved, .. } =
         finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
     ensure_not_overtaken(repository, &place.id, &cluster).await?;
-    Ok(Saved { id: place.id.clone(), unproved })
+    Ok(Saved { id: place.id.clone(), time: place.plan.time, unproved })
 }
 
-fn plan(reader: &Reader, cluster: Bytes, mode: Mode, was_empty: bool) -> BackupPlan {
+async fn plan(reader: &Reader, cluster: Bytes, mode: Mode, was_empty: bool) -> Result<BackupPlan> {
     let size = reader.groups().div_ceil(USUAL_SLICES).min(MAX_SLICE_GROUPS);
     let slices = (0..).map_while(|slice| reader.first_hash(slice * size)).collect();
     let (began_unix_micros, full) = (unix_micros(), mode == Mode::Full);
     let (floor, was_empty) = (String::new(), Some(was_empty));
-    BackupPlan { cluster, began_unix_micros, slices, full, floor, was_empty }
+    let time = reader.time_for_cut(None).await?;
+    Ok(BackupPlan { cluster, began_unix_micros, slices, full, floor, was_empty, time })
 }
 
 /// Tells the first node that answers, and returns the cluster's id.
@@ -138,7 +145,6 @@ impl Saver<'_> {
         let Saver { repository, place: Place { id, plan, plan_checksum, .. }, .. } = *self;
         let check = async |(&first_hash, &checksum)| {
             let index: BackupIndex = self.read_back(&index_name(id, first_hash), checksum).await?;
-            ensure_sums(&index)?;
             let extents = index.ranges.iter().flat_map(|range| &range.extents);
             for (part, extent) in extents.map(|it| (&it.part, it)).collect::<BTreeMap<_, _>>() {
                 ensure!(self.place.may_refer_to(extent), "{part} is from before a full backup");
@@ -177,13 +183,20 @@ impl Saver<'_> {
         let (first_hash, _) = reader.hashes_of(groups.start);
         let name = index_name(&self.place.id, first_hash);
         if self.mode == Mode::Resume
-            && let Some((index, checksum)) = repository.read(&name).await?
+            && let Some((_, checksum)) = repository.read::<BackupIndex>(&name).await?
         {
-            return ensure_sums(&index).map(|()| checksum);
+            return Ok(checksum);
         }
         let earlier = self.earlier(first_hash).await;
-        let ranges =
-            slice::store(reader, repository, &self.place.id, groups, earlier, tally).await?;
+        let ranges = slice::store(
+            reader,
+            repository,
+            (&self.place.id, self.place.plan.time),
+            groups,
+            earlier,
+            tally,
+        )
+        .await?;
         ensure!(
             !self.was_empty || ranges.iter().all(|range| range.extents.is_empty()),
             "the cluster was empty when this backup began, so a restore may be filling it. Back up again"
@@ -210,12 +223,4 @@ impl Saver<'_> {
         }
         BTreeMap::new()
     }
-}
-
-fn ensure_sums(index: &BackupIndex) -> Result<()> {
-    ensure!(
-        index.ranges.iter().all(|range| sum_of(range).is_some()),
-        "an earlier version wrote some of this backup, and proved none of that. Begin a new one"
-    );
-    Ok(())
 }

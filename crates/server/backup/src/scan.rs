@@ -1,7 +1,7 @@
 //! Reading a copy a block at a time, and adding it up.
 
 use crate::block::{self, BLOCK_BYTES, BlockBuilder};
-use quillmark_ledger::{Cursor, Scanner, weight_of};
+use quillmark_ledger::{Cursor, CutReader, Head, Scanner, weight_of};
 use quillmark_proto::{Block, account_hash};
 
 /// What a seek in the store counts as, in pacing.
@@ -15,11 +15,17 @@ pub(crate) type Read = (Option<Block>, usize);
 /// How far a reading has got.
 #[derive(Clone)]
 pub(crate) struct Scan {
-    pub(crate) cursor: Cursor,
+    place: Place,
     /// Of all records so far, unless some may be skipped.
     pub(crate) sum: Option<u64>,
     /// Where only names are sent: the last account that was seen, and how much of it.
     account: (Vec<u8>, usize),
+}
+
+#[derive(Clone)]
+enum Place {
+    Present(Cursor),
+    Cut(Box<CutReader>),
 }
 
 impl Scan {
@@ -28,24 +34,60 @@ impl Scan {
         Scan { sum: Some(0), ..Scan::skimming(0) }
     }
 
+    /// The same, and undoes the changes after a time.
+    pub(crate) fn cutting(cut: CutReader) -> Scan {
+        Scan { place: Place::Cut(cut.into()), ..Scan::proving() }
+    }
+
     /// Begins at `first_hash`, and skips most of each large account.
     pub(crate) fn skimming(first_hash: u64) -> Scan {
-        Scan { cursor: Cursor::at(first_hash), sum: None, account: <_>::default() }
+        Scan { place: Place::Present(Cursor::at(first_hash)), sum: None, account: <_>::default() }
+    }
+
+    pub(crate) fn is_at_end(&self) -> bool {
+        match &self.place {
+            Place::Present(cursor) => cursor.is_at_end(),
+            Place::Cut(cut) => cut.is_at_end(),
+        }
+    }
+
+    /// In the end, by how much the copy exceeds its head's sums, if all was read. `None` if anything else is wrong.
+    pub(crate) fn surplus(&self, head: &Head) -> Option<u64> {
+        let sum = self.sum.unwrap_or(0);
+        match &self.place {
+            Place::Present(cursor) if cursor.has_met_damage() => None,
+            Place::Present(_) => Some(sum.wrapping_sub(head.sums.contents())),
+            Place::Cut(cut) => cut.surplus(sum),
+        }
     }
 
     pub(crate) fn records(&mut self, scan: Scanner<'_>) -> Read {
-        let mut block = BlockBuilder::default();
-        self.cursor.visit(scan, |account, key, value| block.add(account, key, value));
-        let (bytes, block) = (block.bytes(), block.finish());
+        let (mut block, mut keys) = (BlockBuilder::default(), 0);
+        let mut add = |account: &[u8], key: &[u8], value: &[u8]| {
+            keys += u32::from(!key.is_empty());
+            block.add(account, key, value)
+        };
+        let bytes = match &mut self.place {
+            Place::Cut(cut) => {
+                cut.read(scan, BLOCK_BYTES, &mut |account, key, value| _ = add(account, key, value))
+            }
+            Place::Present(cursor) => {
+                cursor.visit(scan, add);
+                block.bytes()
+            }
+        };
+        let block = block.finish().map(|block| Block { records: keys, ..block });
         // One that does not decode adds nothing, and so fails the proof.
         let records = block.as_ref().and_then(|it| block::decode(&it.data).ok());
         self.sum = self.sum.map(|sum| sum.wrapping_add(block::sum(&records.unwrap_or_default())));
         (block, bytes)
     }
 
-    /// Sends only the accounts' names, from `first_hash` on.
+    /// Sends only the accounts' names, from `first_hash` on. Of a cut it sends nothing.
     pub(crate) fn names(&mut self, scan: Scanner<'_>, first_hash: u64) -> Read {
-        let Scan { cursor, sum, account: (name, seen) } = self;
+        let Scan { place: Place::Present(cursor), sum, account: (name, seen) } = self else {
+            return (None, self.records(scan).1);
+        };
         let (mut block, mut bytes, may_skip) = (BlockBuilder::default(), 0, sum.is_none());
         let skips = may_skip && *seen > LARGE_ACCOUNT_BYTES;
         // Returns how much of the account has been seen.
@@ -101,7 +143,7 @@ mod tests {
             });
         };
         let (mut scan, mut names) = (Scan::skimming(0), Vec::new());
-        while !scan.cursor.is_at_end() {
+        while !scan.is_at_end() {
             let block = scan.names(scanner, 0).0;
             names.extend(
                 block.iter().flat_map(|it| block::decode(&it.data).unwrap()).map(|it| it.account),

@@ -50,6 +50,10 @@ impl Place {
         ensure!(plan.cluster == cluster, "backup {id} is of another cluster");
         let manifest = repository.read::<BackupManifest>(&manifest_name(&id)).await?;
         ensure!(manifest.is_none(), "backup {id} is complete already");
+        ensure!(
+            plan.time != 0,
+            "an earlier version began backup {id}, which is no cut, and proved none of it. Begin a new one"
+        );
         // The command that began it may be alive.
         ensure!(
             repository.refuses_to_overwrite(&format!("{id}/probe")).await?,

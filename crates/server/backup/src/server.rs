@@ -9,6 +9,7 @@ use crate::{
     names::plan_name,
     pack::pack,
     patience::Patience,
+    scan::SEEK_BYTES,
 };
 use anyhow::{Context, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -32,6 +33,10 @@ use tonic::Status;
 const MAX_PACKERS: usize = 4;
 /// For each call. They are reads, and compete with clients.
 const CONFIRMATIONS_AHEAD: usize = 16;
+/// The same for a cut. Its barriers are entries, which share syncs if many are under way.
+const BARRIERS_AHEAD: usize = 64;
+/// What one of those counts as, in pacing.
+const BARRIER_BYTES: usize = 8 << 10;
 /// Further ones wait, since those whose callers have left still count.
 const MAX_LISTINGS: usize = 8;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -62,7 +67,8 @@ pub trait Source: Send + Sync + 'static {
     }
 
     /// Whether the group's leader, when asked now, counts this node's replica among its members.
-    fn is_member(&self, group: u64) -> impl Future<Output = bool> + Send;
+    /// The group's ledger time has then reached `through`.
+    fn is_member(&self, group: u64, through: u64) -> impl Future<Output = bool> + Send;
 
     /// The head of the node's copy. May block.
     fn applied(&self, group: u64) -> Option<Applied>;
@@ -166,21 +172,33 @@ impl Server {
             proves_names,
             looks_ahead_after,
             inspects,
+            cut,
         } = request;
+        if cut.is_some() && (names_only || shelved > 0) {
+            return Err(Status::invalid_argument("a cut goes with neither names_only nor shelved"));
+        }
+        let (through, ahead, cost) = match &cut {
+            Some(cut) => (cut.time, BARRIERS_AHEAD, BARRIER_BYTES),
+            None => (0, CONFIRMATIONS_AHEAD, SEEK_BYTES),
+        };
         let freezer = Freezer { turns: self.turns.clone(), room, shelved };
-        let call = Call { first_hash, names_only, proves_names, looks_ahead_after, inspects };
+        let call = Call { first_hash, names_only, proves_names, looks_ahead_after, inspects, cut };
         let asker = source.clone();
         let confirm = move |wanted: WantedGroup| {
             let source = asker.clone();
-            let confirmed = async move { (wanted, source.is_member(wanted.group).await) };
+            let confirmed = async move {
+                source.pace(cost).await;
+                (wanted, source.is_member(wanted.group, through).await)
+            };
             // It goes on while earlier groups are sent, and ends with the call.
             let (task, outcome) = confirmed.remote_handle();
             tokio::spawn(task);
             outcome
         };
-        let groups = stream::iter(groups).map(confirm).buffered(CONFIRMATIONS_AHEAD);
+        let groups = stream::iter(groups).map(confirm).buffered(ahead);
         let groups = groups.then(move |(it, is_member)| {
-            let sent = is_member.then(|| send_group(source.clone(), freezer.clone(), it, call));
+            let sent =
+                is_member.then(|| send_group(source.clone(), freezer.clone(), it, call.clone()));
             async move { sent.ok_or_else(|| absent(it.group))?.await }
         });
         let mut pieces = groups.try_flatten().boxed();

@@ -1,12 +1,12 @@
 //! Storing the groups of one slice, and describing them for its index.
 
 use crate::{
-    Reader, Repository, Tally,
+    Reader, Repository, Tally, cut,
     unadopted::next_confirmed,
     walk::{Ended, Step, Walk},
 };
 use anyhow::{Context, Result};
-use quillmark_proto::{HashRange, ReadGroupsRequest, Revision};
+use quillmark_proto::{Cut, HashRange, Revision};
 use std::{collections::BTreeMap, mem, ops::Range};
 
 /// The sum of a range's records. One of format 1 has none.
@@ -14,24 +14,24 @@ pub(crate) fn sum_of(range: &HashRange) -> Option<u64> {
     range.revision?.sum
 }
 
-/// Stores those of `groups` that are not as `earlier` has them, by their first and last hashes.
+/// Stores those of `groups` that at `time` are not as `earlier` has them, by their first and last hashes.
 ///
 /// If no copy of a group can be proved, its first reading is kept and marked. That may be all there is
 /// of it, and the other groups must not go without a backup.
 pub(crate) async fn store(
     reader: &Reader,
     repository: &Repository,
-    backup: &str,
+    (backup, time): (&str, u64),
     groups: Range<u64>,
     mut earlier: BTreeMap<(u64, u64), HashRange>,
     tally: &Tally,
 ) -> Result<Vec<HashRange>> {
-    let mut groups = reader.barriers(groups).await?;
-    for wanted in &mut groups {
-        wanted.known_sum = earlier.get(&reader.hashes_of(wanted.group)).and_then(sum_of);
+    let mut request = cut::request(Cut { time, history_after: Some(0), only_key: None }, groups);
+    let fingerprint = |range: &HashRange| range.revision?.fingerprint;
+    for wanted in &mut request.groups {
+        wanted.known_sum = earlier.get(&reader.hashes_of(wanted.group)).and_then(fingerprint);
     }
-    let destination = Some(repository.destination(backup));
-    let request = ReadGroupsRequest { groups, destination, ..<_>::default() };
+    request.destination = Some(repository.destination(backup));
     let mut walk = Walk::new(reader, request, Some(repository.clone()));
     let range = |group, revision: Revision, extents, is_unproved| {
         let (first, last) = reader.hashes_of(group);
@@ -55,14 +55,16 @@ pub(crate) async fn store(
             }
             Step::Unchanged(group, revision) => {
                 let known = earlier.remove(&reader.hashes_of(group));
-                let known = known.filter(|it| sum_of(it) == revision.sum);
-                ranges.push(range(
-                    group,
-                    revision,
-                    known.context("a node skipped a group")?.extents,
-                    false,
-                ));
+                let known = known.filter(|it| fingerprint(it) == revision.fingerprint);
+                let known = known.context("a node skipped a group")?;
+                let revision = Revision { sum: sum_of(&known), ..revision };
+                ranges.push(range(group, revision, known.extents, false));
                 tally.update(|counts| counts.unchanged_groups += 1);
+                continue;
+            }
+            Step::End(Ended { revision: Revision { version: 0, .. }, .. })
+                if extents.is_empty() =>
+            {
                 continue;
             }
             Step::End(Ended { wanted, revision, .. }) => {

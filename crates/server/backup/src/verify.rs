@@ -24,6 +24,8 @@ pub struct Backup {
     pub id: String,
     /// It holds every write that was acknowledged before this.
     pub began_unix_micros: u64,
+    /// That of its cut. One of format 1 is no cut, and has 0.
+    pub time: u64,
     /// The groups for which it may hold wrong values: no copy could be proved, or in format 1, they differed.
     pub unproved: Vec<UnprovedGroup>,
     /// In format 1, the groups for which it rests on one copy, since no other could be compared with that.
@@ -73,6 +75,7 @@ impl Backup {
         Ok(Backup {
             id,
             began_unix_micros,
+            time: plan.time,
             unproved: manifest.unproved,
             uncompared: manifest.uncompared,
             repository,
@@ -154,15 +157,15 @@ impl Backup {
                 let wrong = || repository.damage(part, "a block is not as its index describes it");
                 let mut records = block::decode(block).with_context(wrong)?;
                 let belongs = |record: &Record| hashes.contains(&account_hash(&record.account));
+                let (mut contents, count) = (Contents::of(&records), records.len());
                 ensure!(
-                    records.len() == extent.records as usize && records.iter().all(belongs),
+                    contents.keys == u64::from(extent.records) && records.iter().all(belongs),
                     wrong()
                 );
-                let mut contents = Contents::of(&records);
                 sums[place] = sums[place].wrapping_add(contents.sum);
                 // A restore that claims a live cluster too late has a bookmark there for a moment.
                 records.retain(|record| !self.is_whole || record.account != ACCOUNT);
-                if records.len() as u64 != contents.keys {
+                if records.len() != count {
                     contents = Contents::of(&records);
                 }
                 passed = passed.and(contents);

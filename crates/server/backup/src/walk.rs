@@ -20,9 +20,9 @@ pub(crate) enum Step {
     Block(Block),
     Extent(Extent),
     End(Ended),
-    /// The group still has the sum that was known.
+    /// The group still has the fingerprint that was known.
     Unchanged(u64, Revision),
-    /// The group under way starts again, perhaps as of a later moment. Its pieces so far are void.
+    /// The group under way starts again. Its pieces so far are void.
     Restart(u64),
     /// The same, since they were of a copy that could not be proved. That is not asked again.
     Unproved(u64, Revision),
@@ -205,7 +205,7 @@ impl<'a> Walk<'a> {
         self.calls.clear();
         let (reason, is_nodes_fault) =
             (status.message(), status.code() != Code::FailedPrecondition);
-        if let Code::PermissionDenied | Code::Unimplemented = status.code() {
+        if let Code::PermissionDenied | Code::Unimplemented | Code::OutOfRange = status.code() {
             bail!("node {node} refused: {reason}");
         } else if is_nodes_fault {
             self.reader.note_failure(node);

@@ -230,7 +230,7 @@ impl<B: Backend> Admin for AdminService<B> {
     ) -> Outcome<ReadMembershipReply> {
         let request = self.require_admin_quietly(call)?;
         let _room = self.room_for_command()?;
-        let reply = self.backend.read_membership(request.group).await;
+        let reply = self.backend.read_membership(request).await;
         reply.map(Response::new).ok_or_else(|| Status::failed_precondition("it does not lead"))
     }
 

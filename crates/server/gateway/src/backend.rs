@@ -7,7 +7,7 @@ use quillmark_proto::{
     GetMapRequest, InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection,
     ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest,
     MoveRequest, NodeHorizon, NodeStatus, NowReply, Piece, ReadGroupsRequest, ReadMembershipReply,
-    ReadRecordsRequest, Records, Removed, Request, ReviveRequest, Survivors,
+    ReadMembershipRequest, ReadRecordsRequest, Records, Removed, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -131,6 +131,11 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
+    /// The latest ledger time that the node has given or heard. It must not block.
+    fn ledger_time(&self) -> u64 {
+        0
+    }
+
     /// The latest that the node has heard of, unless it may have forgotten a time. May block.
     fn horizon(&self, _: GetHorizonRequest) -> Option<NodeHorizon> {
         None
@@ -179,7 +184,7 @@ pub trait Backend: Send + Sync + 'static {
     /// The group's replicas, if this node leads it and a majority confirms that.
     fn read_membership(
         &self,
-        _group: u64,
+        _: ReadMembershipRequest,
     ) -> impl Future<Output = Option<ReadMembershipReply>> + Send {
         async { None }
     }

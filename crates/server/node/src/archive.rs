@@ -27,8 +27,8 @@ impl Source for Node {
         report.is_some_and(|it| is_independent(&it, iter::once(&it)))
     }
 
-    async fn is_member(&self, group: u64) -> bool {
-        crate::membership::confirm(self, group).await
+    async fn is_member(&self, group: u64, through: u64) -> bool {
+        crate::membership::confirm(self, group, through).await
     }
 
     fn applied(&self, group: u64) -> Option<Applied> {

@@ -9,7 +9,7 @@ use quillmark_proto::{
     GetMapRequest, InitReply, InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection,
     ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest, MendReply, MendRequest,
     MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest, ReadMembershipReply,
-    ReadRecordsRequest, Records, Request, ReviveRequest, Survivors,
+    ReadMembershipRequest, ReadRecordsRequest, Records, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -119,6 +119,10 @@ impl Backend for Front {
         revival::revive(&self.0, order)
     }
 
+    fn ledger_time(&self) -> u64 {
+        self.0.budget.clock.horizon().time
+    }
+
     fn horizon(&self, request: GetHorizonRequest) -> Option<NodeHorizon> {
         now::horizon(&self.0, request)
     }
@@ -150,8 +154,8 @@ impl Backend for Front {
         copies::mend::answer(&self.0, request).await
     }
 
-    async fn read_membership(&self, group: u64) -> Option<ReadMembershipReply> {
-        crate::membership::read_here(&self.0, group).await
+    async fn read_membership(&self, request: ReadMembershipRequest) -> Option<ReadMembershipReply> {
+        crate::membership::read_here(&self.0, request).await
     }
 
     async fn condemn(&self, request: CondemnRequest) -> Result<(), Status> {

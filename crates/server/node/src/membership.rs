@@ -5,9 +5,8 @@
 
 use crate::{Node, copies::peers, path::Waiter};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use quillmark_client::Op;
 use quillmark_model::{Data, GroupId, World};
-use quillmark_proto::{ReadMembershipReply, ReadMembershipRequest, Reply, Request};
+use quillmark_proto::{ReadMembershipReply, ReadMembershipRequest, Reply};
 use std::time::Duration;
 use tokio::{
     sync::oneshot,
@@ -20,13 +19,14 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// Whether the group's leader counted this node's replica at some moment after this was called.
-pub(crate) async fn confirm(node: &Node, group: GroupId) -> bool {
+/// The group's ledger time has then reached `through`.
+pub(crate) async fn confirm(node: &Node, group: GroupId, through: u64) -> bool {
     let Some(own) = node.view.load().as_ref().and_then(|view| view.own_replica(group)) else {
         return false;
     };
     let confirmed = async {
         loop {
-            match read(node, group).await {
+            match read(node, ReadMembershipRequest { group, through }).await {
                 Some(ReadMembershipReply { replicas }) => return replicas.contains(&own.0),
                 None => sleep(PAUSE).await,
             }
@@ -49,11 +49,11 @@ pub(crate) async fn confirm(node: &Node, group: GroupId) -> bool {
 }
 
 /// The group's replicas, from whichever of them leads.
-async fn read(node: &Node, group: GroupId) -> Option<ReadMembershipReply> {
-    if let Some(reply) = read_here(node, group).await {
+async fn read(node: &Node, request: ReadMembershipRequest) -> Option<ReadMembershipReply> {
+    if let Some(reply) = read_here(node, request).await {
         return Some(reply);
     }
-    let (view, request) = (node.view.load_full()?, ReadMembershipRequest { group });
+    let (view, group) = (node.view.load_full()?, request.group);
     let others = view.assignment(group)?.replicas().filter(|id| id.node() != node.settings.id);
     let ask = |id| {
         peers::ask(node, id, move |it| async move { it.admin().read_membership(request).await })
@@ -64,19 +64,21 @@ async fn read(node: &Node, group: GroupId) -> Option<ReadMembershipReply> {
 
 /// The group's replicas, if this node leads it. Once a read has been answered, its replica knows all
 /// that was committed before that read.
-pub(crate) async fn read_here(node: &Node, group: GroupId) -> Option<ReadMembershipReply> {
+pub(crate) async fn read_here(
+    node: &Node,
+    ReadMembershipRequest { group, through }: ReadMembershipRequest,
+) -> Option<ReadMembershipReply> {
     if group >= node.settings.cluster.groups {
         return None;
     }
-    let request = Request {
-        account: "membership".into(),
-        ops: vec![Op::get("barrier")],
-        deadline_unix_micros: node.agreed_unix_micros() + TIMEOUT.as_micros() as u64,
-        ..Request::default()
-    };
+    // It is not worth waiting for the disk, since a group whose head is only there is seldom past the time.
+    let stored = (through > 0 && node.state.has_head_in_memory(group))
+        .then(|| node.state.applied(group))
+        .flatten();
+    let deadline = node.agreed_unix_micros() + TIMEOUT.as_micros() as u64;
     let (sender, answer) = oneshot::channel::<Reply>();
     let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
-    quillmark_wiring::submit(node, [(group, request, waiter)]);
+    quillmark_wiring::cuts::barrier(node, (group, stored.as_ref()), through, deadline, waiter);
     let reply = timeout(TIMEOUT, answer).await.ok()?.ok()?;
     if reply.refusal().is_some() {
         return None;

@@ -6,7 +6,7 @@
 
 use super::{OpRef, Write};
 use crate::{
-    Step,
+    Load, Step,
     encoding::{Reader, Writer},
     format,
 };
@@ -82,6 +82,9 @@ impl Batch {
     pub fn usual_allowance(request: &Request) -> u32 {
         if request.request_id.is_empty() {
             return Step::room_for(request).unwrap_or(0);
+        }
+        if let Some(room) = Load::room_for(request) {
+            return room;
         }
         let kinds = || request.ops.iter().filter_map(|op| op.kind.as_ref());
         let numbers = kinds().filter(|it| matches!(it, Kind::Add(_) | Kind::Expect(_))).count();

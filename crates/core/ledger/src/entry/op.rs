@@ -14,6 +14,7 @@ const DELETE: u8 = string_key(3);
 const ADD: u8 = string_key(4);
 const EXPECT: u8 = string_key(5);
 const SCAN: u8 = string_key(6);
+const LOAD: u8 = string_key(14);
 const STEP: u8 = string_key(15);
 
 /// An operation whose keys and values are borrowed.
@@ -44,6 +45,7 @@ pub(crate) enum OpRef<'a> {
         limit: u32,
         reverse: bool,
     },
+    Load(&'a [u8]),
     Step(&'a [u8]),
     /// One that no entry may hold.
     Malformed,
@@ -79,6 +81,7 @@ impl<'a> From<&'a Op> for OpRef<'a> {
             &Some(Kind::Scan(Scan { ref start, ref end, limit, reverse })) => {
                 OpRef::Scan { start, end, limit, reverse }
             }
+            Some(Kind::Load(load)) => OpRef::Load(load),
             Some(Kind::Step(step)) => OpRef::Step(step),
             Some(Kind::Transact(_) | Kind::Statement(_)) | None => OpRef::Malformed,
         }
@@ -99,6 +102,7 @@ impl From<OpRef<'_>> for Op {
             OpRef::Scan { start, end, limit, reverse } => {
                 Kind::Scan(Scan { start: own(start), end: own(end), limit, reverse }).into()
             }
+            OpRef::Load(load) => Kind::Load(own(load)).into(),
             OpRef::Step(step) => Kind::Step(own(step)).into(),
             OpRef::Malformed => Op::default(),
         }
@@ -117,8 +121,10 @@ impl<'a> OpRef<'a> {
     fn parse(encoded: &'a [u8]) -> Option<OpRef<'a>> {
         let mut op = Reader(encoded);
         let (kind, mut body) = (op.byte()?, Reader(op.string().filter(|_| op.0.is_empty())?));
-        if kind == STEP {
-            return Some(OpRef::Step(body.0));
+        match kind {
+            LOAD => return Some(OpRef::Load(body.0)),
+            STEP => return Some(OpRef::Step(body.0)),
+            _ => {}
         }
         let key = string_field(&mut body, 1)?.unwrap_or_default();
         let op = match kind {
@@ -161,9 +167,9 @@ impl<'a> OpRef<'a> {
                 let numbers = [None, nonzero(limit.into()), nonzero(reverse.into())];
                 Fields { numbers, ..keyed(start, given(end)) }.encode(SCAN, out);
             }
-            OpRef::Step(step) => {
-                begin(STEP, step.len(), out);
-                out.extend_from_slice(step);
+            OpRef::Load(bytes) | OpRef::Step(bytes) => {
+                begin(if matches!(self, OpRef::Load(_)) { LOAD } else { STEP }, bytes.len(), out);
+                out.extend_from_slice(bytes);
             }
             OpRef::Malformed => out.extend_from_slice(&[string_key(1), 0]),
         }
@@ -173,7 +179,9 @@ impl<'a> OpRef<'a> {
     #[inline]
     pub(super) fn usual_bytes(self) -> usize {
         match self {
-            OpRef::Get { key } | OpRef::Delete { key } | OpRef::Step(key) => 9 + key.len(),
+            OpRef::Get { key } | OpRef::Delete { key } | OpRef::Load(key) | OpRef::Step(key) => {
+                9 + key.len()
+            }
             OpRef::Put { key, value } => 15 + key.len() + value.len(),
             OpRef::Add { key, .. } => 31 + key.len(),
             OpRef::Expect { key, value } => 15 + key.len() + value.map_or(0, <[u8]>::len),

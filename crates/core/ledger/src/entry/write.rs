@@ -47,6 +47,15 @@ impl<'a> Write<'a> {
         }
     }
 
+    /// The [`Load`](crate::Load) that it is, if any. Each has a restore epoch.
+    #[inline]
+    pub(crate) fn load(&self) -> Option<&'a [u8]> {
+        match (self.restore_epoch != 0).then(|| self.ops().next())?? {
+            OpRef::Load(load) => Some(load),
+            _ => None,
+        }
+    }
+
     #[inline]
     pub(super) fn read(from: &mut Reader<'a>) -> Option<Write<'a>> {
         Some(Write {

@@ -34,6 +34,9 @@ impl Expiry {
 
     /// No page may be open.
     pub(crate) fn run(&self, group: &mut Group<'_, '_>, sums: &mut Sums) -> Option<Expiry> {
+        if group.settlement.loading != 0 {
+            return None;
+        }
         // Changes that are made between two steps come after this.
         let (last, through) = (group.extent.last_change, self.through);
         let mut bare = self.bare_through.unwrap_or(Thresholds { all: last, plain: last });

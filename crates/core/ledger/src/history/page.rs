@@ -40,6 +40,8 @@ pub(super) struct Line<'a> {
     pub(super) label: Label<'a>,
     /// Of its preimages.
     pub(super) surplus: u64,
+    /// The length of the page up to here.
+    pub(super) end: usize,
     /// Each with its value and its delta.
     pub(super) keys: Vec<(&'a [u8], Value<'a>, Option<i64>)>,
 }
@@ -58,6 +60,18 @@ struct OpenPage {
     hash: u64,
     last_time: u64,
     bytes: Vec<u8>,
+}
+
+impl<'a> Page<'a> {
+    /// The balance at a time since the page before it ended. `None` if it is long.
+    pub(super) fn balance_at(&self, time: u64) -> Option<Option<&'a [u8]>> {
+        let earlier = self.changes.iter().filter(|it| it.label.time <= time);
+        let last = earlier.flat_map(|it| &it.keys).rfind(|it| it.0 == BALANCE);
+        match last.map_or(self.brought_forward, |it| it.1) {
+            Value::Known(value) => Some(value),
+            Value::Long => None,
+        }
+    }
 }
 
 impl OpenPages {
@@ -155,7 +169,8 @@ pub(super) fn decode(last_time: u64, page: &[u8]) -> Option<Page<'_>> {
             let (key, (value, delta)) = (from.string()?, read_value(from)?);
             Some((if key.is_empty() { BALANCE } else { key }, value, delta))
         });
-        changes.push(Line { label, surplus, keys: keys.collect::<Option<_>>()? });
+        let keys = keys.collect::<Option<_>>()?;
+        changes.push(Line { label, surplus, keys, end: page.len() - from.0.len() });
     }
     let first_time = last_time.checked_sub(time)?;
     changes.iter_mut().for_each(|line| line.label.time += first_time);

@@ -5,11 +5,11 @@
 
 use super::{BALANCE, page::Line};
 use crate::{
-    keys::Account,
+    keys::{self, Account},
     overlay::{Overlay, Span, Value},
     sums::weight,
 };
-use quillmark_model::section::PREIMAGES;
+use quillmark_model::section::{ENTRIES, PREIMAGES};
 use std::slice;
 
 /// With these, an account's preimages sort as its keys do. So a cut can read both side by side.
@@ -60,10 +60,36 @@ pub(super) fn first_after(
     write_key(account, key, time.saturating_add(1), &mut start);
     write_key(account, key, u64::MAX, &mut end);
     overlay.scan(Span::ascending(&start, &end), &mut |_, value| {
-        found = Some(value.split_last().map(|(_, before)| before.to_vec()));
+        found = Some(replaced(value));
         false
     });
     found
+}
+
+/// What a preimage with this value says that its key held.
+pub(super) fn replaced(value: &[u8]) -> Option<Vec<u8>> {
+    value.split_last().map(|(_, before)| before.to_vec())
+}
+
+/// The escaped key and the time, from what a preimage's stored key has after its account.
+pub(super) fn split(suffix: &[u8]) -> Option<(&[u8], u64)> {
+    let (key, time) = suffix.split_last_chunk()?;
+    Some((key.strip_suffix(KEY_END)?, u64::from_be_bytes(*time)))
+}
+
+/// Appends where the entry is kept that a preimage is for, given its own stored key without the section.
+/// That of a cutoff comes before all of its account's. `None` if it is malformed.
+pub(super) fn write_entry_key(name: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    let (prefix, suffix) = name.split_at(keys::prefix_of(name)?.len());
+    let mut escaped = if suffix.is_empty() { suffix } else { split(suffix)?.0 };
+    out.push(ENTRIES);
+    out.extend_from_slice(prefix);
+    while let Some(zero) = escaped.iter().position(|&it| it == 0) {
+        out.extend_from_slice(&escaped[..=zero]);
+        escaped = escaped[zero..].strip_prefix(ESCAPED_ZERO)?;
+    }
+    out.extend_from_slice(escaped);
+    Some(())
 }
 
 fn write_key(account: Account<'_>, key: &[u8], time: u64, out: &mut Vec<u8>) {

@@ -53,6 +53,12 @@ pub(super) struct Standing<'a> {
     pub(super) value: Option<&'a [u8]>,
 }
 
+impl Standing<'_> {
+    pub(super) fn decode(bytes: &[u8]) -> Option<Standing<'_>> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
 impl Recorder {
     /// Keeps the trail as a change that has yet to settle.
     pub(crate) fn defer(
@@ -170,7 +176,7 @@ pub(super) fn standing_of(
 }
 
 pub(super) fn standing_in<'a>(slot: Slot, overlay: &'a Overlay<'_>) -> Option<Standing<'a>> {
-    overlay.demand(RECORD, postcard::from_bytes(overlay.edits.value(slot)?).ok())
+    overlay.demand(RECORD, Standing::decode(overlay.edits.value(slot)?))
 }
 
 fn store_backlog(mut changes: &[Unsettled], group: &mut Group<'_, '_>) {

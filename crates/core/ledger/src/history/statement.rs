@@ -168,11 +168,7 @@ impl Past<'_, '_> {
     fn balance_at(&self, time: u64) -> Option<Option<Bytes>> {
         let mut found = None;
         self.scan_pages(time.saturating_add(1)..=u64::MAX, false, &mut |_, page| {
-            let earlier = page.changes.iter().filter(|it| it.label.time <= time);
-            let last = earlier.flat_map(|it| &it.keys).rfind(|it| it.0 == BALANCE);
-            if let Value::Known(value) = last.map_or(page.brought_forward, |it| it.1) {
-                found = Some(value.map(Bytes::copy_from_slice));
-            }
+            found = page.balance_at(time).map(|it| it.map(Bytes::copy_from_slice));
             false
         });
         found

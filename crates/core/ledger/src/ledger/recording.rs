@@ -6,13 +6,15 @@ use crate::{
     keys::Account,
 };
 use quillmark_model::METADATA_GROUP;
+use quillmark_proto::limits::RESTORE_ACCOUNT;
 
 impl<'a> Ledger<'a> {
-    /// Whether a plain write with this restore epoch makes a change. While others wait to settle it must,
+    /// Whether a plain write to this account makes a change. While others wait to settle it must,
     /// or their running balances would lack it.
-    pub(super) fn keeps_history(&self, restore_epoch: u64) -> bool {
-        self.must_defer()
-            || restore_epoch == 0 && self.next_time() != 0 && self.overlay.group() != METADATA_GROUP
+    pub(super) fn keeps_history(&self, account: Account<'_>) -> bool {
+        let is_own =
+            account.name == RESTORE_ACCOUNT.as_bytes() || self.overlay.group() == METADATA_GROUP;
+        self.must_defer() || !is_own && self.next_time() != 0
     }
 
     /// Whether a change at the group's next time could yet be overtaken, or would overtake others.

@@ -61,6 +61,11 @@ impl Ledger<'_> {
             reply::replace(&mut self.encoded, Refusal::superseded(self.summary.restore_epoch));
             return Ok(());
         }
+        if let Some(load) = write.load() {
+            self.load(account, load);
+            identity.inspect(|identity| self.keep_outcome(identity));
+            return Ok(());
+        }
         self.run(write, account, identity.as_ref())
     }
 
@@ -121,7 +126,7 @@ impl Ledger<'_> {
         account: Account<'_>,
         identity: Option<&Identity>,
     ) -> Result<(), Oversized> {
-        let (start, is_kept) = (self.savepoint(), self.keeps_history(write.restore_epoch));
+        let (start, is_kept) = (self.savepoint(), self.keeps_history(account));
         let ending = self.run_operations(account, write.ops(), is_kept);
         self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
         let id = write.id.map_or(&[][..], |id| id);

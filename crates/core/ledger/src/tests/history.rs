@@ -82,12 +82,12 @@ fn each_write_gets_a_later_time_though_the_entries_times_go_back() {
 }
 
 #[test]
-fn a_restores_write_makes_no_change_but_counts_in_later_values() {
-    let mut group = keeping();
-    let restoring = Request { restore_epoch: 1, ..deposit(2, 9) };
-    group.apply(1, vec![deposit(1, 9), restoring, deposit(3, 9)]);
-    assert_eq!(balances(group.statement(0, 0)), [(100, "1".into()), (102, "3".into())]);
-    assert_eq!(told(group.statement(0, 101)).values[0].value, "2");
+fn a_restores_bookmark_makes_no_change_but_an_epoch_spares_no_other_write() {
+    let (mut group, account) = (keeping(), quillmark_proto::limits::RESTORE_ACCOUNT.into());
+    group.apply(1, vec![Request { account, ..deposit(1, 9) }]);
+    assert_eq!(group.sections(), [NUMBERS]);
+    group.apply(1, vec![Request { restore_epoch: 1, ..deposit(2, 9) }]);
+    assert_eq!(balances(group.statement(0, 0)), [(101, "1".into())]);
 }
 
 #[test]

@@ -29,8 +29,10 @@ pub(crate) fn run(
     tally: &mut Tally,
     books: &mut impl Books,
 ) -> Result<Reply, Oversized> {
-    tally.has_news = true;
-    let answer = match Step::decode(step) {
+    let step = Step::decode(step);
+    // A cut raises the time of every group, which the manager need not hear of.
+    tally.has_news |= !matches!(&step, Some(Step::Forget(attempts)) if attempts.is_empty());
+    let answer = match step {
         Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),
         Some(Step::Prepare(prepare, forgotten)) => {
             decide::forget(&forgotten, tally, books);

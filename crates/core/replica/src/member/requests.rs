@@ -161,9 +161,12 @@ impl<T> Requests<T> {
     }
 
     /// One disk is no majority. The writes leave the queue, so that they hold up no read.
+    /// Steps that begin nothing still pass, or a group that can get no other copy could not be backed up.
     fn refuse_writes_to_sole_voter(&mut self, turn: &mut Turn<'_, T>) {
         let mut queue = Vec::from(mem::take(&mut self.queue));
-        for Waiting { ticket, .. } in queue.extract_if(.., |it| it.request.writes()) {
+        for Waiting { ticket, .. } in
+            queue.extract_if(.., |it| it.request.writes() && !it.request.ends_work())
+        {
             let message =
                 "this group was revived, and takes writes once it has other copies".into();
             turn.refuse(ticket, Refusal { message, ..Refusal::busy(100_000) });

@@ -285,7 +285,8 @@ impl Group {
             in_force.any(|(_, membership)| membership.has_quorum(holds)),
             "group {group} committed entry {index} before it was durable on a majority"
         );
-        let is_write = super::requests_in(group, entry).is_some_and(|it| !it.requests.is_empty());
+        let is_write = super::requests_in(group, entry)
+            .is_some_and(|it| it.requests.iter().any(|it| !it.ends_work()));
         assert!(
             !(is_write && self.membership().has_sole_voter()),
             "group {group} committed the write at {index} on one disk"

@@ -87,7 +87,7 @@ impl<'a> Outline<'a> {
         let mut kind = 0;
         while !operation.is_empty() {
             match take_field(&mut operation)? {
-                (number @ 1..=6, _) => kind = number,
+                (number @ (1..=6 | 14), _) => kind = number,
                 (7 | 8, _) if place.is_some() => {
                     self.nested.too_deep = self.nested.too_deep.or(place);
                 }
@@ -103,7 +103,7 @@ impl<'a> Outline<'a> {
             }
         }
         self.gets += usize::from(kind == 1);
-        self.writes |= matches!(kind, 2..=4);
+        self.writes |= matches!(kind, 2..=4 | 14);
         self.scans += usize::from(kind == 6);
         Some(())
     }

@@ -16,7 +16,7 @@ use super::{
 use crate::{error::Unreadable, files::REQUEST_BYTES};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Applied, Cutoffs};
+use quillmark_model::{Applied, Cutoffs, section::PREIMAGES};
 use rocksdb::Snapshot;
 use std::{
     collections::VecDeque,
@@ -52,8 +52,8 @@ pub struct SnapshotReader {
     next: Option<Vec<u8>>,
     /// Those that have been read ahead.
     chunks: VecDeque<Bytes>,
-    /// By table.
-    windows: Mutex<[Window; TABLES]>,
+    /// By table, and one more for preimages, which a cut reads beside the pages.
+    windows: Mutex<[Window; TABLES + 1]>,
     permit: OnceLock<Arc<()>>,
 }
 
@@ -172,11 +172,12 @@ impl SnapshotReader {
         first_bytes: usize,
         visit: Visit,
     ) -> Result<bool, Unreadable> {
+        let is_apart = end.is_some() && start.first() == Some(&PREIMAGES);
         let number = self.pin.number();
         let (mut start, copy_end) = (table.key(number, start), table.key(number + 1, &[]));
         let end = end.map_or_else(|| copy_end.clone(), |key| table.key(number, key));
         let visit = &mut |key: &[u8], value: &[u8]| visit(&key[COPY_PREFIX_BYTES..], value);
-        let window = &mut self.windows.lock()[table as usize];
+        let window = &mut self.windows.lock()[if is_apart { TABLES } else { table as usize }];
         while start < end {
             if !window.covers(&start) {
                 let bytes = if window.end() == start { AHEAD_BYTES } else { first_bytes };

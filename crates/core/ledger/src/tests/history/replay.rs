@@ -1,12 +1,14 @@
 //! Statements against a replay of the writes in the order of their times.
 
+mod cuts;
+
 use super::*;
 use proptest::{collection::vec, prelude::*, sample::select};
 use quillmark_proto::{Change, KeyChange};
 use std::collections::BTreeMap;
 
 const ACCOUNTS: [&str; 2] = ["shop", "bank"];
-const KEYS: [&str; 3] = ["balance", "fees", "note"];
+const KEYS: [&str; 4] = ["a\0z", "balance", "balance\0", "note"];
 
 type Keys = BTreeMap<Bytes, Bytes>;
 
