@@ -1,9 +1,6 @@
 //! How a store tells the records of history that have expired.
 
-use crate::section;
-
-/// The section, the account's hash, and the length of its name.
-const FRONT_BYTES: usize = 1 + 8 + 2;
+use crate::{account_key, section};
 
 /// Follows a copy's records in the order of their keys.
 ///
@@ -14,7 +11,7 @@ const FRONT_BYTES: usize = 1 + 8 + 2;
 pub struct Cutoffs {
     /// Of the last cutoff.
     key: Vec<u8>,
-    time: [u8; 8],
+    value: Vec<u8>,
 }
 
 impl Cutoffs {
@@ -23,21 +20,29 @@ impl Cutoffs {
     pub fn has_expired(&mut self, key: &[u8], value: &[u8]) -> bool {
         let Some(cutoff) = Cutoffs::key_for(key) else { return false };
         if cutoff.len() < key.len() {
-            return cutoff == self.key && key.last_chunk().is_some_and(|time| *time <= self.time);
+            return cutoff == self.key && Cutoffs::ends(&self.value, key);
         }
         key.clone_into(&mut self.key);
-        self.time = value.first_chunk().copied().unwrap_or_default();
+        value.clone_into(&mut self.value);
         false
+    }
+
+    /// Whether a cutoff with this `value` ends the record of its account that has `key`.
+    #[inline]
+    pub fn ends(value: &[u8], key: &[u8]) -> bool {
+        key.last_chunk::<8>().zip(value.first_chunk()).is_some_and(|(time, cutoff)| time <= cutoff)
+    }
+
+    /// Whether `key` is that of a cutoff.
+    #[inline]
+    pub fn is_cutoff(key: &[u8]) -> bool {
+        Cutoffs::key_for(key).is_some_and(|cutoff| cutoff.len() == key.len())
     }
 
     /// Where the cutoff would be that concerns `key`, if that is of history.
     #[inline]
     pub fn key_for(key: &[u8]) -> Option<&[u8]> {
-        match *key.first_chunk::<FRONT_BYTES>()? {
-            [section::HISTORY | section::PREIMAGES, .., high, low] => {
-                key.get(..FRONT_BYTES + usize::from(u16::from_be_bytes([high, low])) + 1)
-            }
-            _ => None,
-        }
+        let (section::HISTORY | section::PREIMAGES) = *key.first()? else { return None };
+        key.get(..=account_key::front(key)?.len())
     }
 }

@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// Who wants room. Each may fill only one part in so many of it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Claim {
-    /// Another leader's entries. Each may take room in the log, in a checkpoint and in a table.
-    Follow = 3,
+    /// Another leader's entries. Each may take room in the log, in a checkpoint, in a table and in history.
+    Follow = 4,
     /// A write that frees space, or a small one on its own. Leaders get less than followers, or
     /// nodes that were full of their own entries would wait for each other for ever.
-    Modest = 4,
+    Modest = 5,
     /// Any other write.
-    Grow = 8,
+    Grow = 10,
 }
 
 #[derive(Debug)]

@@ -42,8 +42,17 @@ impl<'a> Load<'a> {
 
     /// What the load in `request` may store beyond its size: the account's name in each key.
     pub(crate) fn room_for(request: &Request) -> Option<u32> {
+        Some((Load::count(Load::bytes_in(request)?)? * (request.account.len() + 16)) as u32)
+    }
+
+    /// The time of the load in `request`, which a leader must have heard before it proposes that.
+    pub fn time_in(request: &Request) -> Option<u64> {
+        Some(Load::decode(Load::bytes_in(request)?)?.time)
+    }
+
+    fn bytes_in(request: &Request) -> Option<&[u8]> {
         let [Op { kind: Some(Kind::Load(load)) }] = &request.ops[..] else { return None };
-        Some((Load::count(load)? * (request.account.len() + 16)) as u32)
+        Some(load)
     }
 
     fn count(bytes: &[u8]) -> Option<usize> {
@@ -106,7 +115,7 @@ impl<'a> Load<'a> {
         };
         let history = self.records.iter().filter(|it| it.0.is_empty()).map(|it| check(it.1));
         let mut missing: Stored<'_> = history.collect::<Option<_>>().ok_or(Unloaded::Malformed)?;
-        if group.extent.last_change == 0 {
+        if group.extent.last_change == 0 && group.settlement.loading == 0 {
             return Ok(missing);
         }
         let (keys, mut is_alike) = (Vec::from_iter(missing.keys().cloned()), true);

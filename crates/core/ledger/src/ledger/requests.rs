@@ -17,7 +17,7 @@ use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 
 /// How much a write may replace, and so move to history, without being proposed twice.
-const USUAL_REPLACED_BYTES: usize = 1 << 10;
+const USUAL_REPLACED_BYTES: usize = 512;
 const REUSED_ID: &str =
     "this request id was used for a write with another account, deadline or operations";
 
@@ -145,12 +145,15 @@ impl Ledger<'_> {
         reply::finish(&mut self.encoded, version, time);
         let recorder = self.recorder.as_ref().filter(|_| is_kept && ending == Ending::Changed);
         let replaced = recorder.map_or(0, |it| it.trail.replaced_bytes());
-        let reply_bytes = write.id.map_or(0, |_| self.encoded.len())
-            + replaced.saturating_sub(USUAL_REPLACED_BYTES);
-        let excess = reply_bytes.saturating_sub(write.allowance as usize);
-        if excess > 0 && excess > write.to_request().encoded_len() {
+        let stored = write.id.map_or(0, |_| self.encoded.len());
+        let reply_bytes = stored + replaced.saturating_sub(USUAL_REPLACED_BYTES);
+        let fits = |bytes: usize| {
+            let excess = bytes.saturating_sub(write.allowance as usize);
+            excess == 0 || excess <= write.to_request().encoded_len()
+        };
+        if !fits(reply_bytes) {
             self.roll_back(start);
-            return Err(Oversized { reply_bytes });
+            return Err(Oversized { reply_bytes, only_moves: fits(stored) });
         }
         (self.summary.version, self.summary.time) = (version, time);
         if ending == Ending::Changed && is_kept {

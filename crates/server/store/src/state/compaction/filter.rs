@@ -1,6 +1,6 @@
 //! What RocksDB calls for each value that it compacts. It drops removed copies and expired history, and keeps the pace.
 
-use super::pace::Pace;
+use super::{pace::Pace, thinning::is_known_to_have_expired};
 use crate::state::keys::{COPY_PREFIX_BYTES, Table, number_in};
 use parking_lot::Mutex;
 use quillmark_model::Cutoffs;
@@ -48,8 +48,8 @@ impl Filter {
         if self.cutoffs.0 != number {
             self.cutoffs = (number, Cutoffs::default());
         }
-        self.cutoffs.1.has_expired(&key[COPY_PREFIX_BYTES..], value)
-            && !self.pinned.contains(&number)
+        let has_expired = self.cutoffs.1.has_expired(&key[COPY_PREFIX_BYTES..], value);
+        (has_expired || is_known_to_have_expired(key)) && !self.pinned.contains(&number)
     }
 }
 

@@ -3,7 +3,6 @@
 //! RocksDB's own choices are levels, which rewrite each byte dozens of times, and tiers, which at
 //! times rewrite everything at once. These are tiers, merged in steps of a bounded size.
 
-mod expired;
 mod ffi;
 mod filter;
 mod join;
@@ -14,6 +13,7 @@ mod rewrite;
 mod settle;
 mod steering;
 mod step;
+mod thinning;
 mod weeding;
 
 pub(super) use filter::Filters;
@@ -86,6 +86,7 @@ pub(super) struct Compaction {
     listing: Mutex<()>,
     pub(super) usage: Mutex<Arc<Usage>>,
     shared: Signal<Shared>,
+    pub(super) thinning: thinning::Thinning,
 }
 
 #[derive(Default)]
@@ -94,7 +95,6 @@ struct Shared {
     files: [Arc<Vec<File>>; TABLES],
     /// Of the files of entries, as they lately were.
     survey: Survey,
-    expired: expired::Expired,
     /// By table, the levels that are being merged.
     claimed: [Vec<Levels>; TABLES],
     /// By table, whether the last merge to end passed over a step for lack of room.
@@ -112,8 +112,8 @@ impl Compaction {
     pub(super) fn new(filters: Filters, sizes: &crate::Options, run_bytes: u64) -> Compaction {
         let most = sizes.reserve_bytes / 2 / FILES_PER_STEP;
         let file_bytes = sizes.state_file_bytes.map_or(most, |bytes| bytes.min(most));
-        let (runs, listing, usage, shared) = Default::default();
-        Compaction { filters, file_bytes, run_bytes, runs, listing, usage, shared }
+        let (runs, listing, usage, shared, thinning) = Default::default();
+        Compaction { filters, file_bytes, run_bytes, runs, listing, usage, shared, thinning }
     }
 
     pub(super) fn close(&self) {
@@ -248,10 +248,7 @@ impl State {
             claimed.extend(self.damaged_levels(files).map(|level| level..=level));
             let is_lazy = matches!(table, Table::Entries | Table::History | Table::Meta);
             let policy = if is_lazy { Policy::LAZY } else { Policy::EAGER };
-            let stack = match table {
-                Table::History => Stack::of(files).with_expired(shared.expired.bytes),
-                _ => Stack::of(files).hiding(files, &shared.survey.hidden_bytes),
-            };
+            let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
             // Debt holds back hot groups and repairs, so some merge must be paying it off.
             let is_owing = compaction.filters.pace.debts[table as usize].load(Relaxed) > 0
                 && shared.claimed[table as usize].is_empty();
@@ -261,8 +258,8 @@ impl State {
         let Some((table, levels)) = due else {
             let seen = shared.version;
             drop(shared);
-            if tables.contains(&Table::Garbage) {
-                self.survey_expired();
+            if tables.contains(&Table::History) && self.thin_next()? {
+                return Some(());
             }
             if tables.contains(&Table::Garbage) && self.settle_next(room.is_full)? {
                 return Some(());
@@ -273,9 +270,6 @@ impl State {
             return compaction.shared.wait_for(RECHECK_INTERVAL, |it| it.version != seen).map(drop);
         };
         shared.claimed[table as usize].push(levels.clone());
-        if table == Table::History && levels.contains(&BOTTOM) {
-            shared.expired.bytes = 0;
-        }
         drop(shared);
         self.merge(table, levels)
     }
