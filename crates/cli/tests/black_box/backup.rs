@@ -185,7 +185,9 @@ async fn a_damaged_or_partial_backup_is_refused_by_name_and_can_be_resumed() {
 async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
     let (cluster, path) = (Cluster::start(3).await, path.display());
     populate(&cluster).await;
-    Filling::write(&cluster, 1, 12).await;
+    // History names the keys, and is sent before them. It leaves out so long a value.
+    let (filling, mark) = (Filling::write(&cluster, 1, 12).await, "near-the-end-of-the-filling");
+    cluster.client.put(filling.account, "entry/0000018", mark).await.unwrap();
     let said = cluster.shell(&format!("backup {path}")).await.succeeds();
     let (id, expected) = (said.split(' ').nth(1).unwrap().to_owned(), export(&cluster).await);
     cluster.shell(&format!("backup {path}")).await.succeeds();
@@ -194,7 +196,7 @@ async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
     // The filling then takes seconds.
     let cluster = Cluster::start_with(3, &["--hot-bandwidth=1"]).await;
     // However slow an export is, the restore cannot end first: it stops short of the filling's end.
-    let backstop = FsyncFault::new("stop-at-send", "entry/0000018").await;
+    let backstop = FsyncFault::new("stop-at-send", mark).await;
     let mut restore = cluster.command(&format!("restore --no-wait --id {id} {path}"));
     let restore = Running::start(restore.envs(backstop.environment.clone()));
     until("some of the filling is in", async || export(&cluster).await.contains("filling")).await;

@@ -5,7 +5,7 @@ use crate::backup_faults::{id_in, verify};
 use crate::formats::exported_from;
 use crate::harness::{Cluster, quillmark, run, scratch};
 use prost::Message;
-use quillmark_proto::{BackupIndex, BackupManifest};
+use quillmark_proto::{BackupIndex, BackupManifest, BackupPlan};
 use std::{fs, path::Path};
 use tokio::process::Command;
 use xxhash_rust::xxh3::xxh3_64;
@@ -94,6 +94,7 @@ async fn blocks_that_have_their_checksums_must_also_add_up_to_their_groups_sum()
 
     // As an earlier version would have left it, had it been interrupted.
     rewrite(&index, |it: &mut BackupIndex| it.ranges[0].revision.as_mut().unwrap().sum = None);
+    rewrite(&files(path, "/plan")[0], |it: &mut BackupPlan| it.time = 0);
     fs::remove_file(manifest).unwrap();
     run(cluster.command("backup --resume").arg(path)).await.fails_with("Begin a new one");
 }

@@ -2,6 +2,7 @@
 
 use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, find, until};
 use crate::transactions::post;
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::future::join_all;
 use quillmark_client::{Error, FeedError, NodeConnection, Op};
@@ -116,7 +117,10 @@ async fn a_ledger_rebuilt_from_the_feed_through_failures_equals_the_export() {
     let export = cluster.shell("export").await.succeeds();
     let exported = export.lines().map(|line| {
         let line: Value = line.parse().unwrap();
-        let field = |name: &str| Bytes::from(line[name].as_str().unwrap().to_owned());
+        let field = |name: &str| match line[format!("{name}_base64")].as_str() {
+            Some(text) => Bytes::from(BASE64_STANDARD.decode(text).unwrap()),
+            None => Bytes::from(line[name].as_str().unwrap().to_owned()),
+        };
         ((field("account"), field("key")), Some(field("value")))
     });
     assert!(rebuilt == exported.collect());

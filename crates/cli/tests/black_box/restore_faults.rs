@@ -143,7 +143,8 @@ async fn a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out() {
     cluster.client.put("shop", "owed", "30").await.unwrap();
     cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
     let cluster = replace(cluster, 3, GROUPS).await;
-    let write = Request { restore_epoch: u64::MAX, ..request("shop", [Op::delete("k")]) };
+    let aborted = [Op::expect("k", "v"), Op::delete("k")];
+    let write = Request { restore_epoch: u64::MAX, ..request("shop", aborted) };
     assert_eq!(cluster.client.request(write).await.refusal(), None);
     let restore = cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await;
     restore.fails_with(&format!("restore_epoch {}, which no restore gave it", u64::MAX));

@@ -7,8 +7,8 @@ use quillmark_proto::{
     FeedMessage, FollowRequest, GetHorizonRequest, GetMapRequest, InitReply, InitRequest,
     InjectFaultRequest, InspectCopyRequest, Inspection, ListAccountsReply, ListAccountsRequest,
     ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NowReply,
-    Piece, ReadGroupsRequest, ReadMembershipReply, ReadRecordsRequest, Records, Removed, Request,
-    ReviveRequest, Survivors,
+    Piece, ReadGroupsRequest, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest,
+    Records, Removed, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -135,6 +135,11 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
+    /// The latest ledger time that the node has given or heard. It must not block.
+    fn ledger_time(&self) -> u64 {
+        0
+    }
+
     /// The latest that the node has heard of, unless it may have forgotten a time. May block.
     fn horizon(&self, _: GetHorizonRequest) -> Option<NodeHorizon> {
         None
@@ -198,7 +203,7 @@ pub trait Backend: Send + Sync + 'static {
     /// The group's replicas, if this node leads it and a majority confirms that.
     fn read_membership(
         &self,
-        _group: u64,
+        _: ReadMembershipRequest,
     ) -> impl Future<Output = Option<ReadMembershipReply>> + Send {
         async { None }
     }

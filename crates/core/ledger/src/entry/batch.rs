@@ -6,7 +6,7 @@
 
 use super::{OpRef, Write};
 use crate::{
-    Step,
+    Load, Step,
     encoding::{Reader, Writer},
     format,
 };
@@ -89,6 +89,11 @@ impl Batch {
 
     /// Enough for any numbers that `request` returns, and for a small value if it reads or deletes.
     pub fn usual_allowance(request: &Request) -> u32 {
+        if request.restore_epoch != 0
+            && let Some(room) = Load::room_for(request)
+        {
+            return room;
+        }
         let kinds = || request.ops.iter().filter_map(|op| op.kind.as_ref());
         let moved =
             u32::from(kinds().any(|it| matches!(it, Kind::Delete(_)))) * USUAL_DELETED_BYTES;

@@ -17,7 +17,7 @@ use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 
 /// How much a write may replace, and so move to history, without being proposed twice.
-const USUAL_REPLACED_BYTES: usize = 512;
+pub(super) const USUAL_REPLACED_BYTES: usize = 512;
 const REUSED_ID: &str =
     "this request id was used for a write with another account, deadline or operations";
 
@@ -59,6 +59,11 @@ impl Ledger<'_> {
         }
         if is_superseded {
             reply::replace(&mut self.encoded, Refusal::superseded(self.summary.restore_epoch));
+            return Ok(());
+        }
+        if let Some(load) = write.load() {
+            self.load(account, load);
+            identity.inspect(|identity| self.keep_outcome(identity));
             return Ok(());
         }
         self.run(write, account, identity.as_ref())
@@ -121,7 +126,7 @@ impl Ledger<'_> {
         account: Account<'_>,
         identity: Option<&Identity>,
     ) -> Result<(), Oversized> {
-        let (start, is_kept) = (self.savepoint(), self.keeps_history(write.restore_epoch));
+        let (start, is_kept) = (self.savepoint(), self.keeps_history(account));
         let ending = self.run_operations(account, write.ops(), is_kept);
         self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
         let id = write.id.map_or(&[][..], |id| id);

@@ -1,6 +1,6 @@
 //! Lends a ledger to the rules of transactions.
 
-use super::Ledger;
+use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
     EncodedReply, Errand, Expiry, Oversized, Stretch,
     entry::OpRef,
@@ -20,7 +20,7 @@ impl Ledger<'_> {
     /// Runs a step of an entry, at a time of its own.
     pub(super) fn run_step(&mut self, step: &[u8], allowance: u32) -> Result<(), Oversized> {
         self.summary.time = self.next_time().max(1);
-        self.allowed_bytes = allowance as usize + step.len();
+        (self.allowed_bytes, self.moved_bytes) = (allowance as usize + step.len(), 0);
         let mut tally = self.summary.tally;
         let result = transactions::run(step, &mut tally, self);
         self.summary.tally = tally;
@@ -53,7 +53,11 @@ impl Records for Ledger<'_> {
 
     fn try_leg(&mut self, leg: &Leg) -> Outcome {
         let start = self.savepoint();
-        self.run_operations(Account::new(&leg.account), leg.ops.iter().map(OpRef::from), false);
+        let ops = leg.ops.iter().map(OpRef::from);
+        let replaces = ops.clone().any(|op| matches!(op, OpRef::Put { .. } | OpRef::Delete { .. }));
+        self.run_operations(Account::new(&leg.account), ops, replaces);
+        let recorder = self.recorder.as_ref().filter(|_| replaces);
+        self.moved_bytes += recorder.map_or(0, |it| it.trail.replaced_bytes());
         self.roll_back(start);
         self.outcome()
     }
@@ -118,6 +122,14 @@ impl Books for Ledger<'_> {
             Err(Oversized { reply_bytes, only_moves: false })
         } else {
             Ok(())
+        }
+    }
+
+    fn allow_moves(&self) -> Result<u32, Oversized> {
+        let reply_bytes = self.moved_bytes.saturating_sub(USUAL_REPLACED_BYTES);
+        match reply_bytes > self.allowed_bytes {
+            true => Err(Oversized { reply_bytes, only_moves: true }),
+            false => Ok(reply_bytes as u32),
         }
     }
 

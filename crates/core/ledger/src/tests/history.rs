@@ -82,12 +82,12 @@ fn each_write_gets_a_later_time_though_the_entries_times_go_back() {
 }
 
 #[test]
-fn a_restores_write_makes_no_change_but_counts_in_later_values() {
-    let mut group = keeping();
-    let restoring = Request { restore_epoch: 1, ..deposit(2, 9) };
-    group.apply(1, vec![deposit(1, 9), restoring, deposit(3, 9)]);
-    assert_eq!(balances(group.statement(0, 0)), [(100, "1".into()), (102, "3".into())]);
-    assert_eq!(told(group.statement(0, 101)).values[0].value, "2");
+fn a_restores_bookmark_makes_no_change_but_an_epoch_spares_no_other_write() {
+    let (mut group, account) = (keeping(), quillmark_proto::limits::RESTORE_ACCOUNT.into());
+    group.apply(1, vec![Request { account, ..deposit(1, 9) }]);
+    assert_eq!(group.sections(), [NUMBERS]);
+    group.apply(1, vec![Request { restore_epoch: 1, ..deposit(2, 9) }]);
+    assert_eq!(balances(group.statement(0, 0)), [(101, "1".into())]);
 }
 
 #[test]
@@ -166,4 +166,24 @@ fn history_is_hidden_from_operations_and_covered_by_the_sums() {
         assert!(matches!(group.prove(), Proof::Damaged(_)));
         group.data.write(0, &group.head(), &[(key, Some(value))]);
     }
+}
+
+#[test]
+fn intents_may_move_only_so_much_to_history() {
+    let mut group = keeping();
+    (0..257).for_each(|key| _ = group.run([Op::put(key.to_string(), vec![7; 64 << 10])]));
+    let mut delete = |id, keys: std::ops::Range<u32>, allowance| {
+        let mut batch = Batch::new(1, Vec::new());
+        batch.push(
+            prepare(id, Leg::new("shop", keys.map(|key| Op::delete(key.to_string())))),
+            allowance,
+        );
+        group.apply_entry(Command::Writes(batch).to_entry(1, group.heading).data).remove(0)
+    };
+    let needed = delete(1, 0..256, 1 << 20).unwrap_err().reply_bytes as u32;
+    assert!(matches!(Answer::of(&delete(1, 0..256, needed).unwrap()), Some(Answer::Vote(_))));
+    assert_eq!(
+        delete(2, 256..257, needed).unwrap().refusal().unwrap().reason(),
+        refusal::Reason::Busy
+    );
 }

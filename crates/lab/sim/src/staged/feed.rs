@@ -139,8 +139,9 @@ fn a_deposed_leader_closes_nothing() {
     simulation.begin_absence(Absence::Paused(leader));
     let time = simulation.write_at(successor);
     simulation.end_absence(&Absence::Paused(leader));
-    simulation.run_for(5 * SECOND);
+    simulation.run_for(SECOND);
     assert_eq!(simulation.status(leader, 0).unwrap().role, Role::Leader);
+    simulation.run_for(5 * SECOND);
     assert!(simulation.consumers[0].watermark < time);
     simulation.check_books();
 }

@@ -115,7 +115,7 @@ async fn go_round(
 }
 
 fn extent_of(node: &Node, group: GroupId) -> Option<Extent> {
-    Some(Head::of(&node.state.applied(group)?)?.extent)
+    Head::of(&node.state.applied(group)?).filter(|head| !head.is_loading).map(|head| head.extent)
 }
 
 /// `None` unless it gets to the end.
