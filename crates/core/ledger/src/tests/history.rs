@@ -175,7 +175,10 @@ fn intents_may_move_only_so_much_to_history() {
     let mut delete = |id, keys: std::ops::Range<u32>, allowance| {
         let mut batch = Batch::new(1, Vec::new());
         batch.push(
-            prepare(id, Leg::new("shop", keys.map(|key| Op::delete(key.to_string())))),
+            prepare(
+                id,
+                Leg::new("shop", Vec::from_iter(keys.map(|key| Op::delete(key.to_string())))),
+            ),
             allowance,
         );
         group.apply_entry(Command::Writes(batch).to_entry(1, group.heading).data).remove(0)

@@ -6,7 +6,7 @@ use quillmark_copies::{
     CopyReport, Ruling, Standing, Tally, Unproved, adoption_in, describe, has_failed,
     mend::{Loan, Search},
 };
-use quillmark_model::{Applied, CopyId, Data, GroupId, NodeId, ReplicaId, World};
+use quillmark_model::{Applied, CopyId, Cutoffs, Data, GroupId, NodeId, ReplicaId, World};
 use quillmark_replica::Role;
 use quillmark_wiring::snapshots::{condemn, resume};
 use std::collections::BTreeSet;
@@ -87,6 +87,8 @@ impl Simulation {
             contents.insert(key.into(), Bytes::copy_from_slice(value));
             true
         });
+        let mut cutoffs = Cutoffs::default();
+        contents.retain(|key, value| !cutoffs.has_expired(key, value));
         Some((applied, contents))
     }
 
