@@ -59,9 +59,6 @@ impl Progress {
             Stance::Leading(lead) => {
                 self.last_change = self.last_change.max(lead.last_change);
                 self.final_through = self.final_through.max(lead.final_through);
-                if self.sent >= lead.kept_after {
-                    self.sent = self.sent.max(lead.bare_through);
-                }
                 if lead.term >= self.term {
                     (self.leader, self.term) = (node, lead.term);
                     self.followers = lead.followers.unwrap_or_default();

@@ -103,10 +103,6 @@ pub struct Lead {
     pub final_through: u64,
     /// The time of the last change.
     pub last_change: u64,
-    /// That of the last which has expired.
-    pub kept_after: u64,
-    /// The next is later than this.
-    pub bare_through: u64,
 }
 
 impl Seat {

@@ -23,6 +23,8 @@ const BUFFER_BYTES: usize = 2 << 20;
 /// It takes the answers to its [calls](Stream::calls), and gives batches.
 pub struct Stream {
     through: u64,
+    /// The latest that it has heard. Its calls spread that to nodes which have no other dealings.
+    ledger_time: u64,
     sources: Sources,
     coverage: Coverage,
     outlet: Outlet,
@@ -84,6 +86,7 @@ impl Stream {
     ) -> Stream {
         Stream {
             through,
+            ledger_time: 0,
             sources: Sources::default(),
             coverage: Coverage::new(groups, after),
             outlet: Outlet::new(hashes, after),
@@ -110,7 +113,8 @@ impl Stream {
     /// The calls to make now, and when to ask again if no answer comes and no batch is taken.
     /// A consumer that takes nothing causes none.
     pub fn calls(&mut self, outside: &Surroundings<'_>) -> (Vec<Call>, Option<Moment>) {
-        let (&Surroundings { now, ledger_time: heard, .. }, mut calls) = (outside, Vec::new());
+        self.ledger_time = self.ledger_time.max(outside.ledger_time);
+        let (now, heard, mut calls) = (outside.now, self.ledger_time, Vec::new());
         if self.outlet.is_full() || self.coverage.watermark() >= self.through {
             self.review = None;
             return (calls, None);
@@ -167,6 +171,7 @@ impl Stream {
     }
 
     fn take_report(&mut self, node: NodeId, mut report: Report, now: Moment) {
+        self.ledger_time = self.ledger_time.max(report.closing);
         if self.sources.note_boot(node, report.boot) {
             self.coverage.forget(node, &self.sources);
         }
@@ -268,7 +273,7 @@ impl Stream {
         if mem::replace(&mut self.map_version, outside.map_version) != outside.map_version {
             self.sources.want(&(outside.holders)(self.coverage.groups.clone()), outside.now);
         }
-        let next = if self.sources.are_heard() { outside.ledger_time.min(self.through) } else { 0 };
+        let next = if self.sources.are_heard() { self.ledger_time.min(self.through) } else { 0 };
         let Some((_, overdue)) = self.review.replace((outside.now + PATIENCE, next)) else {
             return;
         };

@@ -123,8 +123,6 @@ fn stance(
             return (Stance::Leading(lead), false);
         };
         (lead.final_through, lead.last_change) = (head.final_through, head.extent.last_change);
-        (lead.kept_after, lead.bare_through) =
-            (head.extent.kept_after, head.extent.bare_through.all);
         (is_stored, is_settled) = (position == last, head.final_through == head.time);
     }
     let mut others = latest.voters.iter().filter(|&&it| it != id).map(|&it| Seat::of(it, term));

@@ -24,7 +24,7 @@ pub struct Extent {
     pub last_change: u64,
     /// The last that has expired, or 0.
     pub kept_after: u64,
-    /// No page that is left ends by these. They may be too early.
+    /// No page that is left ends by these, though one may begin before. They may be too early.
     pub bare_through: Thresholds,
     /// Whether a transaction has made any.
     pub has_transacted: bool,
