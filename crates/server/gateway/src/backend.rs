@@ -105,8 +105,9 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
-    /// Looks at every replica on the node, which may take a tenth of a second.
-    fn census(&self) -> Census {
+    /// Looks at every replica on the node, which may take a tenth of a second. No copy counts on
+    /// the nodes that are stopping.
+    fn census(&self, _stopping: &[u32]) -> Census {
         Census::default()
     }
 
@@ -207,6 +208,19 @@ pub trait Backend: Send + Sync + 'static {
     ) -> impl Future<Output = Option<ReadMembershipReply>> + Send {
         async { None }
     }
+
+    /// The node's figures, but for the hottest accounts. It may take a millisecond.
+    fn figures(&self) -> quillmark_proto::Figures {
+        Default::default()
+    }
+
+    /// The zone of a node, if it has one.
+    fn zone(&self, _node: u32) -> Option<String> {
+        None
+    }
+
+    /// Remembers a backup, if it is the latest.
+    fn note_backup(&self, _: quillmark_proto::BackupNote) {}
 
     /// Has a damaged replica replaced.
     fn condemn(&self, _: CondemnRequest) -> impl Future<Output = Result<(), Status>> + Send {
