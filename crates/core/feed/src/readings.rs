@@ -95,8 +95,8 @@ impl Readings {
         Some(excerpt)
     }
 
-    /// It must have no call in flight.
-    pub(crate) fn end(&mut self, group: GroupId) {
-        self.0.remove(&group);
+    /// It must have no call in flight. Returns the time after which it was reading.
+    pub(crate) fn end(&mut self, group: GroupId) -> Option<u64> {
+        self.0.remove(&group).map(|it| it.stretch.after)
     }
 }

@@ -154,7 +154,12 @@ impl Stream {
             }
             (None, _) => {}
             (Some(group), Answer::TooOld) => {
-                return Err(Refused::Expired(self.coverage.sent(group)));
+                let sent = self.coverage.sent(group);
+                if self.readings.end(group) == Some(sent) {
+                    return Err(Refused::Expired(sent));
+                }
+                // The news has overtaken it.
+                self.consider(group);
             }
             (Some(group), answer) => {
                 let excerpt = self.readings.hear((group, node), &answer, now);
@@ -225,7 +230,8 @@ impl Stream {
         let (Excerpt { changes, through, quiet_through, last_change, rest }, sent) =
             (excerpt, self.coverage.sent(group));
         let Some(count) = self.outlet.add(changes, (sent, self.through)) else {
-            return self.readings.end(group);
+            self.readings.end(group);
+            return;
         };
         self.strides.changes_read += count;
         if rest.is_none() {
