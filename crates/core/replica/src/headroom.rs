@@ -5,16 +5,19 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+/// The largest values in as many operations as a request may have, with the margin of an allowance.
+const MAX_MOVED_BYTES: u64 = 21 << 20;
+
 /// Who wants room. Each may fill only one part in so many of it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Claim {
-    /// Another leader's entries. Each may take room in the log, in a checkpoint and in a table.
-    Follow = 3,
+    /// Another leader's entries. Each may take room in the log, in a checkpoint, in a table and in history.
+    Follow = 4,
     /// A write that frees space, or a small one on its own. Leaders get less than followers, or
     /// nodes that were full of their own entries would wait for each other for ever.
-    Modest = 4,
+    Modest = 5,
     /// Any other write.
-    Grow = 8,
+    Grow = 10,
 }
 
 #[derive(Debug)]
@@ -50,6 +53,11 @@ impl Headroom {
 
     pub(crate) fn is_gone(&self) -> bool {
         self.free_bytes.load(Relaxed) == 0
+    }
+
+    /// Whether it may be too little for what one request can move to history.
+    pub(crate) fn is_scant(&self) -> bool {
+        self.free_bytes.load(Relaxed) / (Claim::Modest as u64) < MAX_MOVED_BYTES
     }
 
     /// Counts `bytes`, if they fit.

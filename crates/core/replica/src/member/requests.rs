@@ -146,7 +146,9 @@ impl<T> Requests<T> {
             writes.push(waiting);
         }
         if !writes.is_empty() {
-            let times = (entry_time(pace, turn), turn.heading(writes.len()));
+            let is_short = intake::is_short(&writes, consensus, turn);
+            let times =
+                (entry_time(pace, turn), Heading { is_short, ..turn.heading(writes.len()) });
             self.propose(writes, consensus, times);
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, weight, turn.now);
@@ -161,9 +163,12 @@ impl<T> Requests<T> {
     }
 
     /// One disk is no majority. The writes leave the queue, so that they hold up no read.
+    /// Steps that begin nothing still pass, or a group that can get no other copy could not be backed up.
     fn refuse_writes_to_sole_voter(&mut self, turn: &mut Turn<'_, T>) {
         let mut queue = Vec::from(mem::take(&mut self.queue));
-        for Waiting { ticket, .. } in queue.extract_if(.., |it| it.request.writes()) {
+        for Waiting { ticket, .. } in
+            queue.extract_if(.., |it| it.request.writes() && !it.request.ends_work())
+        {
             let message =
                 "this group was revived, and takes writes once it has other copies".into();
             turn.refuse(ticket, Refusal { message, ..Refusal::busy(100_000) });

@@ -29,6 +29,11 @@ impl Account {
         self.0.len() as u64
     }
 
+    /// The size of the receipt that a deposit would replace.
+    pub(super) fn replaced_by(&self, amount: i64) -> usize {
+        self.0.last().filter(|it| it.0 + amount >= 0).map_or(0, |it| it.1.len())
+    }
+
     pub(super) fn deposit(&mut self, amount: i64, receipt: Bytes) -> Reply {
         let before = self.0.last().map(|&(balance, _)| balance);
         let balance = before.unwrap_or(0) + amount;

@@ -4,7 +4,7 @@
 //! How soon is up to the ledger, so the oracle asks one which it refuses, and nothing else.
 
 use super::reference::Reference;
-use quillmark_ledger::{Batch, Command};
+use quillmark_ledger::{Batch, Command, Heading};
 use quillmark_model::Membership;
 
 pub(super) struct Expiry(Reference);
@@ -19,8 +19,10 @@ impl Expiry {
     /// Whether each request in a group's next batch is refused.
     pub(super) fn refusals(&mut self, batch: &Batch) -> Vec<bool> {
         let mut refusals = Vec::new();
-        let entry = Command::Writes(batch.clone()).to_entry(1, Default::default());
-        self.0.run(&entry, |_, reply| refusals.push(reply.is_none_or(|it| it.refusal().is_some())));
+        let entry = Command::Writes(batch.clone())
+            .to_entry(1, Heading { agreed: None, is_short: false, time: 1 });
+        self.0
+            .run(&entry, |_, reply| refusals.push(reply.is_some_and(|it| it.refusal().is_some())));
         refusals
     }
 }

@@ -9,14 +9,14 @@ use super::{
     chunk::ChunkBuilder,
     cleanup::Pin,
     detour::Moment,
-    keys::{COPY_PREFIX_BYTES, TABLES, Table},
+    keys::{COPY_PREFIX_BYTES, TABLES, Table, cutoff_for},
     merge::{Direction, Visit},
     window::{Window, furthest_end},
 };
 use crate::{error::Unreadable, files::REQUEST_BYTES};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::Applied;
+use quillmark_model::{Applied, Cutoffs, section::PREIMAGES};
 use rocksdb::Snapshot;
 use std::{
     collections::VecDeque,
@@ -52,8 +52,8 @@ pub struct SnapshotReader {
     next: Option<Vec<u8>>,
     /// Those that have been read ahead.
     chunks: VecDeque<Bytes>,
-    /// By table.
-    windows: Mutex<[Window; TABLES]>,
+    /// By table, and one more for preimages, which a cut reads beside the pages.
+    windows: Mutex<[Window; TABLES + 1]>,
     permit: OnceLock<Arc<()>>,
 }
 
@@ -172,11 +172,12 @@ impl SnapshotReader {
         first_bytes: usize,
         visit: Visit,
     ) -> Result<bool, Unreadable> {
+        let is_apart = end.is_some() && start.first() == Some(&PREIMAGES);
         let number = self.pin.number();
         let (mut start, copy_end) = (table.key(number, start), table.key(number + 1, &[]));
         let end = end.map_or_else(|| copy_end.clone(), |key| table.key(number, key));
         let visit = &mut |key: &[u8], value: &[u8]| visit(&key[COPY_PREFIX_BYTES..], value);
-        let window = &mut self.windows.lock()[table as usize];
+        let window = &mut self.windows.lock()[if is_apart { TABLES } else { table as usize }];
         while start < end {
             if !window.covers(&start) {
                 let bytes = if window.end() == start { AHEAD_BYTES } else { first_bytes };
@@ -222,8 +223,26 @@ impl SnapshotReader {
         })
     }
 
-    /// Shows `visit` the stored keys in `range`, of which it will take about `bytes`.
+    /// Shows `visit` the stored keys in `range` that have not expired, of which it will take about `bytes`.
     fn read(&self, range: Range<&[u8]>, bytes: usize, visit: Visit) -> Result<bool, Unreadable> {
+        if range.start[0] != Table::History as u8 {
+            return self.read_all(range, bytes, visit);
+        }
+        let mut cutoffs = Cutoffs::default();
+        let mut has_expired =
+            |key: &[u8], value: &[u8]| cutoffs.has_expired(&key[COPY_PREFIX_BYTES..], value);
+        if let Some(cutoff) = cutoff_for(range.start) {
+            self.read_all(&cutoff.start[..]..&cutoff.end[..], 0, &mut has_expired)?;
+        }
+        self.read_all(range, bytes, &mut |key, value| has_expired(key, value) || visit(key, value))
+    }
+
+    fn read_all(
+        &self,
+        range: Range<&[u8]>,
+        bytes: usize,
+        visit: Visit,
+    ) -> Result<bool, Unreadable> {
         let (state, mut options) = (self.frozen.borrow_owner(), uncached());
         options.set_snapshot(self.frozen.borrow_dependent());
         if bytes >= AHEAD_BYTES {
