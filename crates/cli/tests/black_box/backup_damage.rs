@@ -207,9 +207,8 @@ async fn a_group_whose_sums_are_as_before_is_not_read_again() {
     let (backup, group) = (format!("backup {}", directory.path().display()), 7);
     let sound = populate(&cluster, [group]).await;
     cluster.shell(&backup).await.succeeds();
-    for op in [Op::put("other", "value"), Op::delete("other")] {
-        cluster.client.execute(account_in(group, "shop"), [op]).await.unwrap();
-    }
+    let aborted = [Op::put("other", "value"), Op::expect_missing("other")];
+    cluster.client.execute(account_in(group, "shop"), aborted).await.unwrap_err();
     await_sound(&cluster, group).await;
     // Any reading would now fail.
     for node in 1..=3 {

@@ -4,7 +4,7 @@
 //! the last entry and its replies, and then with the receipt: a hash of the whole head. The link's
 //! last two bytes check the head's *place* alone, which is its position and its membership.
 
-use crate::{Sums, encoding::Writer, format, summary::Summary};
+use crate::{Extent, Sums, encoding::Writer, format, summary::Summary};
 use quillmark_model::{Applied, Membership, Position, Receipt, ReplicaId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -24,6 +24,15 @@ pub struct Head {
     pub adoptions: u32,
     /// The greatest ledger time of any entry or write.
     pub time: u64,
+    /// All changes up to this time have settled, and there will never be another. It is `time` unless
+    /// a transaction is under way.
+    pub final_through: u64,
+    /// Which changes it holds.
+    pub extent: Extent,
+    /// Whether others have had their effect, and have yet to settle.
+    pub has_unsettled: bool,
+    /// Whether a restore has yet to say that all its history is in. Nothing expires until then.
+    pub is_loading: bool,
 }
 
 /// A head that is malformed, or that does not match its own receipt.
@@ -59,7 +68,22 @@ impl Head {
     /// `None` if it is [bad](BadHead).
     pub fn of(applied: &Applied) -> Option<Head> {
         let (receipt, summary) = (receipt_of(applied).ok()?, Summary::decode(&applied.summary)?);
-        Some(Head { receipt, sums: summary.sums, adoptions: summary.adoptions, time: summary.time })
+        let Summary { sums, adoptions, time, extent, .. } = summary;
+        Some(Head {
+            receipt,
+            sums,
+            adoptions,
+            time,
+            final_through: summary.final_through(),
+            extent,
+            has_unsettled: summary.settlement.first_unsettled.is_some(),
+            is_loading: summary.settlement.loading != 0,
+        })
+    }
+
+    /// Whether its keys may have changed after a time through which it is final.
+    pub fn has_changed_after(&self, time: u64) -> bool {
+        self.has_unsettled || self.extent.last_change > time
     }
 
     /// Whether its sums cover all that the copy should hold.

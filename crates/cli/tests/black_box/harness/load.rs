@@ -133,7 +133,7 @@ async fn read_range(client: &Client, account: &str, start: &str, end: &str) -> V
 
 /// Incompressible data in one group.
 pub(crate) struct Filling {
-    account: String,
+    pub(crate) account: String,
     values: u64,
 }
 

@@ -20,8 +20,9 @@ pub(super) struct Waiting<T> {
     /// The part of `cost` that takes time, and no memory.
     seeking: usize,
     pub(super) allowance: u32,
-    /// Whether it is known to store a large reply.
+    /// Whether it is known to store a large reply, or to move large values to history.
     pub(super) is_oversized: bool,
+    only_moves: bool,
 }
 
 impl<T> Waiting<T> {
@@ -31,10 +32,19 @@ impl<T> Waiting<T> {
         let cost = request.encoded_len() + REQUEST_OVERHEAD_BYTES + seeking;
         let allowance = match oversized {
             // With a margin, since what it reads may grow meanwhile.
-            Some(Oversized { reply_bytes }) => (reply_bytes + reply_bytes / 4) as u32,
+            Some(Oversized { reply_bytes, .. }) => (reply_bytes + reply_bytes / 4) as u32,
             None => Batch::usual_allowance(&request),
         };
-        Waiting { request, ticket, cost, seeking, allowance, is_oversized: oversized.is_some() }
+        let only_moves = oversized.is_none_or(|it| it.only_moves);
+        Waiting {
+            request,
+            ticket,
+            cost,
+            seeking,
+            allowance,
+            is_oversized: oversized.is_some(),
+            only_moves,
+        }
     }
 
     /// Roughly the most that it can add to a store, if it writes.
@@ -48,7 +58,7 @@ impl<T> Waiting<T> {
     }
 
     pub(super) fn adds_data(&self) -> bool {
-        self.is_oversized || self.request.adds_data()
+        !self.only_moves || self.request.adds_data()
     }
 
     pub(super) fn is_small(&self) -> bool {

@@ -17,6 +17,8 @@ const MAX_ACCOUNTS: usize = 32;
 pub struct Usage {
     /// Of them all.
     pub bytes: u64,
+    /// Of those that hold history.
+    pub history_bytes: u64,
     /// The accounts that have most in files of their own: a key of each within its copy, and the size
     /// of those files. That falls short by the files that it shares, which are two in each run at most.
     pub accounts: Vec<(Vec<u8>, u64)>,
@@ -38,6 +40,7 @@ impl Usage {
         let named = |(file, bytes): (&File, u64)| (file.first[COPY_PREFIX_BYTES..].to_vec(), bytes);
         Usage {
             bytes: tables.iter().flatten().map(|file| file.bytes).sum(),
+            history_bytes: tables[Table::History as usize].iter().map(|file| file.bytes).sum(),
             accounts: largest.into_iter().take(MAX_ACCOUNTS).map(named).collect(),
         }
     }
