@@ -16,12 +16,17 @@ A field that is not UTF-8 is given in base64 instead, with _base64 added to its 
 pub(crate) fn line(change: &Change) -> String {
     let Change { time, accounts, .. } = change;
     let (account, memo) = (field("account", &change.account), field("memo", &change.memo));
-    let id: String = change.request_id.iter().map(|byte| format!("{byte:02x}")).collect();
+    let id = hex(&change.request_id);
     let keys: Vec<_> = change.keys.iter().map(key).collect();
     let (date, keys) = (time::date(*time), keys.join(","));
     format!(
         r#"{{{account},"time":"{time}","date":"{date}","request_id":"{id}","accounts":{accounts},{memo},"keys":[{keys}]}}"#
     )
+}
+
+/// A request id.
+pub(crate) fn hex(id: &[u8]) -> String {
+    id.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn key(KeyChange { key, value, delta }: &KeyChange) -> String {

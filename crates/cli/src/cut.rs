@@ -4,7 +4,7 @@ use crate::time;
 use anyhow::Result;
 use quillmark_backup::Reader;
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub(crate) struct At {
     /// Read the ledger as it was at this time [default: now]
     #[arg(long, value_name = "T", value_parser = time::parse)]

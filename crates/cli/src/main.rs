@@ -7,6 +7,7 @@ mod output;
 mod accounts;
 mod add;
 mod allocator;
+mod audit;
 mod backup;
 mod bench;
 mod certs;
@@ -82,6 +83,8 @@ enum Command {
     Export(export::Arguments),
     /// Print the sum of one key over all accounts, at one time
     TrialBalance(trial_balance::Arguments),
+    /// List the transactions that have lost a leg in a recovery
+    Audit(audit::Arguments),
     /// Back up a running cluster to a directory or to S3, or verify a backup
     Backup(backup::Arguments),
     /// Load a backup into a new, empty cluster
@@ -121,6 +124,7 @@ fn main() -> ExitCode {
         Command::Accounts(arguments) => block_on(accounts::run(arguments)),
         Command::Export(arguments) => block_on(export::run(arguments)),
         Command::TrialBalance(arguments) => block_on(trial_balance::run(arguments)),
+        Command::Audit(arguments) => block_on(audit::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::Restore(arguments) => block_on(restore::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),

@@ -3,6 +3,7 @@
 mod add;
 mod destroyed;
 mod follow;
+mod intents;
 mod mend;
 mod reach;
 mod recover;

@@ -2,7 +2,7 @@
 //!
 //! This only carries questions and orders. The crate `revival` decides.
 
-use super::{mend, reach::reach};
+use super::{intents, mend, reach::reach};
 use crate::{
     confirm::confirm,
     progress::Progress,
@@ -67,6 +67,8 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
                     groups.len(),
                     list(&groups)
                 );
+                let question = ListSurvivorsRequest { with_intents: true, ..recovery.question() };
+                intents::print(&survey(target, &addresses, question).await?.1, &groups);
                 confirm(STAKES, yes)?;
                 groups.into_iter().for_each(|group| _ = revived.entry(group).or_default());
                 (has_acted, progress_at) = (true, Instant::now());
@@ -108,6 +110,9 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     }
     // The nodes write their map over a damaged copy of the metadata group.
     revived.retain(|group, _| *group != METADATA_GROUP && !condemned.contains_key(group));
+    if !revived.is_empty() {
+        println!("{}", intents::AUDIT);
+    }
     let unproved = unproved(target, revived).await;
     if !unproved.is_empty() {
         eprintln!(

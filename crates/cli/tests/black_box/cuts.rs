@@ -110,6 +110,7 @@ async fn the_books_balance_under_payments_and_kills_and_are_restored_with_their_
     for (question, answer) in questions.iter().zip(&answers) {
         assert!(cluster.shell(question).await.succeeds() == *answer, "{question}");
     }
+    assert_eq!(cluster.shell("audit").await.succeeds(), "");
     assert!(export(&cluster).await == answers[0]);
     assert!(cluster.shell("statement fees").await.succeeds() == answers[3]);
     assert_eq!(cluster.shell("statement quillmark/unfinished-restore").await.succeeds(), "");

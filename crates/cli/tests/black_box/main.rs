@@ -4,6 +4,7 @@
 mod absence;
 mod addresses;
 mod adoption;
+mod audit;
 mod backup;
 mod backup_busy;
 mod backup_damage;

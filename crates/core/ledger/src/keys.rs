@@ -92,7 +92,7 @@ pub(crate) fn split(stored: &[u8]) -> Option<(&[u8], &[u8])> {
 /// What all the keys of an account begin with, given one of them. Both are without their section.
 pub(crate) fn prefix_of(name: &[u8]) -> Option<&[u8]> {
     let length = u16::from_be_bytes(*name.get(8..)?.first_chunk()?);
-    name.get(..8 + 2 + usize::from(length) + 1)
+    name.get(..HEADER_BYTES + usize::from(length))
 }
 
 /// Where a number is kept in place of the entry that has `key`.

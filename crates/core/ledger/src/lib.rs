@@ -43,4 +43,5 @@ pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
 pub use transactions::{
     Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Unfinished, Verdict, Work,
+    visit_intents,
 };

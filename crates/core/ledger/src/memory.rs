@@ -1,5 +1,6 @@
 //! A state store in memory, for tests and simulation.
 
+mod cuts;
 mod flaws;
 
 pub use flaws::Flaw;

@@ -69,7 +69,7 @@ impl Recovery {
 
     /// What to ask every node in the next round.
     pub fn question(&self) -> ListSurvivorsRequest {
-        ListSurvivorsRequest { start: 0, groups: self.asked.iter().copied().collect() }
+        ListSurvivorsRequest { groups: self.asked.iter().copied().collect(), ..<_>::default() }
     }
 
     /// Takes the whole answer of every node that gave one, all asked for since the last step.
@@ -154,8 +154,10 @@ impl Recovery {
             return Ok(Step::Ask(new));
         }
 
+        // A revived group may have lost the entry by which it promised that a time was final.
+        let time = survey.answers.values().map(|it| it.time).max().unwrap_or(0);
         let order = |disk: Disk, order| {
-            (name(disk), ReviveRequest { boot: survey.answers[&disk].boot, ..order })
+            (name(disk), ReviveRequest { boot: survey.answers[&disk].boot, time, ..order })
         };
         let blank = || ReviveRequest { map_version: newest, ..ReviveRequest::default() };
         if must_leap {

@@ -32,7 +32,7 @@ impl Log {
 /// One page of the replicas whose groups may have lost their majority. Every replica must be loaded.
 pub fn survivors(
     io: &impl Io,
-    ListSurvivorsRequest { start, groups: asked }: ListSurvivorsRequest,
+    ListSurvivorsRequest { start, groups: asked, .. }: ListSurvivorsRequest,
     log_of: impl Fn(GroupId) -> Option<Log>,
 ) -> Option<Survivors> {
     let view = &*io.view()?;
@@ -61,6 +61,7 @@ pub fn survivors(
         disks: known_disks(view),
         is_map_current: view.is_map_current() && !needs_writing_over(view, &log_of),
         is_editing: view.is_editing(),
+        time: io.budget().clock.horizon().time,
     })
 }
 
@@ -70,6 +71,7 @@ pub fn revive(io: &impl Io, order: ReviveRequest, log_of: impl Fn(GroupId) -> Op
         |view: &View| order.boot == io.boot().0 && view.map().version() >= order.map_version;
     let Some(view) = io.view().filter(|view| is_meant(view)) else { return };
     let (view, version) = (&*view, view.map().version());
+    io.budget().clock.hear(order.time);
     if order.confirm {
         io.tell(Event::Newest(order.map_version));
     }

@@ -150,6 +150,9 @@ impl Simulation {
         }
 
         let checked = self.check_books();
+        if let Some(trade) = &self.scenario.trade {
+            self.oracle.check_audit(&trade.accounts, self.scenario.groups, &mut self.counts);
+        }
         self.counts.merge(checked);
         self.counts.note("seeds");
         self.counts.add("seeds: gave up on a node", u64::from(self.oracle.maps.has_given_up()));
@@ -248,6 +251,7 @@ impl Simulation {
             Event::Revive(disk, order) => self.deliver_order(disk, *order),
             Event::Attempt(operation, node) => self.attempt(operation, node),
             Event::Order { number, resends, node } => self.deliver_payment(number, resends, node),
+            Event::Backup { number, rounds } => self.go_on_with_backup(number, rounds),
             Event::CorrectClocks => self.set_all_clocks(0),
             Event::Return(absence) => self.end_absence(&absence),
             Event::NextOperation => self.repeat_in_storms(event, Simulation::next_operation),

@@ -219,6 +219,10 @@ fn five_hundred_seeds_with_payments_keep_the_rules_of_ledger_time_and_balance_th
     for name in [
         "copies: condemned",
         "copies: surrendered",
+        "cuts: backups restored",
+        "cuts: readings beside unsettled changes",
+        "cuts: readings that failed their proof",
+        "cuts: readings that undid changes",
         "damage: dropped keys",
         "disasters: disks lost",
         "disks: full",

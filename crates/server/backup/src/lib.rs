@@ -1,4 +1,4 @@
-//! Reading whole groups: listing, export, trial balance, backup and restore.
+//! Reading whole groups: listing, export, trial balance, audit, backup and restore.
 //!
 //! All but a listing are *cuts* at one ledger time. Any replica of a group can be asked. It first has its leader
 //! make a *barrier*, after which no new write gets such a time, and waits until its own copy has all the others.
@@ -9,7 +9,7 @@
 //!
 //! ```text
 //! listing, export, slice, cut -> unadopted -> walk -> reader -> any replica's server
-//! trial_balance, contents -> cut
+//! trial_balance, audit, contents -> cut
 //! server -> copies -> pack -> repository
 //! save -> slice
 //! save -> series -> repository
@@ -19,6 +19,7 @@
 //!
 //! `archive.proto` describes the calls and the format.
 
+mod audit;
 mod block;
 mod bookmark;
 mod bucket;
@@ -51,6 +52,7 @@ mod unadopted;
 mod verify;
 mod walk;
 
+pub use audit::{Audited, audit};
 pub use bookmark::Bookmark;
 pub use export::{export, export_copy};
 pub use freezer::Room;

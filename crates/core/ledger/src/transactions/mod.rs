@@ -19,6 +19,7 @@ pub(crate) use conflicts::is_held;
 pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Verdict, Work};
+pub use survey::visit_intents;
 
 use crate::{Errand, Oversized};
 use quillmark_proto::{Refusal, Reply, refusal::Reason};

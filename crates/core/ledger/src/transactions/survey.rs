@@ -1,10 +1,11 @@
 //! The steps that only read.
 
 use super::{
-    Answer, Attempt, Leftover, Records, Tally, is_held,
+    Answer, Attempt, Leftover, Prepare, Records, Role, Tally, is_held,
     records::{ATTEMPTS_END, Record, attempt_key, decode},
 };
-use quillmark_proto::{LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
+use crate::Scanner;
+use quillmark_proto::{Intent, LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
 
 /// A page of a survey ends once it has read this much.
 const PAGE_BYTES: usize = 64 << 10;
@@ -45,4 +46,19 @@ pub(super) fn survey(through: u64, from: Attempt, copy: &impl Records) -> Answer
         next.is_none()
     });
     Answer::Leftovers(leftovers, next)
+}
+
+/// Shows an operator the intents of a frozen copy. Any that is malformed is left out.
+pub fn visit_intents(scan: Scanner<'_>, mut visit: impl FnMut(Intent)) {
+    scan(&attempt_key(Attempt::default()), ATTEMPTS_END, &mut |_, value| {
+        if let Ok(record) = postcard::from_bytes::<Record>(value)
+            && let Some(vote) = record.undecided()
+        {
+            let Prepare { work, role } = record.prepare;
+            let home = if let Role::Away { home, .. } = role { home } else { <_>::default() };
+            let request_id = work.attempt.id.to_vec().into();
+            visit(Intent { request_id, vote, transact: Some(work.transact), home });
+        }
+        true
+    });
 }

@@ -9,7 +9,7 @@ impl Consensus {
     /// Commits the whole log, and after it a membership of this replica alone. It does nothing if the
     /// log has changed since the operator compared it with the other survivors'. Returns
     /// whether it was done.
-    pub(crate) fn revive(&mut self, Revival { last, term }: Revival) -> bool {
+    pub(crate) fn revive(&mut self, Revival { last, term }: Revival, heading: Heading) -> bool {
         let is_new_term = self.term() < term && term <= Revival::MAX_TERM;
         if self.last() != last || !is_new_term || self.has_unwritten() {
             return false;
@@ -23,8 +23,8 @@ impl Consensus {
             newest_voter: latest.newest_voter.max(self.id().version()),
             ..latest
         };
-        let entry = Command::Configure(alone)
-            .to_entry(term, Heading { agreed: self.receipt(), ..Heading::default() });
+        let entry =
+            Command::Configure(alone).to_entry(term, Heading { agreed: self.receipt(), ..heading });
         let (index, raft) = (self.last_index() + 1, self.library());
         raft.become_follower(term, raft::INVALID_ID);
         raft.vote = raft.id;

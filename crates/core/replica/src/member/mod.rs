@@ -204,7 +204,7 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn revive(&mut self, revival: Revival, turn: &mut Turn<'_, T>) {
-        if self.consensus.revive(revival) {
+        if self.consensus.revive(revival, turn.heading(1)) {
             // What it proposed as leader is now committed, but on this disk alone.
             self.requests.abandon_in_flight(0, turn);
             self.lasting.election = Election::default();

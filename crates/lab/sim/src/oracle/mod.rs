@@ -14,7 +14,7 @@ mod restarts;
 mod revivals;
 
 pub(crate) use account::NAME as ACCOUNT;
-pub(crate) use books::{KEYS, MONEY};
+pub(crate) use books::{KEYS, MONEY, Record};
 #[cfg(test)]
 pub(crate) use consensus::decode as membership_in;
 pub(crate) use heritage::Heritage;

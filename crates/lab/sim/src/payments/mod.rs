@@ -1,5 +1,6 @@
 //! Clients that make payments, resend them, and read the books.
 
+mod backups;
 mod trade;
 
 pub(crate) use trade::{Trade, whole};
@@ -147,6 +148,9 @@ impl Simulation {
         let mut nodes: Vec<_> = self.nodes().filter(|&node| may_answer(self, node)).collect();
         nodes.retain(|_| self.rng.percent(80));
         let Some(through) = self.ask_for_time(&nodes) else { return };
+        if self.rng.percent(15) {
+            self.begin_backup(through);
+        }
         if self.rng.percent(20) {
             nodes.iter().for_each(|&node| _ = self.wire(node, |io| horizon(io, through)));
             let statement =

@@ -1,5 +1,7 @@
 //! Payments beside hot accounts, and beside failures at the worst moments.
 
+mod restores;
+
 use super::SEEDS;
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},

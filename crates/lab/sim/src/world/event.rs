@@ -24,6 +24,11 @@ pub(crate) enum Event {
         resends: u8,
         node: NodeId,
     },
+    /// A backup asks again for the groups that it lacks.
+    Backup {
+        number: usize,
+        rounds: u8,
+    },
     NextCommand,
     FollowMove(u64),
     NextFault,

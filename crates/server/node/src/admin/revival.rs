@@ -1,20 +1,45 @@
 //! A node's part in `quillmark cluster recover`.
 
 use crate::Node;
-use quillmark_model::{GroupId, METADATA_GROUP};
-use quillmark_proto::{ListSurvivorsRequest, ReviveRequest, Survivors};
+use prost::Message;
+use quillmark_ledger::{Head, visit_intents};
+use quillmark_model::{Data, GroupId, METADATA_GROUP};
+use quillmark_proto::{ListSurvivorsRequest, ReviveRequest, Survivor, Survivors};
 use quillmark_replica::Revival;
 use quillmark_wiring::revival::{self, Log};
 use std::sync::atomic::Ordering::Relaxed;
 use tonic::Status;
 
+/// For each page.
+const INTENTS_BYTES: usize = 2 << 20;
+
 pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Survivors> {
+    let mut room = request.with_intents.then_some(INTENTS_BYTES);
     let list = || revival::survivors(node, request, |it| log_of(node, it));
     let mut page = node.loaded.load(Relaxed).then(list)??;
     for survivor in &mut page.survivors {
         survivor.is_condemned = node.state.holds_condemned(survivor.group);
+        room = room.map(|room| add_intents(node, survivor, room));
     }
     Some(page)
+}
+
+/// Returns how much of `room` is left.
+fn add_intents(node: &Node, survivor: &mut Survivor, mut room: usize) -> usize {
+    let head = node.state.applied(survivor.group).and_then(|it| Head::of(&it));
+    let may_have_any = head.is_some_and(|it| it.final_through < it.time);
+    if let Some(copy) = may_have_any.then(|| node.state.snapshot(survivor.group)).flatten() {
+        // The command proves the copy afterwards, and so hears of a read that fails.
+        visit_intents(&|start, end, visit| _ = copy.scan(start, end, visit), |intent| {
+            if let Some(left) = room.checked_sub(intent.encoded_len()) {
+                room = left;
+                survivor.intents.push(intent);
+            } else {
+                survivor.intents_left_out += 1;
+            }
+        });
+    }
+    room
 }
 
 pub(crate) fn revive(node: &Node, mut order: ReviveRequest) -> Result<(), Status> {

@@ -4,9 +4,12 @@
 //! was told of. It shares no code with the ledger.
 
 mod accounts;
+mod backups;
 mod order;
 mod replay;
 mod statements;
+
+pub(crate) use backups::Record;
 
 use super::{Oracle, reference};
 use crate::Counts;
@@ -27,6 +30,7 @@ pub(crate) const MONEY: [&str; 2] = ["balance", "held"];
 #[derive(Default)]
 pub(crate) struct Books {
     orders: Vec<Order>,
+    backups: Vec<backups::Backup>,
     /// Counts what clients do and hear.
     instant: u64,
     /// Each time that a client has been told.
@@ -177,6 +181,7 @@ impl Oracle {
         let (orders, writes) = (&self.books.orders, self.books.writes(logs, &mut counts));
         let replay = Replay::of(orders, &writes);
         replay.check_reads(&mut counts);
+        self.books.backups.iter().for_each(|it| it.check(&replay, accounts, &mut counts));
         order::check(orders, &writes);
         let mut money = Some(0);
         for account in accounts {

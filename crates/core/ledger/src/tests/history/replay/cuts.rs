@@ -1,7 +1,7 @@
 //! Cuts against the same replay, and what is loaded from them.
 
 use super::*;
-use crate::{Audit, CutReader, Head, Load, NoCut, weight_of};
+use crate::{Audit, CutReader, Head, Load, NoCut};
 use quillmark_proto::Cut;
 
 /// An account, a key and a value.
@@ -14,19 +14,8 @@ fn everything_at(time: u64) -> Cut {
 impl Group {
     /// `None` if it is not proved.
     fn cut(&self, cut: Cut) -> Result<Option<Vec<Record>>, NoCut> {
-        let (copy, head) = (self.data.contents(0, CopyId::BOOTSTRAP), self.head());
-        let (mut reader, mut records) =
-            (CutReader::new(Head::of(&head).unwrap(), cut)?, Vec::new());
-        let scan = |start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool| {
-            _ = copy.range(start.to_vec()..end.to_vec()).all(|(key, value)| visit(key, value));
-        };
-        while !reader.is_at_end() {
-            reader.read(&scan, 100, &mut |account, key, value| {
-                records.push([account, key, value].map(Bytes::copy_from_slice));
-            });
-        }
-        let weights = records.iter().map(|[account, key, value]| weight_of(account, key, value));
-        Ok((reader.surplus(weights.fold(0, u64::wrapping_add)) == Some(0)).then_some(records))
+        let reader = CutReader::new(Head::of(&self.head()).unwrap(), cut)?;
+        Ok(reader.read_whole(&self.data.contents(0, CopyId::BOOTSTRAP)))
     }
 
     fn load(

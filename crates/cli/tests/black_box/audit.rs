@@ -1,0 +1,94 @@
+//! What `cluster recover` does to payments, and how `audit` finds that.
+
+use crate::harness::{Cluster, GROUPS, account_in, until};
+use crate::revival::destroy;
+use crate::transactions::{post, transact};
+use quillmark_client::Op;
+use quillmark_proto::{GetHorizonRequest, ListSurvivorsRequest};
+
+/// An account in a group that these nodes hold, and that the first of them leads.
+fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String) {
+    let map = cluster.client.map();
+    let fits = |it: &[u32]| it[0] == nodes[0] && nodes.iter().all(|node| it.contains(node));
+    let group = (0..GROUPS).find(|&it| fits(map.nodes_of(it))).unwrap();
+    (group, account_in(group, prefix))
+}
+
+#[tokio::test]
+async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_group_has_a_later_time()
+{
+    let mut cluster = Cluster::start(5).await;
+    let [(_, payer), (_, shop)] =
+        [([2, 3, 4], "payer"), ([4, 5, 1], "shop")].map(|it| account_on(&cluster, it.0, it.1));
+    let client = cluster.client.clone();
+    let pay = async |amount: i64, memo| {
+        client
+            .transact([post(&payer, -amount, None), post(&shop, amount, None)], memo)
+            .await
+            .unwrap();
+        client.get(shop.clone(), "balance").await.unwrap();
+    };
+    pay(5, "kept").await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.kill(1).await;
+    pay(30, "lost").await;
+    assert_eq!(cluster.shell("audit").await.succeeds(), "");
+    let heard = client.now().await.unwrap().time + 3_600_000_000_000;
+    cluster.pause(4).await;
+    cluster.pause(5).await;
+    cluster.restart(1).await;
+    destroy(&mut cluster, [4, 5]).await;
+    _ = cluster
+        .connect(2)
+        .await
+        .admin()
+        .get_horizon(GetHorizonRequest { heard, ..<_>::default() })
+        .await;
+    assert!(cluster.shell("cluster recover --yes").await.succeeds().contains("`quillmark audit`"));
+    let read = client.execute(shop.clone(), [Op::get("balance")]).await.unwrap();
+    assert!(read.results[0].value == Some("5".into()) && read.time > heard, "{read:?}");
+
+    assert_eq!(cluster.shell("trial-balance").await.succeeds(), "-30\n");
+    let audit = cluster.shell("audit").await;
+    let change: serde_json::Value = serde_json::from_str(audit.stdout()).unwrap();
+    assert!(change["account"] == *payer && change["memo"] == "lost", "{change}");
+    audit.fails_with("1 transactions lack a leg");
+    assert_eq!(cluster.shell(&format!("audit --after {heard}")).await.succeeds(), "");
+}
+
+#[tokio::test]
+async fn a_recovery_lists_the_survivors_intents_and_they_end_though_the_group_has_one_voter() {
+    let mut cluster = Cluster::start_with(3, &["--inject-fsync-delay=100ms"]).await;
+    let [(home, payer), (_, shop)] =
+        [([1, 2, 3], "payer"), ([2, 1, 3], "shop")].map(|it| account_on(&cluster, it.0, it.1));
+    let (client, node) = (cluster.client.clone(), cluster.connect(1).await);
+    let question = ListSurvivorsRequest { groups: vec![home], with_intents: true, start: 0 };
+    // A payment goes with every entry, so that whichever is the last to be committed leaves an intent.
+    let pay = until("for ever", async || {
+        client.submit(transact([post(&payer, -30, None), post(&shop, 30, None)]), drop);
+        false
+    });
+    let strand = async {
+        until("there are intents", async || {
+            let listed = node.admin().list_survivors(question.clone()).await.unwrap().into_inner();
+            listed.survivors.iter().any(|it| !it.intents.is_empty())
+        })
+        .await;
+        cluster.pause(2).await;
+        cluster.pause(3).await;
+    };
+    tokio::select! {
+        () = pay => {}
+        () = strand => {}
+    }
+    destroy(&mut cluster, [2, 3]).await;
+    let said = cluster.shell("cluster recover --yes").await.succeeds();
+    let legs = format!("on '{payer}' add 'balance' -30 on '{shop}' add 'balance' 30");
+    assert!(said.contains(&legs), "{said}");
+    let (sum, audit) =
+        (cluster.shell("trial-balance").await.succeeds(), cluster.shell("audit").await);
+    let changes =
+        audit.stdout().lines().map(|it| serde_json::from_str::<serde_json::Value>(it).unwrap());
+    let lone: i64 = changes.map(|it| it["keys"][0]["delta"].as_i64().unwrap()).sum();
+    assert_eq!(sum, format!("{lone}\n"));
+}

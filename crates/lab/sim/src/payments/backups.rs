@@ -1,0 +1,72 @@
+//! Backups that are cuts. Each group is read whenever some copy can give it, amid all the faults.
+
+use crate::{
+    event_queue::{MILLISECOND, SECOND},
+    simulation::Simulation,
+    world::{Cargo, EPOCH, Event, Waiter},
+};
+use quillmark_ledger::{CutReader, Head};
+use quillmark_model::{Data, GroupId, NodeId};
+use quillmark_proto::Cut;
+use quillmark_wiring::cuts::barrier;
+
+const ROUNDS: u8 = 12;
+
+impl Simulation {
+    /// Returns its number.
+    pub(crate) fn begin_backup(&mut self, time: u64) -> usize {
+        let number = self.oracle.books.begin_backup(time, self.scenario.groups);
+        self.go_on_with_backup(number, ROUNDS);
+        number
+    }
+
+    pub(crate) fn go_on_with_backup(&mut self, number: usize, rounds: u8) {
+        let (time, lacking) = self.oracle.books.backup_lacks(number);
+        for &group in &lacking {
+            let leader = self.guess_leader(group);
+            self.make_barrier(leader, group, time);
+            let holders =
+                Vec::from_iter(self.nodes().filter(|&it| self.describe_copy(it, group).is_some()));
+            let node = self.rng.pick_from(holders.into_iter());
+            if let Some(records) = node.and_then(|node| self.read_cut(node, group, time)) {
+                self.oracle.books.add_to_backup(number, group, records);
+            }
+        }
+        if let Some(rounds) = rounds.checked_sub(1).filter(|_| !lacking.is_empty()) {
+            let delay = self.rng.duration(MILLISECOND..2 * SECOND);
+            self.event_queue.after(delay, Event::Backup { number, rounds });
+        }
+    }
+
+    fn make_barrier(&mut self, node: NodeId, group: GroupId, time: u64) {
+        if self.is_awake(node) && !self.is_ghost(node) {
+            let stored = self.process(node).data.applied(group);
+            let (deadline, waiter) =
+                (EPOCH + self.event_queue.now() + SECOND, Waiter::Local(Box::new(drop)));
+            self.wire(node, |io| barrier(io, (group, stored.as_ref()), time, deadline, waiter));
+        }
+    }
+
+    fn read_cut(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        time: u64,
+    ) -> Option<Vec<crate::oracle::Record>> {
+        let (mut applied, mut contents) = self.read_copy(node, group)?;
+        if self.strikes(node, Cargo::Snapshot) {
+            self.damage_reading(node, group, &mut applied, &mut contents);
+        }
+        let head = Head::of(&applied).filter(Head::is_whole)?;
+        let reader =
+            CutReader::new(head, Cut { time, history_after: Some(0), only_key: None }).ok()?;
+        let records = reader.read_whole(&contents);
+        self.counts.note(match records {
+            None => "cuts: readings that failed their proof",
+            Some(_) if head.has_unsettled => "cuts: readings beside unsettled changes",
+            Some(_) if head.has_changed_after(time) => "cuts: readings that undid changes",
+            Some(_) => "cuts: other readings",
+        });
+        records
+    }
+}
