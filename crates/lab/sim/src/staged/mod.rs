@@ -58,6 +58,14 @@ impl Simulation {
         groups: u64,
         adjust: impl Fn(&mut Scenario),
     ) -> Simulation {
+        let mut simulation = Simulation::unused(seed, nodes, groups, adjust);
+        simulation.recover_unaided();
+        simulation.demand_full_service(SECOND);
+        simulation
+    }
+
+    /// One that is being founded, and has had no write.
+    fn unused(seed: u64, nodes: NodeId, groups: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
         let mut simulation = Simulation::new(seed, std::env::var_os("TRACE").is_some());
         let scenario = &mut simulation.scenario;
         (scenario.initial_nodes, scenario.groups, scenario.zones) = (nodes, groups, None);
@@ -66,8 +74,6 @@ impl Simulation {
         adjust(scenario);
         (0..nodes).for_each(|_| simulation.add_machine());
         simulation.init();
-        simulation.recover_unaided();
-        simulation.demand_full_service(SECOND);
         simulation
     }
 

@@ -132,7 +132,7 @@ impl Backup {
             };
             replay.check_statement(account, &statement, &done, reply.time);
             assert!(
-                run(group, ask(Op::delete("note"))).time > time,
+                run(group, ask(Op::put("later", ""))).time > time,
                 "a write after a restore falls within its cut"
             );
         }

@@ -40,7 +40,9 @@ fn a_backup_beside_a_hot_account_restores_to_zero_and_now_is_later_though_a_node
     old.pay_hot_account(100 * MILLISECOND);
     assert!(old.run_until(30 * SECOND, |it| it.oracle.books.backup_lacks(backup).1.is_empty()));
 
-    let (mut new, mut latest) = (market(1), 0);
+    let (mut new, mut latest) = (Simulation::unused(1, 5, GROUPS, |_| {}), 0);
+    new.oracle.history.has_only_probes = true;
+    new.run_for(10 * SECOND);
     for (place, load) in
         old.oracle.books.loads_of_backup(backup, &mut new.rng).into_iter().enumerate()
     {
