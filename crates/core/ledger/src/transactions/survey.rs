@@ -2,7 +2,7 @@
 
 use super::{
     Answer, Attempt, Leftover, Prepare, Records, Role, Tally, is_held,
-    records::{ATTEMPTS_END, Record, attempt_key, decode},
+    records::{Record, attempt_key, decode},
 };
 use crate::Scanner;
 use quillmark_proto::{Intent, LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
@@ -32,25 +32,46 @@ pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records)
     }
 }
 
-pub(super) fn survey(through: u64, from: Attempt, copy: &impl Records) -> Answer {
+pub(super) fn survey(through: u64, from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {
     let (mut leftovers, mut next, mut bytes) = (Vec::new(), None, 0);
-    copy.scan(&attempt_key(from), ATTEMPTS_END, &mut |_, value| {
-        let Some(Record { votes, prepare }) = decode(value, copy) else { return false };
-        let attempt = prepare.work.attempt;
-        if bytes > PAGE_BYTES {
-            next = Some(attempt);
-        } else if votes.first().is_some_and(|&own| own <= through) {
-            leftovers.push(Leftover { attempt, role: prepare.role, votes });
+    let mut start = attempt_key(from);
+    for births in tally.births(through, copy) {
+        let (least, born) = births.into_inner();
+        start = start.max(attempt_key(Attempt { born: least, ..Attempt::default() }));
+        let end = key_beyond(born);
+        copy.scan(&start, &end, &mut |_, value| {
+            let Some(record) = decode::<Record>(value, copy) else { return false };
+            let attempt = record.prepare.work.attempt;
+            if bytes > PAGE_BYTES {
+                next = Some(attempt);
+            } else if record.own_vote() <= through {
+                leftovers.push(Leftover {
+                    attempt,
+                    role: record.prepare.role,
+                    votes: record.votes,
+                });
+            }
+            bytes += value.len();
+            next.is_none()
+        });
+        if next.is_some() {
+            break;
         }
-        bytes += value.len();
-        next.is_none()
-    });
+        start = start.max(end);
+    }
     Answer::Leftovers(leftovers, next)
+}
+
+/// Above the keys of all attempts that were born by this time.
+fn key_beyond(born: u64) -> Vec<u8> {
+    let mut key = attempt_key(Attempt { born, id: [u8::MAX; _], coordinator: u64::MAX });
+    key.push(0);
+    key
 }
 
 /// Shows an operator the intents of a frozen copy. Any that is malformed is left out.
 pub fn visit_intents(scan: Scanner<'_>, mut visit: impl FnMut(Intent)) {
-    scan(&attempt_key(Attempt::default()), ATTEMPTS_END, &mut |_, value| {
+    scan(&attempt_key(Attempt::default()), &key_beyond(u64::MAX), &mut |_, value| {
         if let Ok(record) = postcard::from_bytes::<Record>(value)
             && let Some(vote) = record.undecided()
         {
