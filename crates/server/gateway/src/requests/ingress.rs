@@ -12,10 +12,6 @@ use quillmark_telemetry::Stage;
 use smallvec::SmallVec;
 use std::{fmt::Display, time::Instant};
 
-/// Only tests set this, until backups are cuts: a restore would split payments.
-static TAKES_TRANSACTIONS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("QUILLMARK_TRANSACTIONS").is_some());
-
 /// The requests of a light batch, without an allocation.
 pub(crate) type Few<T> = SmallVec<[T; 4]>;
 
@@ -57,11 +53,6 @@ pub(crate) fn check(
         }
         _ => invalid(why),
     })?;
-    if matches!(request.ops[0].kind, Some(Kind::Transact(_) | Kind::Statement(_)))
-        && !*TAKES_TRANSACTIONS
-    {
-        return Err(invalid(limits::Invalid::UnknownOperation(0)));
-    }
     if !caller.may_write() && request.writes() {
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
     }
