@@ -1636,3 +1636,16 @@ The same reader read this, and two more.
 | That client | It is the simulator's own, and no node runs it, so the test was wrong. The limit on events and all timeouts are as they were, and a slower client makes those no easier. It still guesses a leader every 100 to 400 ms. A node's client for steps must back off too, which no test demands yet. |
 | The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
 | `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
+
+## Changed when backups became cuts
+
+Nobody else has read these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| The two of an interrupted restore | The restore is stopped at a long value near the end of the filling, and not at the key beside it. | History names that key, and is sent first, so the restore stopped before it had written any key. |
+| `a_group_whose_sums_are_as_before_is_not_read_again` | An aborted write comes between the backups, and not a put and a delete. | Those now leave history, which a backup must copy. |
+| `a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out` | The epoch comes with an aborted write. | A delete leaves history, for which the restore is refused sooner. A new test covers that. |
+| `blocks_that_have_their_checksums_must_also_add_up_to_their_groups_sum` | What stands for an interrupted backup of version 0.2 also has no time in its plan. | That is how such a backup is now told. |
+| `a_restores_write_makes_no_change_but_counts_in_later_values` | Replaced by `a_restores_bookmark_makes_no_change_but_an_epoch_spares_no_other_write`. | A restore has an operation of its own, and an epoch was a way round history. |
+| The simulator's rule that a sole voter commits no write | **Weaker:** steps that begin nothing are exempt. | A cut needs an entry, and its intents must end, also in a group that can never get another copy. No client's write passes. |
