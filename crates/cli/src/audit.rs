@@ -17,9 +17,11 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { after: asked, target }: Arguments) -> Result<()> {
     let (reader, asked) = (target.reader().await?, asked.unwrap_or(0));
-    let through = At::default().announce(&reader).await?;
-    ensure!(asked <= through, "that time is yet to come");
-    let Audited { after, incomplete } = audit(&reader, asked, through).await?;
+    let match_up = async |through| {
+        ensure!(asked <= through, "that time is yet to come");
+        Ok((through, audit(&reader, asked, through).await?))
+    };
+    let (through, Audited { after, incomplete }) = At::default().read(&reader, match_up).await?;
     if after > asked {
         eprintln!("Transactions up to {} have expired, and were not judged.", time::date(after));
     }

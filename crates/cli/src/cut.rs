@@ -12,11 +12,15 @@ pub(crate) struct At {
 }
 
 impl At {
-    /// Finds the time, and prints it to standard error.
-    pub(crate) async fn announce(&self, reader: &Reader) -> Result<u64> {
+    /// Finds the time, prints it to standard error, and has `read` do its work as of then.
+    pub(crate) async fn read<T>(
+        &self,
+        reader: &Reader,
+        read: impl AsyncFnOnce(u64) -> Result<T>,
+    ) -> Result<T> {
         let time = reader.time_for_cut(self.at).await?;
         eprintln!("The ledger is {}.", describe(time));
-        Ok(time)
+        reader.holding(time, read(time)).await
     }
 }
 

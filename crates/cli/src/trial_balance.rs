@@ -21,8 +21,8 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { key, at, target }: Arguments) -> Result<()> {
     ensure!((1..=NAME_BYTES).contains(&key.len()), "a key must be 1 to {NAME_BYTES} bytes");
     let reader = target.reader().await?;
-    let time = at.announce(&reader).await?;
-    let TrialBalance { sum, accounts } = trial_balance(&reader, key.into(), time).await?;
+    let add_up = async |time| trial_balance(&reader, key.into(), time).await;
+    let TrialBalance { sum, accounts } = at.read(&reader, add_up).await?;
     eprintln!("Accounts that hold the key: {accounts}.");
     println!("{sum}");
     Ok(())

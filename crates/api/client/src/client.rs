@@ -62,7 +62,17 @@ impl Client {
         Ok(self.open(address).await?.only_to(id))
     }
 
-    async fn open(&self, address: &str) -> Result<NodeConnection, ConnectError> {
+    /// Where to ask for what any node can do, in order.
+    pub(crate) fn addresses(&self) -> Vec<String> {
+        let map = self.map();
+        self.seeds
+            .around(&map)
+            .into_iter()
+            .filter_map(|id| Some(self.seeds.address_of(id, &map)?.into()))
+            .collect()
+    }
+
+    pub(crate) async fn open(&self, address: &str) -> Result<NodeConnection, ConnectError> {
         let connection = NodeConnection::open(address, self.options.tls.as_ref()).await?;
         Ok(connection.only_in(self.map().cluster()))
     }
@@ -177,7 +187,7 @@ impl Client {
         self.ask_any(|node| async move { node.changes().now(NowRequest::default()).await }).await
     }
 
-    /// The same, and for a minute no change with a time beyond `after` expires by itself. It needs the admin role.
+    /// The same, and for a minute no change with a time beyond `after` expires. It needs the admin role.
     pub async fn hold_history(&self, after: u64) -> Result<NowReply, Error> {
         let request = NowRequest { hold_after: Some(after) };
         self.ask_any(|node| async move { node.changes().now(request).await }).await
@@ -250,7 +260,8 @@ impl Client {
         };
         let now = self.options.clock.0();
         let time_left = self.settle_deadline(&mut request, now);
-        if request.request_id.is_empty() && request.writes() {
+        let chooses_id = request.request_id.is_empty() && request.writes();
+        if chooses_id {
             request.request_id = rand::random::<[u8; limits::ID_BYTES]>().to_vec().into();
         }
         // Checked here as well, since an oversized request would break a stream that others share.
@@ -262,8 +273,8 @@ impl Client {
         }
         let group = self.map.load().group_of(&request.account);
         let lane = &self.lanes[(group % self.lanes.len() as u64) as usize];
-        if let Err(unsent) = lane.send(Call::new(request, group, time_left, permit, Box::new(done)))
-        {
+        let call = Call::new(request, chooses_id, group, time_left, permit, Box::new(done));
+        if let Err(unsent) = lane.send(call) {
             unsent.0.give_up();
         }
     }

@@ -93,6 +93,7 @@ impl Coordinator {
         let boots = Boots::recover(&recovered, (node, boot))?;
         let mut outbox = Actions::new(node, boots.first_roll(boot));
         outbox.disk = Some(disk.id);
+        outbox.actions.extend(crate::ceiling::recover(&recovered)?.map(Action::Hear));
         outbox.header.address = Some(location.peer.clone());
         let addresses = Addresses::new(node, &settings.file, &mut outbox);
         identity::store(disk, &boots, &mut outbox);
@@ -246,6 +247,9 @@ impl Coordinator {
             }
             _ if !running => {}
             Event::Tick => {}
+            Event::Remember(key, value) => {
+                self.outbox.store(Storing::Memo, vec![(key.into(), Some(value))]);
+            }
             Event::DamageMap(damage) => self.map_store.damage(damage),
             Event::Leap { from, is_last } => self.leap(from, is_last),
             Event::Newest(version) => self.recovery.take_as_newest(version),
@@ -304,7 +308,7 @@ impl Coordinator {
             Some(Storing::Destroyed) => {
                 self.recovery.destroyed.finish_store(self.map_store.version(), &mut self.outbox);
             }
-            Some(Storing::Parting | Storing::Probe) | None => {}
+            Some(Storing::Parting | Storing::Memo | Storing::Probe) | None => {}
         }
     }
 

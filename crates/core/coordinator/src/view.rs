@@ -125,6 +125,11 @@ impl View {
                 && !self.is_fenced()
     }
 
+    /// The nodes that are present on their current disks, with their boots.
+    pub fn present_nodes(&self) -> impl Iterator<Item = (NodeId, BootId)> {
+        self.presences.iter().filter_map(|(&node, (_, presence))| Some((node, (*presence)?.boot)))
+    }
+
     /// Whether every replica that the current map has here has its vote floor.
     pub fn vouches_for_all(&self) -> bool {
         self.verdict().silent == 0 && self.is_map_current()
@@ -256,6 +261,11 @@ impl World for View {
         self.is_out_of_bounds(replica)
             || replica.version() <= self.map().version()
                 && !self.assignment(group).is_some_and(is_listed)
+    }
+
+    fn sees_any_boot(&self, observer: NodeId, subject: NodeId) -> bool {
+        let sighting = self.facts.liveness_snapshot.get(observer);
+        sighting.is_some_and(|it| it.sees.iter().any(|&(node, _)| node == subject))
     }
 
     fn sees(&self, observer: NodeId, subject: NodeId, boot: BootId) -> bool {

@@ -50,7 +50,7 @@ impl<'a> Portable<'a> {
 
 impl Meaning<'_> {
     pub(super) fn time(&self) -> u64 {
-        let (Meaning::Cutoff(Cutoff { time, .. })
+        let (Meaning::Cutoff(Cutoff { kept_after: time, .. })
         | Meaning::Page(time, _)
         | Meaning::Preimage(time)) = self;
         *time

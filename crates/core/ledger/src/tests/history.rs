@@ -10,7 +10,7 @@ use quillmark_proto::{Leg, Statement, StatementResult, Transact, op::Kind};
 
 /// Its first write has the time 100.
 fn keeping() -> Group {
-    Group { heading: Heading { agreed: None, time: 100 }, ..Group::default() }
+    Group { heading: Heading { agreed: None, is_short: false, time: 100 }, ..Group::default() }
 }
 
 fn attempt(id: u128) -> Attempt {
@@ -166,4 +166,27 @@ fn history_is_hidden_from_operations_and_covered_by_the_sums() {
         assert!(matches!(group.prove(), Proof::Damaged(_)));
         group.data.write(0, &group.head(), &[(key, Some(value))]);
     }
+}
+
+#[test]
+fn intents_may_move_only_so_much_to_history() {
+    let mut group = keeping();
+    (0..257).for_each(|key| _ = group.run([Op::put(key.to_string(), vec![7; 64 << 10])]));
+    let mut delete = |id, keys: std::ops::Range<u32>, allowance| {
+        let mut batch = Batch::new(1, Vec::new());
+        batch.push(
+            prepare(
+                id,
+                Leg::new("shop", Vec::from_iter(keys.map(|key| Op::delete(key.to_string())))),
+            ),
+            allowance,
+        );
+        group.apply_entry(Command::Writes(batch).to_entry(1, group.heading).data).remove(0)
+    };
+    let needed = delete(1, 0..256, 1 << 20).unwrap_err().reply_bytes as u32;
+    assert!(matches!(Answer::of(&delete(1, 0..256, needed).unwrap()), Some(Answer::Vote(_))));
+    assert_eq!(
+        delete(2, 256..257, needed).unwrap().refusal().unwrap().reason(),
+        refusal::Reason::Busy
+    );
 }

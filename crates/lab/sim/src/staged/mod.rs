@@ -7,6 +7,7 @@ mod damage;
 mod detours;
 mod empty_voters;
 mod entries;
+mod feed;
 mod fences;
 mod forgetting;
 mod ghosts;
@@ -26,6 +27,7 @@ mod service;
 mod silences;
 mod slow_disks;
 mod space;
+mod stops;
 mod surveys;
 mod trust;
 mod twins;
@@ -58,20 +60,28 @@ impl Simulation {
         groups: u64,
         adjust: impl Fn(&mut Scenario),
     ) -> Simulation {
-        let mut simulation = Simulation::unused(seed, nodes, groups, adjust);
+        let mut simulation = Simulation::founded_with(seed, nodes, groups, adjust);
         simulation.recover_unaided();
         simulation.demand_full_service(SECOND);
         simulation
     }
 
-    /// One that is being founded, and has had no write.
-    fn unused(seed: u64, nodes: NodeId, groups: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
+    /// The same just after `init`.
+    fn founded_with(
+        seed: u64,
+        nodes: NodeId,
+        groups: u64,
+        adjust: impl Fn(&mut Scenario),
+    ) -> Simulation {
         let mut simulation = Simulation::new(seed, std::env::var_os("TRACE").is_some());
         let scenario = &mut simulation.scenario;
         (scenario.initial_nodes, scenario.groups, scenario.zones) = (nodes, groups, None);
         (scenario.scheduling, scenario.sync, scenario.ambushes) = (100, 500, 0);
         (scenario.limits, scenario.repair_after) = (Limits::default(), 300 * SECOND);
         adjust(scenario);
+        if scenario.has_heritage {
+            simulation.oracle.bequeath(groups);
+        }
         (0..nodes).for_each(|_| simulation.add_machine());
         simulation.init();
         simulation

@@ -29,6 +29,8 @@ pub(crate) enum Event {
         number: usize,
         rounds: u8,
     },
+    /// The timer of the consumer with this number.
+    Consume(usize),
     NextCommand,
     FollowMove(u64),
     NextFault,
@@ -53,6 +55,7 @@ pub(crate) enum Step {
     Manage,
     Dial(CallId, Option<NodeId>),
     GiveUp(CallId),
+    GiveUpQuestion(CallId),
     BeginSync,
     EndSync,
     Flush,

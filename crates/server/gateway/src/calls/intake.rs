@@ -33,9 +33,11 @@ const QUESTIONS: &[&str] = &[
     "Admin/Inspect",
     "Admin/GetCensus",
     "Admin/GetHealth",
+    "Admin/GetFigures",
     "Accounts/List",
     "Archive/ReadGroups",
     "Changes/Now",
+    "Changes/Follow",
 ];
 /// So much is read of a command whose caller may not give it, for the sake of the audit log.
 const REFUSED_COMMAND_BYTES: usize = 1 << 10;

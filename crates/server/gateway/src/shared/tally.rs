@@ -7,8 +7,7 @@ use quillmark_telemetry::{Counter, Series, Telemetry};
 pub(crate) struct Tally {
     pub(crate) admitted: Counter,
     pub(crate) forwarded: Counter,
-    /// By the reason's number, from 1.
-    refusals: [Counter; 6],
+    refusals: [Counter; 7],
     /// In the order of [`Busy`].
     limits: [Counter; 4],
 }
@@ -26,16 +25,29 @@ impl Tally {
         Tally {
             admitted: telemetry.counter("requests_admitted_total", "Requests let in"),
             forwarded: telemetry.counter("requests_forwarded_total", "Calls sent on to a leader"),
-            refusals: ["busy", "expired", "not_leader", "invalid", "denied", "outcome_unknown"]
-                .map(refusals),
+            refusals: [
+                "busy",
+                "expired",
+                "not_leader",
+                "invalid",
+                "denied",
+                "outcome_unknown",
+                "too_old",
+            ]
+            .map(refusals),
             limits: ["group_full", "heavy_group", "heavy_connection", "node_full"].map(limits),
         }
     }
 
     pub(crate) fn refused(&self, reasons: impl IntoIterator<Item = Reason>) {
         let index = |reason| match reason {
-            Reason::Unspecified => Reason::OutcomeUnknown as usize - 1,
-            reason => reason as usize - 1,
+            Reason::Busy => 0,
+            Reason::Expired => 1,
+            Reason::NotLeader => 2,
+            Reason::Invalid => 3,
+            Reason::Denied => 4,
+            Reason::OutcomeUnknown | Reason::Unspecified => 5,
+            Reason::TooOld => 6,
         };
         count(&self.refusals, reasons.into_iter().map(index));
     }

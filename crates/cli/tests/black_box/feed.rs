@@ -1,0 +1,275 @@
+//! The change feed, and expiry.
+
+use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, find, until};
+use crate::transactions::post;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use futures::future::join_all;
+use quillmark_client::{Error, FeedError, NodeConnection, Op};
+use quillmark_proto::{
+    Change, ExpireRequest, FeedMessage, FollowRequest, Statement, account_hash,
+    follow_request::Start,
+};
+use quillmark_tls::{Identity, Role};
+use serde_json::Value;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    time::Duration,
+};
+use tokio::time::timeout;
+use tonic::Code;
+
+/// Each account's changes, without repeats.
+type Histories = BTreeMap<Bytes, Vec<Change>>;
+
+fn span(after: u64, through: u64) -> FollowRequest {
+    FollowRequest { start: Some(Start::After(after)), through, ..FollowRequest::default() }
+}
+
+fn take_in(histories: &mut Histories, changes: Vec<Change>, watermark: u64) {
+    for change in changes {
+        let history = histories.entry(change.account.clone()).or_default();
+        let order = |it: &Change| (it.time, it.request_id.clone());
+        match history.binary_search_by_key(&order(&change), order) {
+            Ok(place) => assert_eq!(history[place], change),
+            Err(place) => {
+                assert!(place == history.len() && change.time > watermark, "{change:?} is late");
+                history.push(change);
+            }
+        }
+    }
+}
+
+async fn read_all(cluster: &Cluster, request: FollowRequest) -> Result<Histories, FeedError> {
+    let (mut feed, mut histories, mut watermark) =
+        (cluster.client.follow(request), Histories::new(), 0);
+    let read = async {
+        while let Some(batch) = feed.next().await? {
+            take_in(&mut histories, batch.changes, watermark);
+            watermark = batch.watermark;
+        }
+        Ok(())
+    };
+    timeout(TIMEOUT, read).await.expect("the watermark stands still").map(|()| histories)
+}
+
+async fn now(cluster: &Cluster) -> u64 {
+    find("there is a time", async || cluster.client.now().await.ok()).await.time
+}
+
+async fn total(cluster: &Cluster, counter: &str) -> u64 {
+    join_all((1..=3).map(|node| cluster.inspect(node)))
+        .await
+        .iter()
+        .map(|it| it.counters[counter])
+        .sum()
+}
+
+/// A plain write with a long value in every group, and a payment from each.
+async fn trade(cluster: &Cluster, round: u32) {
+    let one = async |group| {
+        let ops = [Op::put("note", format!("{round:0100}")), Op::add("count", 1, None)];
+        cluster.client.execute(account_in(group, "plain"), ops).await.unwrap();
+        let legs = [post(&account_in(group, "payer"), -1, None), post("shop", 1, None)];
+        cluster.client.transact(legs, "tea").await.unwrap();
+    };
+    join_all((0..GROUPS).map(one)).await;
+}
+
+#[tokio::test]
+async fn a_ledger_rebuilt_from_the_feed_through_failures_equals_the_export() {
+    let mut cluster = Cluster::start(4).await;
+    let mut feed = cluster.client.follow(FollowRequest::default());
+    let (end, ended) = tokio::sync::watch::channel(u64::MAX);
+    let consumer = tokio::spawn(async move {
+        let (mut histories, mut watermark) = (Histories::new(), 0);
+        while watermark < *ended.borrow() {
+            let batch = feed.next().await.unwrap().unwrap();
+            take_in(&mut histories, batch.changes, watermark);
+            watermark = batch.watermark;
+        }
+        histories
+    });
+    let load = Load::everywhere(&cluster);
+    for node in 1..=3 {
+        trade(&cluster, node).await;
+        match node {
+            1 => cluster.nodes.terminate(node, Duration::from_secs(10)).await.map(drop).unwrap(),
+            _ => cluster.kill(node).await,
+        }
+        load.advance().await;
+        cluster.restart(node).await;
+        cluster.shell("cluster wait").await.succeeds();
+    }
+    load.finish().await;
+    let through = now(&cluster).await;
+    end.send(through).unwrap();
+    let live = timeout(TIMEOUT, consumer).await.unwrap().unwrap();
+
+    let mut rebuilt = BTreeMap::new();
+    for (change, key) in
+        live.values().flatten().flat_map(|it| it.keys.iter().map(move |key| (it, key)))
+    {
+        rebuilt.insert((change.account.clone(), key.key.clone()), key.value.clone());
+    }
+    rebuilt.retain(|_, value| value.is_some());
+    let export = cluster.shell("export").await.succeeds();
+    let exported = export.lines().map(|line| {
+        let line: Value = line.parse().unwrap();
+        let field = |name: &str| match line[format!("{name}_base64")].as_str() {
+            Some(text) => Bytes::from(BASE64_STANDARD.decode(text).unwrap()),
+            None => Bytes::from(line[name].as_str().unwrap().to_owned()),
+        };
+        ((field("account"), field("key")), Some(field("value")))
+    });
+    assert!(rebuilt == exported.collect());
+
+    let mut shared = Histories::new();
+    for share in (0..3).map(|place| FollowRequest { through, ..FollowRequest::for_share(place, 3) })
+    {
+        let share = FollowRequest { first_hash: share.first_hash / 8 * 7, ..share };
+        let hashes = share.first_hash..=share.last_hash.unwrap();
+        let part = read_all(&cluster, share).await.unwrap();
+        assert!(part.keys().all(|it| hashes.contains(&account_hash(it))));
+        shared.extend(part);
+    }
+    assert!(shared == live);
+}
+
+#[tokio::test]
+async fn a_consumer_that_keeps_up_has_no_history_read_and_wakes_no_idle_group() {
+    let cluster = Cluster::start(3).await;
+    let (mut feed, mut changes) = (cluster.client.follow(FollowRequest::default()), 0);
+    for round in 0..4 {
+        let time = now(&cluster).await;
+        until("the watermark passes", async || {
+            let batch = feed.next().await.unwrap().unwrap();
+            changes += batch.changes.len();
+            batch.watermark >= time
+        })
+        .await;
+        assert_eq!(changes, round);
+        cluster.client.add("alice", "balance", 1, None).await.unwrap();
+    }
+    assert_eq!(
+        total(&cluster, "feed_reads_total").await + total(&cluster, "feed_entries_total").await,
+        0
+    );
+}
+
+#[tokio::test]
+async fn the_command_goes_on_from_its_cursor_file_after_a_kill() {
+    let cluster = Cluster::start(3).await;
+    let [cursor, lines] = ["cursor", "lines"].map(|name| cluster.path(name));
+    let follow = format!("changes --cursor-file {}", cursor.display());
+    let mut first =
+        cluster.command(&follow).stdout(fs::File::create(&lines).unwrap()).spawn().unwrap();
+    trade(&cluster, 0).await;
+    let earlier = now(&cluster).await;
+    let copy = cluster.path("copy");
+    let rest = format!("changes --cursor-file {} --through {earlier}", copy.display());
+    until("its cursor is past those", async || {
+        fs::copy(&cursor, &copy).is_ok() && cluster.shell(&rest).await.succeeds().is_empty()
+    })
+    .await;
+    first.kill().await.unwrap();
+    trade(&cluster, 1).await;
+    let through = now(&cluster).await;
+    fs::write(&cursor, format!("\u{feff}{}\r\n", fs::read_to_string(&cursor).unwrap().trim()))
+        .unwrap();
+    let second = cluster.shell(&format!("{follow} --after 0 --through {through}")).await.succeeds();
+    let first = fs::read_to_string(lines).unwrap();
+    assert_eq!([&first, &second].map(|it| it.lines().count() as u64), [3 * GROUPS; 2]);
+
+    for shares in [["0/2", "1/2"], ["1/2", "2/2"]] {
+        let commands = shares.map(|share| format!("changes --share {share} --through {through}"));
+        let parts = join_all(commands.iter().map(async |it| cluster.shell(it).await.succeeds()))
+            .await
+            .concat();
+        assert_eq!(parts.len(), first.len() + second.len());
+        assert!(
+            BTreeSet::from_iter(parts.lines()) == first.lines().chain(second.lines()).collect()
+        );
+    }
+    fs::write(&cursor, "AAAA\n").unwrap();
+    cluster.shell(&follow).await.fails_with("the cursor is malformed");
+    cluster.shell("changes --share 3/2").await.exits_with(2, "no share 3 of 2");
+}
+
+#[tokio::test]
+async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_no_gap() {
+    let mut cluster = Cluster::start(3).await;
+    let plain = account_in(0, "plain");
+    trade(&cluster, 0).await;
+    let kept = async |cluster: &Cluster, account: &str| {
+        let wanted = Statement { limit: 1000, ..Statement::default() };
+        let page = cluster.client.statement_page(account.to_owned(), wanted).await.unwrap();
+        (page.after, page.changes)
+    };
+    let written = kept(&cluster, &plain).await.1[0].time;
+    assert_eq!(cluster.client.now().await.unwrap().kept_after, 0);
+    assert_eq!(cluster.shell("history keep").await.succeeds(), "24h\n");
+    cluster.shell("history keep 1s").await.fails_with("pass --yes");
+    cluster.shell("history keep 1s --yes").await.succeeds();
+    until("a plain change expires", async || kept(&cluster, &plain).await == (written, vec![]))
+        .await;
+    cluster.shell("history keep 1h").await.succeeds();
+    assert_eq!(cluster.client.get_at(plain.clone(), "count", written).await, Ok(Some("1".into())));
+    assert_eq!(cluster.client.get_at(plain, "count", written - 1).await, Err(Error::TooOld));
+    assert_eq!(kept(&cluster, "shop").await.1.len() as u64, GROUPS);
+    assert!(cluster.client.now().await.unwrap().kept_after >= written);
+    let cut = now(&cluster).await;
+    assert!(matches!(read_all(&cluster, span(0, cut)).await, Err(FeedError::TooOld(_))));
+
+    let time = cluster
+        .client
+        .transact([post("bob", -1, None), post("shop", 1, None)], "")
+        .await
+        .unwrap()
+        .time;
+    cluster.shell("history expire --through 2200-01-01 --yes").await.fails_with("in the future");
+    cluster.shell(&format!("history expire --through {cut}")).await.fails_with("pass --yes");
+    cluster.shell(&format!("history expire --through {cut} --yes")).await.succeeds();
+    until("payments expire", async || kept(&cluster, "shop").await.1.len() == 1).await;
+    cluster.restart_all().await;
+    assert_eq!(find("it answers", async || cluster.client.now().await.ok()).await.kept_after, cut);
+    assert!(matches!(read_all(&cluster, span(cut - 1, time)).await, Err(FeedError::TooOld(_))));
+    let rest = read_all(&cluster, span(cut, time)).await.unwrap();
+    assert_eq!(rest[&b"shop"[..]][0].keys[0].value, Some((GROUPS + 1).to_string().into()));
+    let backup = cluster.path("backup");
+    cluster.shell(&format!("backup {}", backup.display())).await.succeeds();
+}
+
+#[tokio::test]
+async fn a_client_may_follow_but_not_expire_and_bad_requests_are_told_apart() {
+    let cluster = Cluster::start_secure().await;
+    let credentials = Identity::load(&cluster.path("certs"), Role::Client).unwrap().credentials();
+    let node = NodeConnection::open(&cluster.address(1), Some(&credentials)).await.unwrap();
+    let time = cluster.client.execute("alice", [Op::put("key", "1")]).await.unwrap().time;
+    let (mut stream, mut batches) =
+        (node.changes().follow(span(0, time)).await.unwrap().into_inner(), Vec::new());
+    while let Some(batch) = stream.message().await.unwrap() {
+        batches.push(batch);
+    }
+    assert_eq!(
+        (batches.iter().flat_map(|it| &it.changes).count(), batches.last().unwrap().watermark),
+        (1, time)
+    );
+    let expire = async |node: &NodeConnection, through| {
+        node.changes().expire(ExpireRequest { through }).await.unwrap_err().code()
+    };
+    assert_eq!(expire(&node, time).await, Code::PermissionDenied);
+    assert_eq!(expire(&cluster.connect(1).await, u64::MAX).await, Code::InvalidArgument);
+    assert_eq!(
+        node.admin().ask_feed(FeedMessage::default()).await.unwrap_err().code(),
+        Code::PermissionDenied
+    );
+    for request in [
+        FollowRequest { first_hash: 2, last_hash: Some(1), ..FollowRequest::default() },
+        FollowRequest { start: Some(Start::Cursor(Bytes::new())), ..FollowRequest::default() },
+    ] {
+        assert_eq!(node.changes().follow(request).await.unwrap_err().code(), Code::InvalidArgument);
+    }
+    assert_eq!(read_all(&cluster, span(time, 1)).await, Ok(Histories::new()));
+}
