@@ -39,7 +39,7 @@ impl Audit {
     pub fn add(&mut self, account: &[u8], record: &[u8]) -> Option<()> {
         match Portable::decode(record)?.meaning()? {
             Meaning::Cutoff(cutoff) if cutoff.has_transacted => {
-                self.after = self.after.max(cutoff.time);
+                self.after = self.after.max(cutoff.kept_after);
             }
             Meaning::Page(_, page) => {
                 for label in page.changes.iter().map(|it| it.label).filter(|it| it.accounts > 1) {
