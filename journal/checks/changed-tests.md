@@ -1646,6 +1646,19 @@ Heartbeats now come every 93 or 109 ms, which gave every staged test other rando
 | `after_faults_and_moves_hot_groups_come_to_rest` | Its recovery ends by pausing the rebalancer, so nothing could be spread in the 40 s that it then allows, and its last minute could show no handover. It now resumes the rebalancer first. Its seeds and limits are unchanged. |
 | The simulator's client for steps, in `a_merchant_without_a_majority_does_not_hold_the_payers_money` | While a node was absent, it sent 15% of its steps to a random node, even for a group that its own node leads. One went to a paused node, which cost more than the test's 600 ms. A node's real client goes by the map. Outside storms, such a step now stays on its node. The test itself is unchanged. |
 
+## Changed when backups became cuts
+
+Nobody else has read these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| The two of an interrupted restore | The restore is stopped at a long value near the end of the filling, and not at the key beside it. | History names that key, and is sent first, so the restore stopped before it had written any key. |
+| `a_group_whose_sums_are_as_before_is_not_read_again` | An aborted write comes between the backups, and not a put and a delete. | Those now leave history, which a backup must copy. |
+| `a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out` | The epoch comes with an aborted write. | A delete leaves history, for which the restore is refused sooner. A new test covers that. |
+| `blocks_that_have_their_checksums_must_also_add_up_to_their_groups_sum` | What stands for an interrupted backup of version 0.2 also has no time in its plan. | That is how such a backup is now told. |
+| `a_restores_write_makes_no_change_but_counts_in_later_values` | Replaced by `a_restores_bookmark_makes_no_change_but_an_epoch_spares_no_other_write`. | A restore has an operation of its own, and an epoch was a way round history. |
+| The simulator's rule that a sole voter commits no write | **Weaker:** steps that begin nothing are exempt. | A cut needs an entry, and its intents must end, also in a group that can never get another copy. No client's write passes. |
+
 ## Trusted disks
 
 A reader who had not written [`cluster trust-disks`](../83-trusted-disks.md) compared its code, its model and the simulator's oracle of restarts. No way was found to lose an acknowledged write, with a true word or with none.

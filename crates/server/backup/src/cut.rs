@@ -38,11 +38,13 @@ impl Reader {
         };
         let time = wanted.unwrap_or(now);
         ensure!(time <= now, "that time is yet to come: the ledger's is {now}");
-        Ok(time)
+        // A disk that is short of room keeps no history that is not held, so a new time comes after its hold.
+        let held = self.client.hold_history(time).await;
+        Ok(wanted.or(held.ok().map(|it| it.time)).unwrap_or(now))
     }
 
-    /// Keeps the changes with times beyond `after` from expiring, until `work` is done.
-    pub(crate) async fn holding<T>(&self, after: u64, work: impl Future<Output = T>) -> T {
+    /// Keeps the changes with times beyond `after` from expiring, until `work` is done, if this is an admin.
+    pub async fn holding<T>(&self, after: u64, work: impl Future<Output = T>) -> T {
         let renew = async {
             loop {
                 // If any expires all the same, the work finds that out.

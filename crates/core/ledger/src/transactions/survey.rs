@@ -1,10 +1,11 @@
 //! The steps that only read.
 
 use super::{
-    Answer, Attempt, Leftover, Records, Tally, is_held,
+    Answer, Attempt, Leftover, Prepare, Records, Role, Tally, is_held,
     records::{Record, attempt_key, decode},
 };
-use quillmark_proto::{LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
+use crate::Scanner;
+use quillmark_proto::{Intent, LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
 
 /// A page of a survey ends once it has read this much.
 const PAGE_BYTES: usize = 64 << 10;
@@ -37,8 +38,7 @@ pub(super) fn survey(through: u64, from: Attempt, tally: &Tally, copy: &impl Rec
     for births in tally.births(through, copy) {
         let (least, born) = births.into_inner();
         start = start.max(attempt_key(Attempt { born: least, ..Attempt::default() }));
-        let mut end = attempt_key(Attempt { born, id: [u8::MAX; _], coordinator: u64::MAX });
-        end.push(0);
+        let end = key_beyond(born);
         copy.scan(&start, &end, &mut |_, value| {
             let Some(record) = decode::<Record>(value, copy) else { return false };
             let attempt = record.prepare.work.attempt;
@@ -60,4 +60,26 @@ pub(super) fn survey(through: u64, from: Attempt, tally: &Tally, copy: &impl Rec
         start = start.max(end);
     }
     Answer::Leftovers(leftovers, next)
+}
+
+/// Above the keys of all attempts that were born by this time.
+fn key_beyond(born: u64) -> Vec<u8> {
+    let mut key = attempt_key(Attempt { born, id: [u8::MAX; _], coordinator: u64::MAX });
+    key.push(0);
+    key
+}
+
+/// Shows an operator the intents of a frozen copy. Any that is malformed is left out.
+pub fn visit_intents(scan: Scanner<'_>, mut visit: impl FnMut(Intent)) {
+    scan(&attempt_key(Attempt::default()), &key_beyond(u64::MAX), &mut |_, value| {
+        if let Ok(record) = postcard::from_bytes::<Record>(value)
+            && let Some(vote) = record.undecided()
+        {
+            let Prepare { work, role } = record.prepare;
+            let home = if let Role::Away { home, .. } = role { home } else { <_>::default() };
+            let request_id = work.attempt.id.to_vec().into();
+            visit(Intent { request_id, vote, transact: Some(work.transact), home });
+        }
+        true
+    });
 }
