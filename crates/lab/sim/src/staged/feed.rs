@@ -75,7 +75,8 @@ fn a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second()
     for turn in 0..100 {
         let payment = simulation.ask(transfer(1 + turn % 9, 0, 1, None));
         simulation.outcome_within(20 * MILLISECOND, payment);
-        let lag = simulation.oracle.books.some_time(1) - simulation.consumers[0].watermark;
+        let lag =
+            simulation.oracle.books.some_time(1).saturating_sub(simulation.consumers[0].watermark);
         assert!(lag < SECOND * 1_000, "{lag} ns");
         simulation.run_for(turn % 3 * 50 * MILLISECOND);
     }
@@ -136,6 +137,9 @@ fn a_deposed_leader_closes_nothing() {
         |_, _, it| matches!(it, Packet::Question(_, it) if !matches!(**it, Question::Poll(_))),
     ));
     simulation.withhold(0, move |it| it.to.node() == leader);
+    simulation.network.filters.push(Box::new(move |_, to, packet| {
+        to == leader && matches!(packet, Packet::Spooled(..) | Packet::Snapshot(_))
+    }));
     simulation.begin_absence(Absence::Paused(leader));
     let time = simulation.write_at(successor);
     simulation.end_absence(&Absence::Paused(leader));
