@@ -22,7 +22,7 @@ pub(crate) struct Arguments {
     /// How many groups the cluster has
     #[arg(long, default_value_t = 1000)]
     groups: u64,
-    /// Requests a second to the quiet groups; three hot groups share as many again
+    /// Requests a second to the quiet groups; three hot groups share as many again, and a fifth as many go to the payments
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// Inject only these faults, and go on until each has taken place [default: any, while time

@@ -28,6 +28,8 @@ pub enum Fault {
     PowerCut,
     /// That, for every node at once.
     PowerCutAll,
+    /// Every node dies at once, and one stays away. After `cluster trust-disks`, every group must serve.
+    Blackout,
     /// SIGTERM.
     Terminate,
     /// SIGSTOP.

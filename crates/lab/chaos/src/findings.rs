@@ -29,6 +29,12 @@ pub enum Violation {
     WrongValue,
     #[strum(to_string = "wrong exports or backups")]
     WrongExtract,
+    #[strum(to_string = "wrong statements")]
+    WrongStatement,
+    #[strum(to_string = "books that did not balance")]
+    Unbalanced,
+    #[strum(to_string = "payments in no serial order")]
+    NotSerializable,
     #[strum(to_string = "non-linearizable accounts")]
     NotLinearizable,
     #[strum(to_string = "accounts left undecided")]
@@ -71,7 +77,7 @@ pub struct Findings {
     /// Empty if every promise held.
     pub violations: BTreeMap<Violation, Violations>,
     /// What was done and checked, by name.
-    pub counts: BTreeMap<&'static str, u64>,
+    pub counts: BTreeMap<String, u64>,
 }
 
 impl Findings {
@@ -83,8 +89,8 @@ impl Findings {
         }
     }
 
-    pub(crate) fn count(&mut self, name: &'static str, amount: usize) {
-        *self.counts.entry(name).or_default() += amount as u64;
+    pub(crate) fn count(&mut self, name: &str, amount: usize) {
+        *self.counts.entry(name.into()).or_default() += amount as u64;
     }
 
     pub(crate) fn merge(&mut self, other: Findings) {
@@ -95,7 +101,7 @@ impl Findings {
             ours.examples.truncate(EXAMPLES_PER_KIND);
         }
         for (name, amount) in other.counts {
-            self.count(name, amount as usize);
+            self.count(&name, amount as usize);
         }
     }
 }

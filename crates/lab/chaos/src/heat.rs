@@ -22,6 +22,11 @@ impl Heat {
         random.random_range(0..HOT_GROUPS) * self.groups / HOT_GROUPS
     }
 
+    /// Every other warm group. The first is also hot.
+    pub(crate) fn for_payments(&self) -> Vec<u64> {
+        (0..self.warm).step_by(2).map(|place| place * self.groups / self.warm).collect()
+    }
+
     /// A warm group half of the time, and otherwise any group.
     pub(crate) fn quiet(&self, random: &mut impl Rng) -> u64 {
         if random.random() {

@@ -4,8 +4,9 @@
 //!
 //! 1. Every group is read and written once.
 //! 2. `clients` send load and `mover` moves replicas, while `faults` hurts the nodes and `watch`
-//!    questions those that replicas were removed from. In a run with damage, `extracts` takes exports and backups.
-//! 3. The faults end. Every group must take a write again, and every account is listed in full.
+//!    questions those that replicas were removed from. `payments` moves money between accounts, and takes
+//!    trial balances. In a run with damage, `extracts` takes exports and backups.
+//! 3. The faults end. A backup is restored, every group must take a write again, and every account is listed in full.
 //! 4. `check` holds the `history` against the promises.
 
 // Its `println!` and the like take the place of the standard ones, which abort on a closed pipe.
@@ -23,6 +24,7 @@ mod heat;
 mod history;
 mod mover;
 mod options;
+mod payments;
 mod removals;
 mod report;
 mod run;
@@ -94,16 +96,27 @@ async fn run_in(options: &Options, arsenal: Arsenal, directory: &Path) -> Result
         let error = anyhow!("{silent} groups took no write, before any fault");
         return Err(error.context(Violation::GroupUnavailable));
     }
-    let extractor = match &options.subject {
-        Subject::Local { binary, .. } if arsenal.faults.contains(&Fault::Damage) => {
-            Some(tokio::spawn(Extractor::new(run.clone(), binary, directory).keep_taking()))
-        }
-        _ => None,
-    };
-    let seconds = storm(&run, options, nemesis.as_mut()).await?;
-    if let Some(extractor) = extractor {
-        extractor.await??.demand_both().await?;
+    run.teller.begin(options.rate / payments::RARITY).await.context(Violation::GroupUnavailable)?;
+    let mut commands = None;
+    if let Subject::Local { binary, .. } = &options.subject {
+        let extractor = Extractor::new(run.clone(), binary, directory);
+        let is_due = arsenal.faults.contains(&Fault::Damage);
+        let extracts =
+            async move { if is_due { extractor.keep_taking().await } else { Ok(extractor) } };
+        let balances = payments::keep_balancing(run.clone(), binary.clone());
+        commands = Some((tokio::spawn(extracts), tokio::spawn(balances)));
     }
+    let seconds = storm(&run, options, nemesis.as_mut()).await?;
+    if let Some((extracts, balances)) = commands {
+        run.say(
+            "taking a trial balance, an export and a backup while payments go on, and restoring it",
+        );
+        balances.await??;
+        extracts.await??.demand_each().await?;
+    }
+    run.say("reading every payment's statements");
+    run.teller.stop().await;
+    run.teller.close().await;
     run.say("writing to every group again, and listing every account");
     sweeps::audit(&run).await;
     going.send_replace(false);
@@ -115,7 +128,8 @@ async fn run_in(options: &Options, arsenal: Arsenal, directory: &Path) -> Result
 
     run.say("checking the history");
     let (seed, groups) = (run.seed, run.groups);
-    let findings = tokio::task::spawn_blocking(move || judge(&run, &sightings)).await??;
+    let kept = directory.to_owned();
+    let findings = tokio::task::spawn_blocking(move || judge(&run, &sightings, &kept)).await??;
     let verdict = Verdict::new(&findings, &missing, require_room(directory).err());
     let passed = verdict == Verdict::Passed;
     let evidence = (!passed).then(|| directory.to_owned());
@@ -166,11 +180,12 @@ async fn storm(
     Ok(seconds)
 }
 
-fn judge(run: &Run, sightings: &[watch::Sighting]) -> Result<Findings> {
+fn judge(run: &Run, sightings: &[watch::Sighting], directory: &Path) -> Result<Findings> {
     let removals = run.removals.lock().finish();
     let mut findings = run.findings.lock().clone();
     watch::judge(sightings, &removals, &mut findings);
-    let setting = check::Setting { clock_error: run.clock_error, removals };
+    let payments = payments::judge(run, directory, &mut findings)?;
+    let setting = check::Setting { clock_error: run.clock_error, removals, payments };
     findings.merge(check::check_history(&run.history, &setting)?);
     let examples = findings.violations.values().flat_map(|violations| &violations.examples);
     for group in examples.filter_map(|example| example.group) {

@@ -10,7 +10,7 @@ pub struct Options {
     pub seed: u64,
     /// How long load and faults go on. A fault that has begun is seen through.
     pub duration: Duration,
-    /// Requests a second to the quiet groups. The hot groups get as many again.
+    /// Requests a second to the quiet groups. The hot groups get as many again, and the payments a fifth as many.
     pub rate: u32,
     /// The cluster under test.
     pub subject: Subject,

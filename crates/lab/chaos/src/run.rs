@@ -6,7 +6,9 @@ use crate::{Findings, Options, Subject, Violation, heat::Heat, removals::Removal
 use anyhow::Result;
 use parking_lot::Mutex;
 use quillmark_proto::{ClusterMap, MoveRequest};
+use quillmark_verifier::books::Teller;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fmt::Display, fs::File, io::Write, path::Path};
@@ -25,6 +27,7 @@ pub(crate) struct Run {
     pub(crate) nodes: Nodes,
     pub(crate) routing: Routing,
     pub(crate) history: History,
+    pub(crate) teller: Arc<Teller>,
     pub(crate) removals: Mutex<Removals>,
     pub(crate) findings: Mutex<Findings>,
     /// Each move holds this shared, so holding it alone keeps moves from starting.
@@ -54,11 +57,20 @@ impl Run {
         if remote {
             removals.expect_unasked_moves();
         }
+        let (heat, groups) = (Heat::new(map.groups, options.rate), map.groups);
+        let teller = Teller::new(
+            &nodes.of(&map),
+            &heat.for_payments(),
+            groups,
+            options.seed,
+            patience(groups),
+        )?;
         Ok(Run {
+            teller,
             seed: options.seed,
-            groups: map.groups,
+            groups,
             clock_error: if remote { REMOTE_CLOCK_ERROR } else { 0 },
-            heat: Heat::new(map.groups, options.rate),
+            heat,
             names: Names::find(map.groups),
             nodes,
             routing: Routing::new(map),
@@ -83,7 +95,7 @@ impl Run {
 
     /// How long a cluster that is left in peace may take to recover, rebuild or finish a move.
     pub(crate) fn patience(&self) -> Duration {
-        Duration::from_secs(60 + self.groups / 500)
+        patience(self.groups)
     }
 
     pub(crate) fn next_number(&self) -> u64 {
@@ -123,7 +135,7 @@ impl Run {
         let Ok(map) = node.map().await else { return false };
         self.nodes.learn(&map);
         self.routing.offer(map);
-        true
+        self.teller.set_nodes(&self.nodes.of(&self.routing.map())).is_ok()
     }
 
     pub(crate) fn report(&self, kind: Violation, detail: impl Display) {
@@ -144,4 +156,8 @@ impl Run {
         (&self.timeline).write_all(line.as_bytes()).expect("the timeline must be writable");
         line
     }
+}
+
+fn patience(groups: u64) -> Duration {
+    Duration::from_secs(60 + groups / 500)
 }

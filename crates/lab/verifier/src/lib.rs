@@ -3,7 +3,9 @@
 //!
 //! The [`recorder`] writes a [`record`], which [`check`] judges. [`local`] runs a cluster on this
 //! machine through episodes of faults, and [`doctor`] plants lies to show that the checks can fail.
+//! [`books`] has the part of all three that concerns payments between accounts.
 
+pub mod books;
 pub mod check;
 pub mod doctor;
 pub mod local;

@@ -1,9 +1,9 @@
 //! The `quillmark-verifier` command.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Parser;
 use quillmark_verifier::record::{self, Event, SECOND};
-use quillmark_verifier::{check::check, doctor, local, recorder};
+use quillmark_verifier::{books::Extract, check::check, doctor, local, recorder};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{process::ExitCode, time::Duration};
@@ -40,6 +40,9 @@ enum Arguments {
         /// When it ended, rounded up.
         #[arg(long)]
         to: u64,
+        /// The ledger time that it printed.
+        #[arg(long)]
+        at: u64,
     },
     /// Plant lies in a record, one at a time, and show that each is caught.
     Doctor { record: PathBuf },
@@ -79,10 +82,13 @@ async fn run(arguments: Arguments) -> Result<bool> {
             judge(&record)
         }
         Arguments::Check { record } => judge(&record),
-        Arguments::Restored { record, from, to } => {
+        Arguments::Restored { record, from, to, at } => {
             let mut events = record::read(&record)?;
             let (names, input) = (account_names(&events), std::io::stdin().lock());
-            let export = recorder::read_export(input, &names, from * SECOND, to * SECOND)?;
+            let books = record::books(&mut events).context("the record has no payments")?;
+            let (mut extract, from, to) = (Extract::new(books), from * SECOND, to * SECOND);
+            let export = recorder::read_export(input, &names, &mut extract, from, to)?;
+            books.cuts.push(extract.into_cut(from, to, at));
             events.push(Event::Export(export));
             Ok(print_verdict(&events))
         }

@@ -1,6 +1,7 @@
 //! The record: one JSON event to a line. Times are the recorder's, in microseconds since 1970.
 #![allow(missing_docs)] // The fields that need a word have one.
 
+use crate::books::record::Books;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::{fs::File, io::BufRead, io::BufReader, path::Path};
@@ -22,6 +23,8 @@ pub enum Event {
         version: u64,
     },
     Call(Call),
+    /// All that concerns payments between accounts.
+    Books(Box<Books>),
     Audit(Audit),
     Export(Export),
     Copy(GroupCopy),
@@ -279,6 +282,12 @@ pub fn entry_value(token: Token, size: usize) -> Vec<u8> {
 
 pub fn digest(value: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(value)
+}
+
+pub fn books(events: &mut [Event]) -> Option<&mut Books> {
+    events
+        .iter_mut()
+        .find_map(|it| if let Event::Books(books) = it { Some(&mut **books) } else { None })
 }
 
 pub fn read(path: &Path) -> Result<Vec<Event>> {

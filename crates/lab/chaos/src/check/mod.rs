@@ -74,11 +74,13 @@ fn check_group(
         return verdict.report(Violation::GroupUnavailable, "it could not be written and listed");
     };
     verdict.count("groups recovered and listed", 1);
-    let gaps = versions::check_sequence(&events, &unanswered, verdict);
+    let payments = setting.payments.get(&verdict.group).into_iter().flatten().copied();
+    let unreported = unanswered.iter().map(|write| write.sent).chain(payments).collect();
+    let gaps = versions::check_sequence(&events, unreported, verdict);
     for slot in 0..ACCOUNTS_PER_GROUP {
         let events: Vec<_> = events.iter().filter(|it| it.call.slot == slot).copied().collect();
         let unanswered: Vec<_> = unanswered.iter().filter(|it| it.slot == slot).copied().collect();
-        values::check(&events, &unanswered, &gaps, verdict);
+        values::check(&events, &unanswered, &gaps, setting, verdict);
         search::check(&events, &unanswered, verdict);
         let account = Account { group: verdict.group, slot };
         for extract in extracts.iter().filter(|it| it.account == account) {

@@ -6,7 +6,7 @@ use crate::{
     history::{Found, Micros},
     removals::RemovalsByGroup,
 };
-use std::fmt::Display;
+use std::{collections::BTreeMap, fmt::Display};
 
 /// What the checks must know besides the records.
 #[derive(Debug, Default)]
@@ -14,6 +14,8 @@ pub(crate) struct Setting {
     /// How far the nodes' clocks may be from the clients'.
     pub(crate) clock_error: Micros,
     pub(crate) removals: RemovalsByGroup,
+    /// For each group, when each payment that changed it was sent. Each took a version that no answer here reports.
+    pub(crate) payments: BTreeMap<u64, Vec<Micros>>,
 }
 
 /// A request that was answered: a write once however often it was sent, a read once per answer.

@@ -1,23 +1,41 @@
 //! Replays an account in the order of its versions, and compares each answer with the model's.
 
 use super::{
-    terms::{Event, Invocation, Verdict},
-    versions::Gaps,
+    terms::{Event, Invocation, Setting, Verdict},
+    versions::{Gaps, PROPOSAL_SLACK},
 };
-use crate::{Violation, account::State, history::Found};
+use crate::{
+    Violation,
+    account::State,
+    history::{Found, Micros},
+};
 use std::collections::HashMap;
 
 pub(super) fn check(
     events: &[Event],
     unanswered: &[Invocation],
     gaps: &Gaps,
+    setting: &Setting,
     verdict: &mut Verdict,
 ) {
     let mut unplaced: HashMap<u64, &Invocation> =
         unanswered.iter().map(|write| (write.number, write)).collect();
     let (mut state, mut version) = (State::default(), gaps.first);
+    let sent = sorted(unanswered, |write| write.sent);
+    let lapsed =
+        sorted(unanswered, |it| it.sent.max(it.deadline) + setting.clock_error + PROPOSAL_SLACK);
+    let mut newest_write = Micros::MIN;
     for event in events {
         let unseen = gaps.through(event.version_found()).saturating_sub(gaps.through(version));
+        // Payments leave many gaps, and excuse nothing here. Only this account's own writes do: those
+        // that had been sent, and whose deadline had not passed before an earlier write was sent.
+        let possible = sent
+            .partition_point(|&at| at <= event.returned)
+            .saturating_sub(lapsed.partition_point(|&at| at < newest_write));
+        let unseen = unseen.min(possible as u64);
+        if event.wrote() {
+            newest_write = newest_write.max(event.call.sent);
+        }
         let after = |state: State| state.after(event.call.number, event.call.action);
         let right = match event.found {
             // An abort shows too little of the state to say which unseen writes led to it.
@@ -37,6 +55,12 @@ pub(super) fn check(
             (state, version) = (after(found).unwrap_or(found), event.version);
         }
     }
+}
+
+fn sorted(writes: &[Invocation], time: impl Fn(&Invocation) -> Micros) -> Vec<Micros> {
+    let mut times: Vec<_> = writes.iter().map(time).collect();
+    times.sort_unstable();
+    times
 }
 
 /// Whether `unseen` writes to the group, the account's last being `write`, could turn `state` into

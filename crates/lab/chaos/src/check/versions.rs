@@ -2,11 +2,11 @@
 //!
 //! Every function takes the events in the order that their versions claim.
 
-use super::terms::{Event, Invocation, Setting, Verdict};
+use super::terms::{Event, Setting, Verdict};
 use crate::{Violation, history::Micros};
 
 /// The time that a leader may take between reading its clock and proposing.
-const PROPOSAL_SLACK: Micros = 100_000;
+pub(super) const PROPOSAL_SLACK: Micros = 100_000;
 
 /// The versions that no answered write took.
 pub(super) struct Gaps {
@@ -66,9 +66,10 @@ pub(super) fn check_deadlines(events: &[Event], setting: &Setting, verdict: &mut
 }
 
 /// Each version must belong to exactly one write, and each write that ran to exactly one version.
+/// `unreported` has the time of sending of each write that ran, and whose version no answer gave.
 pub(super) fn check_sequence(
     events: &[Event],
-    unanswered: &[Invocation],
+    unreported: Vec<Micros>,
     verdict: &mut Verdict,
 ) -> Gaps {
     let writes: Vec<&Event> = events.iter().filter(|event| event.wrote()).collect();
@@ -79,9 +80,9 @@ pub(super) fn check_sequence(
     taken.dedup();
     let gaps = Gaps { first: events.first().map_or(0, Event::version_found), taken };
 
-    let (open, ran) = (gaps.through(events.last().map_or(0, |it| it.version)), unanswered.len());
+    let (open, ran) = (gaps.through(events.last().map_or(0, |it| it.version)), unreported.len());
     if open == ran as u64 {
-        check_fit(events, unanswered, &gaps, verdict);
+        check_fit(events, unreported, &gaps, verdict);
     } else {
         let detail =
             format_args!("{open} versions went unreported, but {ran} writes ran unanswered");
@@ -91,14 +92,15 @@ pub(super) fn check_sequence(
 }
 
 /// The gaps that were behind the clients when a write was sent need writes sent earlier.
-fn check_fit(events: &[Event], unanswered: &[Invocation], gaps: &Gaps, verdict: &mut Verdict) {
-    let (known, mut unanswered) = (Known::new(events), unanswered.to_vec());
-    unanswered.sort_by_key(|write| write.sent);
-    for (sent_earlier, write) in unanswered.iter().enumerate() {
-        if let Some(earlier) = known.before(write.sent)
+fn check_fit(events: &[Event], mut unreported: Vec<Micros>, gaps: &Gaps, verdict: &mut Verdict) {
+    let known = Known::new(events);
+    unreported.sort_unstable();
+    for (sent_earlier, &sent) in unreported.iter().enumerate() {
+        if let Some(earlier) = known.before(sent)
             && gaps.through(earlier.version) > sent_earlier as u64
         {
-            let detail = format_args!("no version is left for {write:?} after {earlier:?}");
+            let detail =
+                format_args!("no version is left for the write sent at {sent} after {earlier:?}");
             return verdict.report(Violation::StaleAnswer, detail);
         }
     }

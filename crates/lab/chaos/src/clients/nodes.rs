@@ -18,6 +18,7 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(6);
 
 /// One node, as a client sees it.
 pub(crate) struct Node {
+    address: String,
     pub(super) channel: Channel,
     pub(super) pipeline: Pipeline,
 }
@@ -28,7 +29,11 @@ impl Node {
             .connect_timeout(CONNECT_LIMIT)
             .http2_keep_alive_interval(CONNECT_LIMIT)
             .keep_alive_timeout(SILENCE_LIMIT);
-        Ok(Node { channel: endpoint.connect_lazy(), pipeline: Pipeline::open(endpoint) })
+        Ok(Node {
+            address: address.into(),
+            channel: endpoint.connect_lazy(),
+            pipeline: Pipeline::open(endpoint),
+        })
     }
 
     pub(crate) fn admin(&self) -> AdminClient<Channel> {
@@ -76,6 +81,11 @@ impl Nodes {
                 self.insert(entry.id, node);
             }
         }
+    }
+
+    /// The id of each node of `map`, and the address that it is known by.
+    pub(crate) fn of(&self, map: &ClusterMap) -> Vec<(u32, String)> {
+        map.nodes.iter().filter_map(|it| Some((it.id, self.get(it.id)?.address.clone()))).collect()
     }
 
     pub(crate) fn get(&self, id: u32) -> Option<Arc<Node>> {

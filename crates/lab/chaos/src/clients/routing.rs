@@ -29,6 +29,11 @@ impl Routing {
         self.map.read().clone()
     }
 
+    /// For a command's `--address`.
+    pub(crate) fn addresses(&self) -> Vec<String> {
+        self.map().nodes.iter().map(|node| node.client_address.clone()).collect()
+    }
+
     /// Keeps `map` if it is the newest so far.
     pub(crate) fn offer(&self, map: ClusterMap) {
         let mut newest = self.map.write();

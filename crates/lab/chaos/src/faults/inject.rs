@@ -64,6 +64,7 @@ impl Nemesis {
             Fault::PowerCutAll => {
                 return Ok(self.cluster.cut_power(&self.cluster.running()).await?);
             }
+            Fault::Blackout => return self.black_out(node).await,
             Fault::LongAbsence => return self.stay_away(node).await,
             Fault::FailedMount => return self.fail_mounts(&[node]).await,
             Fault::TwoFailedMounts => return self.fail_two_mounts(node).await,

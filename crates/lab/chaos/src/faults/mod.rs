@@ -1,6 +1,7 @@
 //! Hurting a local cluster, in episodes of one or two faults that are then mended.
 
 mod absence;
+mod blackout;
 mod damage;
 mod deck;
 mod inject;
@@ -52,7 +53,10 @@ impl Fault {
 
     fn may_overlap(self) -> bool {
         !self.loses_data()
-            && !matches!(self, Fault::Add | Fault::Drain | Fault::RollingRestart | Fault::Damage)
+            && !matches!(
+                self,
+                Fault::Add | Fault::Drain | Fault::RollingRestart | Fault::Damage | Fault::Blackout
+            )
     }
 }
 

@@ -53,7 +53,8 @@ fn answers<'a>(history: &'a History) -> impl Iterator<Item = (Sighting, &'a Call
     })
 }
 
-pub(super) fn check_group(group: u64, histories: &[History], report: &mut Report) {
+/// `payments` is how many writes the books made to the group.
+pub(super) fn check_group(group: u64, histories: &[History], payments: usize, report: &mut Report) {
     let sightings: Vec<Sighting> =
         histories.iter().flat_map(answers).map(|answer| answer.0).collect();
     let frontier = Frontier::new(&sightings);
@@ -74,7 +75,7 @@ pub(super) fn check_group(group: u64, histories: &[History], report: &mut Report
     else {
         return;
     };
-    let writes: u64 = audits.iter().map(|audit| audit.state.count).sum();
+    let writes = audits.iter().map(|audit| audit.state.count).sum::<u64>() + payments as u64;
     let expected = histories[0].first_version + writes;
     let is_right = audits.iter().all(|audit| audit.version == expected)
         && frontier.before(u64::MAX) <= expected;

@@ -19,6 +19,16 @@ pub enum Promise {
     RefusalsHaveNoEffect,
     /// A write that arrives after its deadline never runs.
     Deadlines,
+    /// The writes, run one at a time in the order of their ledger times, explain every answer.
+    Replay,
+    /// Writes that conflict have different ledger times.
+    Conflicts,
+    /// The order of requests that conflict agrees with real time, across accounts.
+    Serializable,
+    /// Statements show exactly the writes that ran, each in all its accounts, and are final.
+    History,
+    /// At any one ledger time, the accounts hold just the money that was deposited.
+    Conservation,
     /// A replica whose removal was acknowledged never answers or takes a role again.
     RemovalsAreFinal,
     /// Every copy of a group ends up holding what its leader answers.
@@ -54,7 +64,17 @@ impl Report {
         self.promises.get(&promise).map_or(0, |(_, breaches)| breaches.len())
     }
 
-    pub(super) fn require(
+    /// Each breach, described.
+    pub fn each_breach(&self) -> impl Iterator<Item = (Promise, &String)> {
+        self.promises.iter().flat_map(|(&promise, it)| it.1.iter().map(move |it| (promise, it)))
+    }
+
+    /// What was done and checked, by name.
+    pub fn counts(&self) -> &BTreeMap<String, u64> {
+        &self.counts
+    }
+
+    pub(crate) fn require(
         &mut self,
         promise: Promise,
         held: bool,
@@ -67,7 +87,7 @@ impl Report {
         }
     }
 
-    pub(super) fn count(&mut self, what: &str, amount: u64) {
+    pub(crate) fn count(&mut self, what: &str, amount: u64) {
         *self.counts.entry(what.into()).or_default() += amount;
     }
 }

@@ -7,6 +7,7 @@ use crate::record::{
     Attempt, Audit, Call, Command, Ending, Event, Export, Move, Outcome, Removal, Roles, SECOND,
     Work,
 };
+use crate::{books, record};
 
 /// Changes a record, or returns `None` if it holds nothing to lie about.
 type Lie = fn(&mut Vec<Event>) -> Option<()>;
@@ -158,15 +159,15 @@ const LIES: &[(&str, Promise, Lie)] = &[
 /// nothing to plant it in.
 pub fn plant_each(events: &[Event]) -> Vec<(&'static str, Option<bool>)> {
     let truth = check(events);
-    let plant = |&(name, promise, lie): &(&'static str, Promise, Lie)| {
+    let plant = |promise: Promise, lie: &dyn Fn(&mut Vec<Event>) -> Option<()>| {
         let mut doctored = events.to_vec();
-        (
-            name,
-            lie(&mut doctored)
-                .map(|()| check(&doctored).breaches(promise) > truth.breaches(promise)),
-        )
+        lie(&mut doctored).map(|()| check(&doctored).breaches(promise) > truth.breaches(promise))
     };
-    LIES.iter().chain(processes::LIES).map(plant).collect()
+    let lies = LIES.iter().chain(processes::LIES);
+    let of_payments = books::lies::LIES
+        .iter()
+        .map(|&(name, promise, lie)| (name, plant(promise, &|events| lie(record::books(events)?))));
+    lies.map(|(name, promise, lie)| (*name, plant(*promise, lie))).chain(of_payments).collect()
 }
 
 fn calls(events: &mut [Event]) -> impl Iterator<Item = &mut Call> {

@@ -13,8 +13,8 @@ use tonic::transport::{Channel, Endpoint};
 
 const MAX_UNSENT: usize = 4096;
 
-pub(super) struct Link {
-    pub(super) id: u32,
+pub(crate) struct Link {
+    pub(crate) id: u32,
     channel: Channel,
     stream: Arc<Mutex<Option<Stream>>>,
 }
@@ -26,7 +26,7 @@ struct Stream {
 }
 
 impl Link {
-    pub(super) fn new(id: u32, address: &str) -> Result<Self> {
+    pub(crate) fn new(id: u32, address: &str) -> Result<Self> {
         let channel = Endpoint::from_shared(format!("http://{address}"))?
             .connect_timeout(Duration::from_secs(1))
             .http2_keep_alive_interval(Duration::from_secs(2))
@@ -35,20 +35,20 @@ impl Link {
         Ok(Self { id, channel, stream: Arc::default() })
     }
 
-    pub(super) fn cluster(&self) -> ClusterClient<Channel> {
+    pub(crate) fn cluster(&self) -> ClusterClient<Channel> {
         ClusterClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }
 
-    pub(super) fn admin(&self) -> AdminClient<Channel> {
+    pub(crate) fn admin(&self) -> AdminClient<Channel> {
         AdminClient::new(self.channel.clone())
     }
 
-    pub(super) fn archive(&self) -> ArchiveClient<Channel> {
+    pub(crate) fn archive(&self) -> ArchiveClient<Channel> {
         ArchiveClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }
 
     /// Sends the request through `Execute`. No reply means an unknown outcome.
-    pub(super) async fn execute(
+    pub(crate) async fn execute(
         &self,
         request: impl IntoRequest<api::Request>,
     ) -> Option<api::Reply> {
@@ -68,7 +68,7 @@ impl Link {
     }
 
     /// Sends the request on this node's one `Pipeline` stream, which is opened when needed.
-    pub(super) async fn pipeline(&self, mut request: api::Request) -> Option<api::Reply> {
+    pub(crate) async fn pipeline(&self, mut request: api::Request) -> Option<api::Reply> {
         let (sender, reply) = oneshot::channel();
         {
             let mut stream = self.stream.lock();

@@ -4,7 +4,7 @@ mod calls;
 mod copies;
 mod damage;
 mod export;
-mod link;
+pub(crate) mod link;
 mod load;
 mod options;
 mod watch;
@@ -13,8 +13,8 @@ mod wire;
 pub use export::read_export;
 pub use options::{Options, parse_duration};
 
-use crate::api;
 use crate::record::{Command, Event, SECOND, Token, Work};
+use crate::{api, books::Teller};
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use link::Link;
@@ -57,6 +57,7 @@ pub struct Recorder {
     link_count: AtomicUsize,
     groups: Vec<u64>,
     accounts: Vec<Account>,
+    teller: Arc<Teller>,
     next_token: AtomicU64,
     stopping: AtomicBool,
     /// No new move begins meanwhile, since `cluster wait` waits for every one.
@@ -90,7 +91,11 @@ impl Recorder {
         let all_links: Vec<Link> = (nodes.chain((FIRST_CLONE_ID..).zip(clones)))
             .map(|(id, address)| Link::new(id, address))
             .collect::<Result<_>>()?;
+        let nodes: Vec<_> = map.nodes.iter().map(|it| (it.id, it.client_address.clone())).collect();
+        let teller =
+            Teller::new(&nodes, &groups, map.groups, rand::random(), options.settle_timeout);
         let recorder = Arc::new(Self {
+            teller: teller?,
             addresses: addresses.join(","),
             link_count: AtomicUsize::new(map.nodes.len() + options.clones.len()),
             options,
@@ -110,10 +115,12 @@ impl Recorder {
             .try_for_each_concurrent(ACCOUNTS_AT_ONCE, |account| recorder.open(account))
             .await?;
         recorder.fill().await?;
+        recorder.teller.begin(recorder.options.payment_rate).await?;
         let mut tasks = vec![
             tokio::spawn(recorder.clone().hot_load()),
             tokio::spawn(recorder.clone().steady_load()),
             tokio::spawn(recorder.clone().bursts()),
+            tokio::spawn(recorder.clone().trial_balances()),
             tokio::spawn(recorder.clone().moves()),
             tokio::spawn(recorder.clone().watch_status()),
             tokio::spawn(recorder.clone().probe_removed()),
@@ -142,7 +149,10 @@ impl Recorder {
         for task in tasks {
             task.await?;
         }
+        self.teller.stop().await;
         self.settle().await;
+        self.teller.close().await;
+        self.log(&Event::Books(self.teller.take_books().into()));
         let accounts = stream::iter(0..self.accounts.len());
         let audits = accounts.map(|account| self.audit(account)).buffered(ACCOUNTS_AT_ONCE);
         let versions: Vec<Option<u64>> = audits.collect().await;
@@ -254,8 +264,8 @@ async fn first_map(addresses: &[String]) -> Result<api::ClusterMap> {
     bail!("no address was given")
 }
 
-/// New accounts that hash to the group, by the formula in the API.
-fn accounts_in(group: u64, groups: u64) -> impl Iterator<Item = Account> {
+/// New names that hash to the group, by the formula in the API.
+pub(crate) fn names_in(group: u64, groups: u64) -> impl Iterator<Item = String> {
     let run: u32 = rand::random();
     let group_of = move |name: &str| {
         (u128::from(xxhash_rust::xxh3::xxh3_64(name.as_bytes())) * u128::from(groups)) >> 64
@@ -263,12 +273,14 @@ fn accounts_in(group: u64, groups: u64) -> impl Iterator<Item = Account> {
     (0u64..)
         .map(move |index| format!("verifier-{run:x}-{index}"))
         .filter(move |name| group_of(name) == group.into())
-        .take(ACCOUNTS_PER_GROUP)
-        .map(move |name| Account {
-            name,
-            group,
-            leader: AtomicU32::new(0),
-            deletable: Mutex::default(),
-            acknowledged: Mutex::default(),
-        })
+}
+
+fn accounts_in(group: u64, groups: u64) -> impl Iterator<Item = Account> {
+    names_in(group, groups).take(ACCOUNTS_PER_GROUP).map(move |name| Account {
+        name,
+        group,
+        leader: AtomicU32::new(0),
+        deletable: Mutex::default(),
+        acknowledged: Mutex::default(),
+    })
 }

@@ -32,6 +32,9 @@ pub struct Options {
     /// Requests a second, besides the bursts.
     #[arg(long, default_value_t = 500)]
     pub rate: u32,
+    /// Payments between accounts a second, with the other requests to those accounts.
+    #[arg(long, default_value_t = 100)]
+    pub payment_rate: u32,
     /// How many postings are sent to one account at once, every five seconds.
     #[arg(long, default_value_t = 1500)]
     pub burst: usize,
