@@ -13,8 +13,10 @@
 //! or a decision stays. Its group's leader then finds it in a *survey*, and takes the work up from there.
 //! No timer or clock bears on safety.
 
+mod calls;
 mod clock;
 mod gates;
+mod holds;
 mod interface;
 mod manager;
 mod now;
@@ -25,7 +27,9 @@ mod tests;
 mod timers;
 mod watches;
 
+pub use calls::{Calls, Dispatch, Routes};
 pub use clock::Clock;
+pub use holds::Holds;
 pub use interface::{Action, Event, Surroundings, Token};
 pub use manager::{Manager, is_for_manager};
 pub use now::time_for_cut;
