@@ -428,19 +428,3 @@ async fn the_first_format_can_still_be_restored() {
     restore_sample(&cluster).await;
     assert_eq!(export(&cluster).await, fs::read_to_string(format!("{SAMPLE}.jsonl")).unwrap());
 }
-
-/// The sample has a whole transfer, a debit without its credit, and a credit without its debit.
-#[tokio::test]
-async fn the_example_finishes_transfers_that_have_only_one_leg() {
-    let cluster = Cluster::start(3).await;
-    restore_sample(&cluster).await;
-    let mut example = python("examples/finish_transfers.py");
-    example.arg("--none-deleted");
-    let commands = run(example.stdin(fs::File::open(format!("{SAMPLE}.jsonl")).unwrap())).await;
-    let script = format!("quillmark() {{ {QUILLMARK} \"$@\"; }}\n{}", commands.succeeds());
-    let mut shell = Command::new("sh");
-    run(shell.args(["-ec", &script]).env("QUILLMARK_ADDRESS", cluster.address(1))).await.succeeds();
-    for (account, balance) in [("alice", "60"), ("bob", "25"), ("carol", "15")] {
-        assert_eq!(cluster.client.get(account, "balance").await.unwrap().unwrap(), balance);
-    }
-}

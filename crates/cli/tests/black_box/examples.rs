@@ -41,23 +41,3 @@ const BUSY_EXAMPLES: &str = "crates/cli/tests/black_box/busy_examples.py";
 async fn a_refused_run_does_not_say_that_the_entry_is_not_posted() {
     run(python(BUSY_EXAMPLES).arg("post_entry")).await.fails_with("an earlier one may have posted");
 }
-
-#[tokio::test]
-async fn a_transfer_that_has_been_credited_is_not_said_to_be_owed() {
-    let cluster = Cluster::start(3).await;
-    cluster.client.add("alice", "balance", 100, None).await.unwrap();
-    let mut send = python("clients/python/examples/transfer.py");
-    run(send.arg(cluster.address(1)).args("send 1 alice bob 30 --crash".split(' '))).await;
-    let resumed = run(python(BUSY_EXAMPLES).args(["transfer", &cluster.address(1)])).await;
-    assert_eq!(cluster.client.get("bob", "balance").await.unwrap().unwrap(), "30");
-    resumed.fails_with("alice/1 may still be owed");
-}
-
-#[tokio::test]
-async fn nor_is_one_whose_credit_aborted_before_it_was_made() {
-    let cluster = Cluster::start(3).await;
-    cluster.client.add("alice", "balance", 100, None).await.unwrap();
-    let sent = run(python(BUSY_EXAMPLES).args(["late_credit", &cluster.address(1)])).await;
-    assert_eq!(cluster.client.get("bob", "balance").await.unwrap().unwrap(), "30");
-    assert_eq!(sent.succeeds(), "");
-}

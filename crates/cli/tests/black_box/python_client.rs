@@ -66,25 +66,6 @@ pub(crate) fn accounts() -> Vec<String> {
 type Call = (String, bool, String, u64, u64, u64);
 
 #[tokio::test]
-async fn a_transfer_is_finished_once_after_a_crash_between_its_legs() {
-    let cluster = Cluster::start(3).await;
-    cluster.client.add("alice", "balance", 100, None).await.unwrap();
-    let transfer = async |line: &str| {
-        let mut command = python("clients/python/examples/transfer.py");
-        run(command.arg(cluster.address(1)).args(line.split(' '))).await
-    };
-    let balance = async |account| cluster.client.get(account, "balance").await.unwrap();
-    assert!(!transfer("send t1 alice bob 30 --crash").await.is_success());
-    assert_eq!((balance("alice").await, balance("bob").await), (Some("70".into()), None));
-    for line in ["resume alice", "send t1 alice bob 30", "resume alice"] {
-        transfer(line).await.succeeds();
-        assert_eq!(balance("alice").await.unwrap(), "70");
-        assert_eq!(balance("bob").await.unwrap(), "30");
-    }
-    transfer("send t2 alice bob 71").await.fails_with("insufficient funds");
-}
-
-#[tokio::test]
 async fn it_connects_with_a_certificate() {
     let cluster = Cluster::start_secure().await;
     let program = "import sys, quillmark as q\n\

@@ -6,7 +6,7 @@ use crate::{
 };
 
 /// Runs the function `test` of a file in `clients/python/tests`, with a new cluster's address.
-async fn check(file: &str, test: &str) {
+pub(crate) async fn check(file: &str, test: &str) {
     let cluster = Cluster::start(3).await;
     let mut command = python(&format!("clients/python/tests/{file}.py"));
     run(command.args([test, &cluster.address(1)])).await.succeeds();

@@ -1,0 +1,89 @@
+"""Runs the documents' code, and races its recipes. The arguments are a test and an address."""
+
+import re
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from types import ModuleType
+from unittest import TestCase
+
+from quillmark import Aborted, InsufficientFunds
+
+ROOT = Path(__file__).resolve().parents[3]
+raises = TestCase().assertRaises
+
+
+def run(document, address):
+    blocks = re.findall(r"^```python\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
+    assert blocks, document
+    module = ModuleType("document")
+    for block in blocks:
+        exec(block.replace("127.0.0.1:7101", address), module.__dict__)
+    return module
+
+
+def race(calls):
+    with ThreadPoolExecutor(len(calls)) as pool:
+        return [pool.submit(*call) for call in calls]
+
+
+def readmes(address):
+    for document in "README.md", "clients/python/README.md":
+        run(document, address)
+
+
+def recipes(address):
+    guide = run("docs/applications.md", address)
+    guide.balance = lambda account: int(guide.client.get(account, "balance") or 0)
+    for recipe in holder, refunds, months:
+        guide.client.transfer("bank", recipe.__name__, 1000, key=recipe.__name__, floor=None)
+        recipe(guide, recipe.__name__)
+        assert sum(map(guide.balance, guide.client.accounts())) == 0
+
+
+def holder(guide, payer):
+    soon, captures = datetime.now(UTC) + timedelta(hours=1), 0
+    guide.hold("later", payer, 100, soon + timedelta(hours=2))
+    for number in range(9):
+        name = f"race/{number}"
+        [it.result() for it in race([(guide.hold, name, payer, 50, soon)] * 2)]
+        endings = [(guide.capture, name, "inn", 30), (guide.void, name)] * 2
+        endings.append((guide.expire_holds, soon + timedelta(hours=1)))
+        [outcome] = {it.result() for it in race(endings[:: number % 2 * 2 - 1])} - {None}
+        captures += outcome.startswith("captured")
+    assert (guide.balance("inn"), guide.balance("holds")) == (30 * captures, 100)
+    for amount in 0, -1, 101:
+        raises(ValueError, guide.capture, "later", "inn", amount)
+    raises(KeyError, guide.void, "never")
+    raises(InsufficientFunds, guide.hold, "large", payer, 901, soon)
+    raises(Aborted, guide.hold, "later", "alice", 1, soon)
+    guide.expire_holds(soon + timedelta(hours=3))
+    assert guide.capture("later", "inn", 100) == "expired"
+    guide.hold("later", payer, 100, soon)
+    assert (guide.balance(payer), guide.balance("holds")) == (1000 - 30 * captures, 0)
+
+
+def refunds(guide, customer):
+    guide.purchase("20", customer, "shop", 100)
+    guide.purchase("20", customer, "shop", 100)
+    calls = race([(guide.refund, f"race/{it}", "20", customer, "shop", 30) for it in range(20)])
+    assert [type(it.exception()) for it in calls].count(Aborted) == 17
+    for made in (number for number, it in enumerate(calls) if not it.exception()):
+        guide.refund(f"race/{made}", "20", customer, "shop", 30)
+    raises(Aborted, guide.refund, "other", "20", customer, "hotel", 1)
+    assert guide.balance(customer) == 990
+
+
+def months(guide, account):
+    """Each month is made to begin at the very time of a payment."""
+    times = [guide.client.transfer(account, "shop", it, key=str(it)).time for it in range(1, 6)]
+    firsts = [datetime(*it, 1, tzinfo=UTC) for it in [(2025, 12), (2026, 1), (2026, 2)]]
+    assert guide.monthly_statement(account, 2025, 12) == (0, [], 0)
+    guide.ledger_time = dict(zip(firsts, times[::2], strict=True)).__getitem__
+    for first, expected in zip(firsts, [(1000, [-1, -2], 997), (997, [-3, -4], 990)], strict=False):
+        opening, lines, closing = guide.monthly_statement(account, first.year, first.month)
+        assert (opening, [it.keys[b"balance"].delta for it in lines], closing) == expected
+
+
+globals()[sys.argv[1]](*sys.argv[2:])

@@ -1,0 +1,116 @@
+"""Transfers and statements. Its arguments are a test's name, and a node's address."""
+
+import asyncio
+import pickle
+import sys
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from unittest import TestCase
+
+from quillmark import (
+    AsyncClient,
+    Client,
+    InsufficientFunds,
+    Invalid,
+    KeyReused,
+    NotRun,
+    NotYet,
+    OutcomeUnknown,
+    ops,
+)
+
+raises = TestCase().assertRaisesRegex
+
+
+def mistakes(address):
+    with Client([address], timeout=30) as client:
+
+        def pay(amount=5, payee="b", **options):
+            return client.transfer("a", payee, amount, **{"key": "k", "floor": None, **options})
+
+        credit = [ops.add("balance", 1)]
+        for kind, words, call in [
+            (Invalid, "positive", lambda: pay(0)),
+            (Invalid, "positive", lambda: pay(-5)),
+            (Invalid, "positive", lambda: pay(fees=[("f", -1)])),
+            (Invalid, "add up", lambda: pay(2**63 - 1, fees=[("f", 1)])),
+            (Invalid, "differ", lambda: pay(payee=b"a")),
+            (Invalid, "idempotency key", lambda: pay(key="")),
+            (Invalid, "idempotency key", lambda: pay(key="k" * 249)),
+            (Invalid, "memo", lambda: pay(memo="m" * 1025)),
+            (TypeError, "amount must be int", lambda: pay(5.0)),
+            (TypeError, "amount must be int", lambda: pay(Decimal(5))),
+            (TypeError, "amount must be int", lambda: pay(True)),
+            (TypeError, "key must be", lambda: pay(key=None)),
+            (TypeError, "each of fees", lambda: pay(fees=("ab", 1))),
+            (TypeError, "not dict", lambda: client.transact({"a": credit})),
+            (Invalid, "same account", lambda: client.transact([("a", credit)] * 2)),
+            (Invalid, "needs a leg", lambda: client.transact([])),
+            (TypeError, "time", lambda: client.get_at("a", "k", None)),
+            (ValueError, "time zone", lambda: client.get_at("a", "k", datetime(2026, 1, 1))),
+            (InsufficientFunds, "has 0", lambda: client.transfer("a", "b", 1, key="k")),
+        ]:
+            with raises(kind, words) as caught:
+                call()
+            assert str(pickle.loads(pickle.dumps(caught.exception))) == str(caught.exception)
+        assert list(client.accounts()) == []
+        assert pay().time
+        with raises(KeyReused, "5 to b"):
+            pay(6)
+        client.put("b", "balance", "no number")
+        assert pay().time is None
+        client._inner._timeout = 3
+        with raises(NotYet, "future"):
+            client.get_at("a", "balance", datetime.now(UTC) + timedelta(days=1))
+
+
+async def fill_and_read(address):
+    async with AsyncClient([address], timeout=50) as client:
+        for _ in range(11):
+            legs = [("shop", [ops.add("balance", 1)])]
+            await asyncio.gather(*(client.transact(legs, b"\xff") for _ in range(100)))
+        return [it async for it in client.statement("shop")]
+
+
+def pages(address):
+    lines = asyncio.run(fill_and_read(address))
+    assert [int(it.keys[b"balance"].value) for it in lines] == [*range(1, 1101)]
+    with Client([address], timeout=30) as client:
+        assert [*client.statement("shop", reverse=True)] == lines[::-1]
+        reading = client.statement("shop")
+        first, last = next(reading), client.execute("shop", [ops.delete("balance")]).time
+        assert [first, *reading] == lines
+        [deleted] = client.statement("shop", after=lines[-1].time)
+        assert (deleted.time, deleted.keys[b"balance"].value) == (last, None)
+        times = 0, last - 1, deleted.date
+        assert [client.get_at("shop", "balance", it) for it in times] == [None, b"1100", None]
+
+
+def repeat(address):
+    """Rust has made this transfer."""
+    with Client([address], timeout=30) as client:
+        fees = [("tax", 2), ("fees, \\é", 1)]
+        assert client.transfer("alice", "shop", 30, key="order", fees=fees).time is None
+
+
+async def pay_with_little_patience(address):
+    async with AsyncClient([address], timeout=30) as client:
+
+        async def insist(key):
+            for power in range(20):
+                try:
+                    timeout = 0.0002 * 2**power
+                    return await client.transfer("a", "b", 1, key=key, floor=None, timeout=timeout)
+                except (OutcomeUnknown, NotRun) as error:
+                    errors.add(type(error))
+
+        errors = set()
+        assert all(await asyncio.gather(*(insist(str(it // 2)) for it in range(200))))
+        assert errors and await client.get("b", "balance") == b"100"
+
+
+def timeouts(address):
+    asyncio.run(pay_with_little_patience(address))
+
+
+globals()[sys.argv[1]](*sys.argv[2:])
