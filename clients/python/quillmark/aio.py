@@ -201,8 +201,15 @@ class AsyncClient(Calls):
         """One page of `accounts`, which may be empty, and the next one's token if there is one."""
         self._enter()
         arguments.instance("token", token, bytes)
-        page = await self._discovery.list_accounts(self._routes, token)
+        request = wire.ListAccountsRequest(page_token=token)
+        page = await self._discovery.ask_any(self._routes, "Accounts/List", request, wire.ListAccountsReply)
         return [*page.accounts], page.next_page_token or None
+
+    async def now(self) -> int:
+        """A ledger time for a cut, which holds every write that has been answered."""
+        self._enter()
+        ask = self._discovery.ask_any
+        return (await ask(self._routes, "Changes/Now", wire.NowRequest(), wire.NowReply)).time
 
     def _routes(self) -> Map:
         if self._is_closed:
@@ -277,4 +284,4 @@ def _aborted(reply: wire.Reply) -> errors.Aborted:
     aborted = reply.aborted
     reason = cast(errors.AbortReason, wire.Aborted.Reason.Name(aborted.reason))
     current = aborted.current if aborted.HasField("current") else None
-    return errors.Aborted(reason, aborted.op, current, reply.version)
+    return errors.Aborted(reason, aborted.op, current, reply.version, aborted.leg)

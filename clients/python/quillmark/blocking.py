@@ -136,6 +136,10 @@ class Client:
         """One page of `accounts`, which may be empty, and the next one's token if there is one."""
         return self._wait(self._inner.list_accounts(token))
 
+    def now(self) -> int:
+        """A ledger time for a cut, which holds every write that has been answered."""
+        return self._wait(self._inner.now())
+
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         # First, since the lock may have been held at the fork.
         if os.getpid() != self._process:

@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterable
 from contextlib import aclosing, suppress
 
 import grpc
+from google.protobuf.message import Message
 
 from . import errors
 from . import quillmark_pb2 as wire
 from .names import lookup_seconds
-from .node import CLUSTER_HEADER, Node, has_trailer
+from .node import CLUSTER_HEADER, M, Node, has_trailer
 from .routing import Map
 
 PAGE_SPANS = 20_000
@@ -60,14 +61,16 @@ class Discovery:
                     self.latest = {node.client_address for node in page.nodes}
                     break
 
-    async def list_accounts(self, known: Callable[[], Map], token: bytes) -> wire.ListAccountsReply:
-        """One page, from the first node that gives it. `known` may raise, to end the search."""
+    async def ask_any(
+        self, known: Callable[[], Map], method: str, request: Message, reply: type[M]
+    ) -> M:
+        """The answer of the first node that gives one. `known` may raise, to end the search."""
         addresses, problems, strangers = [*self._addresses(known())], [], 0
         random.shuffle(addresses)
         for address in sorted(addresses, key=lambda it: (it != self._answered, it not in self._seeds)):
             try:
                 async with aclosing(Node(address, self._credentials, known().cluster)) as node:
-                    page = await node.list_accounts(token, self._patience + lookup_seconds(address))
+                    answer = await node.ask(method, request, reply, self._patience + lookup_seconds(address))
             except grpc.RpcError as error:
                 if isinstance(error, grpc.aio.AioRpcError) and (kind := FINAL.get(error.code())):
                     raise kind(error.details()) from None
@@ -75,10 +78,10 @@ class Discovery:
                 strangers += has_trailer(error, CLUSTER_HEADER)
             else:
                 self._answered = address
-                return page
+                return answer
         if strangers == len(addresses):
             raise errors.OtherCluster("only another cluster answers at this client's addresses")
-        raise errors.NotRun("no node listed the accounts: " + "; ".join(problems))
+        raise errors.NotRun(f"no node answered {method}: " + "; ".join(problems))
 
     def _addresses(self, known: Map) -> set[str]:
         return self._seeds | self.latest | set(known.addresses.values())

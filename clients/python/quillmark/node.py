@@ -3,8 +3,10 @@
 import asyncio
 import os
 import time
+from typing import TypeVar
 
 import grpc
+from google.protobuf.message import Message
 
 from . import quillmark_pb2 as wire
 from .tls import SERVER_NAME, Unrevoked
@@ -14,6 +16,8 @@ REFUSAL_TRAILER = "quillmark-refusal"
 RELAY_HEADER = "quillmark-relay"
 # Round n fetches n certificates, so these come to about 200.
 MAX_ROUNDS = 20
+
+M = TypeVar("M", bound=Message)
 
 
 class Node:
@@ -86,15 +90,12 @@ class Node:
         request = wire.GetMapRequest(start=start, max_spans=max_spans)
         return await call(request, timeout=timeout, metadata=self._metadata)
 
-    async def list_accounts(self, token: bytes, timeout: float) -> wire.ListAccountsReply:
+    async def ask(self, method: str, request: Message, reply: type[M], timeout: float) -> M:
         if isinstance(self._credentials, Unrevoked):
             await self.get_map(0, 1, timeout)  # Judges the certificates behind a load balancer.
         call = (await self._open()).unary_unary(
-            "/quillmark.v1.Accounts/List",
-            wire.ListAccountsRequest.SerializeToString,
-            wire.ListAccountsReply.FromString,
+            f"/quillmark.v1.{method}", type(request).SerializeToString, reply.FromString
         )
-        request = wire.ListAccountsRequest(page_token=token)
         return await call(request, timeout=timeout, metadata=self._metadata)
 
     async def probe(self, timeout: float) -> None:
