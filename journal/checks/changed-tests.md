@@ -1636,3 +1636,14 @@ The same reader read this, and two more.
 | That client | It is the simulator's own, and no node runs it, so the test was wrong. The limit on events and all timeouts are as they were, and a slower client makes those no easier. It still guesses a leader every 100 to 400 ms. A node's client for steps must back off too, which no test demands yet. |
 | The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
 | `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
+
+## Payments in `chaos` and the verifier
+
+Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| The count of each group's versions, in both | A payment raises the version, and its reply does not say to what. Each that the statements show now counts as one more write to each group that it changed. The count must still be exact. |
+| The replay of an account, in `chaos` | Any version that went unreported excused an abort's value, and payments would have left many. Now only the account's own unanswered writes do, while their deadlines allow. So `a_write_that_shows_before_it_was_sent_is_caught` expects a third kind of violation. |
+| Every run of either | It has the same load as before, and payments besides. A default run of `chaos` has one more fault, so a seed deals another order. The tests name their faults, and keep theirs. |
+| The 13 tests of `transfer.py` and `finish_transfers.py` | They went with those examples. `transfers.rs` now tests the clients' `transfer`, through repeats, races, timeouts and a restart. |

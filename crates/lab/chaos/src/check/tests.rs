@@ -257,7 +257,23 @@ fn a_write_that_shows_before_it_was_sent_is_caught() {
     record.attempts[0].sent += 2 * SECOND;
     record.attempts[0].outcome = Outcome::Unknown;
     scene.run(Action::Read);
-    assert_eq!(scene.violations(), [StaleAnswer, NotLinearizable]);
+    assert_eq!(scene.violations(), [StaleAnswer, WrongValue, NotLinearizable]);
+}
+
+#[test]
+fn each_payment_explains_one_version_and_no_wrong_value() {
+    let violations = |payments: usize, balance: i64| {
+        let mut scene = Scene::new();
+        scene.store.version += 2;
+        scene.setting.payments.insert(0, vec![2 * SECOND; payments]);
+        let mut copy = scene.store.clone();
+        copy.states[0].balance = balance;
+        scene.run_aside(copy, Action::Post(-500));
+        scene.violations()
+    };
+    assert_eq!(violations(2, 100), []);
+    assert_eq!([violations(1, 100), violations(3, 100)], [[VersionCount]; 2]);
+    assert!(violations(2, 99).contains(&WrongValue));
 }
 
 #[test]
