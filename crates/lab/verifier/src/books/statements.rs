@@ -28,7 +28,8 @@ impl Teller {
                     reverse: rand::random(),
                 }
             };
-            self.record_pages((0..PAGES_AT_ONCE).map(question).collect()).await;
+            let questions: Vec<_> = (0..PAGES_AT_ONCE).map(question).collect();
+            self.keep(join_all(questions.into_iter().map(|it| self.page(&self.routes, it))).await);
             sleep(Duration::from_millis(100)).await;
         }
     }
@@ -38,13 +39,14 @@ impl Teller {
         while !self.is_closing.load(Relaxed) {
             let through = self.latest.load(Relaxed);
             let question = |account| Question { account, through, ..Question::default() };
-            self.record_pages((0..ACCOUNTS).map(question).collect()).await;
+            self.keep(
+                join_all((0..ACCOUNTS).map(|it| self.insist(&self.routes, question(it)))).await,
+            );
             sleep(Duration::from_secs(1)).await;
         }
     }
 
-    async fn record_pages(&self, questions: Vec<Question>) {
-        let pages = join_all(questions.into_iter().map(|it| self.page(&self.routes, it))).await;
+    fn keep(&self, pages: Vec<Option<Page>>) {
         self.books.lock().pages.extend(pages.into_iter().flatten());
     }
 
@@ -61,20 +63,27 @@ impl Teller {
     pub(super) async fn histories(&self, routes: &Routes, through: u64) -> Vec<Page> {
         let history = async |account| {
             let mut asked = Question { account, through, limit: 1000, ..Question::default() };
-            let (mut pages, mut until) = (Vec::new(), now() + self.patience);
-            while now() < until {
-                let Some(page) = self.page(routes, asked).await else {
-                    sleep(Duration::from_millis(50)).await;
-                    continue;
-                };
+            let mut pages = Vec::new();
+            while let Some(page) = self.insist(routes, asked).await {
                 let last = page.changes.last().map(|it| it.time).filter(|_| page.more);
                 pages.push(page);
                 let Some(last) = last.filter(|&last| last > asked.after) else { break };
-                (asked.after, until) = (last, now() + self.patience);
+                asked.after = last;
             }
             pages
         };
         join_all((0..ACCOUNTS).map(history)).await.into_iter().flatten().collect()
+    }
+
+    async fn insist(&self, routes: &Routes, asked: Question) -> Option<Page> {
+        let until = now() + self.patience;
+        while now() < until {
+            if let Some(page) = self.page(routes, asked).await {
+                return Some(page);
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        None
     }
 
     async fn page(&self, routes: &Routes, asked: Question) -> Option<Page> {
