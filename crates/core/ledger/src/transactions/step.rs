@@ -15,7 +15,9 @@ use xxhash_rust::xxh3::xxh3_64;
 const OVERHEAD_BYTES: usize = 64;
 
 /// Names one try at a transaction. A request that is sent again is another.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Attempt {
     /// The ledger time at which it was begun.
     pub born: u64,
@@ -155,10 +157,10 @@ impl Work {
     }
 
     /// Its locks, and then its values and their history.
-    fn room(&self) -> usize {
+    pub(super) fn room(&self) -> u32 {
         let of =
             |leg: &Leg| leg.encoded_len() + leg.ops.len() * (leg.account.len() + OVERHEAD_BYTES);
-        self.legs().map(|(_, leg)| 2 * of(leg) + self.transact.memo.len()).sum()
+        self.legs().map(|(_, leg)| 2 * of(leg) + self.transact.memo.len()).sum::<usize>() as u32
     }
 }
 
@@ -174,7 +176,7 @@ impl Step {
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
             Step::Run(work) | Step::Prepare(Prepare { work, .. }, _) => {
-                (step_class::BEGINS, work.room() as u32)
+                (step_class::BEGINS, work.room())
             }
             Step::Look { .. } | Step::Release(_) | Step::Survey { .. } => (step_class::READS, 0),
             _ => (step_class::ENDS, 0),
