@@ -3,11 +3,13 @@
 //! So one seek finds what a key held at any time, however much has happened since. A preimage's value is
 //! empty if the key was missing, and otherwise is the old value and one more byte.
 
+use super::{BALANCE, page::Line};
 use crate::{
-    keys::Account,
+    keys::{self, Account},
     overlay::{Overlay, Span, Value},
+    sums::weight,
 };
-use quillmark_model::section::PREIMAGES;
+use quillmark_model::section::{ENTRIES, PREIMAGES};
 use std::slice;
 
 /// With these, an account's preimages sort as its keys do. So a cut can read both side by side.
@@ -15,18 +17,36 @@ const ESCAPED_ZERO: &[u8] = &[0, 0xff];
 const KEY_END: &[u8] = &[0, 0];
 
 /// Of several changes at one time, only the first leaves a preimage.
+///
+/// Returns its *surplus*: what it weighs beyond the usual, which is an empty one for any key but the balance.
 pub(super) fn add(
     account: Account<'_>,
     key: &[u8],
     time: u64,
     before: Option<&[u8]>,
     overlay: &mut Overlay<'_>,
-) {
+) -> u64 {
     let slot = overlay.edits.slot(|out| write_key(account, key, time, out));
-    if matches!(overlay.edits.place_of(slot), Value::Unknown) {
-        let value = before.map_or_else(Vec::new, |before| [before, &[1]].concat());
+    let is_first = matches!(overlay.edits.place_of(slot), Value::Unknown);
+    let value = before.map_or_else(Vec::new, |before| [before, &[1]].concat());
+    if is_first {
         overlay.edits.overwrite(slot, 0, Some(&value));
     }
+    if is_first && before.is_none() && key != BALANCE {
+        return 0;
+    }
+    let weigh = |exists, value| if exists { weight(overlay.edits.key(slot), value) } else { 0 };
+    weigh(is_first, &value[..]).wrapping_sub(weigh(key != BALANCE, &[]))
+}
+
+/// What the preimages of a change weigh together. It reads none.
+pub(super) fn weight_for(account: Account<'_>, line: &Line<'_>, scratch: &mut Vec<u8>) -> u64 {
+    let usual = line.keys.iter().filter(|it| it.0 != BALANCE).map(|(key, ..)| {
+        scratch.clear();
+        write_key(account, key, line.label.time, scratch);
+        weight(scratch, &[])
+    });
+    usual.fold(line.surplus, u64::wrapping_add)
 }
 
 /// What was replaced by the first change of a key after `time` that has a preimage, if there is one.
@@ -40,10 +60,36 @@ pub(super) fn first_after(
     write_key(account, key, time.saturating_add(1), &mut start);
     write_key(account, key, u64::MAX, &mut end);
     overlay.scan(Span::ascending(&start, &end), &mut |_, value| {
-        found = Some(value.split_last().map(|(_, before)| before.to_vec()));
+        found = Some(replaced(value));
         false
     });
     found
+}
+
+/// What a preimage with this value says that its key held.
+pub(super) fn replaced(value: &[u8]) -> Option<Vec<u8>> {
+    value.split_last().map(|(_, before)| before.to_vec())
+}
+
+/// The escaped key and the time, from what a preimage's stored key has after its account.
+pub(super) fn split(suffix: &[u8]) -> Option<(&[u8], u64)> {
+    let (key, time) = suffix.split_last_chunk()?;
+    Some((key.strip_suffix(KEY_END)?, u64::from_be_bytes(*time)))
+}
+
+/// Appends where the entry is kept that a preimage is for, given its own stored key without the section.
+/// That of a cutoff comes before all of its account's. `None` if it is malformed.
+pub(super) fn write_entry_key(name: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    let (prefix, suffix) = name.split_at(keys::prefix_of(name)?.len());
+    let mut escaped = if suffix.is_empty() { suffix } else { split(suffix)?.0 };
+    out.push(ENTRIES);
+    out.extend_from_slice(prefix);
+    while let Some(zero) = escaped.iter().position(|&it| it == 0) {
+        out.extend_from_slice(&escaped[..=zero]);
+        escaped = escaped[zero..].strip_prefix(ESCAPED_ZERO)?;
+    }
+    out.extend_from_slice(escaped);
+    Some(())
 }
 
 fn write_key(account: Account<'_>, key: &[u8], time: u64, out: &mut Vec<u8>) {

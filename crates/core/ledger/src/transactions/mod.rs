@@ -21,7 +21,7 @@ pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Verdict, Work};
 
-use crate::Oversized;
+use crate::{Errand, Oversized};
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
 
 /// Runs a step of an entry, at the time that `books` has just given it.
@@ -30,8 +30,10 @@ pub(crate) fn run(
     tally: &mut Tally,
     books: &mut impl Books,
 ) -> Result<Reply, Oversized> {
-    tally.has_news = true;
-    let answer = match Step::decode(step) {
+    let step = Step::decode(step);
+    // A cut raises the time of every group, which the manager need not hear of.
+    tally.has_news |= !matches!(&step, Some(Step::Forget(attempts)) if attempts.is_empty());
+    let answer = match step {
         Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),
         Some(Step::Prepare(prepare, forgotten)) => {
             decide::forget(&forgotten, tally, books);
@@ -41,6 +43,7 @@ pub(crate) fn run(
         Some(Step::Decide(attempt, verdict)) => decide::decide(attempt, verdict, tally, books),
         Some(Step::Resolve(attempt, counted)) => decide::resolve(attempt, counted, tally, books),
         Some(Step::Forget(attempts)) => decide::forget(&attempts, tally, books),
+        Some(Step::Errand(Errand::Expire(expiry))) => return Ok(books.expire(&expiry)),
         _ => return Ok(malformed()),
     };
     Ok(answer.at(books.time().max(tally.bar)))
@@ -53,6 +56,7 @@ pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Repl
         Some(Step::Survey { through, from }) => {
             survey::survey(through, from, tally, books).at(books.time())
         }
+        Some(Step::Errand(Errand::Read(stretch))) => books.read_changes(&stretch),
         _ => malformed(),
     }
 }

@@ -3,34 +3,34 @@
 //! Once an outcome may be forgotten, a request with that deadline or an earlier one may be refused.
 //! How soon is up to the ledger, so the oracle asks one which it refuses, and nothing else.
 
-use bytes::Bytes;
-use quillmark_ledger::{Batch, Cache, Ledger, MemoryData};
+use quillmark_ledger::{Batch, Cache, Command, Heading, MemoryData, Stack};
 use quillmark_model::{Applied, CopyId, Data, Membership, Position, ReplicaId};
 
 #[derive(Default)]
 pub(super) struct Expiry {
     data: MemoryData,
-    summary: Bytes,
     cache: Cache,
 }
 
 impl Expiry {
     /// Whether each request in a group's next batch is refused.
     pub(super) fn refusals(&mut self, batch: &Batch) -> Vec<bool> {
-        let copy = CopyId::BOOTSTRAP;
-        let mut ledger = Ledger::open(&self.data, 0, copy, &self.summary, &mut self.cache);
-        let mut refusals = Vec::new();
-        ledger.apply(batch, |reply| refusals.push(reply.map_or(true, |it| it.refusal().is_some())));
-        let (summary, changes) = ledger.close();
-        let applied = Applied {
+        let stored = &self.data.applied(0).unwrap_or_else(|| Applied {
             replica: ReplicaId(0),
-            copy,
+            copy: CopyId::BOOTSTRAP,
             position: Position::BOOTSTRAP,
             membership: Membership::bootstrap(Default::default()),
-            summary,
-        };
-        self.data.write(0, &applied, &changes);
-        self.summary = applied.summary;
+            summary: Default::default(),
+        });
+        let entry = Command::Writes(batch.clone()).to_entry(1, Heading { agreed: None, time: 1 });
+        let stack = Stack { data: &self.data, group: 0, stored, drafts: &[], is_careful: false };
+        let mut refusals = Vec::new();
+        let drafted =
+            stack.open(&mut self.cache).draft(stored.position.index + 1, &entry, |_, reply| {
+                refusals.push(reply.is_ok_and(|it| it.decode().refusal().is_some()));
+            });
+        let (draft, _) = drafted.expect("the entry is whole");
+        self.data.write_packed(0, &draft.applied, draft.changes());
         refusals
     }
 }
