@@ -1647,3 +1647,10 @@ Nobody else has checked these yet.
 | The replay of an account, in `chaos` | Any version that went unreported excused an abort's value, and payments would have left many. Now only the account's own unanswered writes do, while their deadlines allow. So `a_write_that_shows_before_it_was_sent_is_caught` expects a third kind of violation. |
 | Every run of either | It has the same load as before, and payments besides. A default run of `chaos` has one more fault, so a seed deals another order. The tests name their faults, and keep theirs. |
 | The 13 tests of `transfer.py` and `finish_transfers.py` | They went with those examples. `transfers.rs` now tests the clients' `transfer`, through repeats, races, timeouts and a restart. |
+
+## Places on the client port
+
+Neither change has been checked by anyone but its author.
+
+- `idle_connections_leave_a_node_the_descriptors_that_it_needs` demanded that the last of 256 silent connections be closed. A full port now turns out the oldest, so that an operator gets in. The test demands that 128 be closed, and counted as refused, where it demanded one.
+- The stand-in nodes of the Python tests `busy`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.
