@@ -4,7 +4,7 @@ use crate::time;
 use anyhow::Result;
 use quillmark_backup::Reader;
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub(crate) struct At {
     /// Read the ledger as it was at this time [default: now]
     #[arg(long, value_name = "T", value_parser = time::parse)]
@@ -12,11 +12,15 @@ pub(crate) struct At {
 }
 
 impl At {
-    /// Finds the time, and prints it to standard error.
-    pub(crate) async fn announce(&self, reader: &Reader) -> Result<u64> {
+    /// Finds the time, prints it to standard error, and has `read` do its work as of then.
+    pub(crate) async fn read<T>(
+        &self,
+        reader: &Reader,
+        read: impl AsyncFnOnce(u64) -> Result<T>,
+    ) -> Result<T> {
         let time = reader.time_for_cut(self.at).await?;
         eprintln!("The ledger is {}.", describe(time));
-        Ok(time)
+        reader.holding(time, read(time)).await
     }
 }
 

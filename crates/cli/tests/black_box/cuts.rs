@@ -110,6 +110,7 @@ async fn the_books_balance_under_payments_and_kills_and_are_restored_with_their_
     for (question, answer) in questions.iter().zip(&answers) {
         assert!(cluster.shell(question).await.succeeds() == *answer, "{question}");
     }
+    assert_eq!(cluster.shell("audit").await.succeeds(), "");
     assert!(export(&cluster).await == answers[0]);
     assert!(cluster.shell("statement fees").await.succeeds() == answers[3]);
     assert_eq!(cluster.shell("statement quillmark/unfinished-restore").await.succeeds(), "");
@@ -164,4 +165,30 @@ async fn a_cluster_that_has_only_history_is_refused_before_a_restore_writes_to_i
     let restore = cluster.shell(&format!("restore {}", directory.path().display())).await;
     restore.fails_with("the history of deleted accounts");
     assert_eq!(export(&cluster).await, "");
+}
+
+#[tokio::test]
+async fn what_has_expired_is_too_old_for_a_cut_and_stays_so_after_a_restore() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    let pay = async || {
+        let legs = [post("alice", -5, None), post("shop", 5, None)];
+        cluster.client.transact(legs, "").await.unwrap().time
+    };
+    let (first, second, _) = (pay().await, pay().await, pay().await);
+    let [too_old, oldest] = [first, second].map(|time| format!("export --at {time}"));
+    cluster.shell(&format!("history expire --through {second} --yes")).await.succeeds();
+    until("both accounts have lost their changes", async || {
+        let kept = async |account| cluster.client.statement_page(account, <_>::default()).await;
+        [kept("alice").await, kept("shop").await].into_iter().all(|it| it.unwrap().after == second)
+    })
+    .await;
+    let path = directory.path().display();
+    cluster.shell(&format!("backup {path}")).await.succeeds();
+    let cluster = replace(cluster, 3, 2).await;
+    cluster.shell(&format!("restore --no-wait {path}")).await.succeeds();
+    assert!(cluster.client.now().await.unwrap().kept_after >= second);
+    cluster.shell(&too_old).await.fails_with("too old");
+    assert!(cluster.shell(&oldest).await.succeeds().contains(r#""value":"-10""#));
+    assert_eq!(cluster.shell("statement shop").await.succeeds().lines().count(), 1);
+    cluster.shell("audit").await.exits_with(0, "were not judged");
 }

@@ -4,6 +4,7 @@
 mod absence;
 mod addresses;
 mod adoption;
+mod audit;
 mod backup;
 mod backup_busy;
 mod backup_damage;
@@ -31,6 +32,7 @@ mod descriptors;
 mod examples;
 mod exit_codes;
 mod export_damage;
+mod feed;
 mod footers;
 mod formats;
 mod full_disk;

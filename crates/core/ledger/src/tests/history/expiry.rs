@@ -129,3 +129,30 @@ fn a_change_that_is_made_behind_a_running_expiry_is_found_by_the_next() {
     group.expire(0, u64::MAX);
     assert_eq!(group.extent().oldest_plain(), None);
 }
+
+#[test]
+fn on_a_short_disk_a_large_value_is_freed_at_once_unless_a_transaction_may_keep_it() {
+    for has_transacted in [false, true] {
+        let mut group = keeping();
+        if has_transacted {
+            let vote = group.post(7, 10);
+            group.apply(1, vec![resolve(7, Some(Counted { time: vote, vote }))]);
+        }
+        let neighbour = group.credit("bank");
+        group.run([Op::put("large", vec![7; 64 << 10])]);
+        let delete = Command::Writes(Batch::new(1, vec![request([Op::delete("large")])]));
+        let outcome = group
+            .apply_entry(delete.to_entry(1, Heading { is_short: true, ..group.heading }).data)
+            .remove(0);
+        assert_eq!(outcome.is_err(), has_transacted);
+        let Ok(Reply { time, .. }) = outcome else { continue };
+        let later = group.credit("shop");
+        assert_eq!(group.kept("bank"), (0, vec![neighbour]));
+        for through in [0, time - 1, time] {
+            group.expire(0, through);
+            assert_eq!(group.kept("shop"), (time, vec![later]));
+            assert!(group.changes(time - 1, later).is_none());
+        }
+        assert!(group.data.contents(0, CopyId::BOOTSTRAP).values().all(|it| it.len() < 100));
+    }
+}
