@@ -1648,6 +1648,17 @@ Heartbeats now come every 93 or 109 ms, which gave every staged test other rando
 | `a_deposed_leader_closes_nothing` | It kept messages from the old leader, but not spooled entries, so that could learn of its successor, and the staging failed. Those and snapshots are now withheld too. Its demands are unchanged. |
 | `a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second` | Its subtraction overflowed if the watermark had already passed the payment. That now counts as no lag. |
 
+## Payments in `chaos` and the verifier
+
+Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| The count of each group's versions, in both | A payment raises the version, and its reply does not say to what. Each that the statements show now counts as one more write to each group that it changed. The count must still be exact. |
+| The replay of an account, in `chaos` | Any version that went unreported excused an abort's value, and payments would have left many. Now only the account's own unanswered writes do, while their deadlines allow. So `a_write_that_shows_before_it_was_sent_is_caught` expects a third kind of violation. |
+| Every run of either | It has the same load as before, and payments besides. A default run of `chaos` has one more fault, so a seed deals another order. The tests name their faults, and keep theirs. |
+| The 13 tests of `transfer.py` and `finish_transfers.py` | They went with those examples. `transfers.rs` now tests the clients' `transfer`, through repeats, races, timeouts and a restart. |
+
 ## Changed when backups became cuts
 
 Nobody else has read these yet.
