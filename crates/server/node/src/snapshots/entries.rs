@@ -29,29 +29,57 @@ pub(super) async fn send(
         false => Err(io::Error::other("the receiver is away, or the sender has been removed")),
     };
     check()?;
-    let (mut appends, mut next) = block_in_place(|| {
+    let (mut appends, mut batch) = block_in_place(|| {
         let excerpts = node.spool.read(group, order.after);
-        let mut appends = spool::appends(group, order, excerpts, APPEND_BYTES);
-        let first = appends.next();
+        let count = if order.is_probe { 1 } else { usize::MAX };
+        let mut appends = spool::appends(group, order, excerpts, APPEND_BYTES).take(count).fuse();
+        let first = Batch::read(&mut appends);
         (appends, first)
     });
-    if next.is_none() {
+    if batch.appends.is_empty() {
         return Ok(Delivery::Missing);
     }
     let mut stream = lane.take_stream(node).await?;
     // Only now, so that it names every boot that was known when these entries were committed.
     let (stamp, is_urgent, mut through) = (node.stamp(), order.is_urgent, order.after);
-    stream.send(frame::encode(&Opening::Entries { stamp, is_urgent })).await?;
-    while let Some((last, append)) = next {
-        node.snapshots.sending.of(node, group, is_urgent).spend(append.cost()).await;
-        check()?;
-        stream.send(frame::encode(&append)).await?;
-        node.metrics.spool_sent_bytes.add(append.cost() as u64);
-        through = last;
-        next = if order.is_probe { None } else { block_in_place(|| appends.next()) };
+    stream.feed(frame::encode(&Opening::Entries { stamp, is_urgent })).await?;
+    loop {
+        node.snapshots.sending.of(node, group, is_urgent).spend(batch.bytes).await;
+        for (last, append) in batch.appends {
+            check()?;
+            stream.feed(frame::encode(&append)).await?;
+            through = last;
+        }
+        node.metrics.spool_sent_bytes.add(batch.bytes as u64);
+        if batch.bytes < APPEND_BYTES {
+            break;
+        }
+        batch = block_in_place(|| Batch::read(&mut appends));
     }
     lane.finish(stream).await?;
     Ok(Delivery::Through(through))
+}
+
+/// What is read from the spool at once. A quiet group has an append for each write that was missed,
+/// and handing the thread's tasks on costs far more than reading one.
+#[derive(Default)]
+struct Batch {
+    appends: Vec<(u64, Envelope)>,
+    /// Less than [`APPEND_BYTES`] only in the last.
+    bytes: usize,
+}
+
+impl Batch {
+    fn read(appends: &mut impl Iterator<Item = (u64, Envelope)>) -> Batch {
+        let mut batch = Batch::default();
+        while batch.bytes < APPEND_BYTES
+            && let Some(next) = appends.next()
+        {
+            batch.bytes += next.1.cost();
+            batch.appends.push(next);
+        }
+        batch
+    }
 }
 
 /// The receiver sets the pace, since any number of leaders may be sending to it.
