@@ -1645,7 +1645,7 @@ Heartbeats now come every 93 or 109 ms, which gave every staged test other rando
 |---|---|
 | `after_faults_and_moves_hot_groups_come_to_rest` | Its recovery ends by pausing the rebalancer, so nothing could be spread in the 40 s that it then allows, and its last minute could show no handover. It now resumes the rebalancer first. Its seeds and limits are unchanged. |
 | The simulator's client for steps, in `a_merchant_without_a_majority_does_not_hold_the_payers_money` | While a node was absent, it sent 15% of its steps to a random node, even for a group that its own node leads. One went to a paused node, which cost more than the test's 600 ms. A node's real client goes by the map. Outside storms, such a step now stays on its node. The test itself is unchanged. |
-| `a_deposed_leader_closes_nothing` | It kept messages from the old leader, but not spooled entries, so that could learn of its successor, and the staging failed. Those and snapshots are now withheld too. Its demands are unchanged. |
+| `a_deposed_leader_closes_nothing` | It kept messages from the old leader, but not snapshots, so that learnt of its successor, and the staging failed. Those and spooled entries are now withheld too. Its demands are unchanged. |
 | `a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second` | Its subtraction overflowed if the watermark had already passed the payment. That now counts as no lag. |
 
 ## Payments in `chaos` and the verifier

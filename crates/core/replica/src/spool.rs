@@ -22,7 +22,7 @@ pub struct EntriesOrder {
     pub from: ReplicaId,
     pub to: ReplicaId,
     pub term: u64,
-    /// Whether something waits for them. An order that becomes so is repeated.
+    /// Whether a client, or the metadata group, waits for them. An order that becomes so is repeated.
     pub is_urgent: bool,
     /// The entry before the first that is wanted.
     pub after: u64,

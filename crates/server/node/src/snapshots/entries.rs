@@ -14,6 +14,8 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::task::block_in_place;
 
 const APPEND_BYTES: usize = 64 << 10;
+/// A transfer counts as small until it has brought so much.
+const SMALL_BYTES: usize = 32 << 10;
 const ROOM_POLL: Duration = Duration::from_millis(2);
 
 pub(super) async fn send(
@@ -89,15 +91,18 @@ pub(super) async fn receive(
     is_urgent: bool,
     stream: &mut Bulk,
 ) -> io::Result<()> {
-    // While a group waits, the receiver goes as fast as it can apply.
-    let pacer =
-        if is_urgent { &node.snapshots.receiving.urgent } else { &node.snapshots.catching_up };
+    let mut total = 0;
     while let encoded = stream.receive().await?
         && encoded != frame::END
     {
         let append: Envelope = frame::decode(&encoded)?;
         if matches!(&append.body, Body::Append { entries, .. } if !entries.is_empty()) {
-            pacer.spend(encoded.len()).await;
+            total += encoded.len();
+            // While a client waits, the receiver goes as fast as it can apply.
+            match is_urgent {
+                true => node.snapshots.receiving.urgent.spend(encoded.len()).await,
+                false => node.snapshots.catching_up.spend(encoded.len(), total < SMALL_BYTES).await,
+            }
             while !node.budget.has_room_for_catch_up() || node.is_log_full() {
                 tokio::time::sleep(ROOM_POLL).await;
             }

@@ -20,7 +20,7 @@ pub(crate) use partials::await_resumption;
 pub(crate) use receive::receive;
 pub(crate) use senders::send;
 
-use pacer::{Pacer, Pacers};
+use pacer::{CatchUpPacer, Pacer, Pacers};
 use parking_lot::Mutex;
 use quillmark_model::{CopyId, GroupId, NodeId, ReplicaId};
 use quillmark_store::State;
@@ -58,7 +58,7 @@ pub(crate) struct Snapshots {
     measuring: surrender::Measuring,
     sending: Pacers,
     receiving: Pacers,
-    catching_up: Pacer,
+    catching_up: CatchUpPacer,
     archiving: Pacer,
     scrubbing: Pacer,
 }
@@ -77,7 +77,7 @@ impl Snapshots {
             measuring: <_>::default(),
             sending: Pacers::new(SENT_BYTES_PER_SECOND),
             receiving: Pacers::new(RECEIVED_BYTES_PER_SECOND),
-            catching_up: Pacer::new(CAUGHT_UP_BYTES_PER_SECOND, 0),
+            catching_up: CatchUpPacer::new(CAUGHT_UP_BYTES_PER_SECOND),
             archiving: Pacer::new(ARCHIVE_BYTES_PER_SECOND, 0),
             scrubbing: Pacer::new(SCRUBBED_BYTES_PER_SECOND, 0),
         }

@@ -38,6 +38,28 @@ impl Pacers {
     }
 }
 
+/// One bandwidth, in which small transfers go first. Otherwise each of a quiet group's entries would
+/// wait behind a chunk of every hot group's.
+pub(super) struct CatchUpPacer {
+    all: Pacer,
+    small: Pacer,
+}
+
+impl CatchUpPacer {
+    pub(super) fn new(bytes_per_second: f64) -> CatchUpPacer {
+        let [all, small] = [(); 2].map(|()| Pacer::new(bytes_per_second, 0));
+        CatchUpPacer { all, small }
+    }
+
+    pub(super) async fn spend(&self, bytes: usize, is_small: bool) {
+        if !is_small {
+            return self.all.spend(bytes).await;
+        }
+        self.small.spend(bytes).await;
+        self.all.book(bytes, Instant::now());
+    }
+}
+
 pub(super) struct Pacer {
     pace: Mutex<Pace>,
     bytes_per_snapshot: usize,
@@ -100,5 +122,18 @@ impl Pacer {
         let length = Duration::from_secs_f64(bytes as f64 / (pace.bytes_per_second * pace.share));
         pace.booked_until = pace.booked_until.max(now - Self::SLACK) + length;
         pace.booked_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_small_transfer_overtakes_large_ones_and_those_pay_for_it() {
+        let (pacer, began) = (CatchUpPacer::new(1_000.0), Instant::now());
+        let booked = pacer.all.book(3_600_000, began);
+        tokio::time::timeout(Duration::from_secs(60), pacer.spend(2, true)).await.unwrap();
+        assert_eq!(pacer.all.book(0, began) - booked, Duration::from_millis(2));
     }
 }
