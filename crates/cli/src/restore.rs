@@ -54,7 +54,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         eprintln!("Check `{}`, whose values may be wrong.", account.escape_ascii());
     }
     let (name, reader, tally) = (describe(&backup), target.reader().await?, Tally::default());
-    if Bookmark::find(&reader, &backup.id).await?.is_resumed() {
+    if Bookmark::glance(&reader, &backup.id).await?.is_resumed() {
         eprintln!("Going on with an unfinished restore of this backup.");
     }
     let (verified, _) = check(backup).await.context("nothing was written")?;

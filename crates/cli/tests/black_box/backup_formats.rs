@@ -32,6 +32,9 @@ async fn the_second_format_can_still_be_restored() {
     let cluster = start(5).await;
     cluster.shell(&format!("restore --no-wait {SAMPLES}/backup-2")).await.succeeds();
     assert_eq!(export(&cluster).await, exported_from("backup-2"));
+    let statement = cluster.shell("statement alice").await;
+    assert!(statement.stderr().contains("no longer kept"), "{statement:?}");
+    assert_eq!(statement.succeeds(), exported_from("backup-2-statement"));
 }
 
 /// Version 0.2 made it from one sound copy and one damaged one.

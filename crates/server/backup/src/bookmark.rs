@@ -17,6 +17,7 @@ use std::{collections::BTreeMap, time::Instant};
 pub(crate) const ACCOUNT: &str = quillmark_proto::limits::RESTORE_ACCOUNT;
 /// Another version might divide a backup into other writes.
 const VERSION: &str = env!("CARGO_PKG_VERSION");
+pub(crate) const ALL_PAGES: u32 = u32::MAX;
 
 /// Where the restore of one backup begins, or goes on.
 pub struct Bookmark {
@@ -29,7 +30,16 @@ pub struct Bookmark {
 
 impl Bookmark {
     /// Fails unless the cluster is empty, or holds an unfinished restore of `backup`. It writes nothing.
-    pub async fn find(reader: &Reader, backup: &str) -> Result<Bookmark> {
+    pub(crate) async fn find(reader: &Reader, backup: &str) -> Result<Bookmark> {
+        Bookmark::find_within(reader, backup, ALL_PAGES).await
+    }
+
+    /// The same, but it may overlook accounts that are few. It is for failing early.
+    pub async fn glance(reader: &Reader, backup: &str) -> Result<Bookmark> {
+        Bookmark::find_within(reader, backup, 1).await
+    }
+
+    async fn find_within(reader: &Reader, backup: &str, pages: u32) -> Result<Bookmark> {
         let name = Bytes::from(format!("{backup} (by version {VERSION})"));
         let (version, keys) = (read_version(reader).await?, read_keys(reader).await?);
         match keys.keys().next() {
@@ -38,7 +48,7 @@ impl Bookmark {
                 "the cluster holds some of backup {}. Finish that restore, or use a new cluster",
                 other.escape_ascii()
             ),
-            None => ensure_empty(reader).await?,
+            None => ensure_empty(reader, pages).await?,
         }
         Ok(Bookmark { name, keys, version })
     }
@@ -75,10 +85,12 @@ pub(crate) async fn read_keys(reader: &Reader) -> Result<BTreeMap<Bytes, Bytes>>
     Ok(keys)
 }
 
-/// Any account but the bookmark. A group that cannot be proved must not keep the others from a backup.
-pub(crate) async fn other_account(reader: &Reader) -> Result<Option<Bytes>> {
+/// Any account but the bookmark, in so many pages of a listing.
+/// A group that cannot be proved must not keep the others from a backup.
+pub(crate) async fn other_account(reader: &Reader, pages: u32) -> Result<Option<Bytes>> {
     let mut next = Some(0);
-    while let Some(first_hash) = next {
+    for _ in 0..pages {
+        let Some(first_hash) = next else { break };
         let names = page(reader, first_hash, 1, Instant::now() + PAGE_TIME).await?;
         next = names.horizon;
         if let Some((_, account)) = names.found.into_iter().find(|it| it.1 != ACCOUNT) {
@@ -88,8 +100,8 @@ pub(crate) async fn other_account(reader: &Reader) -> Result<Option<Bytes>> {
     Ok(None)
 }
 
-async fn ensure_empty(reader: &Reader) -> Result<()> {
-    let Some(account) = other_account(reader).await? else { return Ok(()) };
+async fn ensure_empty(reader: &Reader, pages: u32) -> Result<()> {
+    let Some(account) = other_account(reader, pages).await? else { return Ok(()) };
     bail!(
         "the cluster is not empty: it has the account `{}`. Restore into a new cluster",
         account.escape_ascii()
@@ -102,7 +114,7 @@ pub(crate) async fn ensure_unused(reader: &Reader) -> Result<()> {
     if Contents::of_groups(reader, written).await?.0 == Contents::default() {
         return Ok(());
     }
-    ensure_empty(reader).await?;
+    ensure_empty(reader, ALL_PAGES).await?;
     bail!(
         "the cluster is not empty: it has the history of deleted accounts. Restore into a new cluster"
     )

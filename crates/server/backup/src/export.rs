@@ -14,10 +14,13 @@ use futures::StreamExt;
 use quillmark_proto::{Block, Cut, ReadGroupsRequest, piece::Kind};
 use std::{
     io::{self, Write},
+    ops::RangeInclusive,
     time::Instant,
 };
 
-const GROUPS_AT_ONCE: u64 = 1024;
+/// Neighbouring groups mostly have one leader, so it takes a long walk to keep several nodes at work. But those
+/// that are ahead wait with a frozen copy. So a walk is long only while the groups are small.
+const GROUPS_AT_ONCE: RangeInclusive<u64> = 1_000..=16_000;
 /// A group is held back until it is proved. Beyond this size, its node proves the rest before it sends more.
 const MAX_HELD_BYTES: u64 = 64 << 20;
 
@@ -26,9 +29,12 @@ const MAX_HELD_BYTES: u64 = 64 << 20;
 ///
 /// Returns the groups that are left out, since no copy of them could be proved.
 pub async fn export(reader: &Reader, time: u64, output: &mut impl Write) -> Result<Vec<u64>> {
-    let mut unproved = Vec::new();
-    for start in (0..reader.groups()).step_by(GROUPS_AT_ONCE as usize) {
-        let groups = start..(start + GROUPS_AT_ONCE).min(reader.groups());
+    let (mut unproved, mut start, mut total_bytes) = (Vec::new(), 0, 0);
+    while start < reader.groups() {
+        let count = start * MAX_HELD_BYTES / (total_bytes + 1);
+        let count = count.clamp(*GROUPS_AT_ONCE.start(), *GROUPS_AT_ONCE.end());
+        let groups = start..(start + count).min(reader.groups());
+        start = groups.end;
         let looks_ahead_after = Some(MAX_HELD_BYTES);
         let request = ReadGroupsRequest {
             looks_ahead_after,
@@ -59,7 +65,7 @@ pub async fn export(reader: &Reader, time: u64, output: &mut impl Write) -> Resu
                 Step::Abandoned(group) => unproved.push(group),
                 Step::Extent(_) | Step::Unchanged(..) => bail!("a node skipped some records"),
             }
-            (held, bytes) = (Vec::new(), 0);
+            (held, bytes, total_bytes) = (Vec::new(), 0, total_bytes + bytes);
         }
     }
     output.flush()?;

@@ -56,7 +56,7 @@ pub async fn back_up(
 ) -> Result<Saved> {
     let cluster = announce(reader, repository).await?;
     // In this order, since a restore makes its bookmark before it writes any account.
-    let was_empty = bookmark::other_account(reader).await?.is_none();
+    let was_empty = bookmark::other_account(reader, bookmark::ALL_PAGES).await?.is_none();
     bookmark::ensure_no_restore(reader).await?;
     let map = reader.client.map();
     let candidate = Candidate { id: &cluster, name: map.cluster(), is_empty: was_empty };
