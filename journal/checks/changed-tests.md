@@ -1637,6 +1637,28 @@ The same reader read this, and two more.
 | The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
 | `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
 
+## When heartbeats stopped keeping step
+
+Heartbeats now come every 93 or 109 ms, which gave every staged test other random draws. Four had passed by luck. No second reader has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| `after_faults_and_moves_hot_groups_come_to_rest` | Its recovery ends by pausing the rebalancer, so nothing could be spread in the 40 s that it then allows, and its last minute could show no handover. It now resumes the rebalancer first. Its seeds and limits are unchanged. |
+| The simulator's client for steps, in `a_merchant_without_a_majority_does_not_hold_the_payers_money` | While a node was absent, it sent 15% of its steps to a random node, even for a group that its own node leads. One went to a paused node, which cost more than the test's 600 ms. A node's real client goes by the map. Outside storms, such a step now stays on its node. The test itself is unchanged. |
+| `a_deposed_leader_closes_nothing` | It kept messages from the old leader, but not spooled entries, so that could learn of its successor, and the staging failed. Those and snapshots are now withheld too. Its demands are unchanged. |
+| `a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second` | Its subtraction overflowed if the watermark had already passed the payment. That now counts as no lag. |
+
+## Payments in `chaos` and the verifier
+
+Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| The count of each group's versions, in both | A payment raises the version, and its reply does not say to what. Each that the statements show now counts as one more write to each group that it changed. The count must still be exact. |
+| The replay of an account, in `chaos` | Any version that went unreported excused an abort's value, and payments would have left many. Now only the account's own unanswered writes do, while their deadlines allow. So `a_write_that_shows_before_it_was_sent_is_caught` expects a third kind of violation. |
+| Every run of either | It has the same load as before, and payments besides. A default run of `chaos` has one more fault, so a seed deals another order. The tests name their faults, and keep theirs. |
+| The 13 tests of `transfer.py` and `finish_transfers.py` | They went with those examples. `transfers.rs` now tests the clients' `transfer`, through repeats, races, timeouts and a restart. |
+
 ## Changed when backups became cuts
 
 Nobody else has read these yet.
