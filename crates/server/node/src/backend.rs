@@ -95,8 +95,8 @@ impl Backend for Front {
         status::has_retired(&self.0, node)
     }
 
-    fn census(&self) -> Census {
-        status::census(&self.0)
+    fn census(&self, stopping: &[u32]) -> Census {
+        status::census(&self.0, stopping)
     }
 
     fn init(&self, request: InitRequest) -> Result<InitReply, Status> {
@@ -113,6 +113,18 @@ impl Backend for Front {
 
     fn survivors(&self, request: ListSurvivorsRequest) -> Option<Survivors> {
         revival::survivors(&self.0, request)
+    }
+
+    fn figures(&self) -> quillmark_proto::Figures {
+        crate::admin::figures::figures(&self.0)
+    }
+
+    fn zone(&self, node: u32) -> Option<String> {
+        self.0.view.load().as_ref()?.map().node(node)?.location.zone.clone()
+    }
+
+    fn note_backup(&self, backup: quillmark_proto::BackupNote) {
+        self.0.last_backup.note(backup, &self.0.control);
     }
 
     fn revive(&self, order: ReviveRequest) -> Result<(), Status> {
