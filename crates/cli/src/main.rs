@@ -11,15 +11,18 @@ mod backup;
 mod bench;
 mod certs;
 mod change;
+mod changes;
 mod chaos;
 mod cluster;
 mod confirm;
+mod cut;
 mod delete;
 mod execute;
 mod exit;
 mod export;
 mod get;
 mod help;
+mod history;
 mod init;
 mod limit;
 mod logging;
@@ -38,6 +41,7 @@ mod target;
 mod time;
 mod transact;
 mod transfer;
+mod trial_balance;
 mod up;
 
 use anyhow::Result;
@@ -62,6 +66,10 @@ enum Command {
     Transact(transact::Arguments),
     /// Print an account's history, as one JSON object to a line
     Statement(statement::Arguments),
+    /// Follow every account's changes, as one JSON object to a line
+    Changes(changes::Arguments),
+    /// Let old changes expire, or say for how long they are kept
+    History(history::Arguments),
     /// Print the value at a key
     Get(get::Arguments),
     /// Set a key to a value
@@ -78,6 +86,8 @@ enum Command {
     Accounts(accounts::Arguments),
     /// Print every key of every account, as one JSON object to a line
     Export(export::Arguments),
+    /// Print the sum of one key over all accounts, at one time
+    TrialBalance(trial_balance::Arguments),
     /// Back up a running cluster to a directory or to S3, or verify a backup
     Backup(backup::Arguments),
     /// Load a backup into a new, empty cluster
@@ -106,6 +116,8 @@ fn main() -> ExitCode {
         Command::Transfer(arguments) => block_on(transfer::run(arguments)),
         Command::Transact(arguments) => block_on(transact::run(arguments)),
         Command::Statement(arguments) => block_on(statement::run(arguments)),
+        Command::Changes(arguments) => block_on(changes::run(arguments)),
+        Command::History(arguments) => block_on(history::run(arguments)),
         Command::Get(arguments) => {
             runtime().map_err(exit::unanswered).and_then(|it| it.block_on(get::run(arguments)))
         }
@@ -116,6 +128,7 @@ fn main() -> ExitCode {
         Command::Scan(arguments) => block_on(scan::run(arguments)),
         Command::Accounts(arguments) => block_on(accounts::run(arguments)),
         Command::Export(arguments) => block_on(export::run(arguments)),
+        Command::TrialBalance(arguments) => block_on(trial_balance::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::Restore(arguments) => block_on(restore::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),

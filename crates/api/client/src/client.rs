@@ -62,7 +62,17 @@ impl Client {
         Ok(self.open(address).await?.only_to(id))
     }
 
-    async fn open(&self, address: &str) -> Result<NodeConnection, ConnectError> {
+    /// Where to ask for what any node can do, in order.
+    pub(crate) fn addresses(&self) -> Vec<String> {
+        let map = self.map();
+        self.seeds
+            .around(&map)
+            .into_iter()
+            .filter_map(|id| Some(self.seeds.address_of(id, &map)?.into()))
+            .collect()
+    }
+
+    pub(crate) async fn open(&self, address: &str) -> Result<NodeConnection, ConnectError> {
         let connection = NodeConnection::open(address, self.options.tls.as_ref()).await?;
         Ok(connection.only_in(self.map().cluster()))
     }
@@ -177,6 +187,12 @@ impl Client {
         self.ask_any(|node| async move { node.changes().now(NowRequest::default()).await }).await
     }
 
+    /// The same, and for a minute no change with a time beyond `after` expires. It needs the admin role.
+    pub async fn hold_history(&self, after: u64) -> Result<NowReply, Error> {
+        let request = NowRequest { hold_after: Some(after) };
+        self.ask_any(|node| async move { node.changes().now(request).await }).await
+    }
+
     /// Makes a call to one node after another, until one answers it.
     async fn ask_any<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
@@ -193,6 +209,9 @@ impl Client {
                 Ok(Some(Ok(reply))) => return Ok(reply.into_inner()),
                 Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {
                     return Err(Error::Invalid(status.message().into()));
+                }
+                Ok(Some(Err(status))) if status.code() == Code::PermissionDenied => {
+                    return Err(Error::Denied(status.message().into()));
                 }
                 Ok(Some(Err(status))) if status.metadata().contains_key(CLUSTER_HEADER) => {
                     strangers += 1;

@@ -31,6 +31,7 @@ mod descriptors;
 mod examples;
 mod exit_codes;
 mod export_damage;
+mod feed;
 mod footers;
 mod formats;
 mod full_disk;

@@ -1,5 +1,6 @@
 //! One group's accounts, and what an entry does to them.
 
+mod loading;
 mod recording;
 mod requests;
 mod steps;
@@ -53,6 +54,8 @@ pub struct Ledger<'a> {
     pub(crate) unfinished: Option<Unfinished>,
     /// The largest reply that the present step may store.
     allowed_bytes: usize,
+    /// What the legs that it has tried would move to history.
+    moved_bytes: usize,
     /// No change at this time or later had settled before the present entry.
     open_from: u64,
     /// `None` until the entry needs it.
@@ -91,6 +94,7 @@ impl<'a> Ledger<'a> {
             backdate,
             unfinished,
             allowed_bytes,
+            moved_bytes: 0,
             open_from: 0,
             recorder: None,
             encoded,

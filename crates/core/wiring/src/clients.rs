@@ -2,6 +2,7 @@
 
 use crate::{Handling, Io, Mail, Waiter};
 use quillmark_coordinator::Event;
+use quillmark_ledger::Load;
 use quillmark_model::{GroupId, World};
 use quillmark_proto::{Refusal, Reply, Request};
 use quillmark_replica::{Input, redirect};
@@ -17,6 +18,9 @@ pub fn submit<I: Io>(
 ) {
     let is_here = |group| io.view().is_some_and(|view| view.own_replica(group).is_some());
     let for_replicas = requests.into_iter().filter_map(|(group, request, ticket)| {
+        if request.restore_epoch != 0 {
+            io.budget().clock.hear(Load::time_in(&request).unwrap_or(0));
+        }
         if (is_for_manager(&request) || io.is_shut(group) && request.writes()) && is_here(group) {
             io.manage(Managed::Request { group, request, ticket });
             return None;

@@ -18,7 +18,7 @@ use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 
 /// How much a write may replace, and so move to history, without being proposed twice.
-const USUAL_REPLACED_BYTES: usize = 1 << 10;
+pub(super) const USUAL_REPLACED_BYTES: usize = 512;
 const REUSED_ID: &str =
     "this request id was used for a write with another account, deadline or operations";
 
@@ -60,6 +60,11 @@ impl Ledger<'_> {
         }
         if is_superseded {
             reply::replace(&mut self.encoded, Refusal::superseded(self.summary.restore_epoch));
+            return Ok(());
+        }
+        if let Some(load) = write.load() {
+            self.load(account, load);
+            identity.inspect(|identity| self.keep_outcome(identity));
             return Ok(());
         }
         self.run(write, account, identity.as_ref())
@@ -126,7 +131,7 @@ impl Ledger<'_> {
         account: Account<'_>,
         identity: Option<&Identity>,
     ) -> Result<(), Oversized> {
-        let (start, is_kept) = (self.savepoint(), self.keeps_history(write.restore_epoch));
+        let (start, is_kept) = (self.savepoint(), self.keeps_history(account));
         let ending = self.run_operations(account, write.ops(), is_kept);
         self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
         let id = write.id.map_or(&[][..], |id| id);
@@ -145,18 +150,26 @@ impl Ledger<'_> {
         reply::finish(&mut self.encoded, version, time);
         let recorder = self.recorder.as_ref().filter(|_| is_kept && ending == Ending::Changed);
         let replaced = recorder.map_or(0, |it| it.trail.replaced_bytes());
-        let reply_bytes = write.id.map_or(0, |_| self.encoded.len())
-            + replaced.saturating_sub(USUAL_REPLACED_BYTES);
-        let excess = reply_bytes.saturating_sub(write.allowance as usize);
-        if excess > 0 && excess > write.to_request().encoded_len() {
+        let stored = write.id.map_or(0, |_| self.encoded.len());
+        let reply_bytes = stored + replaced.saturating_sub(USUAL_REPLACED_BYTES);
+        let fits = |bytes: usize| {
+            let excess = bytes.saturating_sub(write.allowance as usize);
+            excess == 0 || excess <= write.to_request().encoded_len()
+        };
+        let is_forgone = !fits(reply_bytes);
+        if is_forgone && !(fits(stored) && self.may_forgo()) {
             self.roll_back(start);
-            return Err(Oversized { reply_bytes });
+            return Err(Oversized { reply_bytes, only_moves: fits(stored) });
         }
         (self.summary.version, self.summary.time) = (version, time);
-        if ending == Ending::Changed && is_kept {
-            self.record(account, Label { time, id, accounts: 1, memo: &[] }, self.must_defer());
+        if is_forgone {
+            let (recorder, mut group) = self.history();
+            recorder.forgo(account, time, &mut group);
+        } else if ending == Ending::Changed && is_kept {
+            let label = Label { time, id, accounts: 1, memo: &[], is_transaction: false };
+            self.record(account, label, self.must_defer());
         } else if ending == Ending::Changed {
-            self.lose_change();
+            self.end_pages();
         }
         identity.inspect(|identity| self.keep_outcome(identity));
         Ok(())

@@ -9,10 +9,14 @@ use super::{
     reference,
 };
 use bytes::Bytes;
+use prost::Message;
 use quillmark_ledger::{Batch, MemoryData};
 use quillmark_model::{Applied, GroupId};
 use quillmark_proto::{Op, Reply, Request, refusal::Reason, reply::Outcome};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// What any write may move to history.
+const FREELY_REPLACED: usize = 512;
 
 pub(crate) type OperationId = usize;
 pub(crate) type AttemptId = usize;
@@ -59,7 +63,8 @@ struct Record {
 #[derive(Default)]
 struct Attempt {
     operation: OperationId,
-    proposed: bool,
+    /// With this allowance.
+    proposed: Option<u32>,
     fate: Option<Fate>,
     /// It was told that it had no effect and never would.
     refused: bool,
@@ -155,14 +160,16 @@ impl History {
     }
 
     pub(super) fn proposed(&mut self, batch: &Batch, leaders_clock: u64) {
-        for request in batch.requests.iter().filter(|it| it.account == account::NAME) {
+        let writes = batch.requests.iter().zip(batch.allowances());
+        for (request, &allowance) in writes.filter(|it| it.0.account == account::NAME) {
             let id = attempt_in(request);
             assert!(
                 request.deadline_unix_micros > leaders_clock,
                 "attempt {id} was proposed after its deadline"
             );
-            assert!(!self.attempts[id].proposed, "attempt {id} was proposed twice");
-            self.attempts[id].proposed = true;
+            // One that had no effect is given more. If it had any, the second fails once it is committed.
+            let earlier = self.attempts[id].proposed.replace(allowance);
+            assert!(earlier < Some(allowance), "attempt {id} was proposed twice");
         }
     }
 
@@ -178,14 +185,22 @@ impl History {
             state.latest_forgotten = state.latest_forgotten.max(deadline);
         }
         let refusals = state.expiry.refusals(batch);
-        for (id, refused) in batch.requests.iter().map(attempt_in).zip(refusals) {
+        for ((request, &allowance), refused) in
+            batch.requests.iter().zip(batch.allowances()).zip(refusals)
+        {
+            let id = attempt_in(request);
             let attempt = &mut self.attempts[id];
-            assert!(attempt.proposed && attempt.fate.is_none(), "attempt {id} came from nowhere");
+            assert!(
+                attempt.proposed.is_some() && attempt.fate.is_none(),
+                "attempt {id} came from nowhere"
+            );
             assert!(!attempt.refused, "attempt {id} was refused, and then committed");
-            let fate =
-                state.run(attempt.operation, &mut self.operations[attempt.operation], refused);
-            attempt.fate = Some(fate);
-            self.repeats += u64::from(fate == Fate::Repeated);
+            let (record, room) = (
+                &mut self.operations[attempt.operation],
+                request.encoded_len() + allowance as usize,
+            );
+            attempt.fate = state.run(attempt.operation, record, refused, room);
+            self.repeats += u64::from(attempt.fate == Some(Fate::Repeated));
         }
         state.versions.insert(index, state.account.version());
     }
@@ -262,21 +277,31 @@ impl History {
 }
 
 impl Group {
-    fn run(&mut self, id: OperationId, record: &mut Record, refused: bool) -> Fate {
+    /// `None` if the receipt that it would move to history needs more `room`.
+    fn run(
+        &mut self,
+        id: OperationId,
+        record: &mut Record,
+        refused: bool,
+        room: usize,
+    ) -> Option<Fate> {
         let Operation { deposit, deadline, .. } = record.operation;
         let deposit = deposit.expect("only writes enter the log");
         if refused {
             let may_be = deposit.has_id && deadline <= self.latest_forgotten;
             assert!(may_be, "operation {id} was refused while its outcome had to be known");
-            return Fate::TooLate;
+            return Some(Fate::TooLate);
         }
         if record.outcome.is_some() {
             assert!(deposit.has_id, "operation {id} ran twice");
-            return Fate::Repeated;
+            return Some(Fate::Repeated);
+        }
+        if self.account.replaced_by(deposit.amount) > FREELY_REPLACED + room {
+            return None;
         }
         record.outcome = Some(self.account.deposit(deposit.amount, receipt(id, deposit)));
         self.remembered.extend(deposit.has_id.then_some((deadline, id)));
-        Fate::Ran
+        Some(Fate::Ran)
     }
 }
 

@@ -1,10 +1,17 @@
 //! Moves the buffer's writes into RocksDB, as seldom as memory and those who wait allow.
 
-use super::{Key, State, buffer::Share, history, ingest::Ingestion, keys::Table};
+use super::{
+    Key, State,
+    buffer::Share,
+    history,
+    ingest::Ingestion,
+    keys::{COPY_PREFIX_BYTES, Table},
+};
 use crate::{
     error::OrFatal,
     signal::{self, Signal},
 };
+use quillmark_model::Cutoffs;
 use std::{
     mem,
     path::PathBuf,
@@ -32,6 +39,8 @@ pub(super) struct Flusher {
     /// Whether an entry or a number has been deleted since a flush was last called for on that account.
     has_deletion: AtomicBool,
     deletion_timeout: Duration,
+    /// Whether the flush under way has one.
+    has_cutoff: AtomicBool,
     /// The threads that are writing a flush, and share its pace.
     writers: AtomicU32,
 }
@@ -154,27 +163,40 @@ impl State {
         let frozen = buffer.freeze();
         let stamp = history::stamp(self.synced());
         let write = |share| self.write_share(share, (&stamp_key, &stamp));
-        let [meta, garbage, entries, numbers, outcomes] = frozen.shares();
-        // At the peak rate one thread could not keep up. Entries are about half of the work.
+        let [meta, garbage, entries, numbers, outcomes, past] = frozen.shares();
+        // At the peak rate one thread could not keep up. Entries and history are each about a third of the work.
         let files = thread::scope(|scope| {
-            let helper = thread::Builder::new().name("flusher".into());
-            let entries = helper.spawn_scoped(scope, || write(entries)).or_fatal(FLUSH);
+            let helpers = [entries, past].map(|share| {
+                let helper = thread::Builder::new().name("flusher".into());
+                helper.spawn_scoped(scope, move || write(share)).or_fatal(FLUSH)
+            });
             let [meta, garbage, numbers, outcomes] = [meta, garbage, numbers, outcomes].map(write);
-            let entries = entries.join().expect("files are written, or the node stops");
-            [meta, garbage, entries, numbers, outcomes].concat()
+            let [entries, past] =
+                helpers.map(|it| it.join().expect("files are written, or the node stops"));
+            [meta, garbage, entries, numbers, outcomes, past].concat()
         });
         let mut ingestion = Ingestion::new(self, &self.0.flush_options, FLUSH);
         ingestion.append(files);
         ingestion.commit();
         buffer.release(frozen);
+        if self.0.flusher.has_cutoff.swap(false, Relaxed) {
+            self.0.compaction.thinning.call_for_round();
+        }
     }
 
     /// Returns the files, which are synced.
     fn write_share(&self, share: Share<'_>, (stamp_key, stamp): (&[u8], &[u8])) -> Vec<PathBuf> {
-        let mut ingestion = Ingestion::new(self, &self.0.flush_options, FLUSH);
+        let options = match share.table {
+            Table::History => &self.0.history_options,
+            _ => &self.0.flush_options,
+        };
+        let mut ingestion = Ingestion::new(self, options, FLUSH);
         let mut balances = (share.table == Table::Numbers).then(|| self.0.balances.updates());
         self.drain_at_pace(share, |key, value| {
             balances.iter_mut().for_each(|balances| balances.set(key, value));
+            if key[0] == Table::History as u8 && Cutoffs::is_cutoff(&key[COPY_PREFIX_BYTES..]) {
+                self.0.flusher.has_cutoff.store(true, Relaxed);
+            }
             ingestion.add(key, if key == stamp_key { Some(stamp) } else { value });
         });
         ingestion.into_files()

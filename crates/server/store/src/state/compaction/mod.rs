@@ -13,6 +13,7 @@ mod rewrite;
 mod settle;
 mod steering;
 mod step;
+mod thinning;
 mod weeding;
 
 pub(super) use filter::Filters;
@@ -45,14 +46,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Entries are nearly all of the data. The other tables have a thread that they never wait behind.
+/// Entries and history are nearly all of the data. The other tables have a thread that they never wait behind.
 /// A full node may have a merge under way for each of five sizes of run, and they mostly sleep.
 const THREADS: [&[Table]; 6] = [
-    &[Table::Entries],
-    &[Table::Entries],
-    &[Table::Entries],
-    &[Table::Entries],
-    &[Table::Entries, Table::Numbers, Table::Outcomes, Table::Meta],
+    &[Table::Entries, Table::History],
+    &[Table::Entries, Table::History],
+    &[Table::Entries, Table::History],
+    &[Table::Entries, Table::History],
+    &[Table::Entries, Table::History, Table::Numbers, Table::Outcomes, Table::Meta],
     &[Table::Numbers, Table::Outcomes, Table::Meta, Table::Garbage],
 ];
 /// RocksDB's own "low priority" is 19, which on busy cores starves compaction.
@@ -85,6 +86,7 @@ pub(super) struct Compaction {
     listing: Mutex<()>,
     pub(super) usage: Mutex<Arc<Usage>>,
     shared: Signal<Shared>,
+    pub(super) thinning: thinning::Thinning,
 }
 
 #[derive(Default)]
@@ -110,8 +112,8 @@ impl Compaction {
     pub(super) fn new(filters: Filters, sizes: &crate::Options, run_bytes: u64) -> Compaction {
         let most = sizes.reserve_bytes / 2 / FILES_PER_STEP;
         let file_bytes = sizes.state_file_bytes.map_or(most, |bytes| bytes.min(most));
-        let (runs, listing, usage, shared) = Default::default();
-        Compaction { filters, file_bytes, run_bytes, runs, listing, usage, shared }
+        let (runs, listing, usage, shared, thinning) = Default::default();
+        Compaction { filters, file_bytes, run_bytes, runs, listing, usage, shared, thinning }
     }
 
     pub(super) fn close(&self) {
@@ -244,7 +246,7 @@ impl State {
             let files = &shared.files[table as usize];
             let mut claimed = shared.claimed[table as usize].clone();
             claimed.extend(self.damaged_levels(files).map(|level| level..=level));
-            let is_lazy = matches!(table, Table::Entries | Table::Meta);
+            let is_lazy = matches!(table, Table::Entries | Table::History | Table::Meta);
             let policy = if is_lazy { Policy::LAZY } else { Policy::EAGER };
             let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
             // Debt holds back hot groups and repairs, so some merge must be paying it off.
@@ -256,6 +258,9 @@ impl State {
         let Some((table, levels)) = due else {
             let seen = shared.version;
             drop(shared);
+            if tables.contains(&Table::History) && self.thin_next()? {
+                return Some(());
+            }
             if tables.contains(&Table::Garbage) && self.settle_next(room.is_full)? {
                 return Some(());
             }
