@@ -1,7 +1,7 @@
 //! Heavy work gives way to merges only while there are some to do.
 
 use crate::fixture::*;
-use quillmark_model::Data;
+use quillmark_model::{Data, section};
 use tempfile::tempdir;
 
 #[test]
@@ -22,4 +22,25 @@ fn runs_of_unlike_sizes_do_not_leave_a_store_behind_with_nothing_to_merge() {
     }
     eventually(|| !node.state.is_behind());
     eventually(|| node.state.bulk_bytes_per_second() == full_rate);
+}
+
+#[test]
+fn slow_merges_of_some_tables_do_not_let_the_runs_of_another_pile_up() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    // As while a wave of moves is held back. Each of the two merges would take minutes.
+    node.state.set_compaction_share(0.01, false);
+    for _ in 0..3 {
+        for section in [section::NUMBERS, section::OUTCOMES] {
+            let value = || Some((0..64_000).map(|_| rand::random::<u8>()).collect());
+            let changes = Vec::from_iter((0..=u8::MAX).map(|key| (vec![section, key], value())));
+            node.state.write(1, &applied(2), &changes);
+        }
+        node.flush();
+    }
+    for index in 3..40 {
+        node.state.write(1, &applied(index), &[]);
+        node.flush();
+        assert!(!node.state.is_overrun(), "after {index} flushes");
+    }
 }

@@ -46,15 +46,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Entries and history are nearly all of the data. The other tables have a thread that they never wait behind.
+/// Each table has threads of its own, since a merge hastens only for the debt of its own table.
 /// A full node may have a merge under way for each of five sizes of run, and they mostly sleep.
-const THREADS: [&[Table]; 6] = [
-    &[Table::Entries, Table::History],
-    &[Table::Entries, Table::History],
-    &[Table::Entries, Table::History],
-    &[Table::Entries, Table::History],
-    &[Table::Entries, Table::History, Table::Numbers, Table::Outcomes, Table::Meta],
-    &[Table::Numbers, Table::Outcomes, Table::Meta, Table::Garbage],
+const THREADS: [(Table, usize); TABLES] = [
+    (Table::Meta, 1),
+    (Table::Garbage, 1),
+    (Table::Entries, 5),
+    (Table::Numbers, 2),
+    (Table::Outcomes, 1),
+    (Table::History, 4),
 ];
 /// RocksDB's own "low priority" is 19, which on busy cores starves compaction.
 const NICENESS: i32 = 4;
@@ -202,11 +202,12 @@ impl State {
     }
 
     pub(super) fn start_compaction(&self) -> impl Iterator<Item = JoinHandle<()>> {
-        THREADS.into_iter().map(|tables| {
+        let tables = THREADS.into_iter().flat_map(|(table, count)| iter::repeat_n(table, count));
+        tables.map(Some).chain([None]).map(|table| {
             let state = self.clone();
-            signal::repeat_nicely("compaction", NICENESS, move || state.compact_next(tables))
+            signal::repeat_nicely("compaction", NICENESS, move || state.compact_next(table))
         })
-    }
+}
 
     /// Must follow every change to RocksDB's files.
     pub(super) fn list_files(&self) {
@@ -236,42 +237,41 @@ impl State {
         compaction.change(|shared| shared.files = tables.map(Arc::new));
     }
 
-    /// Does the merge that is due in one of `tables`, or else waits for a change. `None` once closed.
-    fn compact_next(&self, tables: &[Table]) -> Option<()> {
+    /// Does what is due in `table`, or without one the next rewrite of single files, or else waits for a change.
+    /// `None` once closed.
+    fn compact_next(&self, table: Option<Table>) -> Option<()> {
+        let shared = &self.0.compaction.shared;
+        let seen = shared.lock().version;
+        let has_worked = match table {
+            Some(Table::History) => self.merge_next(Table::History)? || self.thin_next()?,
+            Some(table) => self.merge_next(table)?,
+            None => self.settle_next(self.room().is_full)? || self.join_next()?,
+        };
+        shared.wait_for(RECHECK_INTERVAL, |it| has_worked || it.version != seen).map(drop)
+    }
+
+    /// Does the merge that is due in `table`, and returns whether there was one. `None` once closed.
+    fn merge_next(&self, table: Table) -> Option<bool> {
         let (compaction, room) = (&self.0.compaction, self.room());
         // A disk stays full for a while after it has something to spare.
         let spare_bytes = if room.is_full { 0 } else { room.spare_bytes() };
         let mut shared = compaction.shared.lock();
-        let due = tables.iter().find_map(|&table| {
-            let files = &shared.files[table as usize];
-            let mut claimed = shared.claimed[table as usize].clone();
-            claimed.extend(self.damaged_levels(files).map(|level| level..=level));
-            let is_lazy = matches!(table, Table::Entries | Table::History | Table::Meta);
-            let policy = if is_lazy { Policy::LAZY } else { Policy::EAGER };
-            let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
-            // Debt holds back hot groups and repairs, so some merge must be paying it off.
-            let is_owing = compaction.filters.pace.debts[table as usize].load(Relaxed) > 0
-                && shared.claimed[table as usize].is_empty();
-            let mut policies = iter::once(policy).chain(policy.narrower().filter(|_| is_owing));
-            Some((table, policies.find_map(|it| stack.pick(&claimed, it, spare_bytes))?))
-        });
-        let Some((table, levels)) = due else {
-            let seen = shared.version;
-            drop(shared);
-            if tables.contains(&Table::History) && self.thin_next()? {
-                return Some(());
-            }
-            if tables.contains(&Table::Garbage) && self.settle_next(room.is_full)? {
-                return Some(());
-            }
-            if tables.contains(&Table::Garbage) && self.join_next()? {
-                return Some(());
-            }
-            return compaction.shared.wait_for(RECHECK_INTERVAL, |it| it.version != seen).map(drop);
+        let files = &shared.files[table as usize];
+        let mut claimed = shared.claimed[table as usize].clone();
+        claimed.extend(self.damaged_levels(files).map(|level| level..=level));
+        let is_lazy = matches!(table, Table::Entries | Table::History | Table::Meta);
+        let policy = if is_lazy { Policy::LAZY } else { Policy::EAGER };
+        let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
+        // Debt holds back hot groups and repairs, so some merge must be paying it off.
+        let is_owing = compaction.filters.pace.debts[table as usize].load(Relaxed) > 0
+            && shared.claimed[table as usize].is_empty();
+        let mut policies = iter::once(policy).chain(policy.narrower().filter(|_| is_owing));
+        let Some(levels) = policies.find_map(|it| stack.pick(&claimed, it, spare_bytes)) else {
+            return Some(false);
         };
         shared.claimed[table as usize].push(levels.clone());
         drop(shared);
-        self.merge(table, levels)
+        self.merge(table, levels).map(|()| true)
     }
 
     /// No merge can take in or pass a level with a damaged file.
