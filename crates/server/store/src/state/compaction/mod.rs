@@ -207,7 +207,7 @@ impl State {
             let state = self.clone();
             signal::repeat_nicely("compaction", NICENESS, move || state.compact_next(table))
         })
-}
+    }
 
     /// Must follow every change to RocksDB's files.
     pub(super) fn list_files(&self) {
