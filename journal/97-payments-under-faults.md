@@ -37,7 +37,7 @@ Three of the simulator's planted bugs were built into real nodes at once, for on
 | `read-in-one-pass` | 40 cycles. The three that were printed hold a read of several accounts. |
 | `statement-skips-intents` | One wrong statement |
 
-Its tests also plant 29 lies in a record that is written out in full, and 15 of those in a real one.
+Its tests also plant 32 lies in a record that is written out in full, and 18 of those in a real one.
 
 ## Wrong guesses
 

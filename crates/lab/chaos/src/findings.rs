@@ -31,6 +31,8 @@ pub enum Violation {
     WrongExtract,
     #[strum(to_string = "wrong statements")]
     WrongStatement,
+    #[strum(to_string = "faults in the feed")]
+    WrongFeed,
     #[strum(to_string = "books that did not balance")]
     Unbalanced,
     #[strum(to_string = "payments in no serial order")]

@@ -65,6 +65,7 @@ fn kind(promise: Promise) -> Violation {
         Promise::Atomic => Violation::MalformedReply,
         Promise::Conflicts | Promise::Serializable => Violation::NotSerializable,
         Promise::History => Violation::WrongStatement,
+        Promise::Feed => Violation::WrongFeed,
         Promise::Conservation => Violation::Unbalanced,
         Promise::Backups => Violation::WrongExtract,
         Promise::Service => Violation::GroupUnavailable,

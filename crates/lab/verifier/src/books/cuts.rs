@@ -28,7 +28,7 @@ impl Extract {
     /// Returns whether this is something that the payments may have written.
     pub fn take(&mut self, account: &[u8], key: &[u8], value: &[u8]) -> bool {
         let mut read = || {
-            let place = self.spelling.accounts.iter().position(|it| it.as_bytes() == account)?;
+            let place = self.spelling.place_of(account)?;
             let (key, value) = (self.spelling.read_key(key)?, wire::value(Some(&value.into()))?);
             self.accounts[place].replace(key, None, value);
             Some(())

@@ -1,6 +1,6 @@
 //! Lies that fit any true record of payments.
 
-use super::record::{Attempt, Books, Call, Change, Outcome, Page, Shown};
+use super::record::{Attempt, Batch, Books, Call, Change, Outcome, Page, Shown};
 use crate::check::{Promise, Promise::*};
 
 /// Changes the books, or returns `None` if they hold nothing to lie about.
@@ -60,6 +60,23 @@ pub(crate) const LIES: &[(&str, Promise, Lie)] = &[
         let page = books.pages.iter_mut().find(|page| !page.changes.is_empty())?;
         page.more = false;
         page.changes.pop().map(drop)
+    }),
+    ("the feed leaves a change out", Feed, |books| {
+        let first = books.feed.batches.iter().find_map(|it| it.changes.first())?.clone();
+        books.feed.batches.iter_mut().map(|batch| batch.changes.retain(|it| *it != first)).last()
+    }),
+    ("the feed has a change that never ran", Feed, |books| {
+        books
+            .feed
+            .batches
+            .iter_mut()
+            .find_map(|it| it.changes.first_mut())
+            .map(|it| it.1.token ^= 1)
+    }),
+    ("a change comes after its watermark", Feed, |books| {
+        let changes = books.feed.batches.iter_mut().flat_map(|it| it.changes.drain(..)).collect();
+        let last = books.feed.batches.last().cloned();
+        last.map(|last| books.feed.batches.push(Batch { changes, ..last }))
     }),
     ("statements at one time hold too much money", Conservation, |books| {
         books.closing.last_mut()?.values[0].as_mut().map(|balance| *balance += 1)

@@ -4,6 +4,7 @@
 
 mod check;
 mod cuts;
+mod feed;
 pub(crate) mod lies;
 pub mod record;
 mod routes;

@@ -24,6 +24,7 @@ pub struct Books {
     /// The same from a restored cluster, with the time of its backup.
     pub restored: Option<(u64, Vec<Page>)>,
     pub cuts: Vec<Cut>,
+    pub feed: Feed,
     /// Answers that fit their request in no history.
     pub malformed: Vec<String>,
 }
@@ -159,6 +160,26 @@ pub struct Change {
     pub has_memo: bool,
     /// Each with its value, and its delta.
     pub keys: Box<[(Key, Value, Option<i64>)]>,
+}
+
+/// The feed from a time on, over all the streams that continued one another.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Feed {
+    pub after: u64,
+    pub batches: Vec<Batch>,
+}
+
+impl Feed {
+    pub fn watermark(&self) -> u64 {
+        self.batches.last().map_or(self.after, |batch| batch.watermark)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// Only those of these accounts, each with its own.
+    pub changes: Vec<(usize, Change)>,
+    pub watermark: u64,
 }
 
 /// What was said, between two moments, of all accounts at one time.

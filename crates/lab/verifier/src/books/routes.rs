@@ -57,13 +57,14 @@ impl Routes {
     }
 
     fn choose(&self, account: usize) -> (Arc<Link>, bool) {
-        let links = self.links.read();
-        match links.get(&self.leaders[account].load(Relaxed)).filter(|_| rand::random_bool(0.8)) {
-            Some(leader) => (leader.clone(), true),
-            None => {
-                let any = links.values().choose(&mut rand::rng()).expect("there are nodes");
-                (any.clone(), rand::random())
-            }
+        let leader = self.links.read().get(&self.leaders[account].load(Relaxed)).cloned();
+        match leader.filter(|_| rand::random_bool(0.8)) {
+            Some(leader) => (leader, true),
+            None => (self.any(), rand::random()),
         }
+    }
+
+    pub(super) fn any(&self) -> Arc<Link> {
+        self.links.read().values().choose(&mut rand::rng()).expect("there are nodes").clone()
     }
 }

@@ -31,6 +31,8 @@ pub struct Teller {
     pub(super) patience: u64,
     work: Mutex<Work>,
     tasks: Mutex<JoinSet<()>>,
+    /// It outlasts the others.
+    follower: Mutex<JoinSet<()>>,
 }
 
 impl Teller {
@@ -55,6 +57,7 @@ impl Teller {
             patience: patience.as_micros() as u64,
             work: Mutex::new(Work::new(seed)),
             tasks: Mutex::default(),
+            follower: Mutex::default(),
         };
         teller.set_nodes(nodes)?;
         Ok(Arc::new(teller))
@@ -65,7 +68,7 @@ impl Teller {
         self.routes.set_nodes(nodes)
     }
 
-    /// Opens the accounts, and begins to send `rate` calls a second and to read statements.
+    /// Opens the accounts, and begins to send `rate` calls a second and to read statements and the feed.
     pub async fn begin(self: &Arc<Self>, rate: u32) -> Result<()> {
         let is_open = self.deposit_in_each(OPENING_BALANCE, true).await;
         ensure!(
@@ -73,6 +76,7 @@ impl Teller {
             "an account could not be opened: {:?}",
             self.books.lock().malformed.first()
         );
+        self.follower.lock().spawn(self.clone().keep_following(self.latest.load(Relaxed)));
         let mut tasks = self.tasks.lock();
         tasks.spawn(self.clone().keep_paying(rate.max(1)));
         tasks.spawn(self.clone().keep_reading_pages());
@@ -94,9 +98,12 @@ impl Teller {
         let last = self.books.lock().calls.iter().map(|call| call.deadline).max().unwrap_or(0);
         sleep(Duration::from_micros((last + SECOND / 2).saturating_sub(now()))).await;
         if self.deposit_in_each(1, false).await {
-            let pages = self.histories(&self.routes, self.latest.load(Relaxed)).await;
+            let end = self.latest.load(Relaxed);
+            let pages = self.histories(&self.routes, end).await;
             self.books.lock().closing = pages;
+            self.await_watermark(end).await;
         }
+        self.follower.lock().abort_all();
     }
 
     /// Hands over the record.

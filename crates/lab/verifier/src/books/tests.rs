@@ -1,4 +1,4 @@
-//! A small record that is written out by hand, and each way of making it false.
+//! A small record that is written out in full, and each way of making it false.
 
 use super::lies::{LIES, Lie};
 use super::{check, record::*, work::post};
@@ -58,7 +58,12 @@ fn truth() -> Books {
         contents
     };
     let shown = [Shown::Sum(600), Shown::Accounts(vec![contents(60), contents(140)])];
+    let changes = closing
+        .iter()
+        .flat_map(|page| page.changes.iter().map(|it| (page.asked.account, it.clone())));
+    let batch = Batch { changes: changes.collect(), watermark: 40 };
     Books {
+        feed: Feed { after: 0, batches: vec![batch; 2] },
         accounts: vec![("a".into(), 0), ("b".into(), 1)],
         calls: calls.collect(),
         pages: closing.clone(),

@@ -13,6 +13,10 @@ pub(super) struct Spelling {
 }
 
 impl Spelling {
+    pub(super) fn place_of(&self, account: &[u8]) -> Option<usize> {
+        self.accounts.iter().position(|it| it.as_bytes() == account)
+    }
+
     pub(super) fn key(&self, key: Key) -> String {
         match key {
             Key::Balance => "balance".into(),
@@ -143,7 +147,7 @@ impl Spelling {
         })
     }
 
-    fn change(&self, account: usize, it: &api::Change) -> Option<Change> {
+    pub(super) fn change(&self, account: usize, it: &api::Change) -> Option<Change> {
         let token = Token::from_be_bytes(*it.request_id.first_chunk()?);
         let key = |it: &api::KeyChange| {
             Some((self.read_key(&it.key)?, value(it.value.as_ref())?, it.delta))

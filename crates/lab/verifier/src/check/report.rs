@@ -27,6 +27,8 @@ pub enum Promise {
     Serializable,
     /// Statements show exactly the writes that ran, each in all its accounts, and are final.
     History,
+    /// The feed has each account's changes in order, at least once, and none behind a watermark.
+    Feed,
     /// At any one ledger time, the accounts hold just the money that was deposited.
     Conservation,
     /// A replica whose removal was acknowledged never answers or takes a role again.

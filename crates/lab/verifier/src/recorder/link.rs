@@ -2,6 +2,7 @@
 
 use crate::api::admin_client::AdminClient;
 use crate::api::archive_client::ArchiveClient;
+use crate::api::changes_client::ChangesClient;
 use crate::api::{self, cluster_client::ClusterClient, ledger_client::LedgerClient, reply};
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -41,6 +42,10 @@ impl Link {
 
     pub(crate) fn admin(&self) -> AdminClient<Channel> {
         AdminClient::new(self.channel.clone())
+    }
+
+    pub(crate) fn changes(&self) -> ChangesClient<Channel> {
+        ChangesClient::new(self.channel.clone())
     }
 
     pub(crate) fn archive(&self) -> ArchiveClient<Channel> {

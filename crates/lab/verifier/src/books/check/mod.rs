@@ -2,6 +2,7 @@
 
 mod cuts;
 mod fates;
+mod feed;
 mod order;
 mod replay;
 mod statements;
@@ -28,6 +29,7 @@ pub fn check(books: &Books, report: &mut Report) {
     reads.iter().for_each(|read| replay.check_read(read, report));
     order::check(&writes, &reads, report);
     statements::check(books, &replay, report);
+    feed::check(books, &replay, report);
     cuts::check(books, &writes, &replay, report);
 }
 
