@@ -15,6 +15,7 @@ from .errors import (
     Aborted,
     Busy,
     Closed,
+    CursorVoid,
     Denied,
     Error,
     InsufficientFunds,
@@ -26,6 +27,7 @@ from .errors import (
     OutcomeUnknown,
     TooOld,
 )
+from .feed import Batch
 from .history import Change, KeyChange, ledger_time
 from .ops import Committed, Leg, Op, Result, Transacted
 from .tls import credentials
@@ -34,11 +36,13 @@ from .transfers import Paid
 __all__ = [
     "Aborted",
     "AsyncClient",
+    "Batch",
     "Busy",
     "Change",
     "Client",
     "Closed",
     "Committed",
+    "CursorVoid",
     "Denied",
     "Error",
     "InsufficientFunds",

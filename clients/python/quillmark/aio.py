@@ -5,6 +5,7 @@ import os
 import random
 import time
 from collections.abc import AsyncIterator, Collection, Sequence
+from contextlib import aclosing
 from typing import Self, cast
 
 import grpc
@@ -14,7 +15,10 @@ from . import quillmark_pb2 as wire
 from .attempt import Attempt, Call, Ration
 from .calls import Calls
 from .discovery import Discovery
+from .feed import Batch, Feed
+from .history import Time
 from .links import Links
+from .node import Node
 from .ops import Send
 from .routing import Map
 
@@ -214,6 +218,24 @@ class AsyncClient(Calls):
         self._enter()
         ask = self._discovery.ask_any
         return (await ask(self._routes, "Changes/Now", wire.NowRequest(), wire.NowReply)).time
+
+    async def follow(
+        self, start: Time | bytes, *, through: Time | None = None, share: tuple[int, int] = (1, 1)
+    ) -> AsyncIterator[Batch]:
+        """Every change after a time or a cursor, at least once. It reconnects by itself.
+
+        With `share=(i, n)` it has only the ith of n equal shares of the accounts. Share 0 is share n.
+        """
+        async with aclosing(self._feed(start, through, share)) as feed:
+            while feed.has_more:
+                yield await feed.next()
+
+    def _feed(self, start: Time | bytes, through: Time | None, share: tuple[int, int]) -> Feed:
+        def nodes() -> list[Node]:
+            self._enter()
+            return self._discovery.nodes(self._routes())
+
+        return Feed(nodes, self._timeout, start, through, share)
 
     def _routes(self) -> Map:
         if self._is_closed:

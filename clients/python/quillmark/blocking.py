@@ -13,6 +13,7 @@ import grpc
 
 from . import errors, loops, ops
 from .aio import AsyncClient
+from .feed import Batch
 from .history import Change, Pages, Time
 from .ops import Committed, Data, Leg, Op, Transacted
 from .transfers import Paid
@@ -139,6 +140,19 @@ class Client:
     def now(self) -> int:
         """A ledger time for a cut, which holds every write that has been answered."""
         return self._wait(self._inner.now())
+
+    def follow(
+        self, start: Time | bytes, *, through: Time | None = None, share: tuple[int, int] = (1, 1)
+    ) -> Iterator[Batch]:
+        """Every change after a time or a cursor, at least once: see `AsyncClient.follow`."""
+        feed = self._inner._feed(start, through, share)
+        try:
+            while feed.has_more:
+                yield self._wait(feed.next())
+        finally:
+            # It never waits, since the garbage collector may end it on any thread.
+            if os.getpid() == self._process and not sys.is_finalizing():
+                asyncio.run_coroutine_threadsafe(feed.aclose(), self._loop)
 
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         # First, since the lock may have been held at the fork.

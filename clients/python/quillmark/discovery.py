@@ -83,6 +83,11 @@ class Discovery:
             raise errors.OtherCluster("only another cluster answers at this client's addresses")
         raise errors.NotRun(f"no node answered {method}: " + "; ".join(problems))
 
+    def nodes(self, known: Map) -> list[Node]:
+        """In a random order. None is connected yet."""
+        nodes = [Node(it, self._credentials, known.cluster) for it in self._addresses(known)]
+        return random.sample(nodes, len(nodes))
+
     def _addresses(self, known: Map) -> set[str]:
         return self._seeds | self.latest | set(known.addresses.values())
 

@@ -58,7 +58,11 @@ class NotYet(NotRun):
 
 
 class TooOld(Error):
-    """The account no longer keeps its history as far back as was asked."""
+    """History is no longer kept as far back as was asked."""
+
+
+class CursorVoid(Error):
+    """The cursor is another cluster's, or `quillmark cluster recover` has run since it was made."""
 
 
 class OtherCluster(NotRun):

@@ -90,10 +90,21 @@ class Node:
         request = wire.GetMapRequest(start=start, max_spans=max_spans)
         return await call(request, timeout=timeout, metadata=self._metadata)
 
-    async def ask(self, method: str, request: Message, reply: type[M], timeout: float) -> M:
+    async def _open_judged(self, timeout: float) -> grpc.aio.Channel:
         if isinstance(self._credentials, Unrevoked):
             await self.get_map(0, 1, timeout)  # Judges the certificates behind a load balancer.
-        call = (await self._open()).unary_unary(
+        return await self._open()
+
+    async def follow(self, request: wire.FollowRequest, timeout: float) -> grpc.aio.UnaryStreamCall:
+        call = (await self._open_judged(timeout)).unary_stream(
+            "/quillmark.v1.Changes/Follow",
+            wire.FollowRequest.SerializeToString,
+            wire.ChangeBatch.FromString,
+        )
+        return call(request, metadata=self._metadata)
+
+    async def ask(self, method: str, request: Message, reply: type[M], timeout: float) -> M:
+        call = (await self._open_judged(timeout)).unary_unary(
             f"/quillmark.v1.{method}", type(request).SerializeToString, reply.FromString
         )
         return await call(request, timeout=timeout, metadata=self._metadata)

@@ -40,6 +40,10 @@ def recipes(address):
         guide.client.transfer("bank", recipe.__name__, 1000, key=recipe.__name__, floor=None)
         recipe(guide, recipe.__name__)
         assert sum(map(guide.balance, guide.client.accounts())) == 0
+        guide.copy_changes(guide.warehouse, None, guide.client.now())
+        newest = "SELECT account, balance FROM lines ORDER BY time, id"
+        for account, balance in dict(guide.warehouse.execute(newest)).items():
+            assert int(balance) == guide.balance(account)
 
 
 def holder(guide, payer):

@@ -1,7 +1,9 @@
 """Transfers and statements. Its arguments are a test's name, and a node's address."""
 
 import asyncio
+import os
 import pickle
+import signal
 import sys
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -10,6 +12,7 @@ from unittest import TestCase
 from quillmark import (
     AsyncClient,
     Client,
+    Closed,
     InsufficientFunds,
     Invalid,
     KeyReused,
@@ -111,6 +114,34 @@ async def pay_with_little_patience(address):
 
 def timeouts(address):
     asyncio.run(pay_with_little_patience(address))
+
+
+async def read_shares(address, through):
+    async with AsyncClient([address], timeout=30) as client:
+        feeds = (client.follow(0, through=through, share=(it, 3)) for it in (1, 2, 3))
+        return [it for feed in feeds async for batch in feed for it in batch.changes]
+
+
+def feed(*nodes):
+    """Each is an address and a process. The one that gives the feed is paused."""
+    processes = dict(it.split("=") for it in nodes)
+    with Client([*processes], timeout=30) as client:
+        batches, seen = client.follow(0), {}
+        next(batches)
+        giver = int(processes[batches.gi_frame.f_locals["feed"]._node.address])
+        os.kill(giver, signal.SIGSTOP)
+        last = max(client.transfer(it, "shop", 1, key="k", floor=None).time for it in "abcdef")
+        for batch in batches:
+            seen |= {(it.account, it.request_id): it for it in batch.changes}
+            if batch.watermark >= last:
+                break
+        os.kill(giver, signal.SIGCONT)
+        shared = asyncio.run(read_shares(next(iter(processes)), last))
+        assert len(seen) == 12 and seen == {(it.account, it.request_id): it for it in shared}
+        with raises(Invalid, "cursor"):
+            next(client.follow(b"?"))
+    with raises(Closed, "closed"):
+        next(batches)
 
 
 globals()[sys.argv[1]](*sys.argv[2:])

@@ -126,6 +126,14 @@ async fn a_transfer_that_is_repeated_after_each_timeout_pays_once() {
 }
 
 #[tokio::test]
+async fn pythons_feed_leaves_a_node_that_falls_silent_and_misses_nothing() {
+    let cluster = Cluster::start(3).await;
+    let nodes =
+        (1..=3).map(|it| format!("{}={}", cluster.address(it), cluster.nodes.pid(it).unwrap()));
+    run(python("clients/python/tests/payments.py").arg("feed").args(nodes)).await.succeeds();
+}
+
+#[tokio::test]
 async fn the_guides_code_runs_and_its_recipes_survive_races_and_repeats() {
     check("guide", "recipes").await;
 }
