@@ -265,6 +265,8 @@ class AsyncClient(Calls):
             return None, False
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
             leader = reply.refusal.leader if reply else 0
+            if reply:
+                cast(Map, self._map).note_willingness(node, reply.refusal)
             cast(Map, self._map).redirect(group, candidates[0], node, leader)
             if not self._links.is_busy(leader):
                 self._suspect_stale()

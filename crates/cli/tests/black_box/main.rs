@@ -48,6 +48,7 @@ mod lanes;
 mod last_sound_copy;
 mod leaders;
 mod ledger;
+mod limping;
 mod listening;
 mod listing;
 mod lost_metadata;
