@@ -1,7 +1,7 @@
 //! A small record that is written out in full, and each way of making it false.
 
 use super::lies::{LIES, Lie};
-use super::{check, record::*, work::post};
+use super::{check, record::Feed, record::*, work::post};
 use crate::check::{Promise, Promise::*, Report};
 
 /// Two accounts open with 100. At time 20, account 0 pays 30 and 10 to account 1, in that order by
