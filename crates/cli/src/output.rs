@@ -1,5 +1,6 @@
 //! Printing for a terminal or a pipe.
 
+pub(crate) use quillmark_proto::shown;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::{process, sync::OnceLock};
@@ -61,14 +62,5 @@ pub(crate) fn line(text: impl Display) -> io::Result<()> {
     match writeln!(io::stdout(), "{text}") {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => process::exit(0),
         written => written,
-    }
-}
-
-/// Text as it is, and anything that could upset a terminal or a line reader as escapes. A backslash
-/// is escaped too, so that no two values look alike.
-pub(crate) fn shown(bytes: &[u8]) -> String {
-    match str::from_utf8(bytes) {
-        Ok(text) if !text.contains(char::is_control) => text.replace('\\', r"\\"),
-        _ => bytes.escape_ascii().to_string(),
     }
 }

@@ -12,12 +12,14 @@ pub mod limits;
 mod refusals;
 mod replies;
 mod requests;
+mod text;
 
 pub use cluster_name::{CLUSTER_HEADER, ClusterName, NODE_HEADER, NamedChannel};
 pub use credentials::{Credentials, endpoint};
 pub use generated::*;
 pub use refusals::REFUSAL_TRAILER;
 pub use requests::step_class;
+pub use text::shown;
 
 /// Has `Execute` look for the leader only once, and return a refusal as a reply.
 pub const RELAY_HEADER: &str = "quillmark-relay";

@@ -85,7 +85,7 @@ async fn the_status_page_of_one_node_shows_the_whole_cluster() {
 
     // The page's own node has no part in this account.
     let group = (0..).find(|&it| !cluster.client.map().nodes_of(it).contains(&1)).unwrap();
-    let merchant = account_in(group, "<i>merchant</i>");
+    let merchant = account_in(group, "<i>café</i>");
     let put = |key: u32, bytes| {
         let value = Vec::from_iter((0..bytes).map(|_| rand::random::<u8>()));
         cluster.client.put(merchant.clone(), key.to_string(), value)

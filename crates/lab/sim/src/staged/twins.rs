@@ -56,7 +56,8 @@ fn a_member_whose_disk_goes_back_is_told_of_the_clone_again() {
         let copy = simulation.copy_of(2);
         let original = simulation.supersede(1);
         // Node 3 does not hear that node 2 has forgotten, and leaves out what that has once read.
-        simulation.begin_absence(Absence::partition(&[1], [2].into_iter()));
+        let cut = Absence::partition(&[1], [2].into_iter());
+        simulation.begin_absence(cut.clone());
         simulation.network.filters.push(Box::new(|from, _, _| from == 2));
         simulation.halt(2);
         simulation.mount_copy(2, copy);
@@ -65,9 +66,10 @@ fn a_member_whose_disk_goes_back_is_told_of_the_clone_again() {
         simulation.network.filters.clear();
         simulation.run_for(SECOND);
 
-        simulation.absences.clear();
         simulation.begin_absence(Absence::partition(&[1, 2], [3].into_iter()));
         simulation.swap_twins();
+        simulation.run_for(SECOND);
+        simulation.end_absence(&cut);
         let is_admitted = |it: &Simulation| it.running(2).unwrap().gate.admits(1, original);
         simulation.await_state("it is judged", |it| is_admitted(it) || it.has_exited(1, original));
         assert!(!is_admitted(&simulation));

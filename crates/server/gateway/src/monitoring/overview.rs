@@ -2,7 +2,7 @@
 
 use crate::monitoring::coalesce::Coalesced;
 use bytes::Bytes;
-use quillmark_proto::{Figures, HotSpot};
+use quillmark_proto::{Figures, HotSpot, shown};
 use serde_json::{Value, json};
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use tokio::task::spawn_blocking;
@@ -84,7 +84,7 @@ fn hottest(members: &[Member]) -> Value {
 pub(super) fn hot_spot(spot: &HotSpot) -> Value {
     json!({
         "group": spot.group,
-        "account": spot.account.escape_ascii().to_string(),
+        "account": shown(&spot.account),
         "requests_per_second": spot.requests_per_second,
     })
 }
@@ -96,7 +96,7 @@ fn largest(members: &[Member]) -> Value {
     Value::from_iter(accounts.map(|copies| {
         let mut nodes = Vec::from_iter(copies.iter().map(|&(node, _)| node));
         nodes.sort_unstable();
-        let (account, bytes) = (copies[0].1.account.escape_ascii().to_string(), copies[0].1.bytes);
+        let (account, bytes) = (shown(&copies[0].1.account), copies[0].1.bytes);
         json!({ "account": account, "bytes": bytes, "nodes": nodes })
     }))
 }
