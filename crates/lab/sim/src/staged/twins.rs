@@ -56,7 +56,7 @@ fn a_member_whose_disk_goes_back_is_told_of_the_clone_again() {
         let copy = simulation.copy_of(2);
         let original = simulation.supersede(1);
         // Node 3 does not hear that node 2 has forgotten, and leaves out what that has once read.
-        let cut = Absence::partition(&[1], [2].into_iter());
+        let cut = Absence::partition(&[1], simulation.nodes());
         simulation.begin_absence(cut.clone());
         simulation.network.filters.push(Box::new(|from, _, _| from == 2));
         simulation.halt(2);
