@@ -2,7 +2,7 @@
 //!
 //! This only carries questions and orders. The crate `revival` decides.
 
-use super::{mend, reach::reach};
+use super::{intents, mend, reach::reach};
 use crate::{
     confirm::confirm,
     progress::Progress,
@@ -12,8 +12,8 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream};
 use quillmark_client::Client;
 use quillmark_proto::{
-    InspectCopyRequest, ListSurvivorsRequest, Survivors, copy_report::Finding,
-    inspect_copy_request::Depth,
+    ChangeRequest, InspectCopyRequest, ListSurvivorsRequest, Survivors, change_request::Change,
+    copy_report::Finding, inspect_copy_request::Depth,
 };
 use quillmark_revival::{Obstacle, Recovery, Step};
 use std::{
@@ -43,6 +43,7 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     let (mut recovery, mut has_acted) = (Recovery::new(without_metadata), false);
     let mut addresses = find(target, &client).await;
     let (mut obstacles, mut progress_at) = (Vec::new(), Instant::now());
+    let (mut are_cursors_ended, mut has_revived) = (false, false);
     // The revived groups, and where each has been seen to survive.
     let mut revived = BTreeMap::<u64, BTreeSet<String>>::new();
     let (beyond_help, condemned, is_map_gone) = loop {
@@ -67,6 +68,8 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
                     groups.len(),
                     list(&groups)
                 );
+                let question = ListSurvivorsRequest { with_intents: true, ..recovery.question() };
+                intents::print(&survey(target, &addresses, question).await?.1, &groups);
                 confirm(STAKES, yes)?;
                 groups.into_iter().for_each(|group| _ = revived.entry(group).or_default());
                 (has_acted, progress_at) = (true, Instant::now());
@@ -75,6 +78,12 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
             Step::Wait(obstacle) => (Vec::new(), obstacle),
             Step::Order(orders, obstacle) => (orders, obstacle),
         };
+        // A leap has ended them already, and there may be no metadata group to ask.
+        are_cursors_ended |= orders.iter().any(|(_, order)| order.leap);
+        let revives = orders.iter().any(|(_, order)| !order.survivors.is_empty());
+        if !are_cursors_ended && revives && !std::mem::replace(&mut has_revived, true) {
+            are_cursors_ended = end_cursors(target, &client).await.is_ok();
+        }
         for (disk, order) in orders {
             let sender = answers.iter().position(|answer| answer.disk == Some(disk));
             let address = senders[sender.expect("an order is for a disk that answered")];
@@ -93,6 +102,15 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
             addresses = find(target, &client).await;
         }
     };
+    if has_acted
+        && !are_cursors_ended
+        && !is_map_gone
+        && let Err(error) = end_cursors(target, &client).await
+    {
+        eprintln!(
+            "warning: the feed's consumers have not been told, and must reconcile too: {error}"
+        );
+    }
     println!(
         "{}",
         match has_acted {
@@ -108,6 +126,9 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     }
     // The nodes write their map over a damaged copy of the metadata group.
     revived.retain(|group, _| *group != METADATA_GROUP && !condemned.contains_key(group));
+    if !revived.is_empty() {
+        println!("{}", intents::AUDIT);
+    }
     let unproved = unproved(target, revived).await;
     if !unproved.is_empty() {
         eprintln!(
@@ -133,6 +154,12 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
         "every account has a copy: back this cluster up now, and restore that backup"
     );
     Ok(())
+}
+
+/// Tells the feed's consumers that changes which they were sent may be lost.
+async fn end_cursors(target: &Target, client: &Client) -> Result<()> {
+    let request = ChangeRequest { change: Some(Change::NoteRecovery(true)), ..Default::default() };
+    target.ask_any(client, async |node| node.admin().change(request.clone()).await).await.map(drop)
 }
 
 /// Those of `groups` of which no address proves a copy. One that has no sums yet passes if it can be read.

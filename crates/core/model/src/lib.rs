@@ -4,6 +4,7 @@
 pub mod account_key;
 mod applied;
 mod condition;
+mod cutoffs;
 mod excerpt;
 mod floor;
 mod ids;
@@ -20,6 +21,7 @@ mod world;
 
 pub use applied::{Applied, Change, Data, section};
 pub use condition::{Condition, Strain};
+pub use cutoffs::Cutoffs;
 pub use excerpt::Excerpt;
 pub use floor::{LogSummary, VoteFloor};
 pub use ids::{

@@ -29,10 +29,8 @@ pub struct Limits {
     pub index_bytes: usize,
     /// What all hot groups together may propose and read. One alone may have twice this.
     pub hot_bytes_per_second: u64,
-    /// Whether all plain writes that this node proposes make history, so that every account has statements.
-    /// It is off because nothing expires history yet, and it stores up to half as much again. Turn it on
-    /// once expiry exists. See journal/68-history.md.
-    pub keeps_history: bool,
+    /// For the latest changes, while the feed is followed. A quarter as much again may wait for a poll.
+    pub news_bytes: usize,
 }
 
 impl Default for Limits {
@@ -43,7 +41,7 @@ impl Default for Limits {
             entry_bytes: 512 << 20,
             index_bytes: 512 << 20,
             hot_bytes_per_second: 25_000_000,
-            keeps_history: false,
+            news_bytes: 64 << 20,
         }
     }
 }
@@ -134,7 +132,8 @@ pub(crate) struct Handover(Arc<()>);
 /// One node's shared allowances.
 #[derive(Debug, Default)]
 pub struct Budget {
-    pub(crate) limits: Limits,
+    /// They never change.
+    pub limits: Limits,
     pending_bytes: AtomicUsize,
     retained_bytes: AtomicUsize,
     stranded_bytes: AtomicUsize,
@@ -152,6 +151,8 @@ pub struct Budget {
     hot_micros: AtomicU64,
     /// Which groups the hot work was for.
     pub bookings: Bookings,
+    /// What the feed is told.
+    pub bulletin: quillmark_feed::Bulletin,
     /// The last group to book a large slot.
     last_heavy_group: AtomicU64,
     /// When it took over from another.

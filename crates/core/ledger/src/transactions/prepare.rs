@@ -18,6 +18,7 @@ pub(super) fn run_whole(
     if let Some(objection) = objection(work, &claims, books) {
         return remember_failure(work, objection, books);
     }
+    books.allow_moves()?;
     let reply = Reply::done(OpResult::default(), books.time());
     books.commit(work.at(reply.time));
     books.remember(name, &reply);
@@ -48,12 +49,13 @@ pub(super) fn prepare(
         return Ok(Refusal { message, ..Refusal::busy(20_000) }.into());
     }
     let claims = Claim::all(work, is_home, tally, books);
-    match objection(work, &claims, books) {
+    let moved = match objection(work, &claims, books) {
         Some(objection) if is_home => return remember_failure(work, objection, books),
         Some(objection) => return Ok(objection),
-        None => claims.into_iter().for_each(|claim| claim.take(work.rank(), books)),
-    }
-    tally.insert(slot, &Record { votes: vec![time], prepare }, books);
+        None => books.allow_moves()?,
+    };
+    claims.into_iter().for_each(|claim| claim.take(work.rank(), books));
+    tally.insert(slot, &Record { votes: vec![time], moved, prepare }, books);
     Ok(Answer::Vote(time).at(time))
 }
 

@@ -1,5 +1,6 @@
 //! Clients that make payments, resend them, and read the books.
 
+mod backups;
 mod trade;
 
 pub(crate) use trade::{Trade, whole};
@@ -23,6 +24,7 @@ const RESENDS: u8 = 6;
 impl Simulation {
     /// Begins one request, or a burst in which they meet.
     pub(crate) fn next_payments(&mut self, trade: &Trade) {
+        self.disturb_consumers();
         let node = self.any_node();
         if self.rng.percent(trade.leaps) && self.is_awake(node) {
             let (leap, budget) =
@@ -101,6 +103,10 @@ impl Simulation {
             Caller::Node(to, call) => {
                 return self.carry(node, to, Packet::Stepped(call, reply.into()));
             }
+            Caller::Stream(to, call) => {
+                return self.carry(node, to, Packet::Answer(call, Box::new(reply.into())));
+            }
+            Caller::Expiry(group) => return self.go_on_expiring(node, group, reply.into()),
             Caller::Client(number, resends) => (number, resends),
         };
         trace!(self, "node {node} answers request {number}: {reply:?}");
@@ -147,6 +153,9 @@ impl Simulation {
         let mut nodes: Vec<_> = self.nodes().filter(|&node| may_answer(self, node)).collect();
         nodes.retain(|_| self.rng.percent(80));
         let Some(through) = self.ask_for_time(&nodes) else { return };
+        if self.rng.percent(15) {
+            self.begin_backup(through);
+        }
         if self.rng.percent(20) {
             nodes.iter().for_each(|&node| _ = self.wire(node, |io| horizon(io, through)));
             let statement =

@@ -24,6 +24,13 @@ pub(crate) enum Event {
         resends: u8,
         node: NodeId,
     },
+    /// A backup asks again for the groups that it lacks.
+    Backup {
+        number: usize,
+        rounds: u8,
+    },
+    /// The timer of the consumer with this number.
+    Consume(usize),
     NextCommand,
     FollowMove(u64),
     NextFault,
@@ -48,6 +55,7 @@ pub(crate) enum Step {
     Manage,
     Dial(CallId, Option<NodeId>),
     GiveUp(CallId),
+    GiveUpQuestion(CallId),
     BeginSync,
     EndSync,
     Flush,

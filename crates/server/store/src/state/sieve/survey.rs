@@ -4,7 +4,7 @@
 //! or deleted. Counts of keys could not tell that: a deletion of twenty bytes may hide a value of a megabyte.
 
 use super::{Run, Sieve, Slot, Verdicts, bounds::Probe, building::samples_in, sift};
-use crate::state::compaction::File;
+use crate::state::{State, compaction::File};
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -75,6 +75,14 @@ impl Sieve {
         runs.iter().flat_map(|run| &run.slots).find(|slot| slot.number == number)?;
         let runs = runs.iter().filter(|run| run.level > file.level).cloned().collect();
         Some(Beneath { runs, checked: FxHashSet::default() })
+    }
+}
+
+impl State {
+    /// Some keys of a file, each drawn with a chance in proportion to the size of its record.
+    pub(in crate::state) fn sample_of(&self, file: &File) -> Vec<Vec<u8>> {
+        let properties = self.properties_of(&Slot { number: file.number(), ..Slot::default() });
+        samples_in(&properties.sample).map(|sample| sample.key.to_vec()).collect()
     }
 }
 
