@@ -11,7 +11,7 @@ import grpc
 from . import quillmark_pb2 as wire
 from .attempt import Attempt
 from .names import lookup_seconds
-from .node import REFUSAL_TRAILER, Node
+from .node import REFUSAL_TRAILER, RELAY_HEADER, Node
 from .patience import Patience
 
 # Batches stop growing here. A node answers none of one before it has all, and meanwhile seems silent.
@@ -40,6 +40,7 @@ class Link:
         self.node, self.is_trusted, self.patience = node, is_trusted, patience or Patience()
         self.patience.end_wait()
         self.is_busy = is_busy  # Whether the node had no room for the latest stream.
+        self.takes_relays = False  # Whether it then said that it would, through other nodes.
         self.retry_at: float | None = None  # Once it has ended.
         self._busy_seconds = RECONNECT_SECONDS  # The least pause, should it be refused.
         self._replied_at = 0.0
@@ -67,6 +68,7 @@ class Link:
         """The next try, once this one has ended."""
         link = Link(node, False, self.is_busy, self.patience)
         if self.is_busy:
+            link.takes_relays = self.takes_relays
             link._busy_seconds = min(4 * self._busy_seconds, LONGEST_BUSY_SECONDS)
         return link
 
@@ -165,6 +167,7 @@ class Link:
             # A stream that is refused, as by another cluster, is refused unread.
             trailers = dict(tuple(await call.trailing_metadata() or ())) if call.done() else {}
             self.is_busy = trailers.get(REFUSAL_TRAILER) == "BUSY"
+            self.takes_relays = RELAY_HEADER in trailers
             if REFUSAL_TRAILER in trailers:
                 for attempt in self._sent.values():
                     attempt.was_sent = False

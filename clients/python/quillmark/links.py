@@ -59,8 +59,10 @@ class Links(dict[int, Link]):
         return self.first_usable(choices)
 
     def is_out_of_reach(self, node: int) -> bool:
-        if self.first_usable([node]) is not None or self.is_busy(node):
+        if self.first_usable([node]) is not None:
             return False
+        if self.is_busy(node):
+            return self[node].takes_relays
         return time.monotonic() >= self._relay_from[node]
 
     def is_busy(self, node: int) -> bool:

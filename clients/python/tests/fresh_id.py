@@ -13,7 +13,8 @@ attempt.ATTEMPT_SECONDS = 60
 ids = {b"sure": [], b"doubtful": []}
 
 
-async def offer(batches, _):
+async def offer(batches, context):
+    await context.send_initial_metadata(())
     async for batch in batches:
         for request in batch.requests:
             seen = ids.get(request.account, [])

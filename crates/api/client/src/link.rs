@@ -6,7 +6,9 @@ use crate::{
     wire::{Batch, Tagged},
 };
 use futures::{Stream, StreamExt};
-use quillmark_proto::{CLUSTER_HEADER, GetStatusRequest, REFUSAL_TRAILER, ReplyBatch};
+use quillmark_proto::{
+    CLUSTER_HEADER, GetStatusRequest, REFUSAL_TRAILER, RELAY_HEADER, ReplyBatch,
+};
 use std::{
     pin::pin,
     sync::{
@@ -41,8 +43,8 @@ pub(crate) enum Event {
 pub(crate) enum Closure {
     /// No request left this process, or the node refused the stream unread, for now.
     Unreachable,
-    /// The node had no room for the stream, and refused it unread.
-    Busy,
+    /// The node had no room for the stream, and refused it unread. It may still take requests by way of others.
+    Busy { takes_relays: bool },
     /// A node of another cluster refused the stream unread.
     Stranger,
     /// The node refused the stream, and so ran nothing.
@@ -174,7 +176,9 @@ fn refused(status: Status) -> Closure {
     match status.code() {
         Code::PermissionDenied | Code::Unauthenticated => Closure::Denied(status.message().into()),
         _ if status.metadata().contains_key(CLUSTER_HEADER) => Closure::Stranger,
-        _ if is_busy(&status) => Closure::Busy,
+        _ if is_busy(&status) => {
+            Closure::Busy { takes_relays: status.metadata().contains_key(RELAY_HEADER) }
+        }
         _ if status.metadata().contains_key(REFUSAL_TRAILER) => Closure::Unreachable,
         _ => Closure::Broken,
     }

@@ -39,6 +39,12 @@ enum State {
     },
 }
 
+struct NoRoom {
+    /// For at least so long the node is left alone.
+    pause: Duration,
+    takes_relays: bool,
+}
+
 /// How a node's replies have been coming. It outlives a link.
 #[derive(Default)]
 pub(crate) struct Progress {
@@ -54,8 +60,8 @@ pub(crate) struct Links {
     pub(crate) seeds: Seeds,
     nodes: FxHashMap<u32, State>,
     progress: FxHashMap<u32, Progress>,
-    /// The nodes that had no room for the latest link, and how long each was then left alone.
-    busy: FxHashMap<u32, Duration>,
+    /// The nodes that had no room for the latest link.
+    busy: FxHashMap<u32, NoRoom>,
     relay_from: FxHashMap<u32, Instant>,
     options: Arc<Options>,
     events: mpsc::Sender<(u32, Event)>,
@@ -105,10 +111,11 @@ impl Links {
     }
 
     /// Notes that `node` was wanted and not usable, and says whether that has gone on for long.
-    /// One that says that it is busy has been reached.
+    /// One that says that it is busy says itself whether to go through others.
     pub(crate) fn is_out_of_reach(&mut self, node: u32, now: Instant) -> bool {
         let wait = self.progress(node).patience.stretch(RELAY_AFTER);
-        now >= *self.relay_from.entry(node).or_insert(now + wait) && !self.is_busy(node)
+        let is_long = now >= *self.relay_from.entry(node).or_insert(now + wait);
+        self.busy.get(&node).map_or(is_long, |it| it.takes_relays)
     }
 
     /// Whether the request was queued.
@@ -150,9 +157,9 @@ impl Links {
 
     pub(crate) fn closed(&mut self, node: u32, how: &Closure, now: Instant) {
         let (last, mut pause) = (self.busy.remove(&node), RECONNECT_PAUSE);
-        if matches!(how, Closure::Busy) {
-            let least = last.map_or(pause, |last| LONGEST_BUSY_PAUSE.min(last * 4));
-            self.busy.insert(node, least);
+        if let Closure::Busy { takes_relays } = *how {
+            let least = last.map_or(pause, |last| LONGEST_BUSY_PAUSE.min(last.pause * 4));
+            self.busy.insert(node, NoRoom { pause: least, takes_relays });
             pause = least.mul_f64(rand::random_range(1.0..2.0));
         }
         self.nodes.insert(node, State::Closed { retry_at: now + pause });

@@ -1,6 +1,7 @@
 //! Nodes with a low limit on open files.
 
-use crate::harness::{Cluster, Filling, QUILLMARK, TIMEOUT, UNTHROTTLED, find, run};
+use crate::harness::{Cluster, Filling, QUILLMARK, TIMEOUT, UNTHROTTLED, account_in, find, run};
+use crate::python::python;
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::path::Path;
 use tokio::{
@@ -21,14 +22,18 @@ fn write_wrapper(path: &Path, limit: usize) {
     assert!(shell.status().unwrap().success());
 }
 
-#[tokio::test]
-async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
-    let cluster = Cluster::launch(3, |options| {
+async fn limited() -> Cluster {
+    Cluster::launch(3, |options| {
         options.binary = options.directory.join("limited");
         options.node_arguments = vec![UNTHROTTLED.into()];
         write_wrapper(&options.binary, LIMIT);
     })
-    .await;
+    .await
+}
+
+#[tokio::test]
+async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
+    let cluster = limited().await;
     let group = cluster.group_led_by(1);
     Filling::write(&cluster, group, 1).await;
 
@@ -57,4 +62,23 @@ async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
     let mut node = Command::new(too_low);
     node.args(["node", "--id", "1", "--cluster"]).arg(cluster.nodes.cluster_file_path());
     run(node.arg("--data").arg(cluster.path("unused"))).await.fails_with("limit on open files");
+}
+
+#[tokio::test]
+async fn clients_go_round_a_leader_that_has_no_place_for_them_and_operators_get_in() {
+    let (cluster, mut crowd) = (limited().await, Vec::new());
+    loop {
+        match cluster.connect(1).await.ledger().pipeline(futures::stream::pending()).await {
+            Ok(pipeline) => crowd.push(pipeline),
+            Err(status) => break assert!(status.message().contains("as many clients"), "{status}"),
+        }
+    }
+    let (account, program) = (account_in(cluster.group_led_by(1), "late"), cluster.path("late.py"));
+    assert_eq!(cluster.shell(&format!("add {account} sum 1")).await.succeeds(), "1\n");
+    let source = "import sys, quillmark\n\
+        with quillmark.Client([sys.argv[1]], timeout=50) as it: print(it.add(sys.argv[2], 'sum', 1))";
+    std::fs::write(&program, source).unwrap();
+    let mut late = python(program.to_str().unwrap());
+    assert_eq!(run(late.args([cluster.address(1), account])).await.succeeds(), "2\n");
+    assert!(cluster.shell("status").await.succeeds().contains("is healthy"));
 }

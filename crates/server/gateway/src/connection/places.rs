@@ -7,7 +7,7 @@
 use crate::{
     Options,
     connection::{EXECUTE_PATH, PIPELINE_PATH, caller::Caller},
-    peers::FORWARDED_HEADER,
+    peers::{FORWARDED_HEADER, TIME_LEFT_HEADER},
     shared::pool::{Lease, Pool},
 };
 use axum::extract::Request;
@@ -111,7 +111,9 @@ impl Place<'_> {
         match self.caller.holder {
             Some(_) => self.caller.is_admin(),
             None => {
-                call.headers().contains_key(FORWARDED_HEADER)
+                [FORWARDED_HEADER, TIME_LEFT_HEADER]
+                    .iter()
+                    .any(|it| call.headers().contains_key(*it))
                     || !APPLICATIONS_CALLS.iter().any(|it| call.uri().path().starts_with(it))
             }
         }

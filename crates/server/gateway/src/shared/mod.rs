@@ -8,7 +8,7 @@ pub(crate) mod unsent;
 use crate::{Options, admission::Admission, connection::backlog::Waiting};
 use parking_lot::Mutex;
 use pool::Pool;
-use quillmark_proto::{Refusal, refusal::Reason};
+use quillmark_proto::{RELAY_HEADER, Refusal, refusal::Reason};
 use quillmark_telemetry::Telemetry;
 use std::{sync::Arc, time::Instant};
 use tally::Tally;
@@ -74,8 +74,12 @@ impl Shared {
         self.refuse(Refusal { message, ..Refusal::busy(MEMORY_RETRY_MICROS) })
     }
 
+    /// Other nodes have places here, so the caller may still go through one of them.
     pub(crate) fn no_place(&self) -> Status {
-        self.refuse(Refusal::new(Reason::Busy, "this node has as many clients as it may"))
+        let mut status =
+            self.refuse(Refusal::new(Reason::Busy, "this node has as many clients as it may"));
+        status.metadata_mut().insert(RELAY_HEADER, 1.into());
+        status
     }
 
     pub(crate) fn not_an_admin(&self) -> Status {
