@@ -88,6 +88,12 @@ impl Times {
         }
     }
 
+    /// The most that was reached both in the first three of the recent seconds, and in the last three.
+    fn at_both_ends(&self) -> Duration {
+        let most = |skip| self.seconds.iter().rev().skip(skip).take(3).map(|it| it.1.most).max();
+        Duration::from_micros(most(0).min(most(RECENT_SECONDS - 3)).unwrap_or(0).max(0) as u64)
+    }
+
     /// `None` until enough seconds have been timed.
     pub(crate) fn timing(&self) -> Option<Timing> {
         let worst = |rank: usize, among: usize, of: fn(&Transit) -> i64| {
@@ -98,7 +104,10 @@ impl Times {
         };
         // The seconds in which a delay begins and ends show it in their slowest trips alone.
         let base = worst(SLOW_SECONDS - 2, RECENT_SECONDS, |it| it.least)?;
-        let tail = worst(SLOW_SECONDS, RECENT_SECONDS, |it| it.most)?;
+        // Loss spares some seconds by chance. One fewer will do if they are too far apart for one stall.
+        let one_fewer = worst(SLOW_SECONDS - 1, RECENT_SECONDS, |it| it.most)?;
+        let tail = worst(SLOW_SECONDS, RECENT_SECONDS, |it| it.most)?
+            .max(one_fewer.min(self.at_both_ends()));
         let spike = |among| worst(among / 8 + 1, among, |it| it.most);
         let peak = worst(1, RECENT_SECONDS, |it| it.most)?;
         Some(Timing { base, tail, peak, spike: spike(RECENT_SECONDS)?.max(spike(SECONDS)?) })
