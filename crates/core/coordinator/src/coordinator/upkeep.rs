@@ -159,6 +159,11 @@ impl Coordinator {
             // A leader that handed over to a silent replica would wait for it in vain.
             self.monitor.unsettle();
         }
+        match (self.publisher.view().and_then(|it| it.symptom()), liveness_snapshot.symptom()) {
+            (None, Some(symptom)) => tracing::warn!("{}", symptom.complaint()),
+            (Some(_), None) => tracing::info!("it is no longer limping"),
+            _ => {}
+        }
         let has_met_damage = self.placement_driver.has_met_damage();
         self.publisher.update(
             (map.clone(), liveness_snapshot, verdict, self.has_edit_under_way(), has_met_damage),
