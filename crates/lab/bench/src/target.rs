@@ -91,10 +91,16 @@ impl Target {
 
     /// Like [`Target::submit`], for what only Quillmark's client can send.
     pub(crate) fn send(&self, request: Request, done: impl FnOnce(Reply) + Send + 'static) {
-        match &self.connections {
-            Connections::Quillmark(client) => client.submit(request, done),
-            _ => done(Refusal::new(Reason::Invalid, "this system cannot be sent payments").into()),
+        match self.client() {
+            Some(client) => client.submit(request, done),
+            None => {
+                done(Refusal::new(Reason::Invalid, "this system cannot be sent payments").into())
+            }
         }
+    }
+
+    pub(crate) fn client(&self) -> Option<&Client> {
+        if let Connections::Quillmark(client) = &self.connections { Some(client) } else { None }
     }
 
     /// The same, for [`Target::call`].

@@ -1,5 +1,6 @@
 //! Starts and stops a scenario's loads.
 
+mod consumer;
 mod recorder;
 mod sender;
 
@@ -8,7 +9,7 @@ pub(crate) use recorder::{FOLLOWED, Recorder, STAYING, STRANGE, STRESSED};
 use crate::{
     ledger::Books,
     plan::Plan,
-    scenario::{Load, Pace, QUIET, Scenario},
+    scenario::{Load, Pace, QUIET, Scenario, Sends},
     target::{Address, Target},
 };
 use anyhow::{Context, Result, ensure};
@@ -30,6 +31,8 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Loads {
     streams: BTreeMap<String, Stream>,
+    /// A feed begins here, however late it is started.
+    connected: Instant,
     books: Arc<Books>,
     recorder: Arc<Recorder>,
     /// Every sender and every open request holds one of these.
@@ -80,7 +83,14 @@ impl Loads {
             }
             streams.insert(name, Stream { load, groups, targets, running: None });
         }
-        Ok(Loads { streams, books, recorder, started: Vec::new(), senders: Vec::new() })
+        Ok(Loads {
+            streams,
+            connected: Instant::now(),
+            books,
+            recorder,
+            started: Vec::new(),
+            senders: Vec::new(),
+        })
     }
 
     /// Runs exactly the loads named. Those already running are not disturbed.
@@ -101,7 +111,10 @@ impl Loads {
                         running: running.clone(),
                         shared,
                     };
-                    self.senders.push(target.run(sender.run(first_window_rate)));
+                    self.senders.push(match stream.load.sends {
+                        Sends::Feed => target.run(sender.follow(index, self.connected)),
+                        _ => target.run(sender.run(first_window_rate)),
+                    });
                 }
             }
         }

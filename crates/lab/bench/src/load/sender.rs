@@ -33,9 +33,9 @@ const LONGEST_LAG: Duration = Duration::from_millis(100);
 
 /// What a sender shares with its open requests.
 pub(super) struct Shared {
-    books: Arc<Books>,
-    recorder: Arc<Recorder>,
-    series: SeriesChoice,
+    pub books: Arc<Books>,
+    pub recorder: Arc<Recorder>,
+    pub series: SeriesChoice,
 }
 
 pub(super) struct Sender {

@@ -64,11 +64,13 @@ pub(crate) enum Sends {
     FeeBalances,
     /// Its balance and last ten changes, by `Statement`.
     FeeStatements,
+    /// Nothing. Each sender follows its share of the change feed, from where the run began.
+    Feed,
 }
 
 impl Sends {
     pub(crate) fn is_of_payments(self) -> bool {
-        !matches!(self, Sends::Postings | Sends::Balances | Sends::Overwrites)
+        !matches!(self, Sends::Postings | Sends::Balances | Sends::Overwrites | Sends::Feed)
     }
 }
 
