@@ -37,7 +37,10 @@ pub(crate) async fn run(Arguments { group, node, shelved, at, target }: Argument
                 .await
                 .map(|()| Vec::new())
         }
-        None => quillmark_backup::export(&reader, at.announce(&reader).await?, output).await,
+        None => {
+            at.read(&reader, async |time| quillmark_backup::export(&reader, time, output).await)
+                .await
+        }
     };
     let unproved = match exported {
         Err(error) if error.downcast_ref().is_some_and(is_unwanted) => return Ok(()),

@@ -1,6 +1,8 @@
 //! The `Changes` service.
 
-use crate::{Backend, ChangeBatches, admin::AdminService, peers::Peers};
+use crate::{
+    Backend, ChangeBatches, admin::AdminService, connection::caller::Caller, peers::Peers,
+};
 use quillmark_proto::{
     ExpireRequest, FeedMessage, FollowRequest, NowReply, NowRequest, changes_server::Changes,
 };
@@ -30,7 +32,10 @@ impl<B: Backend> Changes for AdminService<B> {
 
     async fn now(&self, call: Request<NowRequest>) -> Result<Response<NowReply>, Status> {
         if let Some(after) = call.get_ref().hold_after {
-            self.require_admin_quietly(call)?;
+            // Any export tries this, so a refusal is nothing for the audit log.
+            if !Caller::of(&call).is_admin() {
+                return Err(Status::permission_denied("a hold needs the admin role"));
+            }
             self.timekeeper.hold(after).await;
         }
         self.timekeeper.now().await.map(Response::new)
