@@ -159,6 +159,37 @@ async fn a_consumer_that_keeps_up_has_no_history_read_and_wakes_no_idle_group() 
 }
 
 #[tokio::test]
+async fn a_cut_adds_no_entry_to_an_idle_group() {
+    let cluster = Cluster::start(3).await;
+    trade(&cluster, 0).await;
+    let logged = async || {
+        let copies = join_all((0..GROUPS).map(|group| cluster.copy(1, group))).await;
+        Vec::from_iter(copies.iter().map(|it| it.logged))
+    };
+    // The last writes are followed by a few entries of their own.
+    until("an export leaves every log as it was", async || {
+        let before = logged().await;
+        let lines = cluster.shell("export").await.succeeds().lines().count();
+        assert_eq!(lines as u64, 3 * GROUPS + 1);
+        logged().await == before
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_backups_hold_stops_expiry_at_its_time() {
+    let cluster = Cluster::start(3).await;
+    let write =
+        async || cluster.client.execute("alice", [Op::add("n", 1, None)]).await.unwrap().time;
+    let (held, last) = (write().await, write().await);
+    cluster.client.hold_history(held).await.unwrap();
+    cluster.shell(&format!("history expire --through {last} --yes")).await.succeeds();
+    let at = async |time| cluster.client.get_at("alice", "n", time).await;
+    until("the first change expires", async || at(held - 1).await == Err(Error::TooOld)).await;
+    assert_eq!(at(held).await, Ok(Some("1".into())));
+}
+
+#[tokio::test]
 async fn the_command_goes_on_from_its_cursor_file_after_a_kill() {
     let cluster = Cluster::start(3).await;
     let [cursor, lines] = ["cursor", "lines"].map(|name| cluster.path(name));

@@ -17,6 +17,7 @@
 mod bulletin;
 mod coverage;
 mod cursor;
+mod cut;
 mod message;
 mod outlet;
 mod readings;
@@ -26,6 +27,7 @@ mod strides;
 
 pub use bulletin::Bulletin;
 pub use cursor::{Cursor, Refused};
+pub use cut::is_closed;
 pub use message::{Answer, Lead, Poll, Question, Report, Seat, Stance};
 pub use outlet::Batch;
 pub use stream::{Call, Stream, Surroundings, Token};

@@ -19,6 +19,11 @@ pub enum Question {
         errand: Errand,
         heard: u64,
     },
+    /// Asks for a report on just these groups, which ascend, without news. It is for a [cut](crate::is_closed).
+    Close {
+        groups: Vec<GroupId>,
+        heard: u64,
+    },
 }
 
 /// What comes of one.
@@ -103,6 +108,8 @@ pub struct Lead {
     pub final_through: u64,
     /// The time of the last change.
     pub last_change: u64,
+    /// Its place in the log.
+    pub index: u64,
 }
 
 impl Seat {

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 /// A hold that is not renewed lasts for one to two of these.
 const PERIOD_MICROS: u64 = 60_000_000;
 
-/// Expiry that nobody has asked for stops at the earliest time that is held. It is not stored, and no cut rests
+/// All expiry stops at the earliest time that is held. It is not stored, and no cut rests
 /// on it: one that finds its history gone fails.
 #[derive(Debug, Default)]
 pub struct Holds(Mutex<[Option<Hold>; 2]>);

@@ -3,7 +3,7 @@
 use crate::{AfterSync, Io, Job, Waiter, Write, clients::submit_to_replicas};
 use quillmark_coordinator::{View, ceiling_value};
 use quillmark_feed::{
-    Call, Cursor, Lead, Poll, Refused, Report, Seat, Stance, Stream, Surroundings,
+    Call, Cursor, Lead, Poll, Question, Refused, Report, Seat, Stance, Stream, Surroundings,
 };
 use quillmark_ledger::{Errand, Head, Thresholds};
 use quillmark_model::{Applied, GroupId, LogSummary, Moment, Position, ReplicaId, Urgency, World};
@@ -68,22 +68,31 @@ pub fn calls(
     }))
 }
 
-/// Answers a poll, unless this node may have forgotten a time. The [`loading`](crate::loading) must be over.
+/// The latest time that this node may close, once it has `heard` that one. Less than that means a sync is under way.
+pub fn closing(io: &impl Io, heard: u64) -> Option<u64> {
+    let budget = io.budget();
+    budget.clock.hear(heard);
+    let time = budget.clock.next(steady_unix_micros(io, &*io.view()?));
+    Some(budget.bulletin.close(time, |ceiling| {
+        let write = Write::Values(vec![ceiling_value(ceiling)]);
+        io.write([Job { write, urgency: Urgency::Hot, then: AfterSync::Ceiling(ceiling) }]);
+    }))
+}
+
+/// Answers any question but an errand, unless this node may have forgotten a time. The
+/// [`loading`](crate::loading) must be over.
 ///
 /// `glimpse` must wait for a turn that is under way. `head_of` reads the state store.
 pub fn report(
     io: &impl Io,
-    poll: &Poll,
+    question: &Question,
     glimpse: impl Fn(GroupId) -> Option<Glimpse>,
     head_of: impl Fn(GroupId) -> Option<Applied>,
 ) -> Option<Report> {
-    let (budget, bulletin) = (io.budget(), &io.budget().bulletin);
-    budget.clock.hear(poll.heard);
-    let time = budget.clock.next(steady_unix_micros(io, &*io.view()?));
-    let closing = bulletin.close(time, |ceiling| {
-        let write = Write::Values(vec![ceiling_value(ceiling)]);
-        io.write([Job { write, urgency: Urgency::Hot, then: AfterSync::Ceiling(ceiling) }]);
-    });
+    let (&Question::Poll(Poll { heard, .. }) | &Question::Close { heard, .. }) = question else {
+        return None;
+    };
+    let (closing, bulletin) = (closing(io, heard)?, &io.budget().bulletin);
     // All that follows is at least as recent as the closing.
     let view = &*io.view().filter(|view| view.vouches_for_all())?;
     let peers = view.present_nodes().filter(|&(node, boot)| io.gate().admits(node, boot)).collect();
@@ -91,17 +100,24 @@ pub fn report(
         (io.boot(), Default::default());
     let mut report =
         Report { boot, closing, peers, edition, stances, rest, news, news_through, has_more_news };
-    bulletin.gather(view.map().groups(), io.now());
-    for group in bulletin.list(poll, |group| view.own_replica(group).is_some(), &mut report) {
+    let look = |group| {
         let (stance, is_lasting) = glimpse(group).map_or((Stance::Absent, true), |it| {
             stance(it, view.floor(group).term, || head_of(group))
         });
         if !is_lasting {
             bulletin.touch(group);
         }
-        report.stances.push((group, stance));
+        (group, stance)
+    };
+    let count = view.map().groups();
+    if let Question::Poll(poll) = question {
+        bulletin.gather(count, io.now());
+        let due = bulletin.list(poll, |group| view.own_replica(group).is_some(), &mut report);
+        report.stances.extend(due.into_iter().map(look));
+        bulletin.add_news(poll, io.budget().limits.news_bytes, &mut report);
+    } else if let Question::Close { groups, .. } = question {
+        report.stances.extend(groups.iter().copied().filter(|&it| it < count).map(look));
     }
-    bulletin.add_news(poll, budget.limits.news_bytes, &mut report);
     Some(report)
 }
 
@@ -115,7 +131,8 @@ fn stance(
     let Some(LogSummary { last, latest, .. }) = log.filter(|_| floor <= term) else {
         return (Stance::Following(Seat::of(id, term.max(floor))), true);
     };
-    let (mut lead, mut is_stored, mut is_settled) = (Lead { term, ..Lead::default() }, true, true);
+    let (mut lead, mut is_stored, mut is_settled) =
+        (Lead { term, index: last.index, ..Lead::default() }, true, true);
     if last != Position::BOOTSTRAP {
         let stored = head().filter(|it| it.replica == id);
         let Some((position, head)) = stored.and_then(|it| Some((it.position, Head::of(&it)?)))

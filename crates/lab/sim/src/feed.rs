@@ -3,11 +3,11 @@
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     simulation::Simulation,
-    world::{CallId, Caller, Consumer, Event, Running},
+    world::{CallId, Caller, Consumer, Event, Process, Running},
 };
 use quillmark_feed::{Answer, Refused, Stream};
 use quillmark_ledger::{Errand, Expiry, Thresholds};
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{GroupId, NodeId, World};
 use quillmark_placement::Change;
 use quillmark_proto::{FollowRequest, follow_request::Start};
 use quillmark_wiring::feed::admit;
@@ -179,9 +179,18 @@ impl Simulation {
         if self.consumers.is_empty() {
             return Ok(());
         }
-        let clocks =
-            self.nodes().filter_map(|node| Some(self.running(node)?.budget.clock.horizon().time));
-        let (latest, began) = (clocks.max().unwrap_or(0), self.event_queue.now());
+        let processes = || self.nodes().filter_map(|node| self.running(node));
+        let time = |it: &Process| it.budget.clock.horizon().time;
+        // Only `Now` asks a node that holds no group, and it tells the others what it has heard.
+        let holds = |it: &Process, group| {
+            it.view.as_ref().is_some_and(|view| view.own_replica(group).is_some())
+        };
+        for empty in
+            processes().filter(|it| !(0..self.scenario.groups).any(|group| holds(it, group)))
+        {
+            processes().for_each(|other| other.budget.clock.hear(time(empty)));
+        }
+        let (latest, began) = (processes().map(time).max().unwrap_or(0), self.event_queue.now());
         if !self.run_until(3 * SECOND, |it| it.consumers.iter().all(|it| it.watermark > latest)) {
             return Err("a watermark stands still".into());
         }

@@ -37,12 +37,12 @@ pub(crate) struct Call {
 pub(crate) async fn send_group<S: Source>(
     source: Arc<S>,
     freezer: Freezer,
-    WantedGroup { group, min_version, known_sum }: WantedGroup,
+    (WantedGroup { group, min_version, known_sum }, is_closed): (WantedGroup, bool),
     call: Call,
 ) -> Result<Pieces, Status> {
     let time = call.cut.as_ref().map_or(0, |cut| cut.time);
     let is_ready = |it: &Applied| {
-        Head::of(it).is_none_or(|head| head.final_through >= time)
+        Head::of(it).is_none_or(|head| is_closed || head.final_through >= time)
             && revision(&it.summary).is_none_or(|it| it.version >= min_version)
     };
     let stored = await_head(&*source, group, is_ready).await;
@@ -57,7 +57,10 @@ pub(crate) async fn send_group<S: Source>(
     let head = Head::of(S::head(&copy));
     let mut revision = revision(&S::head(&copy).summary).unwrap_or_default();
     let scan = match head.zip(call.cut.clone()) {
-        Some((head, cut)) => {
+        Some((mut head, cut)) => {
+            if is_closed {
+                head.final_through = head.final_through.max(time);
+            }
             Scan::cutting(CutReader::new(head, cut).map_err(|it| no_cut(group, it))?)
         }
         None if call.names_only && !call.proves_names => Scan::skimming(call.first_hash),

@@ -19,7 +19,7 @@ use quillmark_proto::{
     BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest, Piece,
     ReadGroupsRequest, WantedGroup,
 };
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 use tokio::{
     runtime::Handle,
     sync::{Mutex, Semaphore, mpsc},
@@ -37,6 +37,8 @@ const CONFIRMATIONS_AHEAD: usize = 16;
 const BARRIERS_AHEAD: usize = 64;
 /// What one of those counts as, in pacing.
 const BARRIER_BYTES: usize = 8 << 10;
+/// The groups that one exchange with each peer covers.
+const CLOSINGS_AT_ONCE: usize = 1024;
 /// Further ones wait, since those whose callers have left still count.
 const MAX_LISTINGS: usize = 8;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -69,6 +71,16 @@ pub trait Source: Send + Sync + 'static {
     /// Whether the group's leader, when asked now, counts this node's replica among its members.
     /// The group's ledger time has then reached `through`.
     fn is_member(&self, group: u64, through: u64) -> impl Future<Output = bool> + Send;
+
+    /// Those of `groups` for which that is so without waking them. Their copies are final up to `through`,
+    /// whatever their heads say.
+    fn closed(
+        &self,
+        _groups: BTreeSet<u64>,
+        _through: u64,
+    ) -> impl Future<Output = BTreeSet<u64>> + Send {
+        async { BTreeSet::new() }
+    }
 
     /// The head of the node's copy. May block.
     fn applied(&self, group: u64) -> Option<Applied>;
@@ -184,21 +196,27 @@ impl Server {
         let freezer = Freezer { turns: self.turns.clone(), room, shelved };
         let call = Call { first_hash, names_only, proves_names, looks_ahead_after, inspects, cut };
         let asker = source.clone();
-        let confirm = move |wanted: WantedGroup| {
+        let confirm = move |(wanted, is_closed): (WantedGroup, bool)| {
             let source = asker.clone();
             let confirmed = async move {
-                source.pace(cost).await;
-                (wanted, source.is_member(wanted.group, through).await)
+                source.pace(if is_closed { SEEK_BYTES } else { cost }).await;
+                (wanted, is_closed, is_closed || source.is_member(wanted.group, through).await)
             };
             // It goes on while earlier groups are sent, and ends with the call.
             let (task, outcome) = confirmed.remote_handle();
             tokio::spawn(task);
             outcome
         };
-        let groups = stream::iter(groups).map(confirm).buffered(ahead);
-        let groups = groups.then(move |(it, is_member)| {
-            let sent =
-                is_member.then(|| send_group(source.clone(), freezer.clone(), it, call.clone()));
+        let closer = source.clone();
+        let close = move |some: Vec<WantedGroup>| {
+            mark_closed(closer.clone(), some, through).map(stream::iter)
+        };
+        let groups = stream::iter(groups).chunks(CLOSINGS_AT_ONCE).then(close).flatten();
+        let groups = groups.map(confirm).buffered(ahead);
+        let groups = groups.then(move |(it, is_closed, is_member)| {
+            let sent = is_member.then(|| {
+                send_group(source.clone(), freezer.clone(), (it, is_closed), call.clone())
+            });
             async move { sent.ok_or_else(|| absent(it.group))?.await }
         });
         let mut pieces = groups.try_flatten().boxed();
@@ -245,6 +263,18 @@ impl Server {
         let next_page_token = next.iter().flat_map(|hash| hash.to_be_bytes()).collect();
         Ok(ListAccountsReply { accounts, next_page_token })
     }
+}
+
+async fn mark_closed(
+    source: Arc<impl Source>,
+    groups: Vec<WantedGroup>,
+    through: u64,
+) -> Vec<(WantedGroup, bool)> {
+    let closed = match through {
+        0 => BTreeSet::new(),
+        _ => source.closed(groups.iter().map(|it| it.group).collect(), through).await,
+    };
+    groups.into_iter().map(|it| (it, closed.contains(&it.group))).collect()
 }
 
 async fn connect(source: &impl Source) -> anyhow::Result<Reader> {

@@ -7,7 +7,7 @@ use quillmark_model::{Applied, Data};
 use quillmark_proto::Credentials;
 use quillmark_store::SnapshotReader;
 use quillmark_tls::Identity;
-use std::{io, iter};
+use std::{collections::BTreeSet, io, iter};
 
 impl Source for Node {
     type Copy = SnapshotReader;
@@ -29,6 +29,10 @@ impl Source for Node {
 
     async fn is_member(&self, group: u64, through: u64) -> bool {
         crate::membership::confirm(self, group, through).await
+    }
+
+    async fn closed(&self, groups: BTreeSet<u64>, through: u64) -> BTreeSet<u64> {
+        crate::feed::closed(self, groups, through).await
     }
 
     fn applied(&self, group: u64) -> Option<Applied> {

@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
     world::{CallId, Caller, Packet, Running, Step, Ticket, Waiter},
 };
-use quillmark_feed::{Answer, Call, Question, Refused};
+use quillmark_feed::{Answer, Call, Question, Refused, Report};
 use quillmark_ledger::Errand;
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_wiring::feed::{self as wiring, Glimpse};
@@ -18,28 +18,30 @@ impl Simulation {
         call: CallId,
         question: Question,
     ) {
-        let process = self.process(node);
-        let is_loaded = process.loading.iter().all(|group| process.replicas[group].has_had_turn);
-        let report = match question {
-            _ if !is_loaded => None,
-            Question::Errand { group, errand, heard } => {
-                return self.run_errand(node, (group, errand, heard), Caller::Stream(from, call));
-            }
-            Question::Poll(poll) => self.wire(node, |io| {
-                let glimpse = |group| {
-                    Glimpse::of(&io.simulation().process(node).replicas.get(&group)?.replica)
-                };
-                wiring::report(io, &poll, glimpse, |group| {
-                    io.simulation().process(node).data.applied(group)
-                })
-            }),
-        };
+        if let Question::Errand { group, errand, heard } = question {
+            return self.run_errand(node, (group, errand, heard), Caller::Stream(from, call));
+        }
+        let report = self.report_on_groups(node, &question);
         trace!(self, "node {node} reports to node {from}: {report:?}");
         self.carry(
             node,
             from,
             Packet::Answer(call, report.map_or(Answer::Again(0), Answer::Report).into()),
         );
+    }
+
+    pub(crate) fn report_on_groups(&mut self, node: NodeId, question: &Question) -> Option<Report> {
+        let process = self.process(node);
+        if !process.loading.iter().all(|group| process.replicas[group].has_had_turn) {
+            return None;
+        }
+        self.wire(node, |io| {
+            let glimpse =
+                |group| Glimpse::of(&io.simulation().process(node).replicas.get(&group)?.replica);
+            wiring::report(io, question, glimpse, |group| {
+                io.simulation().process(node).data.applied(group)
+            })
+        })
     }
 
     pub(crate) fn run_errand(

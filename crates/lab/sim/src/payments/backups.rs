@@ -5,10 +5,14 @@ use crate::{
     simulation::Simulation,
     world::{Cargo, EPOCH, Event, Waiter},
 };
+use quillmark_feed::{Question, Report, is_closed};
 use quillmark_ledger::{CutReader, Head};
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_proto::Cut;
 use quillmark_wiring::cuts::barrier;
+use std::collections::BTreeMap;
+
+type Reports = BTreeMap<NodeId, Report>;
 
 const ROUNDS: u8 = 12;
 
@@ -24,11 +28,18 @@ impl Simulation {
         let (time, lacking) = self.oracle.books.backup_lacks(number);
         for &group in &lacking {
             let leader = self.guess_leader(group);
-            self.make_barrier(leader, group, time);
+            // Where nodes make closings, some rounds rest on those alone.
+            let uses_closings = self.scenario.consumers > 0 && self.rng.percent(70);
+            if !uses_closings {
+                self.make_barrier(leader, group, time);
+            }
             let holders =
                 Vec::from_iter(self.nodes().filter(|&it| self.describe_copy(it, group).is_some()));
+            let reports =
+                self.ask_for_closings(if uses_closings { &holders } else { &[] }, group, time);
             let node = self.rng.pick_from(holders.into_iter());
-            if let Some(records) = node.and_then(|node| self.read_cut(node, group, time)) {
+            if let Some(records) = node.and_then(|node| self.read_cut(node, group, time, &reports))
+            {
                 self.oracle.books.add_to_backup(number, group, records);
             }
         }
@@ -36,6 +47,15 @@ impl Simulation {
             let delay = self.rng.duration(MILLISECOND..2 * SECOND);
             self.event_queue.after(delay, Event::Backup { number, rounds });
         }
+    }
+
+    fn ask_for_closings(&mut self, nodes: &[NodeId], group: GroupId, heard: u64) -> Reports {
+        let question = Question::Close { groups: vec![group], heard };
+        let ask = |&node| {
+            let answers = self.is_awake(node) && !self.is_ghost(node) && self.rng.percent(80);
+            Some((node, answers.then(|| self.report_on_groups(node, &question))??))
+        };
+        nodes.iter().filter_map(ask).collect()
     }
 
     fn make_barrier(&mut self, node: NodeId, group: GroupId, time: u64) {
@@ -52,12 +72,18 @@ impl Simulation {
         node: NodeId,
         group: GroupId,
         time: u64,
+        reports: &Reports,
     ) -> Option<Vec<crate::oracle::Record>> {
         let (mut applied, mut contents) = self.read_copy(node, group)?;
+        let is_closed = is_closed(reports, group, &applied, time);
         if self.strikes(node, Cargo::Snapshot) {
             self.damage_reading(node, group, &mut applied, &mut contents);
         }
-        let head = Head::of(&applied).filter(Head::is_whole)?;
+        let mut head = Head::of(&applied).filter(Head::is_whole)?;
+        if is_closed && head.final_through < time {
+            self.counts.note("cuts: readings by closings");
+            head.final_through = time;
+        }
         let reader =
             CutReader::new(head, Cut { time, history_after: Some(0), only_key: None }).ok()?;
         let records = reader.read_whole(&contents);

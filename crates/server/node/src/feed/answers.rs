@@ -1,8 +1,8 @@
 //! Answers what streams ask of this node, its own among them.
 
-use super::{decode, encode};
+use super::{cuts::await_closing, decode, encode};
 use crate::{Node, path::Waiter};
-use quillmark_feed::{Answer, Poll, Question};
+use quillmark_feed::{Answer, Question, Report};
 use quillmark_ledger::Errand;
 use quillmark_model::{Data, GroupId};
 use quillmark_proto::FeedMessage;
@@ -27,21 +27,30 @@ pub(crate) async fn answer_peer(
 pub(super) async fn answer(node: &Arc<Node>, question: Question) -> Answer {
     let answer = match question {
         _ if !node.loaded.load(SeqCst) => None,
-        Question::Poll(poll) => report(node.clone(), poll).await,
+        Question::Poll(_) => report(node.clone(), question).await,
+        Question::Close { heard, .. } => {
+            await_closing(node, heard).await;
+            report(node.clone(), question).await
+        }
         Question::Errand { group, .. } if group >= node.settings.cluster.groups => None,
         Question::Errand { group, errand, heard } => run_errand(node, group, errand, heard).await,
     };
     answer.unwrap_or(Answer::Again(0))
 }
 
-async fn report(node: Arc<Node>, poll: Poll) -> Option<Answer> {
+async fn report(node: Arc<Node>, question: Question) -> Option<Answer> {
     let place = node.feed.reporters.clone().acquire_owned().await;
     let report = spawn_blocking(move || {
         let _held_even_if_the_caller_leaves = place;
-        let glimpse = |group| node.replicas.inspect(group, Glimpse::of)?;
-        wiring::report(&*node, &poll, glimpse, |group| node.state.applied(group))
+        report_now(&node, &question)
     });
     report.await.ok()?.map(Answer::Report)
+}
+
+/// May block.
+pub(super) fn report_now(node: &Node, question: &Question) -> Option<Report> {
+    let glimpse = |group| node.replicas.inspect(group, Glimpse::of)?;
+    wiring::report(node, question, glimpse, |group| node.state.applied(group))
 }
 
 async fn run_errand(node: &Node, group: GroupId, errand: Errand, heard: u64) -> Option<Answer> {

@@ -1,10 +1,12 @@
 //! The threads of the feed and of expiry. The crate `feed` decides.
 
 mod answers;
+mod cuts;
 mod expiry;
 mod streams;
 
 pub(crate) use answers::answer_peer;
+pub(crate) use cuts::closed;
 pub(crate) use streams::follow;
 
 use crate::Node;

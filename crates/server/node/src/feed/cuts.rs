@@ -1,0 +1,73 @@
+//! Finds the groups that a cut can read without a barrier.
+
+use super::{answers::report_now, decode, encode};
+use crate::{Node, copies::peers};
+use futures::future::join_all;
+use quillmark_feed::{Answer, Question, Report, is_closed};
+use quillmark_model::{Data, GroupId, ReplicaId, World};
+use quillmark_wiring::feed::closing;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::SeqCst,
+    time::Duration,
+};
+use tokio::{
+    task::block_in_place,
+    time::{sleep, timeout},
+};
+
+/// After this, barriers are the quicker way.
+const PATIENCE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(2);
+
+/// Those of `groups` whose copies here are members', and have all that they will ever have up to `time`.
+pub(crate) async fn closed(
+    node: &Node,
+    mut groups: BTreeSet<GroupId>,
+    time: u64,
+) -> BTreeSet<GroupId> {
+    let Some(view) = node.view.load_full().filter(|_| node.loaded.load(SeqCst)) else {
+        return BTreeSet::new();
+    };
+    groups.retain(|&group| group < view.map().groups() && view.own_replica(group).is_some());
+    let mut holders = BTreeMap::new();
+    for &group in &groups {
+        for id in view.assignment(group).into_iter().flat_map(|it| it.replicas()) {
+            holders.entry(id.node()).or_insert((id, Vec::new())).1.push(group);
+        }
+    }
+    let asked = holders.into_values().map(|(id, groups)| async move {
+        let report = timeout(PATIENCE, ask(node, id, groups, time)).await;
+        Some((id.node(), report.ok()??))
+    });
+    let reports = join_all(asked).await.into_iter().flatten().collect();
+    block_in_place(|| {
+        groups.retain(|&group| {
+            let copy =
+                node.state.applied(group).filter(|it| Some(it.replica) == view.own_replica(group));
+            copy.is_some_and(|copy| is_closed(&reports, group, &copy, time))
+        });
+    });
+    groups
+}
+
+async fn ask(node: &Node, holder: ReplicaId, groups: Vec<GroupId>, heard: u64) -> Option<Report> {
+    let question = Question::Close { groups, heard };
+    if holder.node() == node.settings.id {
+        await_closing(node, heard).await;
+        return block_in_place(|| report_now(node, &question));
+    }
+    let message = encode(&question);
+    let reply = peers::ask(node, holder, |it| async move { it.admin().ask_feed(message).await });
+    if let Answer::Report(report) = decode(&reply.await?)? { Some(report) } else { None }
+}
+
+/// Waits for a while until the node's stored ceiling is past `time`.
+pub(super) async fn await_closing(node: &Node, time: u64) {
+    let stored = async {
+        while closing(node, time).is_some_and(|it| it < time) {
+            sleep(PAUSE).await;
+        }
+    };
+    _ = timeout(PATIENCE, stored).await;
+}
