@@ -1,6 +1,6 @@
 # History, and how it settles
 
-**Status:** in the core and the simulator. No node keeps history yet, since nothing expires it, and the gateway refuses a `Statement`.
+**Status:** in every node, for every write.
 
 ## The problem
 
@@ -49,13 +49,4 @@ The nodes ran `bench calm` at 15,000 a second for 25 s. The machine was crowded,
 So the CPU is 6 to 9% of the 120 µs that a write should cost. **The bytes just miss on the disk,** where an entry's key cannot be compressed and is stored three times.
 A hash of the key in each preimage would save about 24 bytes of the 122, but a preimage would then be only a hint.
 
-## Room for expiry
-
-The head has one time after which every change is kept, and a statement obeys it. Pages and preimages end in their time, are never rewritten, and have a sum of their own.
-
-## What is left
-
-- That time is the group's. A write that keeps no history makes earlier times too old for its neighbours as well, where the API promises each account its own.
-- A group keeps all its accounts' changes from its first payment on. Telling them apart would cost every plain write a lookup.
-- The disk's headroom does not count a plain write's history. Nothing bounds what the commits of one entry move to history, since they cannot be refused.
-- There is no index of a group's changes by time, which a feed will need.
+[Expiry](98-expiry.md) has since made pages smaller, and has the present costs. [The feed](99-feed.md) does without an index by time.

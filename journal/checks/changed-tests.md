@@ -1693,3 +1693,15 @@ Neither change has been checked by anyone but its author.
 
 - `idle_connections_leave_a_node_the_descriptors_that_it_needs` demanded that the last of 256 silent connections be closed. A full port now turns out the oldest, so that an operator gets in. The test demands that 128 be closed, and counted as refused, where it demanded one.
 - The stand-in nodes of the Python tests `busy`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.
+
+## History in every node
+
+Their author changed these. **Nobody else has checked them yet.**
+
+| Test | Change |
+|---|---|
+| The oracle of proposals | It demanded that an attempt be proposed once, unless its reply was too large. A write that moves a large value to history is proposed again too. That is allowed only with a larger allowance, and a second effect still fails. |
+| The oracle of statements | It allows for changes that an operator has expired, and now also checks `after`. |
+| `stored_bytes`, in the replica's tests of room | It leaves history out. |
+| `a_write_that_keeps_no_history…` is removed | Its switch is gone. |
+| `feeds_its_consumers`, in the simulator | It was wrong. It demanded that a watermark pass the ledger time of a node that holds no group and has no peer, as in seed 200000258. Only `Now` can show that time, and it spreads it. The check now spreads such a node's time first, and no other's. Its limits are the same. |

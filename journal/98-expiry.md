@@ -1,0 +1,41 @@
+# Expiry
+
+**Status:** in every node. The machine was too crowded for half an hour of payments, so a level disk has been shown only by the tests of full disks.
+
+## The problem
+
+History must go without a delete for each record, which would cost more than writing it did. Copies must still add up to their sums, though each merges at a time of its own.
+And each account is promised its own `TOO_OLD`, and keeps its changes from its first payment on, yet a plain write cannot afford a lookup.
+
+## A cutoff for each account
+
+An entry of expiry walks a group's pages, takes the old ones out of the sums, and stores a *cutoff* for each account that has lost any. Whatever lies under a cutoff is gone in law:
+no read and no frozen copy shows it. A cutoff sorts before its account's records, so a merge meets it first, and needs no lookup.
+
+| Choice | Why | What lost |
+|---|---|---|
+| The walk finds an account's first payment in its pages | A write pays nothing | A flag in the account costs every plain write a lookup. |
+| A cutoff is a record, in both sections | It travels in snapshots and backups as any record does | One time in the head makes an account too old for its neighbour's sake. |
+| A page tells its preimages' weights, by a word that is there only if one is unusual | Expiry reads a few bytes for each change, and no old value | Preimages sort by key, so finding the old ones means reading all. |
+| Heads say how old their oldest page is | A node wakes only the groups that are due | |
+| Plain changes may outstay by a quarter | A busy group gets four rounds a day, each of which writes two records an account | |
+| History has a table of its own in the store | Its keys stay out of [the sieve](75-sieve.md), and out of the merges of the entries | |
+| A file is rewritten once a third has expired (`compaction/thinning.rs`) | | I first merged the whole table. A busy account's old files overlap nothing, so they were only moved, and nothing was freed. |
+
+A step takes 256 accounts or 128 KiB, and a node makes at most 400 a second.
+
+## Room
+
+A delete now only moves its value, which broke six tests of full disks. Three rules mend them.
+
+1. A node whose history exceeds its spare room has the older half of its plain changes expired, and a full one all. It asks the leaders, whose disks may have room.
+2. A write that only moves a value passes a full disk.
+3. While a voter's disk is short, a plain write that replaces a large value leaves no change, and its account's cutoff says so. That happens only in a group that has never had a transaction, and not while a backup runs.
+
+The headroom counts a write's history. A commit cannot be refused, so what intents will move to history is bounded as they are prepared, at 16 MiB for a group.
+
+## What is left
+
+- The feed and cuts are refused by the *group's* last expired change. So after a day, a payment in a group that also has plain writes can be had from statements and backups, but not from the feed.
+- A page goes whole, so a change may outstay until the last of its page is due.
+- A round reads the head of every group that the node holds. Under pressure that is every 30 s.
