@@ -16,7 +16,7 @@ A leader that has stored its whole log and one follower in its term are a majori
 | A turn sets one bit, and a poll looks at the groups whose bits are set | A quiet write pays two loads while nobody follows. The counts' ceilings stand. | A list for each stream needs a lock on the poller. |
 | A poll takes its time first, and then waits for any turn under way | No lock is needed to make "take a time" and "mark the group" one step | |
 | Leaders keep recent changes in memory, as *news* | A consumer that keeps up reads nothing | |
-| Gaps in the news are read account by account, in strides of time that grow while they find little | A read costs one seek for each account of a group that has changed | An index by time costs every posting 14 to 35 bytes, estimated, and the budget has none. |
+| Gaps in the news are read account by account, in strides of time | A read costs one seek for each account of a group that has changed | An index by time costs every posting 14 to 35 bytes, estimated, and the budget has none. |
 | A group that no closing covers gets an entry after 2 s | A dead node, a joint membership or a cut link only makes it slower | |
 
 Three things carry a closed time forward: votes, changes of membership, and a *ceiling* that a polled node stores a second ahead. A node that loses its disk hears the time again in a vote floor, so each of the two must know the other's boot.

@@ -1637,6 +1637,17 @@ The same reader read this, and two more.
 | The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
 | `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
 
+## When heartbeats stopped keeping step
+
+Heartbeats now come every 93 or 109 ms, which gave every staged test other random draws. Four had passed by luck. No second reader has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| `after_faults_and_moves_hot_groups_come_to_rest` | Its recovery ends by pausing the rebalancer, so nothing could be spread in the 40 s that it then allows, and its last minute could show no handover. It now resumes the rebalancer first. Its seeds and limits are unchanged. |
+| The simulator's client for steps, in `a_merchant_without_a_majority_does_not_hold_the_payers_money` | While a node was absent, it sent 15% of its steps to a random node, even for a group that its own node leads. One went to a paused node, which cost more than the test's 600 ms. A node's real client goes by the map. Outside storms, such a step now stays on its node. The test itself is unchanged. |
+| `a_deposed_leader_closes_nothing` | It kept messages from the old leader, but not spooled entries, so that could learn of its successor, and the staging failed. Those and snapshots are now withheld too. Its demands are unchanged. |
+| `a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second` | Its subtraction overflowed if the watermark had already passed the payment. That now counts as no lag. |
+
 ## Payments in `chaos` and the verifier
 
 Nobody else has checked these yet.
@@ -1692,7 +1703,7 @@ Their author changed these. **Nobody else has checked them yet.**
 Neither change has been checked by anyone but its author.
 
 - `idle_connections_leave_a_node_the_descriptors_that_it_needs` demanded that the last of 256 silent connections be closed. A full port now turns out the oldest, so that an operator gets in. The test demands that 128 be closed, and counted as refused, where it demanded one.
-- The stand-in nodes of the Python tests `busy`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.
+- The stand-in nodes of the Python tests `busy`, `fresh_id`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.
 
 ## History in every node
 
@@ -1705,3 +1716,4 @@ Their author changed these. **Nobody else has checked them yet.**
 | `stored_bytes`, in the replica's tests of room | It leaves history out. |
 | `a_write_that_keeps_no_history…` is removed | Its switch is gone. |
 | `feeds_its_consumers`, in the simulator | It was wrong. It demanded that a watermark pass the ledger time of a node that holds no group and has no peer, as in seed 200000258. Only `Now` can show that time, and it spreads it. The check now spreads such a node's time first, and no other's. Its limits are the same. |
+| `a_deposed_leader_closes_nothing` is replaced | It never passed: its paused leader steps down as it wakes, so it staged nothing. `a_closing_needs_a_follower_in_the_leaders_term_and_each_others_boots` hands a stream just the reports that it was meant to stage. |

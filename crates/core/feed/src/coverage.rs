@@ -96,7 +96,7 @@ impl Coverage {
         self.of(group).last_change > self.sent(group)
     }
 
-    pub(crate) fn open(&self) -> impl Iterator<Item = GroupId> {
+    pub(crate) fn open(&self) -> impl ExactSizeIterator<Item = GroupId> {
         self.open.iter().copied()
     }
 

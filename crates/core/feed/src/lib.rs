@@ -24,6 +24,8 @@ mod readings;
 mod sources;
 mod stream;
 mod strides;
+#[cfg(test)]
+mod tests;
 
 pub use bulletin::Bulletin;
 pub use cursor::{Cursor, Refused};

@@ -161,7 +161,7 @@ impl Simulation {
             running.stream.hear(token, answer, self.clocks(running.node).0)?;
         }
         while self.consumers[number].busy_until <= self.event_queue.now()
-            && let Some(batch) = running.stream.next_batch()
+            && let Some(batch) = running.stream.next_batch(self.clocks(running.node).0)
         {
             trace!(self, "consumer {number} gets {batch:?}");
             self.counts.add("feed: changes", batch.changes.len() as u64);

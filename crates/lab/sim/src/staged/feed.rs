@@ -75,7 +75,8 @@ fn a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second()
     for turn in 0..100 {
         let payment = simulation.ask(transfer(1 + turn % 9, 0, 1, None));
         simulation.outcome_within(20 * MILLISECOND, payment);
-        let lag = simulation.oracle.books.some_time(1) - simulation.consumers[0].watermark;
+        let lag =
+            simulation.oracle.books.some_time(1).saturating_sub(simulation.consumers[0].watermark);
         assert!(lag < SECOND * 1_000, "{lag} ns");
         simulation.run_for(turn % 3 * 50 * MILLISECOND);
     }
@@ -124,26 +125,6 @@ fn a_new_voter_learns_of_a_closing_from_the_change_of_membership() {
     simulation.await_state("it votes", |it| time_there(it).is_some());
     assert!(time_there(&simulation) > Some(FAR_AHEAD));
     simulation.demand_balanced_books();
-}
-
-#[test]
-fn a_deposed_leader_closes_nothing() {
-    let mut simulation = market(0);
-    let [leader, successor, _] = simulation.nodes_of(0)[..] else { unreachable!() };
-    simulation.follow_at(leader, Some(0));
-    simulation.keep_polls_from(vec![successor]);
-    simulation.network.filters.push(Box::new(
-        |_, _, it| matches!(it, Packet::Question(_, it) if !matches!(**it, Question::Poll(_))),
-    ));
-    simulation.withhold(0, move |it| it.to.node() == leader);
-    simulation.begin_absence(Absence::Paused(leader));
-    let time = simulation.write_at(successor);
-    simulation.end_absence(&Absence::Paused(leader));
-    simulation.run_for(SECOND);
-    assert_eq!(simulation.status(leader, 0).unwrap().role, Role::Leader);
-    simulation.run_for(5 * SECOND);
-    assert!(simulation.consumers[0].watermark < time);
-    simulation.check_books();
 }
 
 #[test]

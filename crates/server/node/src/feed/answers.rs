@@ -12,6 +12,9 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
+/// What one counts as in pacing, beside its result.
+const ERRAND_BYTES: usize = 8 << 10;
+
 /// `Admin.AskFeed`.
 pub(crate) async fn answer_peer(
     node: &Arc<Node>,
@@ -66,7 +69,7 @@ async fn run_errand(node: &Node, group: GroupId, errand: Errand, heard: u64) -> 
     let answer = Answer::from(reply.await.ok()?);
     if let Answer::Done(result) = &answer {
         counter.add(1);
-        node.snapshots.pace_archiving(result.len()).await;
+        node.snapshots.pace_archiving(ERRAND_BYTES + result.len()).await;
     }
     Some(answer)
 }
