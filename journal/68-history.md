@@ -49,4 +49,4 @@ The nodes ran `bench calm` at 15,000 a second for 25 s. The machine was crowded,
 So the CPU is 6 to 9% of the 120 µs that a write should cost. **The bytes just miss on the disk,** where an entry's key cannot be compressed and is stored three times.
 A hash of the key in each preimage would save about 24 bytes of the 122, but a preimage would then be only a hint.
 
-[Expiry](98-expiry.md) has since made pages smaller, and has the present costs. [The feed](99-feed.md) does without an index by time.
+[Expiry](98-expiry.md) has the present costs. [The feed](99-feed.md) does without an index by time.

@@ -34,6 +34,20 @@ A delete now only moves its value, which broke six tests of full disks. Three ru
 
 The headroom counts a write's history. A commit cannot be refused, so what intents will move to history is bounded as they are prepared, at 16 MiB for a group.
 
+## What history costs now
+
+These are from the store's example `postings`, with and without `--no-history`: 100 s at 8,000 a second in 20,000 groups, with random keys of 30 bytes, side by side on a crowded machine.
+
+| | Without | With | More |
+|---|---|---|---|
+| CPU of one replica's ledger and store, µs a posting | 25.1 | 27.8 | 7% of a write's 120 µs, over three replicas |
+| Bytes written for a posting, with 8 GiB of memory | 251 | 373 | 49% |
+| The same with 1 GiB | 447 and 597 | 728 | 22 to 63%, by whether the run included a large merge |
+| The files at the end, in MiB, with 8 GiB and with 1 | 266, 284 | 356, 397 | 34%, 40% |
+
+So the CPU is well within its 15%, and **the bytes are at their limit of half.** Pages now leave out the balance's name and most of each time, but the earlier layout wrote 364 and 723 in the same runs, so that gained nothing on the disk.
+History stays on for every write, since the API promises that by default, and a cut of a group with plain writes rests on it.
+
 ## What is left
 
 - The feed and cuts are refused by the *group's* last expired change. So after a day, a payment in a group that also has plain writes can be had from statements and backups, but not from the feed.

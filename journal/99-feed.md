@@ -36,3 +36,4 @@ Its consumers stall, reconnect and rewind through all the faults, while history 
 | 200000011 | After a leap of the clocks, ledger time rises only by hearsay. Two nodes that had no dealings stayed a second apart for ever, and so did the watermark. A stream now spreads what it hears. |
 | 200000002 | A read that the news had overtaken came back `TOO_OLD`, and ended a stream that had missed nothing. |
 
+Eleven mistakes are planted in `lab/sim/planted/`. Staged tests catch five, and the first eleven seeds five more. The seeds missed a follower that vouches from another term, so a test of the crate `feed` stages that.

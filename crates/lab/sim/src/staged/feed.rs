@@ -11,7 +11,6 @@ use quillmark_ledger::Step;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::Command;
 use quillmark_proto::{FollowRequest, Op};
-use quillmark_replica::Role;
 
 const FAR_AHEAD: u64 = u64::MAX / 2;
 
