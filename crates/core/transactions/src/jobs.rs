@@ -1,6 +1,6 @@
 //! The tasks that a manager has under way, and their bounds.
 
-use crate::tasks::Task;
+use crate::{tasks::Task, windows::crowded};
 use quillmark_ledger::Attempt;
 use quillmark_model::GroupId;
 use quillmark_proto::Refusal;
@@ -56,14 +56,11 @@ impl<T> Jobs<T> {
     /// Why a client's request may not become a task now.
     pub(crate) fn objection(&self, Weight { groups, .. }: &Weight) -> Option<Refusal> {
         let is_full = |group| self.group_bytes.get(group).is_some_and(|&it| it >= MAX_GROUP_BYTES);
-        let message = match groups.iter().find(|&group| is_full(group)) {
-            Some(group) => format!("too many transactions are waiting for group {group}"),
-            None if self.bytes >= MAX_BYTES => {
-                "this node has too many transactions under way".into()
-            }
-            None => return None,
-        };
-        Some(Refusal { message, ..Refusal::busy(20_000) })
+        groups.iter().find(|&group| is_full(group)).copied().map(crowded).or_else(|| {
+            let message = "this node has too many transactions under way";
+            (self.bytes >= MAX_BYTES)
+                .then(|| Refusal { message: message.into(), ..Refusal::busy(100_000) })
+        })
     }
 
     /// Whether a leftover needs a task, and can have one.
@@ -83,16 +80,18 @@ impl<T> Jobs<T> {
         self.by_owner.get_mut(&owner)
     }
 
-    pub(crate) fn remove(&mut self, owner: u64) {
-        let Some(Job { group, attempt, weight, .. }) = self.by_owner.remove(&owner) else { return };
+    pub(crate) fn remove(&mut self, owner: u64) -> Weight {
+        let Job { group, attempt, weight, .. } =
+            self.by_owner.remove(&owner).expect("it ends once");
         let bytes = TASK_BYTES + weight.request_bytes;
         self.bytes -= bytes;
         self.in_hand.remove(&(group, attempt));
-        for group in weight.groups {
+        for &group in &weight.groups {
             match self.group_bytes.entry(group) {
                 Entry::Occupied(last) if *last.get() == bytes => _ = last.remove(),
                 other => _ = other.and_modify(|it| *it -= bytes),
             }
         }
+        weight
     }
 }

@@ -27,10 +27,11 @@ mod tasks;
 mod tests;
 mod timers;
 mod watches;
+mod windows;
 
 pub use calls::{Calls, Dispatch, Routes};
 pub use clock::Clock;
 pub use holds::Holds;
 pub use interface::{Action, Event, Surroundings, Token};
-pub use manager::{Manager, is_for_manager};
+pub use manager::{Manager, Thrift, is_for_manager};
 pub use now::time_for_cut;

@@ -1,17 +1,20 @@
 //! Hands each event to the task, gate or watch that it is for.
 
+mod intake;
+
+pub use intake::Thrift;
+
 use crate::{
     gates::{Asker, Gates, Passage},
-    interface::{Action, Event, STEP_TIMEOUT, Surroundings, Token, Turn, request_for},
+    interface::{Action, Event, STEP_TIMEOUT, Surroundings, Token, Turn},
     jobs::{Job, Jobs, Weight},
-    parts::Part,
-    tasks::{Coordination, Inquiry, Reading, Standing, Stating, Task},
+    tasks::{Coordination, Inquiry, Standing, Task},
     watches::Watches,
+    windows::Windows,
 };
-use prost::Message;
-use quillmark_ledger::{Answer, Attempt, Leftover, Role, Step, Work};
+use quillmark_ledger::{Answer, Leftover, Role, Step};
 use quillmark_model::{GroupId, Moment};
-use quillmark_proto::{Op, Refusal, Reply, Request, Transact, op::Kind, refusal::Reason};
+use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind};
 
 /// Whether a request is a `Transact`, a `Statement` or a step, which no replica takes from anyone else.
 pub fn is_for_manager(request: &Request) -> bool {
@@ -29,16 +32,18 @@ pub struct Manager<T> {
 
 struct Desk<T> {
     name: u64,
+    thrift: Thrift,
     jobs: Jobs<T>,
+    windows: Windows<T>,
     gates: Gates<T>,
     watches: Watches,
 }
 
 impl<T> Manager<T> {
     /// `name` must differ from that of every other process, so draw it at random.
-    pub fn new(name: u64) -> Manager<T> {
-        let (jobs, gates, watches) = Default::default();
-        Manager { last_owner: 0, desk: Desk { name, jobs, gates, watches } }
+    pub fn new(name: u64, thrift: Thrift) -> Manager<T> {
+        let (jobs, windows, gates, watches) = Default::default();
+        Manager { last_owner: 0, desk: Desk { name, thrift, jobs, windows, gates, watches } }
     }
 
     /// Handles `events`, and returns when it wants a turn even if no more come.
@@ -57,7 +62,9 @@ impl<T> Manager<T> {
             }
         }
         desk.watches.ring(turn);
-        desk.gates.timers.next().into_iter().chain(desk.watches.timers.next()).min()
+        desk.windows.ring(turn);
+        let timers = [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers];
+        timers.into_iter().filter_map(|it| it.next()).min()
     }
 
     /// How many transactions, statements and leftovers it is seeing to.
@@ -72,15 +79,17 @@ impl<T> Manager<T> {
 
     /// Whether it holds nothing at all.
     pub fn is_idle(&self) -> bool {
-        let Desk { jobs, gates, watches, .. } = &self.desk;
-        jobs.is_idle() && gates.is_idle() && watches.is_idle()
+        let Desk { jobs, windows, gates, watches, .. } = &self.desk;
+        jobs.is_idle() && windows.is_idle() && gates.is_idle() && watches.is_idle()
     }
 }
 
 impl<T> Desk<T> {
     fn handle(&mut self, event: Event<T>, turn: &mut Turn<'_, T>) {
         match event {
-            Event::Request { group, request, ticket } => self.take(group, request, ticket, turn),
+            Event::Request { group, request, ticket } => {
+                self.take((group, request, ticket), turn.outside.now, turn)
+            }
             Event::Held { group, request, ticket } => {
                 let passage = Passage::new(group, request, None, Asker::Outside(ticket));
                 self.leave_replica(passage, Refusal::held(false).into(), turn);
@@ -101,45 +110,6 @@ impl<T> Desk<T> {
         }
     }
 
-    fn take(&mut self, group: GroupId, mut request: Request, ticket: T, turn: &mut Turn<'_, T>) {
-        let (request_bytes, deadline) = (request.encoded_len(), request.deadline_unix_micros);
-        let is_task = |op: &mut Op| matches!(op.kind, Some(Kind::Transact(_) | Kind::Statement(_)));
-        let Some(op) = request.ops.pop_if(is_task) else {
-            return self.pass_on(group, request, ticket, turn);
-        };
-        if deadline <= turn.outside.unix_micros || (turn.outside.is_withdrawn)(&ticket) {
-            return turn.reply(Some(ticket), Refusal::new(Reason::Expired, ""));
-        }
-        let parts = match &op.kind {
-            Some(Kind::Transact(transact)) => Part::all(transact, turn),
-            _ => vec![Part { group, legs: <_>::default() }],
-        };
-        let weight = Weight { request_bytes, groups: parts.iter().map(|it| it.group).collect() };
-        if let Some(refusal) = self.jobs.objection(&weight) {
-            return turn.reply(Some(ticket), refusal);
-        }
-        let id = request.request_id[..].try_into().unwrap_or_default();
-        let attempt = Attempt { born: turn.ledger_time(), id, coordinator: self.name };
-        let (owner, writes) = (turn.new_owner(), op.writes());
-        let task = match op.kind {
-            Some(Kind::Transact(transact)) if writes => {
-                return self.begin_write(
-                    (attempt, transact, deadline, ticket),
-                    (parts, weight),
-                    turn,
-                );
-            }
-            Some(Kind::Transact(it)) => {
-                Task::Reading(Reading::begin((attempt, it, deadline, ticket), parts, owner, turn))
-            }
-            Some(Kind::Statement(it)) => {
-                Task::Stating(Stating::begin((group, request, it, ticket), owner, turn))
-            }
-            _ => unreachable!("no other kind is a task"),
-        };
-        self.jobs.insert(owner, Job { task, group, attempt, weight });
-    }
-
     /// Takes a step, or a write to a group that is shut.
     fn pass_on(&mut self, group: GroupId, mut request: Request, ticket: T, turn: &mut Turn<'_, T>) {
         let step = Step::of(&request);
@@ -154,31 +124,6 @@ impl<T> Desk<T> {
             return turn.reply(Some(ticket), Answer::Ended.at(0));
         }
         self.gates.enter(Passage::new(group, request, step.as_ref(), Asker::Outside(ticket)), turn);
-    }
-
-    fn begin_write(
-        &mut self,
-        (attempt, transact, deadline, ticket): (Attempt, Transact, u64, T),
-        (parts, weight): (Vec<Part>, Weight),
-        turn: &mut Turn<'_, T>,
-    ) {
-        let accounts = transact.legs.iter().filter(|leg| leg.writes()).count() as u32;
-        let (group, own) = (parts[0].group, parts[0].mask());
-        let work = Work { attempt, deadline, transact, own, accounts };
-        let (step, asker) = if parts.len() == 1 {
-            (Step::Run(work), Asker::Outside(ticket))
-        } else {
-            let owner = turn.new_owner();
-            let (coordination, prepare) = Coordination::begin((work, parts, ticket), owner, turn);
-            self.jobs.insert(
-                owner,
-                Job { task: Task::Coordination(coordination), group, attempt, weight },
-            );
-            let followed = self.watches.take_followed(group, turn.outside.now);
-            (Step::Prepare(prepare, followed), Asker::Task(Token { owner, part: 0 }))
-        };
-        let request = Request { deadline_unix_micros: deadline, ..request_for(&step) };
-        self.gates.enter(Passage::new(group, request, Some(&step), asker), turn);
     }
 
     fn take_up(&mut self, group: GroupId, leftover: Leftover, turn: &mut Turn<'_, T>) {
@@ -213,19 +158,41 @@ impl<T> Desk<T> {
         if let Some((group, leftovers)) = self.watches.hear(token, &reply, turn) {
             leftovers.into_iter().for_each(|leftover| self.take_up(group, leftover, turn));
         }
-        let Some(&mut Job { ref mut task, group, attempt, .. }) = self.jobs.get_mut(token.owner)
-        else {
-            return;
-        };
-        match task.hear(token, reply, turn) {
+        let Some(job) = self.jobs.get_mut(token.owner) else { return };
+        let standing = job.task.hear(token, reply, turn);
+        self.go_on(token.owner, standing, turn);
+    }
+
+    fn go_on(&mut self, owner: u64, standing: Standing, turn: &mut Turn<'_, T>) {
+        let &mut Job { ref task, group, attempt, .. } =
+            self.jobs.get_mut(owner).expect("it is under way");
+        let (now, asker) = (turn.outside.now, Asker::Task(Token { owner, part: 0 }));
+        let (has_windows, has_committed) =
+            (matches!(task, Task::Coordination(_)), matches!(standing, Standing::Followed));
+        match standing {
             Standing::Waiting => return,
             Standing::Asking(request) => {
-                let (step, asker) = (Step::of(&request), Asker::Task(token));
+                let step = Step::of(&request);
                 return self.gates.enter(Passage::new(group, request, step.as_ref(), asker), turn);
             }
-            Standing::Followed => self.watches.note_followed(group, attempt, turn.outside.now),
+            Standing::Preparing(prepare, votes) => {
+                let followed = self.watches.take_followed(group, now);
+                let step = match votes {
+                    Some(votes) => Step::Conclude(*prepare, followed, votes),
+                    None => Step::Prepare(*prepare, followed),
+                };
+                return self.begin_at_home(group, &step, asker, turn);
+            }
+            Standing::Followed => self.watches.note_followed(group, attempt, now),
             Standing::Over => {}
         }
-        self.jobs.remove(token.owner);
+        let groups = self.jobs.remove(owner).groups;
+        let groups = if has_windows { &groups[..] } else { &[] };
+        groups.iter().for_each(|&group| self.windows.end(group, has_committed));
+        for &group in groups {
+            while let Some((request, arrived)) = self.windows.next(group, now) {
+                self.take(request, arrived, turn);
+            }
+        }
     }
 }

@@ -1,11 +1,15 @@
-use crate::{Action, Clock, Event, Manager, Surroundings, time_for_cut};
+use crate::{Action, Clock, Event, Manager, Surroundings, Thrift, time_for_cut};
 use quillmark_model::{Assignment, Horizon, Moment, ReplicaId};
 use quillmark_proto::{Leg, Op, Refusal, Request, Transact, op::Kind, refusal::Reason};
 
 const CANCELLED: u32 = u32::MAX;
 
 fn turn(manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>> {
-    let (now, clock, mut actions) = (Moment(0), &Clock::default(), Vec::new());
+    turn_at(Moment(0), manager, events)
+}
+
+fn turn_at(now: Moment, manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>> {
+    let (clock, mut actions) = (&Clock::default(), Vec::new());
     let is_withdrawn = |&ticket: &u32| ticket == CANCELLED;
     let outside = Surroundings {
         now,
@@ -20,12 +24,12 @@ fn turn(manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>>
 }
 
 fn payment(ticket: u32) -> Event<u32> {
-    payment_to(format!("b{ticket}"), ticket)
+    payment_to(format!("b{ticket}"), 32 << 10, ticket)
 }
 
-fn payment_to(payee: String, ticket: u32) -> Event<u32> {
+fn payment_to(payee: String, bytes: usize, ticket: u32) -> Event<u32> {
     let legs = [format!("a{ticket}"), payee]
-        .map(|account| Leg::new(account, [Op::put("key", vec![0; 32 << 10])]));
+        .map(|account| Leg::new(account, [Op::put("key", vec![0; bytes])]));
     let ops = vec![Kind::Transact(Transact { legs: legs.into(), memo: "".into() }).into()];
     let request_id = ticket.to_be_bytes().repeat(4).into();
     let request = Request { ops, request_id, deadline_unix_micros: 1, ..Request::default() };
@@ -34,7 +38,8 @@ fn payment_to(payee: String, ticket: u32) -> Event<u32> {
 
 #[test]
 fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended() {
-    let (mut manager, mut replies, mut refused) = (Manager::new(1), Vec::new(), Vec::new());
+    let (mut manager, mut replies, mut refused) =
+        (Manager::new(1, Thrift::default()), Vec::new(), Vec::new());
     for action in turn(&mut manager, (0..300).map(payment).collect()) {
         match action {
             Action::Submit { token, .. } | Action::Call { token, .. } => {
@@ -56,9 +61,11 @@ fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended(
 
 #[test]
 fn payments_that_wait_for_one_group_leave_room_for_others() {
-    let events = (0..300).map(|ticket| payment_to("silent".into(), ticket)).chain([payment(300)]);
-    let refused =
-        turn(&mut Manager::new(1), events.collect()).into_iter().filter_map(|it| match it {
+    let events =
+        (0..300).map(|ticket| payment_to("silent".into(), 32 << 10, ticket)).chain([payment(300)]);
+    let refused = turn(&mut Manager::new(1, Thrift::default()), events.collect())
+        .into_iter()
+        .filter_map(|it| match it {
             Action::Reply(ticket, _) => Some(ticket),
             _ => None,
         });
@@ -66,11 +73,27 @@ fn payments_that_wait_for_one_group_leave_room_for_others() {
 }
 
 #[test]
+fn payments_beyond_a_groups_window_wait_unbegun_until_one_ends_or_their_time_is_up() {
+    let manager = &mut Manager::new(1, Thrift { tasks: 0, sharers: 0 });
+    let begun =
+        turn(manager, (0..100).map(|ticket| payment_to("slow".into(), 1, ticket)).collect());
+    let (64, Some(&Action::Call { token, .. })) = (begun.len(), begun.first()) else {
+        panic!("{begun:?}")
+    };
+    let reply = Refusal::held(true).into();
+    let next = turn(manager, vec![Event::Reply { token, reply }]);
+    assert!(matches!(next[..], [Action::Reply(0, _), Action::Call { .. }]), "{next:?}");
+    let refused = turn_at(Moment(1_000_000), manager, Vec::new());
+    let is_busy = |it: &Action<u32>| matches!(it, Action::Reply(65.., it) if it.refusal().unwrap().reason() == Reason::Busy);
+    assert!(refused.len() == 35 && refused.iter().all(is_busy), "{refused:?}");
+}
+
+#[test]
 fn nothing_is_begun_for_a_caller_that_has_cancelled() {
     let request =
         Request { ops: vec![Op::delete("key")], deadline_unix_micros: 99, ..<_>::default() };
     let write = Event::Request { group: 0, request, ticket: CANCELLED };
-    let actions = turn(&mut Manager::new(1), vec![payment(CANCELLED), write]);
+    let actions = turn(&mut Manager::new(1, Thrift::default()), vec![payment(CANCELLED), write]);
     let [Action::Reply(_, reply), Action::Submit { request, .. }] = &actions[..] else {
         panic!("{actions:?}")
     };

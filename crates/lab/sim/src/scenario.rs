@@ -81,6 +81,8 @@ pub(crate) const VICTIM: NodeId = 1;
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 /// In these, clients make payments, amid the faults of any of the other ranges.
 pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
+/// In these among them, coordinators ask the home last: always in even ones, and else only beside other tasks.
+pub const SEEDS_WITH_THRIFT: Range<u64> = 490_000_000..500_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
 pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, leaderships follow load and leader zones.

@@ -244,6 +244,17 @@ fn five_hundred_seeds_with_payments_keep_the_rules_of_ledger_time_and_balance_th
     assert!(report.counts.get("payments: books balanced") >= 460);
 }
 
+#[test]
+fn payments_whose_homes_are_asked_last_keep_the_same_rules() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_THRIFT.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in ["steps: aborts", "steps: conclusions", "steps: conclusions barred"] {
+        assert!(report.counts.get(name) > 10, "few seeds reached `{name}`");
+    }
+}
+
 /// A node that is stopping gets a metadata replica, which must wait for a member that has just died.
 #[test]
 fn a_node_that_stops_gets_its_mark_though_it_has_just_joined_the_metadata_group() {

@@ -1,6 +1,10 @@
 //! How intents and decisions end. None of this can be refused.
 
-use super::{Answer, Attempt, Books, Counted, Role, Tally, Verdict, locks::Claim, records::Record};
+use super::{
+    Answer, Attempt, Books, Counted, Role, Tally, Verdict,
+    locks::Claim,
+    records::{Record, Slot},
+};
 use quillmark_proto::{OpResult, Reply};
 
 impl Record {
@@ -37,18 +41,25 @@ pub(super) fn decide(
     intent.unlock(tally, books);
     let (slot, work) = (tally.remove(slot, &intent, books), &intent.prepare.work);
     match verdict {
-        Verdict::Commit(votes) => {
-            let time = votes.iter().copied().max().unwrap_or(0);
-            books.commit(work.at(time));
-            books.remember(work.name(), &Reply::done(OpResult::default(), time));
-            let decision = Record { votes, ..intent };
-            tally.insert(slot, &decision, books);
-            return decision.into_answer();
-        }
+        Verdict::Commit(votes) => return commit(slot, Record { votes, ..intent }, tally, books),
         Verdict::Fail(reply) => books.remember(work.name(), &reply),
         Verdict::GiveUp => {}
     }
     Answer::Ended
+}
+
+/// Runs the home's legs, and stores its decision in an empty slot.
+pub(super) fn commit(
+    slot: Slot,
+    decision: Record,
+    tally: &mut Tally,
+    books: &mut impl Books,
+) -> Answer {
+    let (time, work) = (decision.votes.iter().copied().max().unwrap_or(0), &decision.prepare.work);
+    books.commit(work.at(time));
+    books.remember(work.name(), &Reply::done(OpResult::default(), time));
+    tally.insert(slot, &decision, books);
+    decision.into_answer()
 }
 
 pub(super) fn resolve(

@@ -35,7 +35,11 @@ pub(crate) fn run(
         Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),
         Some(Step::Prepare(prepare, forgotten)) => {
             decide::forget(&forgotten, tally, books);
-            return prepare::prepare(prepare, tally, books);
+            return prepare::prepare(prepare, &[], tally, books);
+        }
+        Some(Step::Conclude(prepare, forgotten, votes)) => {
+            decide::forget(&forgotten, tally, books);
+            return prepare::prepare(prepare, &votes, tally, books);
         }
         Some(Step::Inquire(attempt)) => decide::inquire(attempt, tally, books),
         Some(Step::Decide(attempt, verdict)) => decide::decide(attempt, verdict, tally, books),

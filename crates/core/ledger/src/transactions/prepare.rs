@@ -1,6 +1,6 @@
 //! Checks a group's legs, and runs them at once or keeps them as an intent.
 
-use super::{Answer, Books, Prepare, Role, Tally, Work, locks::Claim, records::Record};
+use super::{Answer, Books, Prepare, Role, Tally, Work, decide, locks::Claim, records::Record};
 use crate::Oversized;
 use quillmark_proto::{Aborted, Leg, Op, OpResult, Refusal, Reply, reply::Outcome};
 
@@ -25,9 +25,10 @@ pub(super) fn run_whole(
 }
 
 /// The reply is an [`Answer`], or else says why the legs cannot run. At home it may be the outcome of
-/// an earlier attempt.
+/// an earlier attempt. A home that is given all `other_votes` commits, and so needs no intent.
 pub(super) fn prepare(
     prepare: Prepare,
+    other_votes: &[u64],
     tally: &mut Tally,
     books: &mut impl Books,
 ) -> Result<Reply, Oversized> {
@@ -51,6 +52,10 @@ pub(super) fn prepare(
     match objection(work, &claims, books) {
         Some(objection) if is_home => return remember_failure(work, objection, books),
         Some(objection) => return Ok(objection),
+        None if !other_votes.is_empty() => {
+            let decision = Record { votes: [&[time], other_votes].concat(), prepare };
+            return Ok(decide::commit(slot, decision, tally, books).at(books.time()));
+        }
         None => claims.into_iter().for_each(|claim| claim.take(work.rank(), books)),
     }
     tally.insert(slot, &Record { votes: vec![time], prepare }, books);

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 
 const ATTEMPTS: u8 = b'a';
 const LOCKS: u8 = b'l';
-/// Enough for a lock, and for the record of a usual payment.
+/// Enough for a lock, and for a step or a record of a usual payment.
 const USUAL_VALUE_BYTES: usize = 512;
 
 /// The most intents and decisions in a group. At 65,000 payments a second, that is 125 ms of them.
@@ -165,14 +165,16 @@ impl Slot {
 
     /// Returns the size of what it has stored.
     pub(super) fn set(&self, value: Option<&impl Serialize>, books: &mut impl Books) -> usize {
-        let new = value.map(|value| {
-            let mut bytes = Vec::with_capacity(USUAL_VALUE_BYTES);
-            bytes.value(value);
-            bytes
-        });
+        let new = value.map(encode);
         books.replace(&self.key, self.old.as_deref(), new.as_deref());
         new.map_or(0, |it| it.len())
     }
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(USUAL_VALUE_BYTES);
+    bytes.value(value);
+    bytes
 }
 
 pub(super) fn decode<T: DeserializeOwned>(value: &[u8], copy: &impl Records) -> Option<T> {

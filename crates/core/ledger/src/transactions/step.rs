@@ -1,6 +1,6 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
-use super::Commit;
+use super::{Commit, records::encode};
 use crate::outcomes::Identity;
 use bytes::Bytes;
 use prost::Message;
@@ -80,7 +80,7 @@ pub struct Counted {
     pub vote: u64,
 }
 
-/// A request that only nodes send. All but `Run` and a home's `Prepare` may arrive late, or many times.
+/// A request that only nodes send. All but `Run`, `Conclude` and a home's `Prepare` may arrive late, or many times.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Step {
@@ -106,6 +106,8 @@ pub enum Step {
     Release(Attempt),
     /// Lists what is unfinished though it was voted on by `through`, beginning at an attempt.
     Survey { through: u64, from: Attempt },
+    /// A home's `Prepare`, given the other groups' votes. If it passes, it is decided at once.
+    Conclude(Prepare, Vec<Attempt>, Vec<u64>),
 }
 
 /// What a step finds.
@@ -175,13 +177,11 @@ impl Step {
     /// A request without a deadline, for the group of `account`.
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
-            Step::Run(work) | Step::Prepare(Prepare { work, .. }, _) => {
-                (step_class::BEGINS, work.room())
-            }
+            _ if let Some(work) = self.work() => (step_class::BEGINS, work.room()),
             Step::Look { .. } | Step::Release(_) | Step::Survey { .. } => (step_class::READS, 0),
             _ => (step_class::ENDS, 0),
         };
-        let step = postcard::to_stdvec(&(class, room, self)).expect("plain data always encodes");
+        let step = encode(&(class, room, self));
         Request { account, ops: vec![Kind::Step(step.into()).into()], ..Request::default() }
     }
 
@@ -200,7 +200,9 @@ impl Step {
     /// The legs that it begins, if any.
     pub fn work(&self) -> Option<&Work> {
         match self {
-            Step::Run(work) | Step::Prepare(Prepare { work, .. }, _) => Some(work),
+            Step::Run(work)
+            | Step::Prepare(Prepare { work, .. }, _)
+            | Step::Conclude(Prepare { work, .. }, ..) => Some(work),
             _ => None,
         }
     }
@@ -209,7 +211,9 @@ impl Step {
     pub fn time(&self) -> u64 {
         match self {
             Step::Run(work) | Step::Prepare(Prepare { work, .. }, _) => work.attempt.born,
-            Step::Decide(_, Verdict::Commit(votes)) => votes.iter().copied().max().unwrap_or(0),
+            Step::Decide(_, Verdict::Commit(votes)) | Step::Conclude(.., votes) => {
+                votes.iter().copied().max().unwrap_or(0)
+            }
             Step::Resolve(_, Some(counted)) => counted.time,
             Step::Inquire(attempt) => attempt.born,
             _ => 0,

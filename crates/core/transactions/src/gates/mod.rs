@@ -24,10 +24,17 @@ use std::{collections::BTreeMap, time::Duration};
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 /// How long a transaction waits for one that outranks it. That breaks deadlocks.
 const DEFERENCE: Duration = Duration::from_millis(10);
+/// With more requests than this at its replica, a group is not woken for each.
+const CROWD: u32 = 8;
+/// With more than this, a Prepare that has queued for [`FRESHNESS`] is dropped. However many nodes overload
+/// a group, it then spends itself only on votes that are still wanted.
+const BACKLOG: u32 = 128;
+const FRESHNESS: Duration = Duration::from_millis(200);
 
 pub(crate) struct Gates<T> {
     /// With the replicas, by their tokens' owners.
     running: FxHashMap<u64, Passage<T>>,
+    running_in: FxHashMap<GroupId, u32>,
     /// Only groups with a recent conflict have one.
     gates: BTreeMap<GroupId, Gate<T>>,
     pub(crate) timers: Timers,
@@ -35,7 +42,12 @@ pub(crate) struct Gates<T> {
 
 impl<T> Default for Gates<T> {
     fn default() -> Self {
-        Gates { running: FxHashMap::default(), gates: BTreeMap::new(), timers: Timers::default() }
+        Gates {
+            running: FxHashMap::default(),
+            running_in: FxHashMap::default(),
+            gates: BTreeMap::new(),
+            timers: Timers::default(),
+        }
     }
 }
 
@@ -60,7 +72,13 @@ impl<T> Gates<T> {
 
     /// The request that `token` was given to, if it is one of these.
     pub(crate) fn take(&mut self, token: Token) -> Option<Passage<T>> {
-        self.running.remove(&token.owner)
+        let passage = self.running.remove(&token.owner)?;
+        let running = self.running_in.get_mut(&passage.group).expect("it was counted");
+        *running -= 1;
+        if *running == 0 {
+            self.running_in.remove(&passage.group);
+        }
+        Some(passage)
     }
 
     /// Takes what a replica has made of a request. Returns who is to be told, unless it waits on.
@@ -131,7 +149,15 @@ impl<T> Gates<T> {
         if matches!(&passage.asker, Asker::Outside(it) if (turn.outside.is_withdrawn)(it)) {
             passage.request.deadline_unix_micros = 1;
         }
-        turn.actions.push(Action::Submit { group, request: passage.request.clone(), token });
+        let running = self.running_in.entry(group).or_default();
+        *running += 1;
+        let is_crowded = *running > CROWD && passage.request.writes();
+        let mut request = passage.request.clone();
+        if *running > BACKLOG && passage.is_perishable {
+            let latest = turn.outside.unix_micros + FRESHNESS.as_micros() as u64;
+            request.deadline_unix_micros = request.deadline_unix_micros.min(latest);
+        }
+        turn.actions.push(Action::Submit { group, request, token, is_crowded });
         self.running.insert(token.owner, passage);
     }
 }

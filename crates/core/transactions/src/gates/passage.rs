@@ -2,7 +2,7 @@
 
 use crate::interface::{Token, accounts_of};
 use bytes::Bytes;
-use quillmark_ledger::{Attempt, Step};
+use quillmark_ledger::{Attempt, Prepare, Role, Step};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{Request, op::Kind};
 
@@ -20,6 +20,8 @@ pub(crate) struct Passage<T> {
     pub(super) accounts: Vec<Bytes>,
     /// When its transaction was begun, if it begins work for one.
     pub(super) born: Option<u64>,
+    /// Whether it asks for a vote that its coordinator will not wait long for.
+    pub(super) is_perishable: bool,
     /// Present if it wants all writes held back.
     pub(super) reader: Option<Attempt>,
     /// When it was first held.
@@ -52,6 +54,10 @@ impl<T> Passage<T> {
             asker,
             accounts,
             born,
+            is_perishable: matches!(
+                step,
+                Some(Step::Prepare(Prepare { role: Role::Away { .. }, .. }, _))
+            ),
             reader,
             since: None,
             is_outranked: false,

@@ -3,6 +3,9 @@
 //! The *first* coordinator began it, and may have told the client as soon as all had voted. So only the first
 //! may give up on a silent group. A *successor* has found the attempt left over at its home. It commits if
 //! every group holds the intent, and aborts only once one has barred it.
+//!
+//! A *thrifty* coordinator asks the home last, which then votes and decides in one entry and takes no locks. To the
+//! other groups that is only a Prepare that reached the home late. The client waits for two rounds.
 
 use super::Standing;
 use crate::{
@@ -20,6 +23,8 @@ pub(crate) struct Coordination<T> {
     participants: Vec<Participant>,
     phase: Phase,
     is_first: bool,
+    /// What the home has yet to be asked.
+    withheld: Option<Box<Prepare>>,
     /// Until the client is answered.
     ticket: Option<T>,
 }
@@ -51,12 +56,12 @@ enum Phase {
 }
 
 impl<T> Coordination<T> {
-    /// Asks the other groups for their votes, and returns what the home is to be asked.
+    /// Asks the other groups for their votes. The home is asked once they are in, unless [`Self::ask_home`] comes first.
     pub(crate) fn begin(
         (work, parts, ticket): (Work, Vec<Part>, T),
         owner: u64,
         turn: &mut Turn<'_, T>,
-    ) -> (Coordination<T>, Prepare) {
+    ) -> Coordination<T> {
         let account_of = |part: &Part| work.transact.legs[part.legs[0]].account.clone();
         for (place, part) in (0..).zip(&parts).skip(1) {
             let work = Work { transact: part.cut_from(&work.transact), own: u16::MAX, ..work };
@@ -66,8 +71,14 @@ impl<T> Coordination<T> {
         }
         let role = Role::Home { others: parts[1..].iter().map(account_of).collect() };
         let mut it = Coordination::new(work.attempt, parts, Some(ticket));
-        it.participants.iter_mut().for_each(|it| it.awaited = Some(Awaited::Vote));
-        (it, Prepare { work, role })
+        it.participants[1..].iter_mut().for_each(|it| it.awaited = Some(Awaited::Vote));
+        Coordination { withheld: Some(Box::new(Prepare { work, role })), ..it }
+    }
+
+    pub(crate) fn ask_home(&mut self) -> Standing {
+        self.participants[HOME].awaited = Some(Awaited::Vote);
+        let prepare = self.withheld.take().expect("the home is asked once");
+        Standing::Preparing(prepare, self.participants[1..].iter().map(|it| it.vote).collect())
     }
 
     /// Takes up an intent or a decision that has these `votes`. The home is the first of `groups`.
@@ -100,7 +111,7 @@ impl<T> Coordination<T> {
         };
         let participants = parts.into_iter().map(participant).collect();
         let (phase, is_first) = (Phase::Voting(None), ticket.is_some());
-        Coordination { attempt, participants, phase, is_first, ticket }
+        Coordination { attempt, participants, phase, is_first, withheld: None, ticket }
     }
 
     pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
@@ -108,12 +119,22 @@ impl<T> Coordination<T> {
         let from = &mut self.participants[place];
         match (from.awaited.take().expect("each request has one reply"), answer) {
             (Awaited::Vote, Some(Answer::Vote(vote))) => from.vote = Some(vote),
+            (Awaited::Vote, answer @ Some(Answer::Committed(_))) if place == HOME => {
+                self.note_decision(answer, turn)
+            }
             (Awaited::Vote, answer) if place == HOME => {
                 self.end_at_home(if answer.is_some() { busy() } else { reply }, turn)
             }
             (Awaited::Vote, _) => self.note_objection(place, reply),
             (Awaited::Decision, answer) => self.note_decision(answer, turn),
             (Awaited::Resolution, answer) => from.has_followed = answer == Some(Answer::Ended),
+        }
+        let have_voted = || self.participants[1..].iter().all(|it| it.vote.is_some());
+        match self.withheld.as_ref().map(|_| &self.phase) {
+            Some(Phase::Voting(None)) if !have_voted() => {}
+            Some(Phase::Voting(Some(Verdict::GiveUp))) => self.end_at_home(busy(), turn),
+            Some(_) => return self.ask_home(),
+            None => {}
         }
         self.decide(token.owner, turn);
         self.resolve(token.owner, turn);
@@ -127,8 +148,9 @@ impl<T> Coordination<T> {
         }
     }
 
-    /// The home has not voted. It was asked only once, so unless it may yet, the attempt can never commit.
+    /// The home has not voted. It is asked once at most, so unless it may yet, the attempt can never commit.
     fn end_at_home(&mut self, reply: Reply, turn: &mut Turn<'_, T>) {
+        self.withheld = None;
         let may_vote = reply.refusal().is_some_and(|it| it.reason() == Reason::OutcomeUnknown);
         self.phase = if may_vote { Phase::InDoubt } else { Phase::Decided(None) };
         turn.reply(self.ticket.take(), reply);

@@ -11,6 +11,7 @@ pub(crate) use reading::Reading;
 pub(crate) use statement::Stating;
 
 use crate::interface::{Token, Turn};
+use quillmark_ledger::Prepare;
 use quillmark_proto::{Reply, Request};
 
 pub(crate) enum Task<T> {
@@ -25,6 +26,8 @@ pub(crate) enum Standing {
     Waiting,
     /// It awaits the reply to this request, which must go through its group's gate on this node.
     Asking(Request),
+    /// The same for its home's vote. It may have those of all the others.
+    Preparing(Box<Prepare>, Option<Vec<u64>>),
     Over,
     /// Every group has followed its decision, which may now be forgotten.
     Followed,

@@ -47,7 +47,7 @@ impl Simulation {
         if seat.timer.take_if(|at| *at <= now).is_none() && events.is_empty() {
             return;
         }
-        let mut manager = mem::replace(&mut seat.manager, Manager::new(0));
+        let mut manager = mem::replace(&mut seat.manager, Manager::new(0, <_>::default()));
         let timer = self.wire(node, |mut io| take_turn(io, &mut io, &mut manager, events));
         let process = self.process(node);
         let timer = timer.map(|at| process.started_at + at.0);

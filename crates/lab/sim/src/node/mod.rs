@@ -89,7 +89,10 @@ impl Simulation {
             loading: Vec::new(),
             replicas: BTreeMap::new(),
             appliers: BTreeMap::new(),
-            manager: ManagerSeat::new(boot.0 ^ u64::from(node).reverse_bits()),
+            manager: ManagerSeat::new(
+                boot.0 ^ u64::from(node).reverse_bits(),
+                self.scenario.trade.as_ref().map(|it| it.thrift).unwrap_or_default(),
+            ),
             log: Log::default(),
             spool: Spool::default(),
             is_catching_up: false,

@@ -8,6 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_proto::{Leg, Op, Statement, Transact, op::Kind};
+use quillmark_transactions::Thrift;
 
 const BALANCE: &str = MONEY[0];
 const HELD: &str = MONEY[1];
@@ -25,6 +26,7 @@ pub(crate) struct Trade {
     pub(crate) leaps: u64,
     /// How many times as long as it should a node waits for a step's reply. No timer bears on safety.
     pub(crate) stretch: u64,
+    pub(crate) thrift: Thrift,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,6 +65,7 @@ impl Trade {
             mishaps: rng.pick(&[0, 0, 3, 20]),
             stretch: rng.pick(&[1, 1, 10]),
             leaps: rng.pick(&[0, 5, 50]),
+            thrift: Thrift::default(),
         }
     }
 

@@ -5,6 +5,7 @@ use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     payments::{Trade, whole},
     rng::Rng,
+    scenario::Scenario,
     simulation::Simulation,
     world::{Absence, Damage, Packet},
 };
@@ -27,9 +28,13 @@ fn market(seed: u64) -> Simulation {
 
 /// Only nodes that start with some kind of damage in store care for their copies.
 fn market_with(seed: u64, damages: &[Damage]) -> Simulation {
+    market_where(seed, |it| it.damages = damages.into())
+}
+
+fn market_where(seed: u64, adjust: impl FnOnce(&mut Scenario)) -> Simulation {
     let mut trade = Trade::draw(&mut Rng::new(seed));
     (trade.accounts, trade.stretch) = ((0..GROUPS).map(account_in).collect(), 1);
-    let mut simulation = Simulation::calm_with(seed, 5, GROUPS, |it| it.damages = damages.into());
+    let mut simulation = Simulation::calm_with(seed, 5, GROUPS, adjust);
     (simulation.scenario.trade, simulation.oracle.history.has_only_probes) = (Some(trade), true);
     simulation
 }
@@ -113,6 +118,17 @@ fn a_hot_account_can_be_read_and_written_and_no_payment_is_refused_for_that() {
         payments.into_iter().for_each(|it| _ = simulation.outcome_within(150 * MILLISECOND, it));
         simulation.demand_balanced_books();
     }
+}
+
+#[test]
+fn a_hot_account_that_is_offered_far_more_than_it_can_take_still_takes_all_that_it_can() {
+    let mut simulation = market_where(0, |it| it.limits.hot_bytes_per_second = 300_000);
+    let payments = simulation.pay_hot_account(4 * SECOND);
+    simulation.run_for(2 * SECOND);
+    // A payment costs it under 400 bytes. These were offered in the last two seconds.
+    let done = payments[4_000..].iter().filter_map(|&it| simulation.oracle.books.reply(it)).count();
+    assert!((1_400..3_000).contains(&done), "{done}");
+    simulation.demand_balanced_books();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::Waiter;
 use crate::{event_queue::Micros, oracle::AttemptId};
 use quillmark_model::{BootId, GroupId, NodeId};
 use quillmark_proto::Request;
-use quillmark_transactions::{Event, Manager, Token};
+use quillmark_transactions::{Event, Manager, Thrift, Token};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) type CallId = usize;
@@ -45,8 +45,8 @@ pub(crate) struct ManagerSeat {
 }
 
 impl ManagerSeat {
-    pub(crate) fn new(name: u64) -> ManagerSeat {
+    pub(crate) fn new(name: u64, thrift: Thrift) -> ManagerSeat {
         let (events, timer, shut) = Default::default();
-        ManagerSeat { manager: Manager::new(name), events, timer, shut }
+        ManagerSeat { manager: Manager::new(name, thrift), events, timer, shut }
     }
 }

@@ -140,6 +140,9 @@ impl Books {
                 (Some(Step::Run(work)), _) if is_done(reply) => {
                     Some((number_of(&work.attempt.id)?, reply.time))
                 }
+                (Some(Step::Conclude(it, ..)), Some(Answer::Committed(votes))) => {
+                    number_of(&it.work.attempt.id).zip(votes.into_iter().max())
+                }
                 (Some(Step::Decide(attempt, _)), Some(Answer::Committed(votes))) => {
                     number_of(&attempt.id).zip(votes.into_iter().max())
                 }
@@ -227,6 +230,8 @@ fn describe(step: Option<&Step>, answer: Option<&Answer>, reply: &Reply) -> &'st
             "steps: prepares of several legs"
         }
         (Some(Step::Prepare(..)), Some(Answer::Absent)) => "steps: prepares barred",
+        (Some(Step::Conclude(..)), Some(Answer::Absent)) => "steps: conclusions barred",
+        (Some(Step::Conclude(..)), Some(_)) => "steps: conclusions",
         (Some(Step::Inquire(_)), Some(Answer::Vote(_))) => "steps: inquiries that found an intent",
         (Some(Step::Inquire(_)), Some(Answer::Absent)) => "steps: inquiries that found nothing",
         (Some(Step::Inquire(_)), _) => "steps: inquiries that found a decision",

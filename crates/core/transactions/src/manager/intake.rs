@@ -1,0 +1,108 @@
+//! Whether a request is begun now, and how.
+
+use super::Desk;
+use crate::{
+    gates::{Asker, Passage},
+    interface::{Turn, request_for},
+    jobs::{Job, Weight},
+    parts::Part,
+    tasks::{Coordination, Reading, Standing, Stating, Task},
+    windows::Arrival,
+};
+use prost::Message;
+use quillmark_ledger::{Attempt, Step, Work};
+use quillmark_model::{GroupId, Moment};
+use quillmark_proto::{Op, Refusal, Request, op::Kind, refusal::Reason};
+
+/// When a transaction's home is asked last. That spares it one entry in two, and costs the client a second round.
+/// It pays on a busy node, if the other legs share their entries with many.
+#[derive(Debug, Clone, Copy)]
+pub struct Thrift {
+    /// The node has at least so many tasks.
+    pub tasks: usize,
+    /// At least so many of them have a leg in each of the other groups.
+    pub sharers: u32,
+}
+
+impl Default for Thrift {
+    /// That takes about 2,000 payments a second on one node.
+    fn default() -> Thrift {
+        Thrift { tasks: 24, sharers: 2 }
+    }
+}
+
+impl<T> Desk<T> {
+    pub(super) fn take(
+        &mut self,
+        (group, mut request, ticket): Arrival<T>,
+        arrived: Moment,
+        turn: &mut Turn<'_, T>,
+    ) {
+        let parts = match &request.ops[..] {
+            [Op { kind: Some(Kind::Transact(transact)) }] => Part::all(transact, turn),
+            [Op { kind: Some(Kind::Statement(_)) }] => vec![Part { group, legs: <_>::default() }],
+            _ => return self.pass_on(group, request, ticket, turn),
+        };
+        let (now, deadline, writes) =
+            (turn.outside.now, request.deadline_unix_micros, request.writes());
+        if deadline <= turn.outside.unix_micros || (turn.outside.is_withdrawn)(&ticket) {
+            return turn.reply(Some(ticket), Refusal::new(Reason::Expired, ""));
+        }
+        if let Some(full) = parts.iter().find(|it| writes && self.windows.is_full(it.group, now)) {
+            return self.windows.hold(full.group, (group, request, ticket), arrived, turn);
+        }
+        let groups = parts.iter().map(|it| it.group).collect();
+        let weight = Weight { request_bytes: request.encoded_len(), groups };
+        if let Some(refusal) = self.jobs.objection(&weight) {
+            return turn.reply(Some(ticket), refusal);
+        }
+        let id = request.request_id[..].try_into().unwrap_or_default();
+        let attempt = Attempt { born: turn.ledger_time(), id, coordinator: self.name };
+        let (owner, mut standing) = (turn.new_owner(), Standing::Waiting);
+        let task = match request.ops.pop().and_then(|op| op.kind) {
+            Some(Kind::Transact(transact)) if writes => {
+                let accounts = transact.legs.iter().filter(|leg| leg.writes()).count() as u32;
+                let work = Work { attempt, deadline, transact, own: parts[0].mask(), accounts };
+                if parts.len() == 1 {
+                    return self.begin_at_home(
+                        group,
+                        &Step::Run(work),
+                        Asker::Outside(ticket),
+                        turn,
+                    );
+                }
+                let is_shared = |it: &Part| self.windows.open_in(it.group) >= self.thrift.sharers;
+                let is_thrifty =
+                    self.jobs.len() >= self.thrift.tasks && parts[1..].iter().all(is_shared);
+                parts.iter().for_each(|it| self.windows.begin(it.group, now));
+                let mut coordination = Coordination::begin((work, parts, ticket), owner, turn);
+                if !is_thrifty {
+                    standing = coordination.ask_home();
+                }
+                Task::Coordination(coordination)
+            }
+            Some(Kind::Transact(it)) => {
+                Task::Reading(Reading::begin((attempt, it, deadline, ticket), parts, owner, turn))
+            }
+            Some(Kind::Statement(it)) => {
+                Task::Stating(Stating::begin((group, request, it, ticket), owner, turn))
+            }
+            _ => unreachable!("no other kind is a task"),
+        };
+        self.jobs.insert(owner, Job { task, group, attempt, weight });
+        self.go_on(owner, standing, turn);
+    }
+
+    /// Unlike any other step, this is proposed only here, only once, and only by the request's deadline.
+    pub(super) fn begin_at_home(
+        &mut self,
+        group: GroupId,
+        step: &Step,
+        asker: Asker<T>,
+        turn: &mut Turn<'_, T>,
+    ) {
+        let deadline_unix_micros = step.work().expect("it begins work").deadline;
+        let request = Request { deadline_unix_micros, ..request_for(step) };
+        self.gates.enter(Passage::new(group, request, Some(step), asker), turn);
+    }
+}
