@@ -31,7 +31,7 @@ fn market_with(seed: u64, damages: &[Damage]) -> Simulation {
     market_where(seed, |it| it.damages = damages.into())
 }
 
-fn market_where(seed: u64, adjust: impl FnOnce(&mut Scenario)) -> Simulation {
+fn market_where(seed: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
     let mut trade = Trade::draw(&mut Rng::new(seed));
     (trade.accounts, trade.stretch) = ((0..GROUPS).map(account_in).collect(), 1);
     let mut simulation = Simulation::calm_with(seed, 5, GROUPS, adjust);
@@ -122,12 +122,12 @@ fn a_hot_account_can_be_read_and_written_and_no_payment_is_refused_for_that() {
 
 #[test]
 fn a_hot_account_that_is_offered_far_more_than_it_can_take_still_takes_all_that_it_can() {
-    let mut simulation = market_where(0, |it| it.limits.hot_bytes_per_second = 300_000);
-    let payments = simulation.pay_hot_account(4 * SECOND);
+    let mut simulation = market_where(0, |it| it.limits.hot_bytes_per_second = 100_000);
+    let payments = simulation.pay_hot_account(SECOND);
     simulation.run_for(2 * SECOND);
-    // A payment costs it under 400 bytes. These were offered in the last two seconds.
-    let done = payments[4_000..].iter().filter_map(|&it| simulation.oracle.books.reply(it)).count();
-    assert!((1_400..3_000).contains(&done), "{done}");
+    // It takes about 700 a second. These were offered in the last half, behind a full queue.
+    let done = payments[1_000..].iter().filter_map(|&it| simulation.oracle.books.reply(it)).count();
+    assert!((300..900).contains(&done), "{done}");
     simulation.demand_balanced_books();
 }
 
