@@ -11,7 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 
 /// A window is this, and as many as have committed in a recent [`INTERVAL`].
 const LEAST: u32 = 64;
-const INTERVAL: Duration = Duration::from_millis(250);
+const INTERVAL: Duration = Duration::from_millis(200);
 /// How long a request may wait here, and how often that is looked at.
 const PATIENCE: Duration = Duration::from_millis(800);
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(50);
