@@ -151,14 +151,15 @@ impl<T> Coordination<T> {
     /// The home has not voted. It is asked once at most, so unless it may yet, the attempt can never commit.
     fn end_at_home(&mut self, reply: Reply, turn: &mut Turn<'_, T>) {
         self.withheld = None;
-        let may_vote = reply.refusal().is_some_and(|it| it.reason() == Reason::OutcomeUnknown);
-        self.phase = if may_vote { Phase::InDoubt } else { Phase::Decided(None) };
+        self.phase = if is_unknown(&reply) { Phase::InDoubt } else { Phase::Decided(None) };
         turn.reply(self.ticket.take(), reply);
     }
 
     fn note_objection(&mut self, place: usize, mut reply: Reply) {
         let from = &mut self.participants[place];
-        from.must_be_told = reply.refusal().is_some() && !reply.is_held();
+        // A group that is overloaded must not get a Resolve for each Prepare that it turns away. If an earlier copy
+        // has left an intent after all, a survey finds that.
+        from.must_be_told = is_unknown(&reply);
         let verdict = match &mut reply.outcome {
             Some(Outcome::Refusal(_)) if !self.is_first => return,
             Some(Outcome::Aborted(aborted)) => {
@@ -236,6 +237,10 @@ impl<T> Coordination<T> {
         self.participants[place].awaited = Some(awaited);
         turn.call(self.participants[place].part.group, step, Token { owner, part: place as u8 });
     }
+}
+
+fn is_unknown(reply: &Reply) -> bool {
+    reply.refusal().is_some_and(|it| it.reason() == Reason::OutcomeUnknown)
 }
 
 fn busy() -> Reply {
