@@ -1637,6 +1637,41 @@ The same reader read this, and two more.
 | The oracle of deposits, in the seeds with payments | **Weaker than elsewhere,** though no earlier seed lost anything. Nothing checks a deposit's reply there, nor that a refused one did not run. The books check both for plain requests to their own accounts, and every copy is still compared with the committed log. |
 | `a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it` | Its fault is staged anew, and its nodes now care for their copies. Its demands are unchanged. |
 
+## When heartbeats stopped keeping step
+
+Heartbeats now come every 93 or 109 ms, which gave every staged test other random draws. Four had passed by luck. No second reader has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| `after_faults_and_moves_hot_groups_come_to_rest` | Its recovery ends by pausing the rebalancer, so nothing could be spread in the 40 s that it then allows, and its last minute could show no handover. It now resumes the rebalancer first. Its seeds and limits are unchanged. |
+| The simulator's client for steps, in `a_merchant_without_a_majority_does_not_hold_the_payers_money` | While a node was absent, it sent 15% of its steps to a random node, even for a group that its own node leads. One went to a paused node, which cost more than the test's 600 ms. A node's real client goes by the map. Outside storms, such a step now stays on its node. The test itself is unchanged. |
+| `a_deposed_leader_closes_nothing` | It kept messages from the old leader, but not spooled entries, so that could learn of its successor, and the staging failed. Those and snapshots are now withheld too. Its demands are unchanged. |
+| `a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second` | Its subtraction overflowed if the watermark had already passed the payment. That now counts as no lag. |
+
+## Payments in `chaos` and the verifier
+
+Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| The count of each group's versions, in both | A payment raises the version, and its reply does not say to what. Each that the statements show now counts as one more write to each group that it changed. The count must still be exact. |
+| The replay of an account, in `chaos` | Any version that went unreported excused an abort's value, and payments would have left many. Now only the account's own unanswered writes do, while their deadlines allow. So `a_write_that_shows_before_it_was_sent_is_caught` expects a third kind of violation. |
+| Every run of either | It has the same load as before, and payments besides. A default run of `chaos` has one more fault, so a seed deals another order. The tests name their faults, and keep theirs. |
+| The 13 tests of `transfer.py` and `finish_transfers.py` | They went with those examples. `transfers.rs` now tests the clients' `transfer`, through repeats, races, timeouts and a restart. |
+
+## Changed when backups became cuts
+
+Nobody else has read these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| The two of an interrupted restore | The restore is stopped at a long value near the end of the filling, and not at the key beside it. | History names that key, and is sent first, so the restore stopped before it had written any key. |
+| `a_group_whose_sums_are_as_before_is_not_read_again` | An aborted write comes between the backups, and not a put and a delete. | Those now leave history, which a backup must copy. |
+| `a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out` | The epoch comes with an aborted write. | A delete leaves history, for which the restore is refused sooner. A new test covers that. |
+| `blocks_that_have_their_checksums_must_also_add_up_to_their_groups_sum` | What stands for an interrupted backup of version 0.2 also has no time in its plan. | That is how such a backup is now told. |
+| `a_restores_write_makes_no_change_but_counts_in_later_values` | Replaced by `a_restores_bookmark_makes_no_change_but_an_epoch_spares_no_other_write`. | A restore has an operation of its own, and an epoch was a way round history. |
+| The simulator's rule that a sole voter commits no write | **Weaker:** steps that begin nothing are exempt. | A cut needs an entry, and its intents must end, also in a group that can never get another copy. No client's write passes. |
+
 ## Trusted disks
 
 A reader who had not written [`cluster trust-disks`](../83-trusted-disks.md) compared its code, its model and the simulator's oracle of restarts. No way was found to lose an acknowledged write, with a true word or with none.
@@ -1668,4 +1703,4 @@ Their author changed these. **Nobody else has checked them yet.**
 Neither change has been checked by anyone but its author.
 
 - `idle_connections_leave_a_node_the_descriptors_that_it_needs` demanded that the last of 256 silent connections be closed. A full port now turns out the oldest, so that an operator gets in. The test demands that 128 be closed, and counted as refused, where it demanded one.
-- The stand-in nodes of the Python tests `busy`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.
+- The stand-in nodes of the Python tests `busy`, `fresh_id`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.

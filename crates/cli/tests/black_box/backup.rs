@@ -185,7 +185,9 @@ async fn a_damaged_or_partial_backup_is_refused_by_name_and_can_be_resumed() {
 async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
     let (cluster, path) = (Cluster::start(3).await, path.display());
     populate(&cluster).await;
-    Filling::write(&cluster, 1, 12).await;
+    // History names the keys, and is sent before them. It leaves out so long a value.
+    let (filling, mark) = (Filling::write(&cluster, 1, 12).await, "near-the-end-of-the-filling");
+    cluster.client.put(filling.account, "entry/0000018", mark).await.unwrap();
     let said = cluster.shell(&format!("backup {path}")).await.succeeds();
     let (id, expected) = (said.split(' ').nth(1).unwrap().to_owned(), export(&cluster).await);
     cluster.shell(&format!("backup {path}")).await.succeeds();
@@ -194,7 +196,7 @@ async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
     // The filling then takes seconds.
     let cluster = Cluster::start_with(3, &["--hot-bandwidth=1"]).await;
     // However slow an export is, the restore cannot end first: it stops short of the filling's end.
-    let backstop = FsyncFault::new("stop-at-send", "entry/0000018").await;
+    let backstop = FsyncFault::new("stop-at-send", mark).await;
     let mut restore = cluster.command(&format!("restore --no-wait --id {id} {path}"));
     let restore = Running::start(restore.envs(backstop.environment.clone()));
     until("some of the filling is in", async || export(&cluster).await.contains("filling")).await;
@@ -427,20 +429,4 @@ async fn the_first_format_can_still_be_restored() {
     let cluster = Cluster::start(3).await;
     restore_sample(&cluster).await;
     assert_eq!(export(&cluster).await, fs::read_to_string(format!("{SAMPLE}.jsonl")).unwrap());
-}
-
-/// The sample has a whole transfer, a debit without its credit, and a credit without its debit.
-#[tokio::test]
-async fn the_example_finishes_transfers_that_have_only_one_leg() {
-    let cluster = Cluster::start(3).await;
-    restore_sample(&cluster).await;
-    let mut example = python("examples/finish_transfers.py");
-    example.arg("--none-deleted");
-    let commands = run(example.stdin(fs::File::open(format!("{SAMPLE}.jsonl")).unwrap())).await;
-    let script = format!("quillmark() {{ {QUILLMARK} \"$@\"; }}\n{}", commands.succeeds());
-    let mut shell = Command::new("sh");
-    run(shell.args(["-ec", &script]).env("QUILLMARK_ADDRESS", cluster.address(1))).await.succeeds();
-    for (account, balance) in [("alice", "60"), ("bob", "25"), ("carol", "15")] {
-        assert_eq!(cluster.client.get(account, "balance").await.unwrap().unwrap(), balance);
-    }
 }

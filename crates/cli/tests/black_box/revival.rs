@@ -1,7 +1,7 @@
 //! Two disks of a group are destroyed, and an operator revives it from the third.
 
-use crate::harness::{Cluster, GROUPS, TIMEOUT, account_in, pipeline, request, until};
-use quillmark_client::Op;
+use crate::harness::{Cluster, GROUPS, TIMEOUT, account_in, find, pipeline, request, until};
+use quillmark_client::{FeedError, Op};
 use quillmark_proto::{ListSurvivorsRequest, ReviveRequest};
 
 /// Adds one in every group, and checks that this is the `count`th time.
@@ -12,7 +12,7 @@ async fn count_everywhere(cluster: &Cluster, count: u32) {
     }
 }
 
-async fn destroy(cluster: &mut Cluster, nodes: [u32; 2]) {
+pub(crate) async fn destroy(cluster: &mut Cluster, nodes: [u32; 2]) {
     for node in nodes {
         cluster.kill(node).await;
         cluster.nodes.wipe(node).await.unwrap();
@@ -29,6 +29,8 @@ async fn groups_are_revived_on_the_nodes_that_are_left() {
     let mut cluster = Cluster::start(5).await;
     count_everywhere(&cluster, 1).await;
     cluster.shell("cluster wait").await.succeeds();
+    let mut feed = cluster.client.follow(Default::default());
+    feed.next().await.unwrap();
     destroy(&mut cluster, [4, 5]).await;
     cluster.shell("cluster recover").await.fails_with("latest writes may be missing");
     assert!(
@@ -37,6 +39,8 @@ async fn groups_are_revived_on_the_nodes_that_are_left() {
     cluster.shell("cluster wait").await.succeeds();
     count_everywhere(&cluster, 2).await;
     assert!(cluster.shell("cluster recover").await.succeeds().contains("No group"));
+    let error = find("the feed ends", async || feed.next().await.err()).await;
+    assert!(matches!(error, FeedError::CursorVoid(_)), "{error}");
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! The history that running backups and restores still need.
+//! The history that running backups and other cuts still need.
 
 use quillmark_model::Moment;
 use std::sync::Mutex;

@@ -7,14 +7,14 @@ use crate::{
     rescue::Stranded,
     rng::Rng,
     scenario::{
-        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_DAMAGE,
-        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
-        SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST,
-        SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
+        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_CONSUMERS,
+        SEEDS_WITH_DAMAGE, SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS, SEEDS_WITH_PAYMENTS,
+        SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS,
+        SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
     },
     world::{
-        Absence, Accidents, Call, Clients, Damages, Disaster, Event, Machine, Network, Payments,
-        Process, Rescue, Surveys, Twin,
+        Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
+        Payments, Process, Rescue, Surveys, Twin,
     },
 };
 use quillmark_model::NodeId;
@@ -33,6 +33,7 @@ pub(crate) struct Simulation {
     pub(crate) machines: Vec<Machine>,
     pub(crate) clients: Clients,
     pub(crate) payments: Payments,
+    pub(crate) consumers: Vec<Consumer>,
     pub(crate) calls: Vec<Call>,
     pub(crate) oracle: Oracle,
     pub(crate) surveys: Surveys,
@@ -75,6 +76,9 @@ impl Simulation {
         if SEEDS_WITH_STEERED_LEADERS.contains(&seed) {
             scenario.add_steered_leaders(&mut rng);
         }
+        if SEEDS_WITH_LIMPS.contains(&seed) {
+            scenario.add_limps(&mut rng);
+        }
         if SEEDS_WITH_SURRENDERS.contains(&seed) {
             scenario.add_surrenders();
         }
@@ -89,6 +93,9 @@ impl Simulation {
         }
         if let Some(trade) = scenario.trade.as_mut().filter(|_| SEEDS_WITH_THRIFT.contains(&seed)) {
             (trade.thrift.tasks, trade.thrift.sharers) = (seed as usize % 2, 0);
+        }
+        if SEEDS_WITH_CONSUMERS.contains(&seed) {
+            scenario.add_consumers(&mut rng);
         }
         let mut oracle = Oracle::default();
         oracle.history.has_only_probes = scenario.trade.is_some();
@@ -105,6 +112,7 @@ impl Simulation {
             machines: Vec::new(),
             clients: Clients::default(),
             payments: Payments::default(),
+            consumers: Vec::new(),
             calls: Vec::new(),
             oracle,
             surveys: Surveys::new(),
@@ -126,6 +134,7 @@ impl Simulation {
     pub(crate) fn run(mut self) -> Counts {
         trace!(self, "{:?}", self.scenario);
         (0..self.scenario.initial_nodes).for_each(|_| self.add_machine());
+        self.start_consumers();
         self.event_queue.at(0, Event::Init);
         self.event_queue.at(0, Event::NextOperation);
         self.event_queue.at(self.scenario.faults_begin, Event::NextFault);
@@ -138,6 +147,7 @@ impl Simulation {
         }
         if self.scenario.has_disaster {
             self.check_books();
+            self.dismiss_consumers();
         }
         let disaster = if self.scenario.has_disaster { self.run_disaster() } else { Ok(()) };
         if let Err(stranded) = disaster.and_then(|()| self.recover()) {
@@ -153,6 +163,9 @@ impl Simulation {
         }
 
         let checked = self.check_books();
+        if let Some(trade) = &self.scenario.trade {
+            self.oracle.check_audit(&trade.accounts, self.scenario.groups, &mut self.counts);
+        }
         self.counts.merge(checked);
         self.counts.note("seeds");
         self.counts.add("seeds: gave up on a node", u64::from(self.oracle.maps.has_given_up()));
@@ -232,10 +245,13 @@ impl Simulation {
         | Event::Order { node, .. } = event
             && let Some(process) = self.running(node)
         {
+            let now = self.event_queue.now();
+            let stop = self.network.limp_of(node, now).and_then(|it| it.stopped_until(now));
+            let paused_until = process.paused_until.max(stop.unwrap_or(0));
             if self.is_frozen(node) {
                 return self.machine(node).held.push(event);
-            } else if process.paused_until > self.event_queue.now() {
-                return self.event_queue.at(process.paused_until, event);
+            } else if paused_until > now {
+                return self.event_queue.at(paused_until, event);
             }
         }
         match event {
@@ -247,10 +263,12 @@ impl Simulation {
             Event::Arrival { from, to, packet } => self.arrive(from, to, packet),
             Event::Start(node) => self.start(node),
             Event::FollowMove(token) => self.follow_move(token),
+            Event::Consume(number) => self.ring_consumer(number),
             Event::Init => self.init(),
             Event::Revive(disk, order) => self.deliver_order(disk, *order),
             Event::Attempt(operation, node) => self.attempt(operation, node),
             Event::Order { number, resends, node } => self.deliver_payment(number, resends, node),
+            Event::Backup { number, rounds } => self.go_on_with_backup(number, rounds),
             Event::CorrectClocks => self.set_all_clocks(0),
             Event::Return(absence) => self.end_absence(&absence),
             Event::NextOperation => self.repeat_in_storms(event, Simulation::next_operation),

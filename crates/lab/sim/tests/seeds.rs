@@ -152,6 +152,17 @@ fn a_hundred_seeds_keep_every_promise_while_leaders_follow_load_and_zones() {
 }
 
 #[test]
+fn three_hundred_seeds_keep_every_promise_while_nodes_limp() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_LIMPS.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in ["storms: ended with a node late", "storms: ended with a node flapping"] {
+        assert!(report.counts.get(name) > 30, "few seeds reached `{name}`");
+    }
+}
+
+#[test]
 fn three_hundred_seeds_keep_every_promise_while_disks_fill_up() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::SEEDS_WITH_SMALL_DISKS.start;
@@ -219,6 +230,10 @@ fn five_hundred_seeds_with_payments_keep_the_rules_of_ledger_time_and_balance_th
     for name in [
         "copies: condemned",
         "copies: surrendered",
+        "cuts: backups restored",
+        "cuts: readings beside unsettled changes",
+        "cuts: readings that failed their proof",
+        "cuts: readings that undid changes",
         "damage: dropped keys",
         "disasters: disks lost",
         "disks: full",
@@ -266,5 +281,23 @@ fn a_seed_replays_exactly() {
     let others = [quillmark_sim::SEEDS_WITH_DAMAGE, quillmark_sim::SEEDS_WITH_PAYMENTS];
     for seed in (0..10).chain(others.into_iter().flat_map(|seeds| seeds.take(10))) {
         assert_eq!(quillmark_sim::run(seed), quillmark_sim::run(seed));
+    }
+}
+
+#[test]
+fn three_hundred_seeds_feed_their_consumers_every_change_while_history_expires() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_CONSUMERS.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in [
+        "feed: batches in storms",
+        "feed: changes",
+        "feed: consumers that fell behind expiry",
+        "feed: entries asked for",
+        "feed: expiries",
+        "feed: reads of history",
+    ] {
+        assert!(report.counts.get(name) > 50, "few seeds reached `{name}`");
     }
 }

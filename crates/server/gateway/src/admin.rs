@@ -1,7 +1,7 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{
-    Backend, Options, Removals,
+    Backend, FeedPeers, Options, Removals,
     archive::Destinations,
     connection::caller::Caller,
     group_reads::GroupReads,
@@ -10,18 +10,19 @@ use crate::{
     monitoring::process,
     monitoring::surveyor::Surveyor,
     now::Timekeeper,
+    peers::Peers,
     shared::Shared,
 };
 use futures::StreamExt;
 use prost::Message;
 use quillmark_proto::{
     BackupNote, Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply,
-    CondemnRequest, CopyReport, Figures, GetCensusRequest, GetFiguresRequest, GetHealthRequest,
-    GetHorizonRequest, GetMapRequest, GetStatusRequest, InitReply, InitRequest, InjectFaultReply,
-    InjectFaultRequest, InspectCopyRequest, InspectRequest, Inspection, ListSurvivorsRequest,
-    MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NoteBackupReply,
-    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Refusal, ReviveReply,
-    ReviveRequest, Survivors,
+    CondemnRequest, CopyReport, FeedMessage, Figures, GetCensusRequest, GetFiguresRequest,
+    GetHealthRequest, GetHorizonRequest, GetMapRequest, GetStatusRequest, InitReply, InitRequest,
+    InjectFaultReply, InjectFaultRequest, InspectCopyRequest, InspectRequest, Inspection,
+    ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus,
+    NoteBackupReply, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records,
+    Refusal, ReviveReply, ReviveRequest, Survivors,
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
@@ -53,6 +54,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) timekeeper: Arc<Timekeeper<B>>,
+    pub(crate) feed_peers: Arc<FeedPeers>,
     pub(crate) overview: Overview,
     pub(crate) history: LatencyHistory,
     pub(crate) destinations: Destinations,
@@ -72,7 +74,11 @@ impl<B: Backend> AdminService<B> {
     ) -> AdminService<B> {
         let describers = Arc::new(Semaphore::new(DESCRIBERS));
         let open_commands = Arc::new(Semaphore::new(OPEN_COMMANDS));
+        let node = backend.clone();
         AdminService {
+            feed_peers: Arc::new(FeedPeers(Peers::new(options.tls.as_ref(), move || {
+                node.cluster()
+            }))),
             backend,
             shared,
             surveyor,
@@ -263,7 +269,7 @@ impl<B: Backend> Admin for AdminService<B> {
     ) -> Outcome<ReadMembershipReply> {
         let request = self.require_admin_quietly(call)?;
         let _room = self.room_for_command()?;
-        let reply = self.backend.read_membership(request.group).await;
+        let reply = self.backend.read_membership(request).await;
         reply.map(Response::new).ok_or_else(|| Status::failed_precondition("it does not lead"))
     }
 
@@ -271,6 +277,10 @@ impl<B: Backend> Admin for AdminService<B> {
         let request = self.require_admin_quietly(call)?;
         let horizon = self.describe(move |backend, _| backend.horizon(request)).await?;
         horizon.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
+    }
+
+    async fn ask_feed(&self, call: Request<FeedMessage>) -> Outcome<FeedMessage> {
+        self.backend.ask_feed(self.require_admin_quietly(call)?).await.map(Response::new)
     }
 
     async fn condemn(&self, call: Request<CondemnRequest>) -> Outcome<CondemnReply> {

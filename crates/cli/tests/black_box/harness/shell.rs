@@ -31,6 +31,10 @@ impl Output {
         &self.stdout
     }
 
+    pub(crate) fn stderr(&self) -> &str {
+        &self.stderr
+    }
+
     /// Returns what it printed.
     #[track_caller]
     pub(crate) fn succeeds(self) -> String {

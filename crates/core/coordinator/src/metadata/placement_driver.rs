@@ -275,7 +275,9 @@ impl PlacementDriver {
         let map = desk.map();
         if routine {
             self.findings = self.absences.judge(&map, now);
-            self.next_routine = self.absences.gathers_until().unwrap_or(now + ROUTINE_INTERVAL);
+            // It waits for a heartbeat to wake the node, which must not slow its pace.
+            let next = now + (ROUTINE_INTERVAL - (now - self.next_routine).min(ROUND_INTERVAL));
+            self.next_routine = self.absences.gathers_until().unwrap_or(next);
         }
         let version = map.version();
         // The metadata group's own records decide, since a single neighbour cannot.

@@ -6,7 +6,7 @@
 
 use super::{OpRef, Write};
 use crate::{
-    Step,
+    Load, Step,
     encoding::{Reader, Writer},
     format,
 };
@@ -21,6 +21,8 @@ const HEADER_BYTES: usize = 1 + 4;
 const NUMBER_BYTES: u32 = 24;
 /// What a write may read without being proposed twice.
 const USUAL_READ_BYTES: u32 = 1 << 10;
+/// What one that deletes may move to history, beyond what any other may.
+const USUAL_DELETED_BYTES: u32 = 512;
 
 /// Requests that a leader proposed together.
 #[derive(Debug, Default, Clone, PartialEq)]
@@ -56,6 +58,8 @@ struct OldBatch {
 pub struct Oversized {
     /// The size of that reply, and of any long values that it would have moved to history.
     pub reply_bytes: usize,
+    /// Whether it is only for those values. It then takes no room for good, since their keys give them up.
+    pub only_moves: bool,
 }
 
 impl Batch {
@@ -72,21 +76,33 @@ impl Batch {
         Batch { unix_micros, requests, allowances }
     }
 
+    /// One for each request.
+    pub fn allowances(&self) -> &[u32] {
+        &self.allowances
+    }
+
     /// Adds a request.
     pub fn push(&mut self, request: Request, allowance: u32) {
         self.requests.push(request);
         self.allowances.push(allowance);
     }
 
-    /// Enough for any numbers that `request` returns, and for a small value if it reads.
+    /// Enough for any numbers that `request` returns, and for a small value if it reads or deletes.
     pub fn usual_allowance(request: &Request) -> u32 {
-        if request.request_id.is_empty() {
-            return Step::room_for(request).unwrap_or(0);
+        if request.restore_epoch != 0
+            && let Some(room) = Load::room_for(request)
+        {
+            return room;
         }
         let kinds = || request.ops.iter().filter_map(|op| op.kind.as_ref());
+        let moved =
+            u32::from(kinds().any(|it| matches!(it, Kind::Delete(_)))) * USUAL_DELETED_BYTES;
+        if request.request_id.is_empty() {
+            return Step::room_for(request).unwrap_or(moved);
+        }
         let numbers = kinds().filter(|it| matches!(it, Kind::Add(_) | Kind::Expect(_))).count();
         let reads = kinds().any(|it| matches!(it, Kind::Get(_) | Kind::Scan(_)));
-        (1 + numbers as u32) * NUMBER_BYTES + u32::from(reads) * USUAL_READ_BYTES
+        (1 + numbers as u32) * NUMBER_BYTES + u32::from(reads) * USUAL_READ_BYTES + moved
     }
 
     /// What a write may store that its size does not show: its reply, and its account's name in each key.

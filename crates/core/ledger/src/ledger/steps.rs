@@ -1,8 +1,8 @@
 //! Lends a ledger to the rules of transactions.
 
-use super::Ledger;
+use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
-    EncodedReply, Oversized,
+    EncodedReply, Errand, Expiry, Oversized, Stretch,
     entry::OpRef,
     history::Label,
     keys::Account,
@@ -20,7 +20,7 @@ impl Ledger<'_> {
     /// Runs a step of an entry, at a time of its own.
     pub(super) fn run_step(&mut self, step: &[u8], allowance: u32) -> Result<(), Oversized> {
         self.summary.time = self.next_time().max(1);
-        self.allowed_bytes = allowance as usize + step.len();
+        (self.allowed_bytes, self.moved_bytes) = (allowance as usize + step.len(), 0);
         let mut tally = self.summary.tally;
         let result = transactions::run(step, &mut tally, self);
         self.summary.tally = tally;
@@ -53,9 +53,18 @@ impl Records for Ledger<'_> {
 
     fn try_leg(&mut self, leg: &Leg) -> Outcome {
         let start = self.savepoint();
-        self.run_operations(Account::new(&leg.account), leg.ops.iter().map(OpRef::from), false);
+        let ops = leg.ops.iter().map(OpRef::from);
+        let replaces = ops.clone().any(|op| matches!(op, OpRef::Put { .. } | OpRef::Delete { .. }));
+        self.run_operations(Account::new(&leg.account), ops, replaces);
+        let recorder = self.recorder.as_ref().filter(|_| replaces);
+        self.moved_bytes += recorder.map_or(0, |it| it.trail.replaced_bytes());
         self.roll_back(start);
         self.outcome()
+    }
+
+    fn read_changes(&mut self, stretch: &Stretch) -> Reply {
+        let excerpt = stretch.read(&self.summary, &mut self.overlay);
+        excerpt.map_or_else(Reply::from, |it| Errand::reply(&it, self.summary.time))
     }
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
@@ -79,7 +88,8 @@ impl Books for Ledger<'_> {
     fn commit(&mut self, commit: Commit<'_>) {
         // Only after a recovery that has lost votes could it be earlier. What has settled is final.
         let Commit { accounts, memo, ref id, .. } = commit;
-        let label = Label { time: commit.time.max(self.open_from), id, accounts, memo };
+        let time = commit.time.max(self.open_from);
+        let label = Label { time, id, accounts, memo, is_transaction: true };
         self.summary.time = self.summary.time.max(label.time);
         self.summary.version += u64::from(!commit.legs.is_empty());
         for leg in commit.legs {
@@ -89,10 +99,17 @@ impl Books for Ledger<'_> {
             });
             let account = Account::new(&leg.account);
             if self.run_operations(account, ops, true) == Ending::Changed {
-                self.summary.settlement.has_transacted = true;
                 self.record(account, label, true);
             }
         }
+    }
+
+    fn expire(&mut self, expiry: &Expiry) -> Reply {
+        self.end_pages();
+        let mut sums = self.summary.sums;
+        let next = expiry.run(&mut self.history().1, &mut sums);
+        self.summary.sums = sums;
+        Errand::reply(&next, self.summary.time)
     }
 
     fn recall(&mut self, name: Identity) -> Option<Reply> {
@@ -101,7 +118,19 @@ impl Books for Ledger<'_> {
 
     fn allow(&self, reply: &Reply) -> Result<(), Oversized> {
         let reply_bytes = reply.encoded_len();
-        if reply_bytes > self.allowed_bytes { Err(Oversized { reply_bytes }) } else { Ok(()) }
+        if reply_bytes > self.allowed_bytes {
+            Err(Oversized { reply_bytes, only_moves: false })
+        } else {
+            Ok(())
+        }
+    }
+
+    fn allow_moves(&self) -> Result<u32, Oversized> {
+        let reply_bytes = self.moved_bytes.saturating_sub(USUAL_REPLACED_BYTES);
+        match reply_bytes > self.allowed_bytes {
+            true => Err(Oversized { reply_bytes, only_moves: true }),
+            false => Ok(reply_bytes as u32),
+        }
     }
 
     fn remember(&mut self, name: Identity, reply: &Reply) {

@@ -20,6 +20,8 @@ const USUAL_VALUE_BYTES: usize = 512;
 /// The most intents and decisions in a group. At 65,000 payments a second, that is 125 ms of them.
 const MAX_RECORDS: u32 = 8 << 10;
 const MAX_BYTES: u64 = 8 << 20;
+/// One entry may commit them all, and cannot be refused.
+const MAX_ROOM: u32 = 16 << 20;
 
 /// What a group's head says of its transactions.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +59,8 @@ pub struct Unfinished {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {
     pub(super) votes: Vec<u64>,
+    /// The large values that its commit would move to history. Its locks keep them as they are.
+    pub(super) moved: u32,
     pub(super) prepare: Prepare,
 }
 
@@ -98,7 +102,9 @@ impl Tally {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.intents.saturating_add(self.decisions) >= MAX_RECORDS || self.bytes >= MAX_BYTES
+        self.intents.saturating_add(self.decisions) >= MAX_RECORDS
+            || self.bytes >= MAX_BYTES
+            || self.room >= MAX_ROOM
     }
 
     /// Stores a record in an empty slot.
@@ -110,7 +116,7 @@ impl Tally {
             return self.decisions = self.decisions.saturating_add(1);
         }
         Cohorts::Intents.join(vote, work.attempt.born, self.intents == 0, books);
-        self.room = self.room.saturating_add(work.room());
+        self.room = self.room.saturating_add(record.room());
         self.oldest_vote = self.oldest_vote().unwrap_or(vote);
         self.intents = self.intents.saturating_add(1);
     }
@@ -121,7 +127,7 @@ impl Tally {
         slot.set(None::<&Record>, books);
         if let Some(vote) = record.undecided() {
             self.oldest_vote = Cohorts::Intents.leave(vote, books).unwrap_or(0);
-            self.room = self.room.saturating_sub(record.prepare.work.room());
+            self.room = self.room.saturating_sub(record.room());
             self.intents = self.intents.saturating_sub(1);
             self.has_released = true;
         } else {
@@ -139,6 +145,10 @@ impl Record {
         copy: &impl Records,
     ) -> (Slot, Option<Record>) {
         Slot::read(attempt_key(attempt), tally.intents > 0 || tally.decisions > 0, copy)
+    }
+
+    fn room(&self) -> u32 {
+        self.prepare.work.room().saturating_add(self.moved)
     }
 
     pub(super) fn own_vote(&self) -> u64 {

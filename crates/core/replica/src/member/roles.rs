@@ -53,8 +53,8 @@ impl<T> Member<T> {
 
         let urgency = self.lasting.pace.urgency(turn.now);
         let Lasting { followers, leader_transfer, retention, .. } = &mut self.lasting;
-        let has_spool = retention.has_spool();
-        let retry = followers.tend(&mut self.consensus, reviewing, has_spool, urgency, turn);
+        let has = (retention.has_spool(), !self.requests.is_empty());
+        let retry = followers.tend(&mut self.consensus, reviewing, has, urgency, turn);
         let probe =
             is_condemned.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
         retention.settled = followers.settled(&self.consensus);
@@ -226,7 +226,7 @@ impl<T> Member<T> {
                 !reconfigure::stakes_majority(current, next, is_provisional, is_present)
             };
             if let Some(next) = step(&|_| false).filter(is_prudent) {
-                self.consensus.propose_membership(&next);
+                self.consensus.propose_membership(&next, turn.heading(1));
             } else if turn.group == METADATA_GROUP && step(&|_| true).is_some() {
                 // One that is merely slow will catch up, and until then the absent voter counts for more.
                 let at = booked.unwrap_or(turn.now + PATIENCE);
@@ -236,7 +236,7 @@ impl<T> Member<T> {
                         Some(if turn.now < at { at } else { turn.now + PATIENCE });
                     return self.lasting.move_at;
                 };
-                self.consensus.propose_membership(&next);
+                self.consensus.propose_membership(&next, turn.heading(1));
             }
         }
         None

@@ -39,8 +39,10 @@ fn pass(group: &mut Group, seconds: u64) {
     }
 }
 
+/// Without its history.
 fn stored_bytes(group: &mut Group, node: NodeId) -> usize {
-    group.node(node).data.contents(0, CopyId::BOOTSTRAP).values().map(|it| it.len()).sum()
+    let contents = group.node(node).data.contents(0, CopyId::BOOTSTRAP);
+    contents.range(..vec![quillmark_model::section::HISTORY]).map(|it| it.1.len()).sum()
 }
 
 fn count_busy(group: &Group) -> usize {
