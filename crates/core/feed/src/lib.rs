@@ -17,15 +17,19 @@
 mod bulletin;
 mod coverage;
 mod cursor;
+mod cut;
 mod message;
 mod outlet;
 mod readings;
 mod sources;
 mod stream;
 mod strides;
+#[cfg(test)]
+mod tests;
 
 pub use bulletin::Bulletin;
 pub use cursor::{Cursor, Refused};
+pub use cut::is_closed;
 pub use message::{Answer, Lead, Poll, Question, Report, Seat, Stance};
 pub use outlet::Batch;
 pub use stream::{Call, Stream, Surroundings, Token};

@@ -106,8 +106,8 @@ impl Stream {
     }
 
     /// The next batch that has a change or a later watermark.
-    pub fn next_batch(&mut self) -> Option<Batch> {
-        self.outlet.take()
+    pub fn next_batch(&mut self, now: Moment) -> Option<Batch> {
+        self.outlet.take(now)
     }
 
     /// The calls to make now, and when to ask again if no answer comes and no batch is taken.
@@ -117,7 +117,7 @@ impl Stream {
         let (now, heard, mut calls) = (outside.now, self.ledger_time, Vec::new());
         if self.outlet.is_full() || self.coverage.watermark() >= self.through {
             self.review = None;
-            return (calls, None);
+            return (calls, self.outlet.next_due(now));
         }
         if self.review.is_none_or(|(at, _)| at <= now) {
             self.review(outside);
@@ -137,7 +137,7 @@ impl Stream {
             Some(self.next_entry).filter(|_| !self.stalled.is_empty() && self.readings.has_room());
         let timers =
             [self.sources.next_due(), self.readings.next_due(), self.review.map(|it| it.0), entry];
-        (calls, timers.into_iter().flatten().min())
+        (calls, timers.into_iter().flatten().chain(self.outlet.next_due(now)).min())
     }
 
     /// Takes the answer to a call.
@@ -169,7 +169,7 @@ impl Stream {
         if self.coverage.advance(self.through, &self.sources) {
             self.outlet.raise(self.coverage.watermark());
         }
-        if self.strides.go_on_from(self.coverage.watermark()) {
+        if self.strides.go_on_from(self.coverage.watermark(), self.coverage.open().len()) {
             Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));
         }
         Ok(())

@@ -10,7 +10,7 @@ use crate::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_CONSUMERS,
         SEEDS_WITH_DAMAGE, SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS, SEEDS_WITH_PAYMENTS,
         SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS,
-        SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
+        SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -90,6 +90,9 @@ impl Simulation {
         }
         if SEEDS_WITH_PAYMENTS.contains(&seed) {
             scenario.add_payments(&mut rng);
+        }
+        if let Some(trade) = scenario.trade.as_mut().filter(|_| SEEDS_WITH_THRIFT.contains(&seed)) {
+            (trade.thrift.tasks, trade.thrift.sharers) = (seed as usize % 2, 0);
         }
         if SEEDS_WITH_CONSUMERS.contains(&seed) {
             scenario.add_consumers(&mut rng);

@@ -1,0 +1,84 @@
+//! Reports that a cluster makes only for moments, so that the simulator seldom meets them.
+
+use crate::{
+    Answer, Lead, Report, Seat, Stance, Stream, Surroundings, is_closed, strides::Strides,
+};
+use quillmark_model::{Applied, BootId, CopyId, Membership, Moment, NodeId, Position, ReplicaId};
+use std::collections::BTreeMap;
+
+const CLOSING: u64 = 100;
+
+fn seat(node: NodeId, term: u64) -> Seat {
+    Seat::of(ReplicaId::new(node, 1), term)
+}
+
+/// Node 1 leads group 0 in term 5, and node 2 follows it. Node 3 is silent.
+fn reports() -> BTreeMap<NodeId, Report> {
+    let report = |stance| Report {
+        boot: BootId(7),
+        closing: CLOSING,
+        peers: vec![(1, BootId(7)), (2, BootId(7))],
+        edition: 1,
+        stances: vec![(0, stance)],
+        rest: None,
+        news: Vec::new(),
+        news_through: 0,
+        has_more_news: false,
+    };
+    let lead =
+        Lead { term: 5, followers: Some([seat(2, 5), seat(3, 5)]), index: 9, ..Lead::default() };
+    [(1, report(Stance::Leading(lead))), (2, report(Stance::Following(seat(2, 5))))].into()
+}
+
+fn copy(replica: ReplicaId, index: u64) -> Applied {
+    let (position, membership) =
+        (Position { term: 5, index }, Membership::bootstrap(Default::default()));
+    Applied { replica, copy: CopyId::BOOTSTRAP, position, membership, summary: Default::default() }
+}
+
+/// Whether they close the group for a stream, and for a cut.
+fn close(reports: &BTreeMap<NodeId, Report>) -> [bool; 2] {
+    let (mut stream, now) = (Stream::new(0..1, 0..=u64::MAX, (0, u64::MAX)), Moment(0));
+    let outside =
+        Surroundings { now, ledger_time: CLOSING, map_version: 1, holders: &|_| [1, 2].into() };
+    for call in stream.calls(&outside).0 {
+        stream.hear(call.token, Answer::Report(reports[&call.token.node].clone()), now).unwrap();
+    }
+    let has_passed = stream.next_batch(now).is_some_and(|it| it.watermark == CLOSING);
+    [has_passed, is_closed(reports, 0, &copy(ReplicaId::new(3, 1), 9), CLOSING)]
+}
+
+#[test]
+fn a_closing_needs_a_follower_in_the_leaders_term_and_each_others_boots() {
+    assert_eq!(close(&reports()), [true; 2]);
+    type Flaw = fn(&mut Report);
+    let flaws: [(NodeId, Flaw); 6] = [
+        (2, |it| it.stances[0].1 = Stance::Following(seat(2, 6))),
+        (2, |it| it.stances[0].1 = Stance::Absent),
+        (1, |it| it.closing -= 1),
+        (2, |it| it.closing -= 1),
+        (1, |it| it.boot = BootId(6)),
+        (2, |it| it.boot = BootId(6)),
+    ];
+    for (place, (node, flaw)) in flaws.into_iter().enumerate() {
+        let mut reports = reports();
+        flaw(reports.get_mut(&node).unwrap());
+        assert_eq!(close(&reports), [false; 2], "flaw {place}");
+    }
+}
+
+#[test]
+fn no_closing_covers_a_copy_that_lags_or_has_been_voted_out() {
+    for (node, version, index) in [(3, 1, 8), (3, 2, 9), (4, 1, 9)] {
+        assert!(!is_closed(&reports(), 0, &copy(ReplicaId::new(node, version), index), CLOSING));
+    }
+}
+
+#[test]
+fn one_short_stride_shows_that_a_minute_of_sparse_changes_needs_only_one_more() {
+    let mut strides = Strides::default();
+    strides.go_on_from(0, 90_000);
+    (strides.groups_read, strides.changes_read) = (2_000, 2_100);
+    strides.go_on_from(strides.goal, 90_000);
+    assert!(strides.goal > 60_000_000_000);
+}
