@@ -282,3 +282,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 275 | [`keep-copy` that names a leaving replica can stop its group](275-kept-copy-is-leaving.md) | fixed | `a_group_serves_though_all_its_copies_gave_way_to_one_that_was_leaving` | That of [proved copies](../49-copies.md) |
 | 276 | [A handover whose votes were slow took a second election](276-successor-gives-up-too-soon.md) | fixed | `a_handover_whose_votes_are_slow_takes_one_election` | A handover whose votes are lost is tried again up to 525 ms later |
 | 277 | [`keep-copy` beside a move can leave a group with only the damaged copy](277-damaged-leader-outlives-the-kept-copy.md) | fixed | `a_damaged_leader_replaces_no_sound_copy_that_was_told_to_give_way_during_a_move` | That of [proved copies](../49-copies.md) |
+| 278 | [A revived replica could seem to differ from the lost ones](278-survivor-is-contradicted.md) | fixed | `a_survivor_is_not_contradicted_by_the_receipt_of_an_entry_that_was_lost` | None |

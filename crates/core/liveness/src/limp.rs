@@ -60,8 +60,8 @@ pub(crate) fn late_one(links: &[Link<'_>], own_stalls: Timing) -> Option<NodeId>
     let lateness = |link: &Link<'_>| link.timing.tail.saturating_sub(distance(link));
     let worst = links.iter().max_by_key(|it| lateness(it))?;
     let bar = |Timing { tail, spike, peak, .. }, distance| {
-        // A single other link is little to go by, so not even one bad second of it is overlooked.
-        let spike = if links.len() == 2 { spike.max(peak) } else { spike };
+        // One or two other links are little to go by, so no bad second of theirs is overlooked.
+        let spike = if links.len() <= 3 { spike.max(peak) } else { spike };
         let [tail, spike] = [tail, spike].map(|it| it.saturating_sub(distance));
         (tail * LATE_FACTOR).max(spike * SPIKE_FACTOR)
     };

@@ -119,7 +119,7 @@ proptest! {
     }
 }
 
-/// Of 100 clusters that have had two minutes of `trouble`, how many ever put a node out. In one or two
+/// Of 100 clusters that have had two minutes of `trouble`, how many ever put a node out. In a few
 /// of 1,000, chance has it befall only one node in its first seconds.
 fn misjudged(trouble: impl Fn(&mut Mesh, u64, u64) -> Vec<Vec<NodeId>>) -> usize {
     let errs = |&trial: &u64| {
