@@ -1,6 +1,6 @@
 //! The change feed, and expiry.
 
-use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, find, until};
+use crate::harness::{Cluster, GROUPS, Load, QUILLMARK, TIMEOUT, account_in, find, run, until};
 use crate::transactions::post;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use std::{
     fs,
     time::Duration,
 };
-use tokio::time::timeout;
+use tokio::{process::Command, time::timeout};
 use tonic::Code;
 
 /// Each account's changes, without repeats.
@@ -270,6 +270,29 @@ async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_n
     assert_eq!(rest[&b"shop"[..]][0].keys[0].value, Some((GROUPS + 1).to_string().into()));
     let backup = cluster.path("backup");
     cluster.shell(&format!("backup {}", backup.display())).await.succeeds();
+}
+
+#[tokio::test]
+async fn the_manuals_recipe_archives_every_change_however_often_it_runs() {
+    let manual = include_str!("../../../../docs/feed.md");
+    let recipe = manual.split("```").find_map(|it| it.strip_prefix("sh\nset -e")).unwrap();
+    let (cluster, mut times) = (Cluster::start(3).await, Vec::new());
+    let archive = cluster.path("archive");
+    fs::create_dir(&archive).unwrap();
+    fs::write(archive.join("archived"), "0").unwrap();
+    let script = format!(
+        r#"quillmark() {{ "$0" "$@" --timeout 30s; }}; {{ {recipe} {recipe} }} >&2; cat changes-*"#
+    );
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", &script, QUILLMARK]).current_dir(&archive);
+    shell.env("QUILLMARK_ADDRESS", cluster.address(1));
+    for _ in 0..3 {
+        let written = cluster.client.execute("alice", [Op::add("n", 1, None)]).await.unwrap();
+        times.push(Value::from(written.time.to_string()));
+        let lines = run(&mut shell).await.succeeds();
+        let time = |line| serde_json::from_str::<Value>(line).unwrap()["time"].take();
+        assert_eq!(Vec::from_iter(lines.lines().map(time)), times);
+    }
 }
 
 #[tokio::test]

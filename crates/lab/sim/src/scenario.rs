@@ -89,6 +89,7 @@ pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
 pub const SEEDS_WITH_CONSUMERS: Range<u64> = 200_000_000..300_000_000;
 /// In these seeds with payments, coordinators ask the home last: always in even ones, and else only beside other tasks.
 pub const SEEDS_WITH_THRIFT: Range<u64> = 490_000_000..500_000_000;
+pub(crate) const SEEDS_WITH_CONSUMERS_AND_THRIFT: Range<u64> = 290_000_000..300_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
 pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, leaderships follow load and leader zones.
