@@ -43,3 +43,10 @@ The simulator asks that of a changing set of nodes four times a second, in every
 - **A review when the restarted node stops awaiting its peers** came too early for 70,000 of 240,000 groups, since it was still loading its own.
 - **A faster fixed pace missed writes on starved cores:** 613 in one run of six restarts, nearly all in one stop. So a node now has only so many handovers under way: what its pace begins in 8 ms and two syncs, or in 30 ms when it should not lead. A slow successor then slows the pace by itself. The next run, on a machine as crowded, missed none.
   Catching up has no such limit. The governor was not used for this, since it is the successor that suffers, and the giver that sets the pace.
+
+## What is left
+
+**The aim has not been shown.** Six restarts took 15.1 and 16.5 s each on average in the two runs above, and 10.1 s at best. The best parts add up to about 9 s. With six times as much work as cores, restarts took 40 s and more, and many writes were missed.
+
+The slow ones wait for catching up. Each group that was written meanwhile needs a transfer from the spool, on threads of low priority, and starved nodes managed a few hundred a second. The slots of 6,700 a second are not the limit then.
+A leader could keep a short absence's few megabytes in memory instead, and need no transfer. That was not built: many tests rely on a member that was away needing the spool or a snapshot, and would silently stage less.

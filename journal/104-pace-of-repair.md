@@ -16,7 +16,7 @@ With 100 requests a second on a node, a reading takes a second, and the rise tak
 | Scatter copies over more peers | Not built. The senders were not the limit, and every pair of nodes would share groups. |
 | Raise the least share of all moves | Not built. The storm's wave needs the slow start. |
 | Give repair the share of backups, which falls only while quiet requests miss their target | 139 MB/s on a machine with three times as much work as cores. The governor all but pauses such work to measure the host, and that lasts 8 s at this rate of requests. |
-| **The same, but never under half** | 210 MB/s, with p99 over the target even before, on a machine with twice as much work as cores. |
+| **The same, but never under half** | 210 and 205 MB/s, with p99 over the target even before, on a machine with two or three times as much work as cores. |
 
 With so little load that the governor took nothing away, the last gave 199 and 414 MB/s, on a machine with three times as much work as cores. In the second each receiver took 130 MB/s, and a sixth of the data had left before the node died.
 Those are single runs, with the data in memory. At half their share, four receivers take 320 MB/s by calculation. The aim has not been shown under load.

@@ -57,5 +57,5 @@ Now, while 4,096 calls wait on a node, a connection that has 16 waiting is answe
 | Before | 7,280 | 21,607 |
 | After | 122,487 | 83,578 |
 
-That script demanded all of them, and was the expected failure. Some larger flood defeats any node, and the outcome depends on the core, so it has given way to a test with no threshold on time.
+A later run had 65,481. That script demanded all of them, and was the expected failure. Some larger flood defeats any node, and the outcome depends on the core, so it has given way to a test with no threshold on time.
 A call whose body has not all come still takes the slow way, since an early answer would reset its stream.
