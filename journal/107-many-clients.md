@@ -37,6 +37,16 @@ Six processes ran the clients, on a machine that was busy with other work. Each 
 | 3,000 | 890 | The same | 0% | Mostly not run |
 | 3,000 | 890 | The same, with over a core for each process | 36% | 61% busy, 3% unknown |
 | 3,000 | 890 | Backs off fourfold, and rests between attempts; half a core for each process | 0% | Mostly not run |
+| 3,000 | 890 | Rests after a slow fetch of the map | 4% | 44% busy |
+| 1,200 | 250 | The same | 26% | 73% busy |
+| 1,200 | 250 | **Also goes through a node that has room** | 49% | All busy |
+| 600 | 250 | The same | 81% | All busy |
+| 5,000, twice | 5,360 | The last two, with a load of over 100 on 32 cores | 0% | Not run |
+
+So 5,000 Python clients were served in one run of three. By the CPU that the smaller runs took, each of their processes needs most of a core to connect them in time, and the last two runs probably had a third. That is not proved.
+5,000 Rust clients are served in a test.
+
+**A wrong guess.** A refusal as busy at first stopped the clients from relaying, which had served 61% of 1,200, and all of 600, on 332 connections. The refusal now invites it. Fewer were still served on so small a node, since 67 of its 354 connections were kept back. That is now an eighth at most, which was not run.
 
 **Refusing was not enough.** gRPC's Python library replaces a call's status with an internal error if a write meets the end of the stream. So 124 of 173 writes that were refused unread ended as unknown.
 The client now waits for the stream's headers, as the Rust one does, and all 173 were busy. That costs a new link one round trip.

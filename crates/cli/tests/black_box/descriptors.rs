@@ -1,8 +1,12 @@
 //! Nodes with a low limit on open files.
 
-use crate::harness::{Cluster, Filling, QUILLMARK, TIMEOUT, UNTHROTTLED, account_in, find, run};
+use crate::harness::{
+    Cluster, Filling, GROUPS, QUILLMARK, TIMEOUT, UNTHROTTLED, account_in, find, run,
+};
 use crate::python::python;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use quillmark_client::{Client, Options};
 use std::path::Path;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -22,18 +26,18 @@ fn write_wrapper(path: &Path, limit: usize) {
     assert!(shell.status().unwrap().success());
 }
 
-async fn limited() -> Cluster {
+async fn limited(limit: usize, flag: &str) -> Cluster {
     Cluster::launch(3, |options| {
         options.binary = options.directory.join("limited");
-        options.node_arguments = vec![UNTHROTTLED.into()];
-        write_wrapper(&options.binary, LIMIT);
+        options.node_arguments = vec![flag.into()];
+        write_wrapper(&options.binary, limit);
     })
     .await
 }
 
 #[tokio::test]
 async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
-    let cluster = limited().await;
+    let cluster = limited(LIMIT, UNTHROTTLED).await;
     let group = cluster.group_led_by(1);
     Filling::write(&cluster, group, 1).await;
 
@@ -66,7 +70,7 @@ async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
 
 #[tokio::test]
 async fn clients_go_round_a_leader_that_has_no_place_for_them_and_operators_get_in() {
-    let (cluster, mut crowd) = (limited().await, Vec::new());
+    let (cluster, mut crowd) = (limited(LIMIT, UNTHROTTLED).await, Vec::new());
     loop {
         match cluster.connect(1).await.ledger().pipeline(futures::stream::pending()).await {
             Ok(pipeline) => crowd.push(pipeline),
@@ -81,4 +85,30 @@ async fn clients_go_round_a_leader_that_has_no_place_for_them_and_operators_get_
     let mut late = python(program.to_str().unwrap());
     assert_eq!(run(late.args([cluster.address(1), account])).await.succeeds(), "2\n");
     assert!(cluster.shell("status").await.succeeds().contains("is healthy"));
+}
+
+#[tokio::test]
+async fn a_node_of_8_gib_with_20_000_open_files_serves_5_000_clients_at_once() {
+    const CLIENTS: u64 = 5_000;
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    assert!(most >= 20_000, "this test needs a limit of 20,000 open files");
+    setrlimit(Resource::RLIMIT_NOFILE, most, most).unwrap();
+    let cluster = limited(20_000, "--memory=8GiB").await;
+    let groups =
+        Vec::from_iter((0..GROUPS).filter(|&it| cluster.client.map().nodes_of(it)[0] == 1));
+    let join = async |number: u64| {
+        let options = Options { timeout: TIMEOUT, ..Options::default() };
+        let client = Client::connect([cluster.address(1)], options).await.unwrap();
+        (client, account_in(groups[number as usize % groups.len()], &number.to_string()))
+    };
+    let clients: Vec<_> = stream::iter(0..CLIENTS).map(join).buffer_unordered(50).collect().await;
+    for round in 1..=2 {
+        let write = async |(client, account): &(Client, String)| {
+            assert_eq!(client.add(account.clone(), "sum", 1, None).await.unwrap(), round);
+        };
+        stream::iter(&clients).for_each_concurrent(50, write).await;
+    }
+    let counters = cluster.inspect(1).await.counters;
+    assert!(counters["client_connections"] > CLIENTS * 9 / 10);
+    assert_eq!(counters["client_connections_refused_total"], 0);
 }

@@ -23,7 +23,7 @@ pub struct Options {
     /// A further connection turns out one that has no place yet. It takes the place of one whose caller
     /// has many more, or else its requests are busy.
     pub connections: usize,
-    /// How many of them applications cannot take, up to a quarter.
+    /// How many of them applications cannot take, up to an eighth.
     pub kept_connections: usize,
     /// A further `Pipeline` call takes the place of one whose caller has many more, or else is busy.
     pub pipelines: usize,

@@ -63,7 +63,7 @@ pub(crate) enum Pass {
 
 impl Places {
     pub(super) fn new(options: &Options) -> Places {
-        let kept = options.kept_connections.min(options.connections / 4);
+        let kept = options.kept_connections.min(options.connections / 8);
         let common = options.connections - kept - options.connections / CONNECTIONS_PER_NEWCOMER;
         Places { common: Pool::new(common as u64), kept: Pool::new(kept as u64) }
     }
