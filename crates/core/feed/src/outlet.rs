@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use prost::Message;
+use quillmark_model::Moment;
 use quillmark_proto::{Change, ChangeBatch, account_hash};
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
 /// A batch takes no further change once it has this much. No change has over 300 KiB.
 const BATCH_BYTES: usize = 256 << 10;
 const MAX_BATCHES: usize = 8;
+/// One that is not full leaves no sooner after the last. Each may cost its consumer a commit.
+const PAUSE: Duration = Duration::from_millis(100);
 
 /// A `ChangeBatch`, but for its cursor.
 #[derive(Debug, Default)]
@@ -23,11 +26,13 @@ pub(crate) struct Outlet {
     batches: VecDeque<Batch>,
     /// That of the last batch.
     watermark: u64,
+    /// When the last may leave.
+    due: Moment,
 }
 
 impl Outlet {
     pub(crate) fn new(hashes: RangeInclusive<u64>, watermark: u64) -> Outlet {
-        Outlet { hashes, batches: VecDeque::new(), watermark }
+        Outlet { hashes, batches: VecDeque::new(), watermark, due: Moment(0) }
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -54,8 +59,14 @@ impl Outlet {
         self.watermark = watermark;
     }
 
-    pub(crate) fn take(&mut self) -> Option<Batch> {
-        self.batches.pop_front()
+    pub(crate) fn take(&mut self, now: Moment) -> Option<Batch> {
+        let is_due = self.batches.len() > 1 || self.due <= now;
+        self.batches.pop_front_if(|_| is_due).inspect(|_| self.due = now + PAUSE)
+    }
+
+    /// When a batch may leave that may not yet.
+    pub(crate) fn next_due(&self, now: Moment) -> Option<Moment> {
+        Some(self.due).filter(|&at| at > now && !self.batches.is_empty())
     }
 
     fn last_with_room(&mut self) -> &mut Batch {

@@ -5,7 +5,7 @@ use quillmark_ledger::{Errand, Excerpt, Place, Stretch};
 use quillmark_model::{GroupId, Moment, NodeId};
 use std::{collections::BTreeMap, time::Duration};
 
-const AT_ONCE: usize = 16;
+const AT_ONCE: usize = 32;
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 /// After so many failures in a row it makes way for others, and is begun again later.
 const TRIES: u32 = 7;
