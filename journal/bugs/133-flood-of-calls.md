@@ -1,6 +1,6 @@
 # 133. In a flood of `Execute`, calls got neither `BUSY` nor an answer in time
 
-**Status:** fixed, for as many calls as a node can read. No fix can answer faster than that, so the manual gives that rate as a limit.
+**Status:** open for floods faster than a node can refuse. Two fixes have raised that rate, and [its reproduction still fails](#refusing-calls-unread).
 
 **Found by** a flood against real processes, after the review of 7c70588 had named the suspicion.
 
@@ -57,5 +57,5 @@ Now, while 4,096 calls wait on a node, a connection that has 16 waiting is answe
 | Before | 7,280 | 21,607 |
 | After | 122,487 | 83,578 |
 
-A later run had 65,481. That script demanded all of them, and was the expected failure. Some larger flood defeats any node, and the outcome depends on the core, so it has given way to a test with no threshold on time.
+A later run had 65,481. `known-issues/plain/flood_beyond_refusing.py` demands all of them, and is the expected failure. It was removed for a while in favour of the second test above, which has no limit on time and so cannot show this bug.
 A call whose body has not all come still takes the slow way, since an early answer would reset its stream.

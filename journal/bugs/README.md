@@ -138,7 +138,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 130 | [An old copy stayed behind in an idle group, after one lost message](130-old-copy-stays-behind.md) | fixed | `an_old_copy_catches_up_in_an_idle_group_though_its_first_exchange_with_the_leader_is_lost` | Two messages every 20 to 30 s after a restart |
 | 131 | [A surrender could leave an acknowledged write on one disk](131-surrender-beside-an-unsynced-leader.md) | fixed | `a_copy_is_not_surrendered_while_its_log_may_be_all_that_makes_a_majority` | None |
 | 132 | [A full disk waited for a long merge that freed nothing](132-merge-frees-nothing.md) | fixed | `a_full_disk_has_long_merges_go_from_the_newer_runs_to_the_bottom` | A full disk is slower |
-| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | fixed, up to the rate at which a node can read calls | `every_call_of_a_flood_is_refused_and_no_connection_is_closed` | A burst of over 4,096 calls gets `BUSY`, whatever its deadlines |
+| 133 | [In a flood of `Execute`, calls got neither `BUSY` nor an answer in time](133-flood-of-calls.md) | **Open** for floods faster than a node can refuse. Taking turns, and refusing calls unread, cured slower ones. | `flood_beyond_refusing.py`, expected to fail | A burst of over 4,096 calls gets `BUSY`, whatever its deadlines |
 | 134 | [A restore retried in silence after a write with a huge `restore_epoch`](134-epoch-by-hand.md) | fixed | `a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out` | None |
 | 135 | [`/healthz` took moving groups for an outage if its looks were slow](135-slow-look.md) | fixed | `a_group_that_a_slow_look_misses_does_not_fail_the_probe` | A probe takes longer in an outage |
 | 136 | [`keep-copy` on a laggard condemned the only copies that held the writes](136-laggard-is-kept.md) | fixed | `a_copy_that_lags_is_not_kept_in_place_of_those_that_hold_the_writes` | A copy that lags cannot be kept |
