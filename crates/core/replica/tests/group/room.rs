@@ -39,8 +39,11 @@ fn pass(group: &mut Group, seconds: u64) {
     }
 }
 
-/// Without its history.
 fn stored_bytes(group: &mut Group, node: NodeId) -> usize {
+    group.node(node).data.contents(0, CopyId::BOOTSTRAP).values().map(|it| it.len()).sum()
+}
+
+fn bytes_beside_history(group: &mut Group, node: NodeId) -> usize {
     let contents = group.node(node).data.contents(0, CopyId::BOOTSTRAP);
     contents.range(..vec![quillmark_model::section::HISTORY]).map(|it| it.1.len()).sum()
 }
@@ -101,7 +104,9 @@ fn an_idle_group_forgets_its_outcomes_whoever_leads_it_and_then_rests() {
         let mut group = Group::new();
         (0..3_000).for_each(|id| send(&mut group, 1, id, vec![Op::add("n", 1, None)]));
         pass(&mut group, 5);
-        assert!(group.node(3).budget.index_bytes() > 0 && stored_bytes(&mut group, 3) > 50_000);
+        assert!(
+            group.node(3).budget.index_bytes() > 0 && bytes_beside_history(&mut group, 3) > 50_000
+        );
         // Only a sweep can bring room back.
         (1..=3).for_each(|node| group.node(node).budget.set_disk_headroom(0));
         if fails_over {
@@ -110,7 +115,7 @@ fn an_idle_group_forgets_its_outcomes_whoever_leads_it_and_then_rests() {
         }
         pass(&mut group, 30);
         for node in [2, 3] {
-            assert!(stored_bytes(&mut group, node) < 10, "only the number is left");
+            assert!(bytes_beside_history(&mut group, node) < 10, "only the number is left");
             assert_eq!(group.node(node).budget.index_bytes(), 0);
         }
         let applied = group.status(3).applied;
@@ -208,7 +213,7 @@ fn a_follower_with_no_room_for_what_it_missed_gets_a_snapshot_of_what_is_left() 
     pass(&mut group, 15);
     group.send_snapshot();
     pass(&mut group, 1);
-    assert_eq!(stored_bytes(&mut group, 3), 0);
+    assert_eq!(bytes_beside_history(&mut group, 3), 0);
 }
 
 /// Each record is within a deadline's length of the one before.

@@ -61,8 +61,8 @@ fn body() -> impl Strategy<Value = Body> {
         2 => (any::<(bool, bool)>(), position(), position()).prop_map(
             |((pre_vote, leader_transfer), last, commit)| Body::RequestVote { pre_vote, leader_transfer, last, commit }
         ),
-        2 => (any::<(bool, bool)>(), position())
-            .prop_map(|((pre_vote, granted), commit)| Body::Vote { pre_vote, granted, commit, time: 0 }),
+        2 => (any::<(bool, bool)>(), position(), number())
+            .prop_map(|((pre_vote, granted), commit, time)| Body::Vote { pre_vote, granted, commit, time }),
         1 => (number(), position(), any::<bool>(), vec(any::<u8>(), 0..9)).prop_map(
             |(number, position, is_careful, bytes)| Body::Read { number, position, is_careful, requests: bytes.into() }
         ),

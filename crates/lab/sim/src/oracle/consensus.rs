@@ -1,10 +1,11 @@
 //! What Raft promises, checked for one group.
 
-use quillmark_ledger::Command;
+use quillmark_ledger::{Command, Step};
 use quillmark_model::{
     Body, BootId, Entry, EntryKind, Envelope, GroupId, HardState, LogRecord, MapVersion,
     Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
 };
+use quillmark_proto::Request;
 use rustc_hash::FxHashMap;
 use std::{hash::Hash, mem};
 
@@ -286,7 +287,7 @@ impl Group {
             "group {group} committed entry {index} before it was durable on a majority"
         );
         let is_write = super::requests_in(group, entry)
-            .is_some_and(|it| it.requests.iter().any(|it| !it.ends_work()));
+            .is_some_and(|it| !it.requests.iter().all(begins_nothing));
         assert!(
             !(is_write && self.membership().has_sole_voter()),
             "group {group} committed the write at {index} on one disk"
@@ -341,4 +342,10 @@ pub(crate) fn decode(entry: &Entry) -> Membership {
         Command::Configure(membership) => membership,
         other => panic!("{other:?} is no membership"),
     }
+}
+
+/// They are listed here, so that a step which the ledger puts in the wrong class is caught.
+fn begins_nothing(request: &Request) -> bool {
+    use Step::{Decide, Errand, Forget, Inquire, Resolve};
+    matches!(Step::of(request), Some(Inquire(_) | Decide(..) | Resolve(..) | Forget(_) | Errand(_)))
 }

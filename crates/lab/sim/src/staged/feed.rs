@@ -11,6 +11,7 @@ use quillmark_ledger::Step;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::Command;
 use quillmark_proto::{FollowRequest, Op};
+use quillmark_replica::Role;
 
 const FAR_AHEAD: u64 = u64::MAX / 2;
 
@@ -124,6 +125,29 @@ fn a_new_voter_learns_of_a_closing_from_the_change_of_membership() {
     simulation.await_state("it votes", |it| time_there(it).is_some());
     assert!(time_there(&simulation) > Some(FAR_AHEAD));
     simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_deposed_leader_closes_nothing() {
+    let mut simulation = market(0);
+    let [leader, successor, _] = simulation.nodes_of(0)[..] else { unreachable!() };
+    simulation.follow_at(leader, Some(0));
+    simulation.keep_polls_from(vec![successor]);
+    simulation.network.filters.push(Box::new(
+        |_, _, it| matches!(it, Packet::Question(_, it) if !matches!(**it, Question::Poll(_))),
+    ));
+    simulation.withhold(0, move |it| it.to.node() == leader);
+    simulation.network.filters.push(Box::new(move |_, to, packet| {
+        to == leader && matches!(packet, Packet::Spooled(..) | Packet::Snapshot(_))
+    }));
+    simulation.begin_absence(Absence::Paused(leader));
+    let time = simulation.write_at(successor);
+    simulation.end_absence(&Absence::Paused(leader));
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.status(leader, 0).unwrap().role, Role::Leader);
+    simulation.run_for(5 * SECOND);
+    assert!(simulation.consumers[0].watermark < time);
+    simulation.check_books();
 }
 
 #[test]

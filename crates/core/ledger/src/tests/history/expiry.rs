@@ -147,9 +147,10 @@ fn on_a_short_disk_a_large_value_is_freed_at_once_unless_a_transaction_may_keep_
         assert_eq!(outcome.is_err(), has_transacted);
         let Ok(Reply { time, .. }) = outcome else { continue };
         let later = group.credit("shop");
-        assert_eq!(group.kept("bank"), (0, vec![neighbour]));
         for through in [0, time - 1, time] {
             group.expire(0, through);
+            let kept = if through < neighbour { (0, vec![neighbour]) } else { (neighbour, vec![]) };
+            assert_eq!(group.kept("bank"), kept);
             assert_eq!(group.kept("shop"), (time, vec![later]));
             assert!(group.changes(time - 1, later).is_none());
         }
