@@ -99,6 +99,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 97. [Payments under faults](97-payments-under-faults.md). One checker replays the statements, for `chaos` and the verifier.
 98. [Expiry](98-expiry.md). A cutoff for each account, which the sums know of and merges honour.
 99. [The feed](99-feed.md). Closings that are asked for, so that an idle group costs a watermark or a cut nothing.
+101. [Limping nodes](101-limping-nodes.md). Peers time heartbeats and remember absences. The one node that stands out gives way, and one refusal tells a client.
+102. [Second failures](102-second-failures.md). The groups that clients wait for catch up first. The target has not been shown.
 103. [Rolling restarts](103-rolling-restarts.md). A check that some nodes may stop, and where the 31 s of a restart went.
 104. [The pace of repair](104-pace-of-repair.md). Repair is held to the promise, and not to the stricter rule for moves.
 105. [Fresh ids](105-fresh-ids.md). A group issues an id for a write whose deadline it has forgotten.
