@@ -31,12 +31,15 @@ These are single runs of `node-failures --scale 0.25`, on 32 cores that others k
 | And the first two | In memory | 66 at its end | 6.3 | None. The slowest took 1.8 s |
 | The same | On a shared disk | About 100 | 12.8 | **Over 20,000** |
 | All five | On a shared disk | About 110 | 15.5 | **Over 30,000** |
+| All five | In memory | 69 to 256 | 2.7 | **3,521 quiet and 1,927 hot,** nearly all within 6 s |
 
-In the last two, p99 was 397 and 52 ms before any fault.
+On the shared disk, p99 was 397 and 52 ms before any fault. In the last run it was 9.6 ms before, and 30, 36, 811 and 44 ms from 10 s after each event. The first node led 91% of its groups a minute after its return.
+
+`zone-failures --scale 0.2`, with all five and a load average of 70 to 97, missed no deadline. Its p99 was 9.3 ms before, and then 9.5, 28, 26 and 14 ms. The first zone's leaders were back after about 30 s.
 
 ## What is left
 
-- Urgent transfers run on the snapshot threads, which get a sixth as much of a shared core. That is the likely cause of the last two rows. Threads of the usual priority were not tried.
+- Urgent transfers run on the snapshot threads, which get a sixth as much of a shared core. That is the likely cause of the last three rows. Threads of the usual priority were not tried.
 - A node settles until its hot groups have caught up too, at 28 MB/s. After 15 s of 125,000 hot writes a second that takes over 20 s, by arithmetic, so its leaders cannot be back in 10 s.
   If another member fails meanwhile, a hot group stands still until the rest has arrived.
 - A new leader probes before it sends, so each group passes through the queue twice.
