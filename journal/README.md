@@ -95,6 +95,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 83. [Trusted disks](83-trusted-disks.md). An operator's word lets one boot do without the absent disks, but never without the witness of a parting.
 84. [Leaders](84-leaders.md). Leaderships follow zones and load, by the order of replicas in the map. Counts rule out flapping.
+85. [Cold scans](85-cold-scans.md). Filters name accounts, so a scan reads only the runs that have its own. Those reads had broken the storm on full groups.
+86. [Threads for merges](86-threads-for-merges.md). Each table has its own, or a long wave ends in refused writes.
 96. [Idempotent transfers](96-idempotent-transfers.md). A transfer keeps its key with the payer, and needs nothing of the nodes.
 97. [Payments under faults](97-payments-under-faults.md). One checker replays the statements, for `chaos` and the verifier.
 98. [Expiry](98-expiry.md). A cutoff for each account, which the sums know of and merges honour.
@@ -145,6 +147,7 @@ Measurements and hunts for a cause.
 - [The CPU of a write](investigations/cpu-of-a-write.md). A cheaper write buffer, reused Raft state, and why `peak` is still missed.
 - [Hidden stalls](investigations/hidden-stalls.md). Three stalls that were taken for a slow disk.
 - [Memory and disk](investigations/memory-and-disk.md). Page tables, and the stall that comes from freeing space.
+- [Six machines](investigations/six-machines.md). Full groups in three zones, with a disk for each node.
 - [Five machines](investigations/five-machines.md). Where the time goes on separate machines, and what did not help.
 - [Sixty machines](investigations/sixty-machines.md). Where the time went on 60 virtual machines.
 - [Many calls](investigations/many-calls.md). 2,000 removals in 2,000 calls, and a planner that stalled for seconds.

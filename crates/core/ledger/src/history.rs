@@ -58,7 +58,7 @@ use std::thread::LocalKey;
 /// What may be found malformed or missing.
 const RECORD: &str = "a record of its history";
 /// Nearly every change names this key. So each page brings its value forward, and it needs no preimages.
-const BALANCE: &[u8] = b"balance";
+const BALANCE: &[u8] = quillmark_model::account_key::BALANCE;
 
 /// What a group's head says of its history, once the group has had a part in a transaction.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
