@@ -39,6 +39,26 @@ Three of the simulator's planted bugs were built into real nodes at once, for on
 
 Its tests also plant 32 lies in a record that is written out in full, and 18 of those in a real one.
 
+## Runs
+
+**No run has yet lasted half an hour.** Three were begun, and each ended early, since the cluster was not seen whole within a minute. No answer, statement, cut or sum was wrong in any run.
+
+The machine had 32 cores and a load average of 60 to 200. All runs but the last were at the lowest priority. A probe at that priority, beside 9606 and 9607, got a third of a core at the median, and under 5% a tenth of the time.
+That is the likely cause, and is not proved. The builds differ from run to run.
+
+| Seed | Groups | Seconds of faults | Payments acknowledged | Trial balances by the command | Result |
+|---|---|---|---|---|---|
+| 9601 | 1,000 | 244 | 19,829 | | Failed only for want of cuts, which that build did not have |
+| 9602 | 24 | 320 | 22,897 | | The same |
+| 9604 | 300 | 94 | 10,065 | 20 | Passed |
+| 9605 | 1,000 | 613 of 1,800 | 46,230 | 73 | **Failed.** A minute after a node joined, another gave no status within 2 s. The last trial balance then timed out. |
+| 9606 | 1,000 | 242 of 1,800 | 10,459 | 11 | **Failed.** 635 groups were still moving after a minute, with quiet p99 over 100 ms. And the feed never caught up. |
+| 9607 | 200, at half the rate | 720 of 1,800 | 30,789 | 123 | **Failed.** A minute into a wait, a copy's proof was not answered within 2 s. It had reached every fault. |
+| 9606, at ordinary priority | 1,000 | 172 | 17,990 | 20 | Passed, with the feed mended. The same wait for moves took 9 s. |
+
+The feed's fault was real. While it caught up, each group's changes left as a batch of their own, so one step of the watermark took about a thousand batches.
+The consumer here reconnects after at most 400, and had reached second 43 when the run was at 340. The feed now fills its batches, and the consumer is unchanged.
+
 ## Wrong guesses
 
 - A trial balance by statements gave up at the first refusal among 48 accounts. Five minutes of faults then had three. It now asks until it is answered.
