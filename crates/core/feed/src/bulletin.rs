@@ -48,6 +48,8 @@ struct Sorted {
     edition: u64,
     /// The last in which each group was touched.
     editions: Vec<u64>,
+    /// The same for each 64, so that a poll passes idle groups quickly.
+    latest: Vec<u64>,
     news: VecDeque<(GroupId, News)>,
     news_bytes: usize,
     /// How much came before that.
@@ -57,7 +59,7 @@ struct Sorted {
 impl Default for Bulletin {
     fn default() -> Bulletin {
         let (sender, inbox) = channel();
-        let (polled_at, ceiling, edition, editions, news, news_bytes, news_dropped) =
+        let (polled_at, ceiling, edition, editions, latest, news, news_bytes, news_dropped) =
             Default::default();
         let sorted = Mutex::new(Sorted {
             inbox,
@@ -65,6 +67,7 @@ impl Default for Bulletin {
             ceiling,
             edition,
             editions,
+            latest,
             news,
             news_bytes,
             news_dropped,
@@ -123,10 +126,14 @@ impl Bulletin {
             self.touched.get_or_init(|| (0..groups.div_ceil(64)).map(|_| 0.into()).collect());
         (sorted.polled_at, sorted.edition) = (now, sorted.edition + 1);
         sorted.editions.resize(64 * touched.len(), 0);
-        for (word, editions) in touched.iter().zip(sorted.editions.chunks_mut(64)) {
+        sorted.latest.resize(touched.len(), 0);
+        for ((word, editions), latest) in
+            touched.iter().zip(sorted.editions.chunks_mut(64)).zip(&mut sorted.latest)
+        {
             let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
             while bits != 0 {
                 editions[bits.trailing_zeros() as usize] = sorted.edition;
+                *latest = sorted.edition;
                 bits &= bits - 1;
             }
         }
@@ -146,11 +153,13 @@ impl Bulletin {
             true => (poll.from, poll.edition),
             false => (poll.groups.start, 0),
         };
-        let groups = (from..end).zip(sorted.editions.get(from as usize..).unwrap_or_default());
-        let is_due = |&(group, &touched): &(GroupId, &u64)| {
-            if edition == 0 { is_held(group) } else { touched > edition }
-        };
-        let mut due = groups.filter(is_due).map(|(group, _)| group);
+        let words =
+            (0..).zip(&sorted.latest).take(end.div_ceil(64) as usize).skip((from / 64) as usize);
+        let words = words.filter(|&(_, &latest)| edition == 0 || latest > edition);
+        let groups = words.flat_map(|(word, _)| from.max(64 * word)..end.min(64 * word + 64));
+        let mut due = groups.filter(|&group| {
+            if edition == 0 { is_held(group) } else { sorted.editions[group as usize] > edition }
+        });
         let page = due.by_ref().take(PAGE_GROUPS).collect();
         (report.edition, report.rest) = (sorted.edition, due.next());
         page

@@ -68,8 +68,15 @@ impl<T> Member<T> {
                 && waiting.request.writes()
                 && self.lasting.pace.urgency(turn.now) == Urgency::Hot
         };
-        waiting.is_oversized && !turn.budget.has_room_for_large_replies()
-            || turn.budget.is_exhausted() && !self.is_modest(waiting, turn)
+        let is_short = waiting.is_oversized && !turn.budget.has_room_for_large_replies()
+            || turn.budget.is_exhausted() && !self.is_modest(waiting, turn);
+        // Its group has just committed its first try, so it will hold that value for only a round trip.
+        let is_brief = || {
+            waiting.moves_one_value()
+                && self.requests.is_empty()
+                && !turn.budget.is_behind_with_applying()
+        };
+        is_short && !is_brief()
             || turn.budget.index_bytes() > turn.budget.limits.index_bytes && grows_index()
     }
 

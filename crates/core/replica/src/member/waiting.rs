@@ -2,7 +2,7 @@
 
 use prost::Message;
 use quillmark_ledger::{Batch, Oversized};
-use quillmark_proto::{Request, op::Kind};
+use quillmark_proto::{Request, limits::VALUE_BYTES, op::Kind};
 
 /// What handling a request costs besides its bytes, and what seeking for a scan does.
 const REQUEST_OVERHEAD_BYTES: usize = 64;
@@ -59,6 +59,11 @@ impl<T> Waiting<T> {
 
     pub(super) fn adds_data(&self) -> bool {
         !self.only_moves || self.request.adds_data()
+    }
+
+    /// Whether it is proposed again only to move about one value, at most, to history.
+    pub(super) fn moves_one_value(&self) -> bool {
+        self.is_oversized && self.only_moves && self.allowance as usize <= 2 * VALUE_BYTES
     }
 
     pub(super) fn is_small(&self) -> bool {

@@ -66,6 +66,8 @@ struct Attempt {
     /// With this allowance.
     proposed: Option<u32>,
     fate: Option<Fate>,
+    /// The last index at which it had too small an allowance, and so no effect.
+    void_through: u64,
     /// It was told that it had no effect and never would.
     refused: bool,
 }
@@ -194,12 +196,20 @@ impl History {
                 attempt.proposed.is_some() && attempt.fate.is_none(),
                 "attempt {id} came from nowhere"
             );
-            assert!(!attempt.refused, "attempt {id} was refused, and then committed");
             let (record, room) = (
                 &mut self.operations[attempt.operation],
                 request.encoded_len() + allowance as usize,
             );
             attempt.fate = state.run(attempt.operation, record, refused, room);
+            // A replay meets again what came before the refusal.
+            let is_replayed = attempt.fate.is_none() && index <= attempt.void_through;
+            assert!(
+                !attempt.refused || is_replayed,
+                "attempt {id} was refused, and then committed"
+            );
+            if attempt.fate.is_none() {
+                attempt.void_through = attempt.void_through.max(index);
+            }
             self.repeats += u64::from(attempt.fate == Some(Fate::Repeated));
         }
         state.versions.insert(index, state.account.version());
