@@ -90,10 +90,11 @@ impl<T> Replica<T> {
     }
 
     /// How many acknowledgements, its own disk's among them, must come before a turn could answer a
-    /// client. It is 1 whenever there is any doubt.
+    /// client. It is 0 if no client waits, and 1 whenever there is any doubt.
     pub fn answers_needed(&self) -> u8 {
         match &self.occupant {
             Occupant::Awake(member) => member.answers_needed(),
+            Occupant::Parked(_) => 0,
             _ => 1,
         }
     }

@@ -121,6 +121,8 @@ pub struct Mail<M> {
 pub enum Handling {
     /// At once.
     Prompt,
+    /// No client waits for it, so other groups' prompt mail goes first.
+    Deferred,
     /// It is not worth a wake-up of its own, and may wait a little.
     Unhurried,
     /// No client waits for it, so it may wait for several milliseconds.

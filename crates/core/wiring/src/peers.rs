@@ -36,8 +36,11 @@ pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>
         }
         let (group, cost) = (envelope.group, envelope.cost() as u32);
         let handling = match envelope.body {
-            Body::AppendAccepted { .. } => Handling::Answer,
+            Body::AppendAccepted { .. }
+            | Body::ReadIndexAck { .. }
+            | Body::ReadChecksums { .. } => Handling::Answer,
             _ if assignment.moving.is_some() && serves_only_move(&envelope) => Handling::Unhurried,
+            Body::Notice { .. } => Handling::Deferred,
             _ => Handling::Prompt,
         };
         Some(Mail { group, message: Input::Message(envelope), cost, handling, is_sheddable: true })

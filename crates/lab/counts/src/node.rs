@@ -44,7 +44,7 @@ struct Mailbox {
 /// How long mail waits for its turn, unless other mail brings that sooner.
 pub(crate) fn wait_for(handling: Handling) -> Micros {
     match handling {
-        Handling::Prompt | Handling::Answer => 10,
+        Handling::Prompt | Handling::Deferred | Handling::Answer => 10,
         Handling::Unhurried => 500,
         Handling::Lazy => 5_000,
         Handling::Idle => 50_000,

@@ -64,7 +64,6 @@ struct Node {
     loaded: AtomicBool,
     budget: Budget,
     replicas: path::Mailboxes,
-    durable: path::Durable,
     wakeup: path::Wakeup,
     appliers: path::Appliers,
     log: Log<AfterSync>,

@@ -31,6 +31,8 @@ use tokio::{
 
 /// They wait on cold reads, so there are more of them than there is work for when all is cached.
 const APPLY_THREADS: usize = 16;
+/// The pollers and the reserved workers, which run only quiet groups.
+const QUIET_WORKERS: usize = 3;
 /// How many tasks a runtime runs between looks at its sockets. On the poller, any more wait a beat.
 const TASKS_PER_POLL: u32 = 256;
 
@@ -73,10 +75,12 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         "starting"
     );
 
-    let links = single_threaded("links")?;
+    let links = (0..pollers(&settings))
+        .map(|_| single_threaded("links"))
+        .collect::<io::Result<Vec<_>>>()?;
     let (node, coordinator, mailbox) =
-        assemble(settings, identity, telemetry, &store, recovered, links.handle().clone())?;
-    let poller = links.handle().clone();
+        assemble(settings, identity, telemetry, &store, recovered, &links)?;
+    let poller = links[0].handle().clone();
     let workers = start_workers(&node, links)?;
     let appliers =
         Pool::start(&node.appliers, "apply", APPLY_THREADS, |_| ApplyWorker(node.clone()));
@@ -129,7 +133,7 @@ fn assemble(
     telemetry: Arc<Telemetry>,
     store: &Store,
     recovered: Recovered,
-    links: Handle,
+    links: &[Runtime],
 ) -> Result<(Arc<Node>, Coordinator, Mailbox), Error> {
     let Recovered { groups, values, unproved } = recovered;
     let clock = Clock::start();
@@ -152,10 +156,16 @@ fn assemble(
     let transport_options = quillmark_transport::Options {
         tls: identity.clone(),
         connection_limit,
+        append_runtime: links.get(1).map(|second| second.handle().clone()),
         hot_runtime: Some(start_alone("hot-links")?),
         ..usual
     };
-    let transport = Transport::new(settings.id, transport_options, telemetry.clone(), links);
+    let transport = Transport::new(
+        settings.id,
+        transport_options,
+        telemetry.clone(),
+        links[0].handle().clone(),
+    );
     transport.set_versions(settings.versions);
     let (control, mailbox) = Control::new(Report::of(&coordinator));
     let bulk_runtime = start_runtime("snapshot", threads(2), Some(Priority::Bulk))?;
@@ -181,13 +191,12 @@ fn assemble(
         last_backup,
         replicas: Mailboxes::new(Config {
             expected_groups,
-            reserved_workers: 2,
+            reserved_workers: QUIET_WORKERS - links.len(),
             poller_batch: 96,
             min_batch: 32,
             max_batch: 64,
             ..Config::default()
         }),
-        durable: Default::default(),
         wakeup: Default::default(),
         appliers: Appliers::new(Config {
             expected_groups,
@@ -218,18 +227,26 @@ fn assemble(
     Ok((node, coordinator, mailbox))
 }
 
-/// The first of them is the poller, and runs the tasks of `links`.
-fn start_workers(node: &Arc<Node>, links: Runtime) -> io::Result<Pool> {
-    let (ringing, polling) = (node.clone(), node.clone());
-    let (pool, poller) = Pool::start_with_poller(
+/// A second is worth its thread only beside other workers, and on a core of its own.
+fn pollers(settings: &Settings) -> usize {
+    if settings.workers > QUIET_WORKERS { threads(poller::MAX_POLLERS) } else { 1 }
+}
+
+/// The first of them are the pollers, each of which runs the tasks of one of `links`.
+fn start_workers(node: &Arc<Node>, links: Vec<Runtime>) -> io::Result<Pool> {
+    let ringing = node.clone();
+    let (pool, pollers) = Pool::start_with_pollers(
         &node.replicas,
         "worker",
-        node.settings.workers,
+        (node.settings.workers, links.len()),
         |_| Worker::new(node.clone()),
-        move || ringing.wakeup.ring(),
+        move |poller| ringing.wakeup.ring(poller),
     );
-    let poll = move || links.block_on(poller::run(&polling, poller));
-    thread::Builder::new().name("poller".into()).spawn(poll)?;
+    for (poller, runtime) in pollers.into_iter().zip(links) {
+        let node = node.clone();
+        let poll = move || runtime.block_on(poller::run(&node, poller));
+        thread::Builder::new().name("poller".into()).spawn(poll)?;
+    }
     Ok(pool)
 }
 

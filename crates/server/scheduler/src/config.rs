@@ -19,6 +19,10 @@ pub struct Config {
     pub max_batch: usize,
     /// How many quiet groups are left to a [`Poller`](crate::Poller), if the pool has one.
     pub poller_batch: usize,
+    /// How many groups with deferred mail it takes at a time.
+    pub deferred_batch: usize,
+    /// After this, deferred mail is treated as prompt.
+    pub max_deferral: Duration,
     /// How many workers run only quiet groups. While one is free, the others leave those to it.
     /// They are at most a third of a pool's threads.
     pub reserved_workers: usize,
@@ -47,6 +51,8 @@ impl Default for Config {
             min_batch: 16,
             max_batch: 32,
             poller_batch: 12,
+            deferred_batch: 4,
+            max_deferral: Duration::from_millis(10),
             // Gains quiet turns where the cores run out: a p99 of 32 and 29 ms against 61 and 33,
             // on two machines of 8 cores. Off because it did harm (80 and 45 against 73 and 34)
             // unless the other threads had a lower priority. Turn it on together with that, as a

@@ -4,6 +4,7 @@ use crate::{
     Haste,
     mailbox::Mailbox,
     ready::Class,
+    seat::Keys,
     shared::{Queued, Ready, Shared},
 };
 use smallvec::SmallVec;
@@ -16,8 +17,9 @@ const GROUPS_AT_ONCE: usize = 32;
 /// be told until this is dropped. Telling one for each message would wake it for next to nothing.
 pub struct Delivery<'a, S, M> {
     shared: &'a Shared<S, M>,
-    began: Instant,
+    pub(crate) began: Instant,
     ready: SmallVec<[Queued<S, M>; 4]>,
+    deferred: Keys,
     /// The groups to be listed for the end of each period.
     unhurried: SmallVec<[u64; 4]>,
     lazy: SmallVec<[u64; 16]>,
@@ -26,8 +28,8 @@ pub struct Delivery<'a, S, M> {
 
 impl<'a, S, M> Delivery<'a, S, M> {
     pub(crate) fn new(shared: &'a Shared<S, M>) -> Delivery<'a, S, M> {
-        let (ready, unhurried, lazy, idle) = Default::default();
-        Delivery { shared, began: Instant::now(), ready, unhurried, lazy, idle }
+        let (ready, deferred, unhurried, lazy, idle) = Default::default();
+        Delivery { shared, began: Instant::now(), ready, deferred, unhurried, lazy, idle }
     }
 
     /// Delivers a message however full the mailbox is. The caller must bound their number.
@@ -44,6 +46,7 @@ impl<'a, S, M> Delivery<'a, S, M> {
     fn add(&mut self, key: u64, mail: (M, u32, Haste), max_cost: u64) -> Result<(), M> {
         let (message, cost, haste) = mail;
         let (mut result, mut listing) = (Ok(()), None);
+        let may_defer = self.shared.nearest_seat().is_some();
         self.update(key, |mailbox, now| {
             if mailbox.cost() > max_cost {
                 result = Err(message);
@@ -51,12 +54,16 @@ impl<'a, S, M> Delivery<'a, S, M> {
             }
             match if haste == Haste::Answer { mailbox.count_answer() } else { Some(haste) } {
                 Some(Haste::Prompt) => return mailbox.push(message, cost, now),
+                Some(Haste::Deferred) if !may_defer || mailbox.is_hot(now) => {
+                    return mailbox.push(message, cost, now);
+                }
                 Some(haste) => listing = mailbox.defer(message, cost, haste).then_some(haste),
                 None => mailbox.hold(message, cost),
             }
             None
         });
         match listing {
+            Some(Haste::Deferred) => self.deferred.push(key),
             Some(Haste::Unhurried) => self.unhurried.push(key),
             Some(Haste::Lazy) => self.lazy.push(key),
             Some(_) => self.idle.push(key),
@@ -76,16 +83,19 @@ impl<'a, S, M> Delivery<'a, S, M> {
             self.ready.push((Ready::new(group, class, self.began), class));
         }
         if self.ready.len() >= GROUPS_AT_ONCE {
-            self.shared.dispatcher.push(self.ready.drain(..));
+            self.shared.queue(self.ready.drain(..));
         }
     }
 }
 
 impl<S, M> Drop for Delivery<'_, S, M> {
     fn drop(&mut self) {
-        let Shared { config, dispatcher, origin, timers, .. } = self.shared;
+        let Shared { config, origin, timers, .. } = self.shared;
         if !self.ready.is_empty() {
-            dispatcher.push(self.ready.drain(..));
+            self.shared.queue(self.ready.drain(..));
+        }
+        if let Some(seat) = self.shared.nearest_seat().filter(|_| !self.deferred.is_empty()) {
+            seat.defer(&self.deferred, self.began);
         }
         for (keys, period) in [
             (&self.unhurried[..], config.unhurried_period),

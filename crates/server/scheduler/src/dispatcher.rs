@@ -18,7 +18,7 @@ pub(crate) struct Dispatcher<T> {
     poller: OnceLock<PollerSeat>,
 }
 
-/// What the queue knows of a pool's poller.
+/// What the queue knows of a pool's first poller.
 pub(crate) struct PollerSeat {
     pub(crate) ring: Box<dyn Fn() + Send + Sync>,
     /// Whether it is the only worker, and so must run every kind of group.

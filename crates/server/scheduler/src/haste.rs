@@ -6,6 +6,9 @@
 pub enum Haste {
     /// At once.
     Prompt,
+    /// When a [`Poller`](crate::Poller) has time, and within
+    /// [`Config::max_deferral`](crate::Config::max_deferral). At once if there is no poller, or the group is hot.
+    Deferred,
     /// Within [`Config::unhurried_period`](crate::Config::unhurried_period).
     Unhurried,
     /// Within [`Config::lazy_period`](crate::Config::lazy_period).
@@ -14,5 +17,6 @@ pub enum Haste {
     /// [`Config::idle_period`](crate::Config::idle_period).
     Idle,
     /// As soon as the group has as many such messages as it [needs](crate::Inbox::await_answers).
+    /// If it needs none, they are deferred.
     Answer,
 }

@@ -24,6 +24,7 @@ mod poller;
 mod pool;
 mod ready;
 mod router;
+mod seat;
 mod shared;
 mod sync;
 mod table;

@@ -79,8 +79,13 @@ impl<M> Mailbox<M> {
                 self.answers_needed -= 1;
                 None
             }
+            0 => Some(Haste::Deferred),
             _ => Some(Haste::Prompt),
         }
+    }
+
+    pub(crate) fn is_hot(&self, now: Instant) -> bool {
+        self.usage.is_heavy(now)
     }
 
     /// Adds mail that is no reason for a turn.
@@ -104,8 +109,13 @@ impl<M> Mailbox<M> {
     /// Ends a period for which the group was listed. Its mail may have been read since.
     #[must_use]
     pub(crate) fn end_period(&mut self, now: Instant) -> Option<Class> {
-        let class = if self.mail.is_empty() { None } else { self.leave_idle(now) };
-        class.map(|class| if class == Class::Quiet { Class::Unhurried } else { class })
+        self.hurry(now).map(|class| if class == Class::Quiet { Class::Unhurried } else { class })
+    }
+
+    /// Treats any mail that it has as prompt.
+    #[must_use]
+    pub(crate) fn hurry(&mut self, now: Instant) -> Option<Class> {
+        if self.mail.is_empty() { None } else { self.leave_idle(now) }
     }
 
     pub(crate) fn pop(&mut self) -> Option<(M, u32)> {
@@ -157,7 +167,7 @@ impl<M> Mailbox<M> {
     fn leave_idle(&mut self, now: Instant) -> Option<Class> {
         (self.phase == Phase::Idle).then(|| {
             self.phase = Phase::Ready;
-            if self.usage.is_heavy(now) { self.hot() } else { Class::Quiet }
+            if self.is_hot(now) { self.hot() } else { Class::Quiet }
         })
     }
 

@@ -1,7 +1,7 @@
 //! The threads.
 
 use crate::BusyTime;
-use crate::{Duty, Handler, Poller, Router, dispatcher::PollerSeat, worker::Worker};
+use crate::{Duty, Handler, Poller, Router, dispatcher::PollerSeat, seat::Seat, worker::Worker};
 use std::{
     ops::Range,
     thread::{self, JoinHandle},
@@ -28,21 +28,30 @@ impl Pool {
         Pool::start_threads(router, name, 0..workers, handler)
     }
 
-    /// The same, but the first worker is a poller, which the caller must run. `ring` is called, from
-    /// any thread, whenever groups are ready for it.
-    pub fn start_with_poller<H: Handler>(
+    /// The same, but the first `pollers` of them are left to the caller to run. `ring` is called with one's
+    /// number, from any thread, whenever groups are ready for it.
+    pub fn start_with_pollers<H: Handler>(
         router: &Router<H::State, H::Message>,
         name: &str,
-        workers: usize,
+        (workers, pollers): (usize, usize),
         mut handler: impl FnMut(usize) -> H,
-        ring: impl Fn() + Send + Sync + 'static,
-    ) -> (Pool, Poller<H>) {
-        let seat = PollerSeat { ring: Box::new(ring), is_alone: workers == 1 };
-        router.0.dispatcher.seat_poller(seat);
-        let first = Worker::new(router.clone(), handler(0));
-        let pool = Pool::start_threads(router, name, 1..workers, handler);
-        let poller = Poller::new(first, pool.busy());
-        (pool, poller)
+        ring: impl Fn(usize) + Clone + Send + Sync + 'static,
+    ) -> (Pool, Vec<Poller<H>>) {
+        assert!((1..=workers).contains(&pollers), "{pollers} pollers among {workers} workers");
+        let ring = |index| {
+            let ring = ring.clone();
+            move || ring(index)
+        };
+        router
+            .0
+            .dispatcher
+            .seat_poller(PollerSeat { ring: Box::new(ring(0)), is_alone: workers == pollers });
+        router.0.seat_pollers((0..pollers).map(|index| Seat::new(ring(index))).collect());
+        let pool = Pool::start_threads(router, name, pollers..workers, &mut handler);
+        let poller =
+            |index| Poller::new(index, Worker::new(router.clone(), handler(index)), pool.busy());
+        let pollers = (0..pollers).map(poller).collect();
+        (pool, pollers)
     }
 
     fn start_threads<H: Handler>(

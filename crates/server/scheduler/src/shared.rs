@@ -1,10 +1,20 @@
 //! What senders and workers share: the groups, the ready queue and the timers.
 
 use crate::{
-    Config, dispatcher::Dispatcher, mailbox::Mailbox, ready::Class, sync::Mutex, table::Table,
+    Config,
+    dispatcher::Dispatcher,
+    mailbox::Mailbox,
+    ready::Class,
+    seat::{NEAREST_POLLER, Seat},
+    sync::Mutex,
+    table::Table,
     timers::Timers,
 };
-use std::{sync::Arc, time::Instant};
+use smallvec::SmallVec;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
 
 pub(crate) struct Group<S, M> {
     pub(crate) key: u64,
@@ -34,6 +44,7 @@ pub(crate) struct Shared<S, M> {
     pub(crate) dispatcher: Dispatcher<Ready<S, M>>,
     pub(crate) timers: Timers,
     pub(crate) origin: Instant,
+    seats: OnceLock<Vec<Seat<Ready<S, M>>>>,
     groups: Table<Group<S, M>>,
 }
 
@@ -44,7 +55,42 @@ impl<S, M> Shared<S, M> {
             dispatcher: Dispatcher::new(config),
             timers: Timers::default(),
             origin: Instant::now(),
+            seats: OnceLock::new(),
             groups: Table::new(config.expected_groups),
+        }
+    }
+
+    pub(crate) fn seat_pollers(&self, seats: Vec<Seat<Ready<S, M>>>) {
+        self.seats.get_or_init(|| seats);
+    }
+
+    /// One for each poller.
+    pub(crate) fn seats(&self) -> &[Seat<Ready<S, M>>] {
+        self.seats.get().map_or(&[], Vec::as_slice)
+    }
+
+    /// That of the poller which gets what this thread delivers, if there is one.
+    pub(crate) fn nearest_seat(&self) -> Option<&Seat<Ready<S, M>>> {
+        self.seats().get(NEAREST_POLLER.get())
+    }
+
+    /// Queues groups that this thread has made ready.
+    pub(crate) fn queue(&self, mut groups: impl Iterator<Item = Queued<S, M>>) {
+        let Some(seat) = self.nearest_seat().filter(|_| NEAREST_POLLER.get() > 0) else {
+            return self.dispatcher.push(groups);
+        };
+        let mut others = SmallVec::<[_; 4]>::new();
+        let quiet = groups.by_ref().filter_map(|queued| match queued {
+            (ready, Class::Quiet) => Some(ready),
+            other => {
+                others.push(other);
+                None
+            }
+        });
+        seat.keep(quiet, self.config.poller_batch);
+        others.extend(groups);
+        if !others.is_empty() {
+            self.dispatcher.push(others);
         }
     }
 

@@ -57,7 +57,7 @@ struct Served<S, M> {
 pub(crate) struct Worker<H: Handler> {
     pub(crate) router: Router<H::State, H::Message>,
     handler: H,
-    batch: Vec<Ready<H::State, H::Message>>,
+    pub(crate) batch: Vec<Ready<H::State, H::Message>>,
     served: Vec<Served<H::State, H::Message>>,
     /// The groups of the last batch that need another turn.
     unfinished: Vec<Queued<H::State, H::Message>>,
@@ -85,9 +85,8 @@ impl<H: Handler> Worker<H> {
         }
     }
 
-    /// Runs the poller's next batch, if there is one.
-    pub(crate) fn poll(&mut self, worked: impl Fn(Duration)) {
-        self.router.0.dispatcher.take_for_poller(&mut self.batch);
+    /// Runs the batch that a poller has taken, which may be empty.
+    pub(crate) fn run_taken(&mut self, worked: impl Fn(Duration)) {
         if !self.batch.is_empty() {
             worked(self.run_batch());
         }

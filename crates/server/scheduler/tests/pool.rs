@@ -157,8 +157,10 @@ fn a_poller_is_rung_for_quiet_groups_and_leaves_the_rest_to_other_workers() {
             report.send((inbox.next(), thread::current().id() == caller)).unwrap();
             None
         };
-        let (handler, ring) = (|_| Turns(turn.clone()), move || ring.send(()).unwrap());
-        let (_pool, mut poller) = Pool::start_with_poller(&router, "test", workers, handler, ring);
+        let (handler, ring) = (|_| Turns(turn.clone()), move |_| ring.send(()).unwrap());
+        let (_pool, mut pollers) =
+            Pool::start_with_pollers(&router, "test", (workers, 1), handler, ring);
+        let poller = &mut pollers[0];
         // Another worker that has yet to fall asleep may take a quiet group too.
         while {
             router.send(0, 0, 1);

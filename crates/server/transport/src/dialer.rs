@@ -31,14 +31,18 @@ pub(crate) fn flush(link: &Arc<Link>, shared: &Arc<Shared>) {
     }
 }
 
-/// The hot link beside `main`, if it is connected. Asking often has it dialed.
-pub(crate) fn hot_link<'a>(main: &'a Link, shared: &Arc<Shared>) -> Option<&'a Arc<Link>> {
-    let hot = main.hot.as_ref().filter(|_| shared.options.hot_runtime.is_some())?;
-    if hot.is_connected() {
-        return Some(hot);
+/// The link beside `main` that has this purpose, if it is connected. Asking often has it dialed.
+pub(crate) fn side_link<'a>(
+    main: &'a Link,
+    purpose: Purpose,
+    shared: &Arc<Shared>,
+) -> Option<&'a Arc<Link>> {
+    let side = main.side(purpose)?;
+    if side.is_connected() {
+        return Some(side);
     }
-    if hot.note_miss() {
-        start(hot, shared);
+    if side.note_miss() {
+        start(side, shared);
     }
     None
 }

@@ -19,8 +19,8 @@ use tokio::{
 
 /// The most incoming bulk streams at once.
 const BULK_LIMIT: usize = 256;
-/// The same for hot links.
-const HOT_LIMIT: usize = 64;
+/// The same for hot links and append links together.
+pub(crate) const SIDE_LINK_LIMIT: usize = 64;
 /// A failure to accept usually means that descriptors ran out, which takes time to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -28,17 +28,16 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 struct Acceptor {
     shared: Arc<Shared>,
     bulk_slots: Arc<Semaphore>,
-    hot_slots: Arc<Semaphore>,
+    side_slots: Arc<Semaphore>,
 }
 
 pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let slots = Arc::new(Semaphore::new(shared.options.connection_limit));
     let bulk_slots = Arc::new(Semaphore::new(BULK_LIMIT.min(shared.options.connection_limit)));
-    // A peer can do without a hot link, so those never crowd out the main ones.
-    let hot_limit =
-        shared.options.hot_runtime.as_ref().map(|_| shared.options.connection_limit / 4);
-    let hot_slots = Arc::new(Semaphore::new(hot_limit.unwrap_or(0).min(HOT_LIMIT)));
-    let acceptor = Acceptor { shared, bulk_slots, hot_slots };
+    // A peer can do without those, so they never crowd out the main links.
+    let side_slots =
+        Arc::new(Semaphore::new(SIDE_LINK_LIMIT.min(shared.options.connection_limit / 4)));
+    let acceptor = Acceptor { shared, bulk_slots, side_slots };
     let lobby = Lobby::default();
     loop {
         let (socket, address) = match listener.accept().await {
@@ -78,7 +77,7 @@ impl Acceptor {
             // The node keeps only one stream of steps from each peer.
             Purpose::Link | Purpose::Steps => None,
             Purpose::Bulk => Some(&self.bulk_slots),
-            Purpose::HotLink => Some(&self.hot_slots),
+            Purpose::HotLink | Purpose::AppendLink => Some(&self.side_slots),
         };
         let slot = slots
             .map(|slots| slots.clone().try_acquire_owned())
@@ -88,9 +87,13 @@ impl Acceptor {
             .await??;
         match hello.purpose {
             Purpose::Link => match self.serve_link(stream, hello.from).await? {},
-            Purpose::HotLink => {
-                let serving = self.clone().serve_hot_link(stream, hello.from);
-                match self.shared.runtime_for(hello.purpose).spawn(serving).await?? {}
+            Purpose::HotLink | Purpose::AppendLink => {
+                let own = options
+                    .append_runtime
+                    .as_ref()
+                    .filter(|_| hello.purpose == Purpose::AppendLink);
+                let runtime = own.unwrap_or(self.shared.runtime_for(hello.purpose));
+                match runtime.spawn(self.clone().serve_side_link(stream, hello.from)).await?? {}
             }
             Purpose::Bulk | Purpose::Steps => {
                 let bulk = Bulk::new(
@@ -113,7 +116,7 @@ impl Acceptor {
         self.shared.options.idle_timeout * 3
     }
 
-    async fn serve_hot_link(self, mut stream: Stream, from: NodeId) -> io::Result<Infallible> {
+    async fn serve_side_link(self, mut stream: Stream, from: NodeId) -> io::Result<Infallible> {
         adopt(&mut stream)?;
         let (incoming, _) = tokio::io::split(stream);
         read_frames(incoming, from, self.longest_silence(), &self.shared, |_| ()).await

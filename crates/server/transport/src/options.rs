@@ -22,8 +22,11 @@ pub struct Options {
     /// The most incoming connections at once. Another takes the place of one that has yet to prove
     /// who it is, or else is closed unread.
     pub connection_limit: usize,
-    /// Where hot links run. A node gives them a thread. Without one, none is dialed or accepted.
+    /// Where hot links run. A node gives them a thread. Without one, none is dialed.
     pub hot_runtime: Option<Handle>,
+    /// Where peers' append links are read. A node gives them its second poller. Without one,
+    /// they are read beside the main links, and none is dialed.
+    pub append_runtime: Option<Handle>,
 }
 
 impl Default for Options {
@@ -39,6 +42,7 @@ impl Default for Options {
             bulk_timeout: Duration::from_secs(15),
             connection_limit: 4096,
             hot_runtime: None,
+            append_runtime: None,
         }
     }
 }

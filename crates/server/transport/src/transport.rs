@@ -16,7 +16,7 @@ use crate::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quillmark_model::{Envelope, NodeId, Urgency, Versions};
+use quillmark_model::{Body, Envelope, NodeId, Urgency, Versions};
 use quillmark_telemetry::Telemetry;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -30,6 +30,9 @@ use tokio::{net::TcpListener, runtime::Handle, sync::Semaphore, time::sleep};
 
 /// The longest that a lazy message waits for a frame to ride in.
 const LAZY_DELAY: Duration = Duration::from_millis(20);
+/// Among more peers than may each have both side links, one gets an append link only for more messages
+/// than this in each [`LAZY_DELAY`].
+const BUSY_MESSAGES: u32 = 20;
 /// The most bytes of unfinished items, over all links.
 const REASSEMBLY_BUDGET: usize = 256 << 20;
 /// Room for a whole cluster to dial at once. The default of 128 would cost most of them a retry.
@@ -106,19 +109,22 @@ impl Transport {
     /// Queues messages for the nodes that host their receivers, until the next flush at the latest.
     /// Never blocks. Returns whether any needs that flush, which those on a hot link do not.
     ///
-    /// Quiet messages keep their order, so a very large one is better sent as hot.
+    /// Quiet messages keep their order on each link, so a very large one is better sent as hot.
     pub fn queue(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) -> bool {
         let (links, now) = (self.0.links.load(), Instant::now());
         let (mut hot_links, mut needs_flush) = (SmallVec::<[_; 4]>::new(), false);
         for (envelope, urgency) in messages {
             let push = |outbox: &mut Outbox| outbox.push(Lane::of_message(urgency), &envelope, now);
             let main = links.get(&envelope.to.node());
-            let hot = main.filter(|_| urgency == Urgency::Hot);
-            if let Some(hot) = hot.and_then(|main| dialer::hot_link(main, &self.0)) {
-                hot_links.extend(hot.post(push, &self.0.metrics).then_some(hot));
-            } else {
-                self.post(main, push);
-                needs_flush = true;
+            let wanted = main.zip(self.side_for(&envelope.body, urgency));
+            match wanted.and_then(|(main, purpose)| dialer::side_link(main, purpose, &self.0)) {
+                Some(hot) if hot.purpose == Purpose::HotLink => {
+                    hot_links.extend(hot.post(push, &self.0.metrics).then_some(hot));
+                }
+                side => {
+                    self.post(side.or(main), push);
+                    needs_flush = true;
+                }
             }
         }
         hot_links.into_iter().for_each(|link| dialer::flush(link, &self.0));
@@ -173,6 +179,15 @@ impl Transport {
         ))
     }
 
+    /// The link that a message would rather take than the main one.
+    fn side_for(&self, body: &Body, urgency: Urgency) -> Option<Purpose> {
+        let Options { hot_runtime, append_runtime, .. } = &self.0.options;
+        match urgency {
+            Urgency::Hot => hot_runtime.is_some().then_some(Purpose::HotLink),
+            _ => (append_runtime.is_some() && is_for_follower(body)).then_some(Purpose::AppendLink),
+        }
+    }
+
     fn post(&self, link: Option<&Arc<Link>>, push: impl FnOnce(&mut Outbox) -> bool) {
         match link {
             Some(link) if self.0.inbound.get().is_some() => {
@@ -189,12 +204,33 @@ impl Transport {
     }
 }
 
+/// Whether only a leader says this, or one that has just been.
+fn is_for_follower(body: &Body) -> bool {
+    use Body::{Append, AskReceipt, NotLeading, Notice, Read, ReadIndex, SendSnapshot, TimeoutNow};
+    matches!(
+        body,
+        Append { .. }
+            | Notice { .. }
+            | Read { .. }
+            | ReadIndex { .. }
+            | SendSnapshot { .. }
+            | AskReceipt
+            | TimeoutNow
+            | NotLeading
+    )
+}
+
 /// One timer serves all links, so that queueing a lazy message needs no system call.
 async fn sweep_lazy(shared: Arc<Shared>) {
     loop {
         sleep(LAZY_DELAY).await;
-        for link in shared.links.load().values() {
-            if link.hurry() {
+        let links = shared.links.load();
+        for main in links.values() {
+            let appends = main.side(Purpose::AppendLink);
+            if let Some(appends) = appends.filter(|_| links.len() > incoming::SIDE_LINK_LIMIT / 2) {
+                appends.forget_misses(BUSY_MESSAGES);
+            }
+            for link in appends.into_iter().chain([main]).filter(|link| link.hurry()) {
                 dialer::flush(link, &shared);
             }
         }

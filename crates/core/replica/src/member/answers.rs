@@ -12,7 +12,7 @@ impl<T> Member<T> {
         }
         let (consensus, voters) = (&self.consensus, &self.consensus.membership().voters);
         if consensus.handed() == consensus.last_index() {
-            return 1;
+            return u8::from(self.requests.has_proposals());
         }
         let holders = voters.iter().filter(|&&id| consensus.matched(id) > consensus.handed());
         let acknowledgements = (voters.len() / 2 + 1).saturating_sub(holders.count());

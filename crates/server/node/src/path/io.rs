@@ -166,6 +166,7 @@ fn deliver<S, M>(router: &Router<S, M>, mail: impl IntoIterator<Item = Mail<M>>)
         for Mail { group, message, cost, handling, is_sheddable } in chunk.drain(..) {
             let haste = match handling {
                 Handling::Prompt => Haste::Prompt,
+                Handling::Deferred => Haste::Deferred,
                 Handling::Unhurried => Haste::Unhurried,
                 Handling::Lazy => Haste::Lazy,
                 Handling::Idle => Haste::Idle,

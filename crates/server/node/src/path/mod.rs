@@ -21,6 +21,6 @@ mod workers;
 pub(crate) use appliers::ApplyWorker;
 pub(crate) use mailboxes::{Appliers, Mailboxes, Waiter};
 pub(crate) use peers::Peers;
-pub(crate) use synced::{Durable, Synced};
+pub(crate) use synced::Synced;
 pub(crate) use wakeup::Wakeup;
 pub(crate) use workers::Worker;

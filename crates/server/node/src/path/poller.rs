@@ -1,37 +1,41 @@
-//! The first worker's loop: it reads the sockets, runs the quiet groups, and writes the sockets.
+//! A poller's loop: it reads its sockets, runs the quiet groups that they had mail for, and writes.
 //!
-//! So a quiet write meets no other thread on its way through a node, except the one that syncs it.
+//! The first has the main links and the light clients, and so runs the groups that this node leads.
+//! The second has the append links, and so runs those that it follows. A quiet write meets no other
+//! thread on its way through a node, except the one that syncs it.
 
-use super::{Worker, beat::Beat, synced};
+use super::{Worker, beat::Beat, wakeup::flushing_own_output};
 use crate::Node;
 use quillmark_priority::Priority;
 use quillmark_scheduler::Poller;
 use std::{thread, time::Instant};
 use tokio::task::yield_now;
 
-/// Must be the main future of the runtime that the links run on, which has no other thread.
+/// The most that a node has.
+pub(crate) const MAX_POLLERS: usize = 2;
+/// Deferred turns may overrun a beat by one part in this many of the time that they have waited.
+const WAIT_PER_OVERRUN: u32 = 12;
+
+/// Must be the main future of the runtime that its sockets run on, which has no other thread.
 pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
     Priority::Prompt.adopt();
-    let mut beat = Beat::default();
+    let (index, mut beat) = (poller.adopt_thread(), Beat::default());
     loop {
         let mut began = Instant::now();
         read_sockets().await;
-        while !poller.has_work() && !node.wakeup.has_output() && !synced::is_any(node) {
-            node.wakeup.rung().await;
+        while !poller.has_work() && !node.wakeup.has_output() {
+            node.wakeup.rung(index).await;
             began = Instant::now();
         }
-        synced::pass_on(node);
-        poller.run_batch();
-        // A sync that has ended meanwhile need not wait a round to be acknowledged.
-        synced::pass_on(node);
+        flushing_own_output(|| poller.run_batch());
 
         let writing = Instant::now();
-        node.wakeup.clear_output();
-        node.log.flush();
-        node.transport.flush();
+        flush(node);
         yield_now().await;
+        let end_of_beat = began + beat.next(writing.elapsed());
+        run_deferred(node, &mut poller, end_of_beat);
         // Asleep and not polling, it costs those who send it packets or mail no wake-up.
-        thread::sleep(beat.next(writing.elapsed()).saturating_sub(began.elapsed()));
+        thread::sleep(end_of_beat - Instant::now());
     }
 }
 
@@ -39,4 +43,21 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
 async fn read_sockets() {
     yield_now().await;
     yield_now().await;
+}
+
+/// Fills the rest of a beat with turns that no client waits for. So they lengthen short rounds, and not long ones.
+fn run_deferred(node: &Node, poller: &mut Poller<Worker>, end_of_beat: Instant) {
+    while let Some(since) = poller.deferred_since()
+        && let now = Instant::now()
+        && now < end_of_beat + (now - since) / WAIT_PER_OVERRUN
+    {
+        flushing_own_output(|| poller.run_deferred());
+        flush(node);
+    }
+}
+
+fn flush(node: &Node) {
+    node.wakeup.clear_output();
+    node.log.flush();
+    node.transport.flush();
 }

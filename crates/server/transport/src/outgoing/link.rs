@@ -21,14 +21,16 @@ use tokio::sync::Notify;
 /// After writing this much, a flush leaves the rest to the task, and goes on to the next link.
 const FLUSH_BYTES: usize = 64 << 10;
 /// A hot link is dialed once it has missed this many messages. A stray one is not worth a connection.
-const MISSES_PER_DIAL: u32 = 16;
+const HOT_MISSES_PER_DIAL: u32 = 16;
+/// The same for an append link.
+const APPEND_MISSES_PER_DIAL: u32 = 512;
 
 pub(crate) struct Link {
     pub(crate) peer: NodeId,
     pub(crate) address: String,
     pub(crate) purpose: Purpose,
-    /// Of a main link, the hot link to the same address.
-    pub(crate) hot: Option<Arc<Link>>,
+    /// Of a main link, the hot link and the append link to the same address.
+    sides: Vec<Arc<Link>>,
     pub(crate) loan: Loan,
     state: Mutex<State>,
     wake_task: Notify,
@@ -51,14 +53,14 @@ struct State {
 
 impl Link {
     pub(crate) fn new(peer: NodeId, address: String) -> Link {
-        let link = |purpose, hot| {
+        let link = |purpose, sides| {
             let (loan, state, wake_task, may_hold_lazy, is_connected, misses) = Default::default();
             let address = address.clone();
             Link {
                 peer,
                 address,
                 purpose,
-                hot,
+                sides,
                 loan,
                 state,
                 wake_task,
@@ -67,7 +69,12 @@ impl Link {
                 misses,
             }
         };
-        link(Purpose::Link, Some(Arc::new(link(Purpose::HotLink, None))))
+        let side = |purpose| Arc::new(link(purpose, Vec::new()));
+        link(Purpose::Link, vec![side(Purpose::HotLink), side(Purpose::AppendLink)])
+    }
+
+    pub(crate) fn side(&self, purpose: Purpose) -> Option<&Arc<Link>> {
+        self.sides.iter().find(|side| side.purpose == purpose)
     }
 
     pub(crate) fn is_connected(&self) -> bool {
@@ -77,8 +84,17 @@ impl Link {
     /// Notes a message that went another way. Returns whether the caller must start the task.
     #[must_use]
     pub(crate) fn note_miss(&self) -> bool {
-        self.misses.fetch_add(1, Relaxed) % MISSES_PER_DIAL == MISSES_PER_DIAL - 1
+        let is_hot = self.purpose == Purpose::HotLink;
+        let enough = if is_hot { HOT_MISSES_PER_DIAL } else { APPEND_MISSES_PER_DIAL };
+        self.misses.fetch_add(1, Relaxed) + 1 >= enough
+            && self.misses.swap(0, Relaxed) >= enough
             && !mem::replace(&mut self.state.lock().has_task, true)
+    }
+
+    pub(crate) fn forget_misses(&self, count: u32) {
+        _ = self
+            .misses
+            .try_update(Relaxed, Relaxed, |it| (it > 0).then(|| it.saturating_sub(count)));
     }
 
     /// Has `push` queue something. Returns whether the caller must see to a [`flush`](Self::flush).

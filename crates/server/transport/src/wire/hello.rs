@@ -14,6 +14,7 @@ pub(crate) enum Purpose {
     Bulk = 1,
     HotLink = 2,
     Steps = 3,
+    AppendLink = 4,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,6 +56,7 @@ impl Hello {
             1 => Purpose::Bulk,
             2 => Purpose::HotLink,
             3 => Purpose::Steps,
+            4 => Purpose::AppendLink,
             _ => return Err(Violation::Malformed),
         };
         match (bytes.get_u32_le(), bytes.get_u32_le()) {
