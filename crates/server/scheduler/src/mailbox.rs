@@ -214,6 +214,7 @@ mod tests {
             (2, Some(now), [None, prompt, prompt]),
             (2, None, [prompt; 3]),
             (1, Some(now), [prompt; 3]),
+            (0, None, [Some(Haste::Deferred); 3]),
         ] {
             let mut mailbox = Mailbox::<()>::new();
             assert!(mailbox.wake(now).is_some());

@@ -1,6 +1,6 @@
 //! The scheduler on real threads.
 
-use quillmark_scheduler::{Config, Handler, Haste, Inbox, Pool, Router};
+use quillmark_scheduler::{Config, Handler, Haste, Inbox, Poller, Pool, Router};
 use std::{
     sync::{Arc, Barrier, Mutex, mpsc},
     thread,
@@ -223,5 +223,66 @@ fn a_borrower_does_not_wait_for_a_state_that_is_in_use() {
             was_lent = true;
         });
         thread::yield_now();
+    }
+}
+
+/// Two pollers and no other worker. Each turn reports its group and how much mail that had.
+fn start_pollers(
+    router: &Router<u64, u64>,
+    report: mpsc::Sender<(u64, usize)>,
+) -> (Pool, Vec<Poller<impl Handler + use<>>>) {
+    let turn = move |key: u64, _: &mut u64, inbox: &mut Inbox<'_, u64>| {
+        report.send((key, inbox.count())).unwrap();
+        None
+    };
+    Pool::start_with_pollers(router, "test", (2, 2), |_| Turns(turn.clone()), |_| ())
+}
+
+#[test]
+fn a_second_poller_keeps_a_batch_of_what_it_delivers_and_shares_the_rest() {
+    let (router, (report, turns)) =
+        (Router::new(Config { poller_batch: 2, ..Config::default() }), mpsc::channel());
+    let (_pool, mut pollers) = start_pollers(&router, report);
+    router.send(0, 0, 1);
+    pollers[1].adopt_thread();
+    (1..=3).for_each(|key| router.send(key, 0, 1));
+    for (poller, keys) in [(1, [1, 2]), (0, [0, 3])] {
+        pollers[poller].run_batch();
+        assert_eq!(Vec::from_iter(turns.try_iter()), keys.map(|key| (key, 1)));
+        assert!(!pollers[poller].has_work());
+    }
+}
+
+#[test]
+fn what_a_second_poller_delivers_to_a_pool_without_pollers_is_read_at_once() {
+    let (polled, other) = (Router::new(Config::default()), Router::new(Config::default()));
+    let (report, turns) = mpsc::channel();
+    let (_polled, pollers) = start_pollers(&polled, report.clone());
+    let _other = start(&other, 1, move |key, _, inbox| {
+        report.send((key, inbox.count())).unwrap();
+        None
+    });
+    pollers[1].adopt_thread();
+    for haste in [Haste::Prompt, Haste::Deferred] {
+        other.delivery().send(7, 0, 1, haste);
+        assert_eq!(take(&turns, 1), [(7, 1)]);
+    }
+}
+
+#[test]
+fn deferred_mail_waits_for_spare_time_or_prompt_mail_or_its_limit() {
+    for (max_deferral, in_batch) in [(Duration::from_secs(60), 1), (Duration::ZERO, 2)] {
+        let (router, (report, turns)) =
+            (Router::new(Config { max_deferral, ..Config::default() }), mpsc::channel());
+        let (_pool, mut pollers) = start_pollers(&router, report);
+        (1..=2).for_each(|key| router.delivery().send(key, 0, 1, Haste::Deferred));
+        assert!(pollers[0].has_work() && !pollers[1].has_work());
+        router.send(2, 0, 1);
+        let expected = [(2, 2), (1, 1)];
+        pollers[0].run_batch();
+        assert_eq!(Vec::from_iter(turns.try_iter()), expected[..in_batch]);
+        pollers[0].run_deferred();
+        assert_eq!(Vec::from_iter(turns.try_iter()), expected[in_batch..]);
+        assert!(!pollers[0].has_work());
     }
 }

@@ -10,7 +10,7 @@ fn the_first_acknowledgement_of_a_write_waits_for_the_second() {
         group.write(1);
         group.deliver_all();
         for (node, lacking) in order.into_iter().zip([2, 1, 0]) {
-            assert_eq!(group.answers_needed(1), lacking.max(1));
+            assert_eq!(group.answers_needed(1), lacking);
             assert_eq!(group.versions().is_empty(), lacking > 0);
             group.node(node).stalled = false;
             group.turn(node, None);

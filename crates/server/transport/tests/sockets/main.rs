@@ -5,5 +5,5 @@ mod bulk;
 mod delivery;
 mod failures;
 mod harness;
-mod hot_links;
+mod side_links;
 mod refusals;
