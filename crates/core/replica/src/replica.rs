@@ -94,7 +94,7 @@ impl<T> Replica<T> {
     pub fn answers_needed(&self) -> u8 {
         match &self.occupant {
             Occupant::Awake(member) => member.answers_needed(),
-            Occupant::Parked(_) => 0,
+            Occupant::Parked(parked) => parked.answers_needed(),
             _ => 1,
         }
     }

@@ -3,7 +3,14 @@
 //! Of the three that a write brings, the second commits it and the third settles it. A draft that the leader
 //! awaits from its applier counts as another. This decides only how soon mail is read, and so does not bear on safety.
 
-use super::Member;
+use super::{Member, Parked};
+
+impl Parked {
+    /// No client waits for it, but a move may.
+    pub(crate) fn answers_needed(&self) -> u8 {
+        u8::from(!self.consensus.membership().sealed)
+    }
+}
 
 impl<T> Member<T> {
     pub(crate) fn answers_needed(&self) -> u8 {
