@@ -5,10 +5,14 @@
 //! dozens of threads that can wait. These hints decide who goes first and who gets more. They stop
 //! short of the idle class, in which a thread starves while it holds a lock, and need no privileges.
 
+#[cfg(target_os = "linux")]
+mod disk_core;
+
 /// How a thread competes for a core.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
     /// It runs briefly, and displaces others when it wakes. That needs Linux 6.12.
+    /// It also keeps off a core that takes most of the disk's interrupts.
     Prompt,
     /// It never displaces another thread when it wakes, and on a shared core it gets a sixth as much.
     Bulk,
@@ -25,6 +29,9 @@ impl Priority {
             Priority::Prompt => (libc::SCHED_OTHER, 0, SHORTEST_SLICE_NANOS),
             Priority::Bulk => (libc::SCHED_BATCH, BULK_NICENESS, 0),
         };
+        if self == Priority::Prompt {
+            _ = disk_core::avoid();
+        }
         // SAFETY: the kernel only reads `attributes`, which is as large as it says.
         unsafe {
             let of_process = libc::getpriority(libc::PRIO_PROCESS, std::process::id());

@@ -14,15 +14,21 @@ const MAX_BEAT: Duration = Duration::from_micros(600);
 /// The beat follows about this many rounds.
 const SMOOTHING: u32 = 16;
 
-#[derive(Default)]
-pub(super) struct Beat(Duration);
+pub(super) struct Beat {
+    usual: Duration,
+    least: Duration,
+}
 
 impl Beat {
+    pub(super) fn at_least(least: Duration) -> Beat {
+        Beat { usual: least, least }
+    }
+
     /// The least time from the start of a round that spent `write_time` writing, to the next.
     pub(super) fn next(&mut self, write_time: Duration) -> Duration {
-        let wanted = (write_time * BEAT_PER_WRITE_TIME).min(MAX_BEAT);
-        self.0 = (self.0 * (SMOOTHING - 1) + wanted) / SMOOTHING;
-        self.0
+        let wanted = (write_time * BEAT_PER_WRITE_TIME).clamp(self.least, MAX_BEAT);
+        self.usual = (self.usual * (SMOOTHING - 1) + wanted) / SMOOTHING;
+        self.usual
     }
 }
 
@@ -32,7 +38,7 @@ mod tests {
 
     #[test]
     fn the_beat_follows_the_cost_of_writing_and_one_stall_hardly_moves_it() {
-        let mut beat = Beat::default();
+        let mut beat = Beat::at_least(Duration::ZERO);
         let mut settle = |micros| (0..200).map(|_| beat.next(Duration::from_micros(micros))).last();
         assert!(settle(100).is_some_and(|beat| (299..=300).contains(&beat.as_micros())));
         assert!(settle(5_000).is_some_and(|beat| beat <= MAX_BEAT && beat > MAX_BEAT / 2));

@@ -9,6 +9,7 @@
 
 mod appliers;
 mod beat;
+mod cores;
 mod io;
 mod mailboxes;
 mod peers;

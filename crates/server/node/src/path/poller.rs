@@ -4,22 +4,34 @@
 //! The second has the append links, and so runs those that it follows. A quiet write meets no other
 //! thread on its way through a node, except the one that syncs it.
 
-use super::{Worker, beat::Beat, wakeup::flushing_own_output};
+use super::{
+    Worker,
+    beat::Beat,
+    cores::{Escape, Shortage},
+    wakeup::flushing_own_output,
+};
 use crate::Node;
 use quillmark_priority::Priority;
 use quillmark_scheduler::Poller;
-use std::{thread, time::Instant};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 use tokio::task::yield_now;
 
 /// The most that a node has.
 pub(crate) const MAX_POLLERS: usize = 2;
+/// The second poller writes next to nothing, but each time that it falls idle a peer must wake it.
+const LEAST_FOLLOWERS_BEAT: Duration = Duration::from_micros(200);
 /// Deferred turns may overrun a beat by one part in this many of the time that they have waited.
 const WAIT_PER_OVERRUN: u32 = 12;
 
 /// Must be the main future of the runtime that its sockets run on, which has no other thread.
 pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
     Priority::Prompt.adopt();
-    let (index, mut beat) = (poller.adopt_thread(), Beat::default());
+    let index = poller.adopt_thread();
+    let mut beat = Beat::at_least(if index == 0 { Duration::ZERO } else { LEAST_FOLLOWERS_BEAT });
+    let (mut escape, mut shortage) = (Escape::default(), Shortage::new(Instant::now()));
     loop {
         let mut began = Instant::now();
         read_sockets().await;
@@ -33,6 +45,10 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
         flush(node);
         yield_now().await;
         let end_of_beat = began + beat.next(writing.elapsed());
+        escape.note_round(began.elapsed());
+        if index == 0 {
+            node.transport.use_append_links(!shortage.is_on(began));
+        }
         run_deferred(node, &mut poller, end_of_beat);
         // Asleep and not polling, it costs those who send it packets or mail no wake-up.
         thread::sleep(end_of_beat - Instant::now());

@@ -5,5 +5,5 @@ mod bulk;
 mod delivery;
 mod failures;
 mod harness;
-mod side_links;
 mod refusals;
+mod side_links;

@@ -1,7 +1,10 @@
 //! The further connections, which hot messages and a leader's take while they are up.
 
 use crate::harness::{Node, eventually, message, pair};
-use quillmark_model::{Body, Envelope, Urgency::{self, Hot, Lazy, Quiet}};
+use quillmark_model::{
+    Body, Envelope,
+    Urgency::{self, Hot, Lazy, Quiet},
+};
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::Options;
 use std::{
