@@ -87,10 +87,14 @@ pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
 /// The same, while consumers follow the feed, and history expires.
 pub const SEEDS_WITH_CONSUMERS: Range<u64> = 200_000_000..300_000_000;
+/// In these seeds with payments, coordinators ask the home last: always in even ones, and else only beside other tasks.
+pub const SEEDS_WITH_THRIFT: Range<u64> = 490_000_000..500_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
 pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, leaderships follow load and leader zones.
 pub const SEEDS_WITH_STEERED_LEADERS: Range<u64> = 950_000_000..960_000_000;
+/// In these, nodes lose packets, are slow, or keep stopping.
+pub const SEEDS_WITH_LIMPS: Range<u64> = 960_000_000..970_000_000;
 /// In these, a full node surrenders copies to make room.
 pub const SEEDS_WITH_SURRENDERS: Range<u64> = 700_000_000..800_000_000;
 /// In these, disks fill up and empty again.
@@ -165,6 +169,16 @@ impl Scenario {
         self.zones = rng.pick(&[None, Some(2), Some(3)]);
         // Groups must be hot for some seconds before they are spread.
         self.storms[0] += 15 * SECOND;
+    }
+
+    pub(crate) fn add_limps(&mut self, rng: &mut Rng) {
+        if rng.percent(10) {
+            self.enlarge(rng);
+        }
+        self.faults.extend(vec![Fault::Limp; self.faults.len()]);
+        // A node must stand out for some seconds before it gives way.
+        self.storms[0] += 15 * SECOND;
+        (self.scheduling, self.fault_gap) = (100, self.fault_gap.max(1_500 * MILLISECOND));
     }
 
     pub(crate) fn add_small_disks(&mut self) {

@@ -152,6 +152,17 @@ fn a_hundred_seeds_keep_every_promise_while_leaders_follow_load_and_zones() {
 }
 
 #[test]
+fn three_hundred_seeds_keep_every_promise_while_nodes_limp() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_LIMPS.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in ["storms: ended with a node late", "storms: ended with a node flapping"] {
+        assert!(report.counts.get(name) > 30, "few seeds reached `{name}`");
+    }
+}
+
+#[test]
 fn three_hundred_seeds_keep_every_promise_while_disks_fill_up() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::SEEDS_WITH_SMALL_DISKS.start;
@@ -246,6 +257,17 @@ fn five_hundred_seeds_with_payments_keep_the_rules_of_ledger_time_and_balance_th
     }
     // The others end with a group stranded, or with entries lost. About 15 are expected.
     assert!(report.counts.get("payments: books balanced") >= 460);
+}
+
+#[test]
+fn payments_whose_homes_are_asked_last_keep_the_same_rules() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_THRIFT.start;
+    let report = quillmark_sim::run_all(first..first + 300, threads);
+    assert_eq!(report.failures, []);
+    for name in ["steps: aborts", "steps: conclusions", "steps: conclusions barred"] {
+        assert!(report.counts.get(name) > 10, "few seeds reached `{name}`");
+    }
 }
 
 /// A node that is stopping gets a metadata replica, which must wait for a member that has just died.

@@ -17,10 +17,12 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "storm-plain", "storm-shared-plain", "overload-shared",
     "hot-account", "hot-large", "hot-reads", "move-off", "move-on", "overload-2x", "overload-5x",
     "kill", "pause", "cut-off", "slow-disk", "catch-up", "second-failure", "empty-disk",
+    "node-failures", "zone-failures",
     "merchant-restarts", "merchant-move", "cold", "soak", "peak", "grow-shrink", "rebuild", "versus",
     "rolling-restart", "repair",
     "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
     "payments", "payments-peak", "payments-kill", "storm-transfers",
+    "storm-feed", "idle-feed", "feed-behind",
     "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",
 ];
 
