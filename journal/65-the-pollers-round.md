@@ -1,6 +1,6 @@
 # The poller's round
 
-**Status:** in use (947b07af). eef14d2c has the rounds that the syncs begin. The patches for [sharing the turns](65-sharing-turns.patch) and [splitting the round](65-splitting-rounds.patch) have the other designs, and name the commits that they fit.
+**Status:** in use (947b07af), now with [a second poller and a shorter beat](89-second-poller.md). eef14d2c has the rounds that the syncs begin. The patches for [sharing the turns](65-sharing-turns.patch) and [splitting the round](65-splitting-rounds.patch) have the other designs, and name the commits that they fit.
 
 ## The problem
 

@@ -95,6 +95,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 83. [Trusted disks](83-trusted-disks.md). An operator's word lets one boot do without the absent disks, but never without the witness of a parting.
 84. [Leaders](84-leaders.md). Leaderships follow zones and load, by the order of replicas in the map. Counts rule out flapping.
+89. [A second poller](89-second-poller.md). Leaders and followers have one each, the log's threads acknowledge, and notices wait. It costs CPU.
+90. [The disk's core](90-the-disks-core.md). Single nodes' spells of 10 to 25 ms were a poller on the core that takes the disk's interrupts.
 96. [Idempotent transfers](96-idempotent-transfers.md). A transfer keeps its key with the payer, and needs nothing of the nodes.
 97. [Payments under faults](97-payments-under-faults.md). One checker replays the statements, for `chaos` and the verifier.
 98. [Expiry](98-expiry.md). A cutoff for each account, which the sums know of and merges honour.

@@ -7,7 +7,8 @@
 //!
 //! A node that has many hot messages for a peer also dials a *hot link*, which carries only those, one way,
 //! and which another thread writes and reads. Whenever that is not connected they take the main link. So
-//! nothing waits for its dial, and its failure says nothing about the peer.
+//! nothing waits for its dial, and its failure says nothing about the peer. An *append link* does the same for
+//! what quiet groups' leaders say, so that the peer can run its followers on a second poller.
 //!
 //! Delivery is best effort: whatever is queued when a link fails is dropped. Within one connection
 //! and one [`Urgency`](quillmark_model::Urgency), order is kept.

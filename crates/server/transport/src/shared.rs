@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
 use quillmark_model::{NodeId, Versions};
 use rustc_hash::FxHashMap;
-use std::sync::{Arc, OnceLock, atomic::AtomicBool};
+use std::sync::{Arc, OnceLock};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 pub(crate) struct Shared {
@@ -20,7 +20,6 @@ pub(crate) struct Shared {
     pub(crate) runtime: Handle,
     /// One for each known address. A link that is not in use has no task and no socket.
     pub(crate) links: ArcSwap<FxHashMap<NodeId, Arc<Link>>>,
-    pub(crate) uses_append_links: AtomicBool,
     pub(crate) return_paths: ReturnPaths,
     pub(crate) reassembly_budget: Arc<Semaphore>,
     /// Those that have been given something since the last flush.

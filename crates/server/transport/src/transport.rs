@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 use socket2::SockRef;
 use std::{
     io,
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use tokio::{net::TcpListener, runtime::Handle, sync::Semaphore, time::sleep};
@@ -57,7 +57,6 @@ impl Transport {
             metrics: Metrics::new(telemetry),
             runtime,
             links: ArcSwap::default(),
-            uses_append_links: true.into(),
             return_paths: ReturnPaths::default(),
             reassembly_budget: Arc::new(Semaphore::new(REASSEMBLY_BUDGET)),
             unflushed: Mutex::default(),
@@ -132,13 +131,6 @@ impl Transport {
         needs_flush
     }
 
-    /// Whether a leader's messages may take append links from now on. At first they may.
-    pub fn use_append_links(&self, may: bool) {
-        if self.0.uses_append_links.load(Relaxed) != may {
-            self.0.uses_append_links.store(may, Relaxed);
-        }
-    }
-
     /// From now on, links only to peers that can run one of `versions`. At first they are this build's.
     pub fn set_versions(&self, versions: Versions) {
         *self.0.own_versions.write() = versions;
@@ -190,10 +182,9 @@ impl Transport {
     /// The link that a message would rather take than the main one.
     fn side_for(&self, body: &Body, urgency: Urgency) -> Option<Purpose> {
         let Options { hot_runtime, append_runtime, .. } = &self.0.options;
-        let may_append = append_runtime.is_some() && self.0.uses_append_links.load(Relaxed);
         match urgency {
             Urgency::Hot => hot_runtime.is_some().then_some(Purpose::HotLink),
-            _ => (may_append && is_for_follower(body)).then_some(Purpose::AppendLink),
+            _ => (append_runtime.is_some() && is_for_follower(body)).then_some(Purpose::AppendLink),
         }
     }
 

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 /// Writing to sockets may take one part in this many of the poller's time.
-const BEAT_PER_WRITE_TIME: u32 = 3;
+const BEAT_PER_WRITE_TIME: u32 = 2;
 /// A write waits for four beats at worst.
 const MAX_BEAT: Duration = Duration::from_micros(600);
 /// The beat follows about this many rounds.
@@ -40,7 +40,7 @@ mod tests {
     fn the_beat_follows_the_cost_of_writing_and_one_stall_hardly_moves_it() {
         let mut beat = Beat::at_least(Duration::ZERO);
         let mut settle = |micros| (0..200).map(|_| beat.next(Duration::from_micros(micros))).last();
-        assert!(settle(100).is_some_and(|beat| (299..=300).contains(&beat.as_micros())));
+        assert!(settle(100).is_some_and(|beat| (199..=200).contains(&beat.as_micros())));
         assert!(settle(5_000).is_some_and(|beat| beat <= MAX_BEAT && beat > MAX_BEAT / 2));
         assert!(settle(10).is_some_and(|beat| beat.as_micros() <= 30));
         assert!(beat.next(Duration::from_secs(1)) < Duration::from_micros(100));

@@ -1,4 +1,4 @@
-//! What a poller does about the cores that the kernel gives it.
+//! How a poller gets off a core on which it is slow.
 //!
 //! The kernel looks for a better core when a thread wakes, and a poller that has fallen behind never
 //! sleeps. So one that shares its core, with other threads or with interrupts, would stay there at a
@@ -8,18 +8,10 @@ use nix::{
     sched::{sched_getaffinity, sched_getcpu, sched_setaffinity},
     unistd::Pid,
 };
-use std::{
-    fs, thread,
-    time::{Duration, Instant},
-};
+use std::{thread, time::Duration};
 
-/// Two or three times a usual round.
-const LONG_ROUND: Duration = Duration::from_millis(1);
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
-/// Cores are short once a poller waits for one for one part in this many of its time.
-const TIME_PER_WAIT: u32 = 20;
-/// For how long they are then taken to be.
-const SHORTAGE: Duration = Duration::from_secs(3);
+/// Four to ten times a usual round.
+const LONG_ROUND: Duration = Duration::from_millis(2);
 
 /// Moves the calling thread off a core on which its rounds are long.
 #[derive(Default)]
@@ -58,40 +50,6 @@ impl Escape {
     }
 }
 
-/// Whether the calling thread has lately had to wait for a core. A second poller then does harm.
-pub(super) struct Shortage {
-    looked_at: Instant,
-    /// By then, in all.
-    waited: Duration,
-    until: Instant,
-}
-
-impl Shortage {
-    pub(super) fn new(now: Instant) -> Shortage {
-        Shortage { looked_at: now, waited: Duration::ZERO, until: now }
-    }
-
-    pub(super) fn is_on(&mut self, now: Instant) -> bool {
-        if now - self.looked_at >= LOOK_INTERVAL {
-            self.observe(time_waited().unwrap_or(self.waited), now);
-        }
-        now < self.until
-    }
-
-    fn observe(&mut self, waited: Duration, now: Instant) {
-        if waited.saturating_sub(self.waited) * TIME_PER_WAIT > now - self.looked_at {
-            self.until = now + SHORTAGE;
-        }
-        (self.looked_at, self.waited) = (now, waited);
-    }
-}
-
-/// How long this thread has been ready to run without running.
-fn time_waited() -> Option<Duration> {
-    let counts = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    counts.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -121,18 +79,5 @@ mod tests {
             }
         };
         thread::spawn(leave_often).join().unwrap();
-    }
-
-    #[test]
-    fn cores_are_short_for_a_while_after_a_long_wait_for_one() {
-        let (start, millis) = (Instant::now(), Duration::from_millis);
-        let mut shortage = Shortage::new(start);
-        shortage.observe(millis(2), start + millis(100));
-        assert!(!shortage.is_on(start + millis(150)));
-        shortage.observe(millis(20), start + millis(200));
-        assert!(shortage.is_on(start + millis(250)));
-        let later = start + millis(200) + SHORTAGE;
-        shortage.observe(millis(21), later);
-        assert!(!shortage.is_on(later));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! poller -+-> synced (the log's thread) -+-> poller (-> appliers, if it must wait)
-//!         +-> peers  (their pollers)    -+
+//!         +-> peers  (second pollers)   -+
 //! ```
 //!
 //! For a hot group, read "the other `workers`" for "poller".

@@ -4,12 +4,7 @@
 //! The second has the append links, and so runs those that it follows. A quiet write meets no other
 //! thread on its way through a node, except the one that syncs it.
 
-use super::{
-    Worker,
-    beat::Beat,
-    cores::{Escape, Shortage},
-    wakeup::flushing_own_output,
-};
+use super::{Worker, beat::Beat, cores::Escape, wakeup::flushing_own_output};
 use crate::Node;
 use quillmark_priority::Priority;
 use quillmark_scheduler::Poller;
@@ -31,7 +26,7 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
     Priority::Prompt.adopt();
     let index = poller.adopt_thread();
     let mut beat = Beat::at_least(if index == 0 { Duration::ZERO } else { LEAST_FOLLOWERS_BEAT });
-    let (mut escape, mut shortage) = (Escape::default(), Shortage::new(Instant::now()));
+    let mut escape = Escape::default();
     loop {
         let mut began = Instant::now();
         read_sockets().await;
@@ -46,9 +41,6 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
         yield_now().await;
         let end_of_beat = began + beat.next(writing.elapsed());
         escape.note_round(began.elapsed());
-        if index == 0 {
-            node.transport.use_append_links(!shortage.is_on(began));
-        }
         run_deferred(node, &mut poller, end_of_beat);
         // Asleep and not polling, it costs those who send it packets or mail no wake-up.
         thread::sleep(end_of_beat - Instant::now());
