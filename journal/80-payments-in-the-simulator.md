@@ -50,6 +50,6 @@ Six of the model's 29 have no patch. Four concern followers' promises about time
 
 ## Limits
 
-- No seed restores a backup, since backups are not yet cuts.
+- Seeds [restore their backups](94-cuts.md#in-the-simulator) into ledgers, and not into whole clusters.
 - The nodes answer for a cut at one instant, and not over the network.
 - Full disks are only declared, so the room that a step is counted at is not exercised. The bounds of a group and of a node have only tests in their crates.

@@ -95,6 +95,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 83. [Trusted disks](83-trusted-disks.md). An operator's word lets one boot do without the absent disks, but never without the witness of a parting.
 84. [Leaders](84-leaders.md). Leaderships follow zones and load, by the order of replicas in the map. Counts rule out flapping.
+94. [Backups as cuts](94-cuts.md). One pass undoes later changes and proves them, and a restore loads history.
+95. [Payments after a recovery](95-audit.md). Counting changes finds a lost leg.
 96. [Idempotent transfers](96-idempotent-transfers.md). A transfer keeps its key with the payer, and needs nothing of the nodes.
 97. [Payments under faults](97-payments-under-faults.md). One checker replays the statements, for `chaos` and the verifier.
 98. [Expiry](98-expiry.md). A cutoff for each account, which the sums know of and merges honour.

@@ -133,7 +133,9 @@ async fn await_head(
 ) -> Option<Applied> {
     let end = Instant::now() + PATIENCE;
     loop {
-        let applied = block_in_place(|| source.applied(group))?;
+        // Handing a thread over costs more than all else that an empty group needs.
+        let read = || source.applied(group);
+        let applied = if source.has_head_in_memory(group) { read() } else { block_in_place(read) }?;
         if is_ready(&applied) {
             return Some(applied);
         }

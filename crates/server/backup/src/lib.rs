@@ -23,6 +23,7 @@ mod audit;
 mod block;
 mod bookmark;
 mod bucket;
+mod carry;
 mod claim;
 mod clocks;
 mod contents;

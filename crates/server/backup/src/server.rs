@@ -3,6 +3,7 @@
 use crate::{
     Pieces, Reader, Repository,
     bucket::Intake,
+    carry::carry,
     copies::{Call, absent, send_group},
     freezer::{Freezer, Room, Turns},
     list_accounts,
@@ -16,17 +17,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quillmark_client::{Client, Clock, Options};
 use quillmark_model::Applied;
 use quillmark_proto::{
-    BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest, Piece,
+    BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest,
     ReadGroupsRequest, WantedGroup,
 };
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 use tokio::{
     runtime::Handle,
-    sync::{Mutex, Semaphore, mpsc},
+    sync::{Mutex, Semaphore},
     task::{block_in_place, spawn_blocking},
-    time::timeout,
 };
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 /// How many calls may be filling a part in memory. The rest wait.
@@ -41,9 +40,6 @@ const BARRIER_BYTES: usize = 8 << 10;
 const CLOSINGS_AT_ONCE: usize = 1024;
 /// Further ones wait, since those whose callers have left still count.
 const MAX_LISTINGS: usize = 8;
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// A frozen copy holds up cleanup, so a caller that stops reading is dropped.
-const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// For each answer that a listing needs. It leaves time to try another replica.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 const DEFAULT_PAGE_ACCOUNTS: u32 = 1_000;
@@ -84,6 +80,11 @@ pub trait Source: Send + Sync + 'static {
 
     /// The head of the node's copy. May block.
     fn applied(&self, group: u64) -> Option<Applied>;
+
+    /// Whether that would not block.
+    fn has_head_in_memory(&self, _group: u64) -> bool {
+        false
+    }
 
     /// Hears that a reading of the node's copy has failed its proof.
     fn prove_soon(&self, group: u64);
@@ -202,10 +203,13 @@ impl Server {
                 source.pace(if is_closed { SEEK_BYTES } else { cost }).await;
                 (wanted, is_closed, is_closed || source.is_member(wanted.group, through).await)
             };
+            if is_closed {
+                return confirmed.left_future();
+            }
             // It goes on while earlier groups are sent, and ends with the call.
             let (task, outcome) = confirmed.remote_handle();
             tokio::spawn(task);
-            outcome
+            outcome.right_future()
         };
         let closer = source.clone();
         let close = move |some: Vec<WantedGroup>| {
@@ -224,19 +228,7 @@ impl Server {
             let packed = store_at(destination, pieces, self.packers.clone(), self.patience.clone());
             pieces = stream::once(packed).try_flatten().boxed();
         }
-        let (sender, receiver) = mpsc::channel(2);
-        self.runtime.spawn(async move {
-            let heartbeat = || Some(Ok(Piece::default()));
-            while let Some(piece) =
-                timeout(HEARTBEAT_INTERVAL, pieces.next()).await.unwrap_or_else(|_| heartbeat())
-            {
-                let is_last = piece.is_err();
-                if sender.send_timeout(piece, SEND_TIMEOUT).await.is_err() || is_last {
-                    break;
-                }
-            }
-        });
-        Ok(ReceiverStream::new(receiver).boxed())
+        Ok(carry(&self.runtime, pieces))
     }
 
     /// `Accounts.List`.

@@ -39,6 +39,10 @@ impl Source for Node {
         self.state.applied(group)
     }
 
+    fn has_head_in_memory(&self, group: u64) -> bool {
+        self.state.has_head_in_memory(group)
+    }
+
     fn prove_soon(&self, group: u64) {
         quillmark_wiring::Io::prove_soon(self, group);
     }
