@@ -44,7 +44,7 @@ Five nodes, on 32 cores with a load of 100 to 120 from other work. **Each figure
 | With bare entries | 14 (52) | 15 (49) | **53** (78) | 17 (58) | 15 (59) | 38 (84) |
 
 History made the smaller backup 43 MB, from 34. The restore no longer lists the whole cluster before it verifies. The export's 53 s came after its walks were made longer, which I had expected to be enough.
-A call still handed a thread over for each group's head, and woke two for each piece. It now reads heads that are in memory at once, and sends small pieces together.
+A call still handed a thread over for each group's head, and woke two for each piece. It now reads heads that are in memory at once, and sends small pieces together. **Neither that nor closings has been timed at this size.**
 
 With closings, a backup of 100,000 written groups took 10.8 s beside 3,000 postings a second, whose p99 went from 29 to 47 ms. The machine's own limit was then 12 ms, so that does not show whether the pace is right.
 
