@@ -1,6 +1,6 @@
 # Expiry
 
-**Status:** in every node. The machine was too crowded for half an hour of payments, so a level disk has been shown only by the tests of full disks.
+**Status:** in every node.
 
 ## The problem
 
@@ -47,6 +47,20 @@ These are from the store's example `postings`, with and without `--no-history`: 
 
 So the CPU is well within its 15%, and **the bytes are at their limit of half.** Pages now leave out the balance's name and most of each time, but the earlier layout wrote 364 and 723 in the same runs, so that gained nothing on the disk.
 History stays on for every write, since the API promises that by default, and a cut of a group with plain writes rests on it.
+
+One run each of `bench storm --scale 0.25`, at a load average above 100, gave these for the stressed node. The build without history is also two hours older. **So they cannot show that the storm holds,** and `storm-full` has not been run.
+
+| | Calm | Hot | Wave | Cleanup |
+|---|---|---|---|---|
+| Quiet p99 without history, ms | 7.2 | 9.2 | 14.3 | 10.0 |
+| With | 6.5 | 7.6 | 13.8 | 22.0 |
+| CPU of a write over all nodes without, µs | 334 | 111 | 134 | 111 |
+| With | 370 | 131 | 127 | 110 |
+
+## A level disk
+
+Three nodes took `bench payments --scale 0.15` for 190 s, while `history expire` ran every 10 s for all that was over 20 s old. One node's tables grew by 10 MB in each 10 s at first.
+From the 60th second on they stayed between 37 and 65 MB. Half an hour has not been run.
 
 ## What is left
 

@@ -26,6 +26,21 @@ Three things carry a closed time forward: votes, changes of membership, and a *c
 A node that is asked for a cut puts one question to each peer for each 1,024 groups (`feed/cut.rs`). A group that is closed, and whose copy here has the leader's last entry, needs no barrier. The others get one as before.
 The same two answers show that the copy is still a member's, which took a read. An export of idle groups added one entry to each, and now adds none.
 
+## Figures
+
+One run each, on five nodes of one machine whose load average was above 100.
+
+| Scenario | Target | Result |
+|---|---|---|
+| `storm-feed --scale 0.25` | A watermark passes a write within 2 s, at p99 | Met: 0.43 to 0.69 s. Quiet p99 was 30 ms even in the calm window, so what a consumer adds to that is not known. |
+| `idle-feed`, with 240,000 replicas on each node | Under 2% more of a core, and no entries | Nodes took 2.0 to 2.4% *in all*, and one 3.5%. The lag was 0.22 s. A poll has since learned to pass 64 idle groups at a time. |
+| `feed-behind --scale 0.25` | A minute is made up in 20 s | **Missed:** it had not been after 25 s. |
+
+A minute of quiet writes leaves only five changes in each group, and each group takes a read. With 32 in flight, at about 10 ms each, a stream made some 3,000 a second.
+A longer backlog has more changes for each read, and shares multiply the reads. Neither was measured. The cure would be one question for many groups, answered from frozen copies as a cut is.
+
+At first every read left as a batch of its own. A consumer in `chaos` that reconnects every few hundred batches then never ended a stride. A batch now leaves when it is full, or 100 ms after the last.
+
 ## What the simulator found
 
 Its consumers stall, reconnect and rewind through all the faults, while history expires behind them. The oracle compares each batch with the replay of the books.

@@ -1713,6 +1713,7 @@ Their author changed these. **Nobody else has checked them yet.**
 |---|---|
 | The oracle of proposals | It demanded that an attempt be proposed once, unless its reply was too large. A write that moves a large value to history is proposed again too. That is allowed only with a larger allowance, and a second effect still fails. |
 | The oracle's replay after a recovery | It was wrong. It took a write for "refused, and then committed" that had been committed with too small an allowance, and refused afterwards, as in seed 9000000020. It now excuses only a commit that it had seen before, and that again has no effect. |
+| `check_cut` | It was wrong. Between `cluster destroyed` and `recover`, it demanded a time past writes that had been lost with two disks, as in seed 200000426. It now excuses a write only if one of its groups has two destroyed replicas. |
 | The oracle of statements | It allows for changes that an operator has expired, and now also checks `after`. |
 | `stored_bytes`, in the replica's tests of room | It leaves history out. |
 | `a_write_that_keeps_no_history…` is removed | Its switch is gone. |

@@ -12,7 +12,7 @@ use crate::{
     world::{Caller, EPOCH, Event, Packet, Process},
 };
 use quillmark_ledger::Head;
-use quillmark_model::{Data, GroupId, NodeId};
+use quillmark_model::{Data, GroupId, NodeId, World};
 use quillmark_proto::{Leg, Op, Reply, Statement, group_of, op::Kind, refusal::Reason};
 use quillmark_replica::Role;
 use quillmark_wiring::transactions::{horizon, now};
@@ -140,7 +140,12 @@ impl Simulation {
         let asker = self.rng.pick_from(nodes.iter().copied())?;
         let time = self.wire(asker, |io| now(io, &answers)).ok()?;
         self.counts.note("payments: times for a cut");
-        self.oracle.books.check_cut(time);
+        let view = self.process(asker).view.clone()?;
+        let is_destroyed = |&id: &_| view.map().disk_of(id).is_some_and(|it| view.is_destroyed(it));
+        self.oracle.books.check_cut(time, |account| {
+            let assignment = view.assignment(group_of(account, self.scenario.groups));
+            assignment.is_some_and(|it| it.replicas().filter(is_destroyed).count() > 1)
+        });
         Some(time)
     }
 

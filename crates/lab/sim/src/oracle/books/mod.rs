@@ -36,8 +36,6 @@ pub(crate) struct Books {
     instant: u64,
     /// Each time that a client has been told.
     times: Vec<u64>,
-    /// The latest of any write that was answered.
-    latest_write: u64,
     pub(crate) feeds: Vec<feeds::Feed>,
     /// How far any changes may have expired, and how far plain ones may.
     expired: (u64, u64),
@@ -120,9 +118,6 @@ impl Books {
             assert!(reply.time == 0, "a refusal of request {number} has a time");
             return order.unrefused -= usize::from(refusal.reason() != Reason::OutcomeUnknown);
         }
-        if order.request.writes() && matches!(reply.outcome, Some(Outcome::Done(_))) {
-            self.latest_write = self.latest_write.max(reply.time);
-        }
         self.times.push(reply.time);
         let (_, first) = order.answer.get_or_insert((self.instant, reply.clone()));
         assert!(
@@ -131,9 +126,14 @@ impl Books {
         );
     }
 
-    pub(crate) fn check_cut(&self, time: u64) {
+    /// A write may be gone if an account of it `is_lost`, with two of its group's disks.
+    pub(crate) fn check_cut(&self, time: u64, is_lost: impl Fn(&[u8]) -> bool) {
+        let is_later = |it: &&Order| {
+            it.request.writes() && matches!(it.outcome(), Some((Outcome::Done(_), at)) if at > time)
+        };
+        let mut later = self.orders.iter().filter(is_later);
         assert!(
-            time >= self.latest_write || self.is_void,
+            later.all(|it| it.legs.iter().any(|leg| is_lost(&leg.account))) || self.is_void,
             "the time for a cut is before a write that was answered"
         );
     }
