@@ -60,7 +60,7 @@ One run each of `bench storm --scale 0.25`, at a load average above 100, gave th
 ## A level disk
 
 Three nodes took `bench payments --scale 0.15` for 190 s, while `history expire` ran every 10 s for all that was over 20 s old. One node's tables grew by 10 MB in each 10 s at first.
-From the 60th second on they stayed between 37 and 65 MB. Half an hour has not been run.
+From the 60th second on they stayed between 37 and 65 MB. Half an hour has not been run. The benchmark's own audit fails in such a run, since it adds each statement up from zero.
 
 ## What is left
 
