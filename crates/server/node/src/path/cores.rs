@@ -1,0 +1,83 @@
+//! How a poller gets off a core on which it is slow.
+//!
+//! The kernel looks for a better core when a thread wakes, and a poller that has fallen behind never
+//! sleeps. So one that shares its core, with other threads or with interrupts, would stay there at a
+//! fraction of its speed for 100 ms or more.
+
+use nix::{
+    sched::{sched_getaffinity, sched_getcpu, sched_setaffinity},
+    unistd::Pid,
+};
+use std::{thread, time::Duration};
+
+/// Four to ten times a usual round.
+const LONG_ROUND: Duration = Duration::from_millis(2);
+
+/// Moves the calling thread off a core on which its rounds are long.
+#[derive(Default)]
+pub(super) struct Escape {
+    long_rounds: u32,
+    avoided: Option<usize>,
+}
+
+impl Escape {
+    pub(super) fn note_round(&mut self, length: Duration) {
+        if self.is_due(length) && self.leave_core().is_ok() {
+            // It has been put on any other core. Waking puts it on an idle one.
+            thread::sleep(Duration::from_micros(1));
+        }
+    }
+
+    /// After 1, 4, 16 and so on in a row, since in overload they are long on every core.
+    fn is_due(&mut self, length: Duration) -> bool {
+        self.long_rounds = if length > LONG_ROUND { self.long_rounds.saturating_add(1) } else { 0 };
+        self.long_rounds.is_power_of_two() && self.long_rounds.ilog2().is_multiple_of(2)
+    }
+
+    /// Avoids the present core in place of the last. It fails if the thread may run on no other.
+    fn leave_core(&mut self) -> nix::Result<()> {
+        let (this_thread, present) = (Pid::from_raw(0), sched_getcpu()?);
+        let mut cores = sched_getaffinity(this_thread)?;
+        if let Some(last) = self.avoided
+            && sched_getaffinity(Pid::this())?.is_set(last)?
+        {
+            cores.set(last)?;
+        }
+        cores.unset(present)?;
+        sched_setaffinity(this_thread, &cores)?;
+        self.avoided = Some(present);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_poller_leaves_at_its_first_long_round_and_ever_more_seldom_in_overload() {
+        let mut escape = Escape::default();
+        for _ in 0..2 {
+            assert!(!escape.is_due(LONG_ROUND / 2));
+            let moves = (1..=100).filter(|_| escape.is_due(2 * LONG_ROUND));
+            assert_eq!(Vec::from_iter(moves), [1, 4, 16, 64]);
+        }
+    }
+
+    #[test]
+    fn a_thread_gives_up_only_the_last_core_that_it_left() {
+        let count = || {
+            let cores = sched_getaffinity(Pid::from_raw(0)).unwrap();
+            (0..nix::sched::CpuSet::count()).filter(|&it| cores.is_set(it).unwrap()).count()
+        };
+        let leave_often = move || {
+            let (mut escape, before) = (Escape::default(), count());
+            for _ in 0..5 {
+                assert_eq!(escape.leave_core().is_ok(), before > 1);
+                assert_ne!(escape.avoided, sched_getcpu().ok());
+                assert_eq!(count(), (before - 1).max(1));
+            }
+        };
+        thread::spawn(leave_often).join().unwrap();
+    }
+}
