@@ -2,13 +2,14 @@
 //!
 //! ```text
 //! poller -+-> synced (the log's thread) -+-> poller (-> appliers, if it must wait)
-//!         +-> peers  (their pollers)    -+
+//!         +-> peers  (second pollers)   -+
 //! ```
 //!
 //! For a hot group, read "the other `workers`" for "poller".
 
 mod appliers;
 mod beat;
+mod cores;
 mod io;
 mod mailboxes;
 mod peers;
@@ -21,6 +22,6 @@ mod workers;
 pub(crate) use appliers::ApplyWorker;
 pub(crate) use mailboxes::{Appliers, Mailboxes, Waiter};
 pub(crate) use peers::Peers;
-pub(crate) use synced::{Durable, Synced};
+pub(crate) use synced::Synced;
 pub(crate) use wakeup::Wakeup;
 pub(crate) use workers::Worker;
