@@ -177,7 +177,9 @@ async fn keep_fresh(
     options: Options,
 ) {
     loop {
-        let is_routine = match time::timeout(LONGEST_PAUSE, reports.recv()).await {
+        // Each refresh opens a connection, so clients that began together must not keep step.
+        let routine = LONGEST_PAUSE.mul_f64(rand::random_range(0.5..1.0));
+        let is_routine = match time::timeout(routine, reports.recv()).await {
             Ok(None) => return,
             report => report.is_err(),
         };
