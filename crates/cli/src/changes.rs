@@ -1,6 +1,6 @@
 //! `quillmark changes`
 
-use crate::{change, output, target::Target, time};
+use crate::{change, output, target::Target, time, torn_line};
 use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
@@ -38,6 +38,9 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { after, cursor_file, share, through, target } = arguments;
     let mut saved = cursor_file.as_deref().map(read_cursor).transpose()?.flatten();
+    if cursor_file.is_some() {
+        torn_line::mend().context("cannot mend the last line of the output")?;
+    }
     let start = saved.clone().map(Start::Cursor).or(after.map(Start::After));
     let request = FollowRequest {
         start,

@@ -2,6 +2,7 @@
 
 use crate::{cluster, confirm::confirm, target::Target, time};
 use anyhow::{Result, ensure};
+use quillmark_client::Client;
 use quillmark_proto::{ExpireRequest, InspectRequest, change_request::Change};
 use std::time::Duration;
 
@@ -61,13 +62,7 @@ async fn expire(through: u64, yes: bool, target: &Target) -> Result<()> {
 }
 
 async fn keep(duration: Option<Duration>, yes: bool, target: &Target) -> Result<()> {
-    let client = target.connect().await?;
-    let inspection =
-        target.ask_any(&client, async |it| it.admin().inspect(InspectRequest::default()).await);
-    let present = inspection.await?.keep_history_seconds;
-    let shown = |seconds: u64| {
-        format!("{:#}", jiff::SignedDuration::from_secs(seconds.try_into().unwrap_or(i64::MAX)))
-    };
+    let present = kept_for(target, &target.connect().await?).await?;
     let Some(seconds) = duration.map(|it| it.as_secs()) else {
         println!("{}", shown(present));
         return Ok(());
@@ -82,4 +77,26 @@ async fn keep(duration: Option<Duration>, yes: bool, target: &Target) -> Result<
         confirm(&stakes, yes)?;
     }
     cluster::record(target, Change::KeepHistorySeconds(seconds)).await.map(drop)
+}
+
+/// Has the cluster keep plain changes for that long, unless it keeps them for longer.
+pub(crate) async fn keep_at_least(seconds: u64, target: &Target) -> Result<()> {
+    let client = target.connect().await?;
+    if seconds > kept_for(target, &client).await? {
+        cluster::record_quietly(target, Change::KeepHistorySeconds(seconds)).await?;
+        // Until every node has that map.
+        client.hold_history(0).await?;
+        eprintln!("Plain changes are now kept for {}.", shown(seconds));
+    }
+    Ok(())
+}
+
+async fn kept_for(target: &Target, client: &Client) -> Result<u64> {
+    let inspection =
+        target.ask_any(client, async |it| it.admin().inspect(InspectRequest::default()).await);
+    Ok(inspection.await?.keep_history_seconds)
+}
+
+fn shown(seconds: u64) -> String {
+    format!("{:#}", jiff::SignedDuration::from_secs(seconds.try_into().unwrap_or(i64::MAX)))
 }

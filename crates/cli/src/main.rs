@@ -40,6 +40,7 @@ mod status;
 mod survey;
 mod target;
 mod time;
+mod torn_line;
 mod transact;
 mod transfer;
 mod trial_balance;

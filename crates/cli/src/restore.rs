@@ -1,7 +1,7 @@
 //! `quillmark restore`
 
 use crate::backup::{check, describe, flaw, follow};
-use crate::target::Target;
+use crate::{history, target::Target};
 use anyhow::{Context, Result, ensure};
 use quillmark_backup::{Backup, Bookmark, Repository, Tally, restore};
 
@@ -57,7 +57,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     if Bookmark::glance(&reader, &backup.id).await?.is_resumed() {
         eprintln!("Going on with an unfinished restore of this backup.");
     }
+    let kept_for = backup.keep_history_seconds;
     let (verified, _) = check(backup).await.context("nothing was written")?;
+    history::keep_at_least(kept_for, &target).await.context("nothing was restored")?;
     let (restored, done) =
         follow("Restoring", &tally, restore(&reader, &verified, take_over, &tally)).await?;
     if let Some(warning) = &restored.warning {

@@ -2,16 +2,24 @@
 
 use anyhow::{Context, Result, ensure};
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use std::ops::Range;
 
 /// For the help of a command that takes a time.
 pub(crate) const HELP: &str = "T is a ledger time, or a date and time such as 2026-01-31T17:00 or \
     2026-01-31T17:00:00+01:00. Without an offset it is UTC. A date alone is the midnight at which \
     that day begins.";
 
+/// From a date without dashes, to a Unix time in microseconds.
+const OTHER_UNITS: Range<u64> = 10_u64.pow(7)..10_u64.pow(16);
+
 /// Reads a ledger time, or a date and time.
 pub(crate) fn parse(text: &str) -> Result<u64> {
     let text = text.trim();
     if let Ok(time) = text.parse() {
+        ensure!(
+            !OTHER_UNITS.contains(&time),
+            "a ledger time is in nanoseconds, so that one is in 1970. {HELP}"
+        );
         return Ok(time);
     }
     let instant = text.parse::<Timestamp>().or_else(|_| in_utc(text))?;
@@ -56,6 +64,14 @@ mod tests {
         {
             assert!(parse(text).is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_date_or_a_unix_time_in_digits_is_not_taken_for_nanoseconds() {
+        for text in ["20260131", "1769817600", "1769817600000", "1769817600000000"] {
+            assert!(parse(text).is_err(), "{text}");
+        }
+        assert_eq!(parse("0").unwrap(), 0);
     }
 
     #[test]

@@ -176,10 +176,15 @@ async fn discard_shelved(node: u32, yes: bool, target: &Target) -> Result<()> {
 /// Returns the version of the map that holds the change. Several nodes may be asked, and each
 /// passes it on for some seconds, so all the copies have one id.
 pub(crate) async fn record(target: &Target, change: Change) -> Result<u64> {
+    let version = record_quietly(target, change).await?;
+    println!("Recorded in map version {version}.");
+    Ok(version)
+}
+
+pub(crate) async fn record_quietly(target: &Target, change: Change) -> Result<u64> {
     let (client, id) = (target.connect().await?, rand::random::<[u8; 16]>().to_vec().into());
     let request = ChangeRequest { change: Some(change), id, ..Default::default() };
     let reply =
         target.ask_any(&client, async |node| node.admin().change(request.clone()).await).await?;
-    println!("Recorded in map version {}.", reply.map_version);
     Ok(reply.map_version)
 }

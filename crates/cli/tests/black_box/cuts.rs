@@ -2,9 +2,10 @@
 
 use crate::backup::{export, replace};
 use crate::harness::{Cluster, GROUPS, account_in, find, request, run, scratch, until};
-use crate::transactions::post;
+use crate::transactions::{post, result, transact};
+use futures::TryStreamExt;
 use parking_lot::Mutex;
-use quillmark_client::{Error, Op};
+use quillmark_client::{Error, Leg, Op};
 use quillmark_proto::{Cut, GetHorizonRequest, ReadGroupsRequest, WantedGroup};
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -191,4 +192,52 @@ async fn what_has_expired_is_too_old_for_a_cut_and_stays_so_after_a_restore() {
     assert!(cluster.shell(&oldest).await.succeeds().contains(r#""value":"-10""#));
     assert_eq!(cluster.shell("statement shop").await.succeeds().lines().count(), 1);
     cluster.shell("audit").await.exits_with(0, "were not judged");
+}
+
+/// That is how version 0.2's `backup` and `export` ask.
+#[tokio::test]
+async fn a_group_that_has_had_a_payment_is_copied_only_at_a_cut() {
+    let cluster = Cluster::start(3).await;
+    let (group, node) = (cluster.group_led_by(1), cluster.connect(1).await);
+    let read = async |inspects| {
+        let groups = vec![WantedGroup { group, min_version: 1, ..<_>::default() }];
+        let request = ReadGroupsRequest { groups, inspects, ..<_>::default() };
+        node.archive().read_groups(request).await?.into_inner().try_collect::<Vec<_>>().await
+    };
+    let payer = account_in(group, "payer");
+    cluster.client.add(payer.clone(), "balance", 5, None).await.unwrap();
+    read(false).await.unwrap();
+    cluster.client.transact([post(&payer, -5, None), post("shop", 5, None)], "").await.unwrap();
+    let refusal = find("it is refused", async || read(false).await.err()).await;
+    assert!(refusal.message().contains("upgrade"), "{refusal}");
+    read(true).await.unwrap();
+    assert_eq!(cluster.shell("accounts").await.succeeds().lines().count(), 2);
+}
+
+#[tokio::test]
+async fn a_payment_that_changes_nothing_at_home_does_not_run_again_after_a_restore() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    let [guard, payer, shop] = [0, 1, 2].map(|group| account_in(group, "account"));
+    let home = Leg::new(guard, [Op::expect_missing("closed")]);
+    let mut payment = transact([home, post(&payer, -5, None), post(&shop, 5, None)]);
+    payment.deadline_unix_micros = quillmark_proto::unix_micros() + 15_000_000;
+    result(cluster.client.request(payment.clone()).await);
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore {}", directory.path().display())).await.succeeds();
+    cluster.client.request(payment).await;
+    assert_eq!(cluster.client.get(shop, "balance").await.unwrap().unwrap(), "5");
+}
+
+#[tokio::test]
+async fn a_restored_cluster_keeps_history_for_as_long_as_the_old_one_did() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    cluster.client.add("shop", "balance", 5, None).await.unwrap();
+    cluster.shell("history keep 30d").await.succeeds();
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore {} --no-wait", directory.path().display())).await.succeeds();
+    until("it keeps as much", async || cluster.shell("history keep").await.succeeds() == "720h\n")
+        .await;
 }

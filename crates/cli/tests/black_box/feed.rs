@@ -229,6 +229,24 @@ async fn the_command_goes_on_from_its_cursor_file_after_a_kill() {
 }
 
 #[tokio::test]
+async fn a_line_that_a_kill_has_torn_spoils_no_other() {
+    let cluster = Cluster::start(3).await;
+    trade(&cluster, 0).await;
+    let (through, lines) = (now(&cluster).await, cluster.path("lines"));
+    let whole = "{\"account\":\"a\"}";
+    for (number, rest) in ["\n", "\n{\"account\":\"b", ""].into_iter().enumerate() {
+        fs::write(&lines, [whole, rest].concat()).unwrap();
+        let output = fs::File::options().append(true).open(&lines).unwrap();
+        let cursor = cluster.path(&format!("cursor-{number}"));
+        let follow = format!("changes --cursor-file {} --through {through}", cursor.display());
+        assert!(cluster.command(&follow).stdout(output).status().await.unwrap().success());
+        let text = fs::read_to_string(&lines).unwrap();
+        assert!(text.lines().all(|line| line.parse::<Value>().is_ok()), "{text}");
+        assert_eq!(BTreeSet::from_iter(text.lines()).len() as u64, 1 + 3 * GROUPS);
+    }
+}
+
+#[tokio::test]
 async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_no_gap() {
     let mut cluster = Cluster::start(3).await;
     let plain = account_in(0, "plain");

@@ -22,6 +22,8 @@ use tonic::Status;
 /// How long a copy is given to reach the barrier. After that, the caller had better ask elsewhere.
 const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(5);
+const UNCUT: &str =
+    "a copy that is no cut would split payments: upgrade this command to the nodes' version";
 
 /// What the groups of one call have in common, as its request describes it.
 #[derive(Clone)]
@@ -64,6 +66,9 @@ pub(crate) async fn send_group<S: Source>(
             Scan::cutting(CutReader::new(head, cut).map_err(|it| no_cut(group, it))?)
         }
         None if call.names_only && !call.proves_names => Scan::skimming(call.first_hash),
+        None if !call.names_only && !call.inspects && head.is_some_and(may_hold_a_leg) => {
+            return Err(Status::invalid_argument(UNCUT));
+        }
         None => Scan::proving(),
     };
     if let Some(head) = head {
@@ -119,10 +124,18 @@ fn only(kind: Kind) -> Pieces {
     stream::iter([Ok(Piece { kind: Some(kind) })]).boxed()
 }
 
+fn may_hold_a_leg(head: Head) -> bool {
+    head.extent.has_transacted || head.has_unsettled
+}
+
+/// Whether no write has run there. One that has changed nothing may still be resent.
+pub(crate) fn is_unused(revision: Revision) -> bool {
+    revision.version == 0 && revision.resendable_until_unix_micros == 0
+}
+
 fn is_untouched(applied: &Applied) -> bool {
     let is_empty = |head: Head| head.is_whole() && head.sums.contents() == 0;
-    Head::of(applied).is_some_and(is_empty)
-        && revision(&applied.summary).is_some_and(|it| it.version == 0)
+    Head::of(applied).is_some_and(is_empty) && revision(&applied.summary).is_some_and(is_unused)
 }
 
 /// The head of the node's copy, if it is ready in time.

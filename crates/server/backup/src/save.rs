@@ -9,11 +9,10 @@ use crate::{
     succession::{Candidate, ensure_may_add, ensure_not_overtaken},
 };
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use quillmark_proto::{
-    BackupIndex, BackupManifest, BackupPlan, BeginBackupRequest, HashRange, UnprovedGroup,
-    unix_micros,
+    BackupIndex, BackupManifest, BackupPlan, BeginBackupReply, BeginBackupRequest, HashRange,
+    UnprovedGroup, unix_micros,
 };
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tonic::Code;
@@ -54,7 +53,8 @@ pub async fn back_up(
     mode: Mode,
     tally: &Tally,
 ) -> Result<Saved> {
-    let cluster = announce(reader, repository).await?;
+    let origin = announce(reader, repository).await?;
+    let cluster = origin.cluster.clone();
     // In this order, since a restore makes its bookmark before it writes any account.
     let was_empty = bookmark::other_account(reader, bookmark::ALL_PAGES).await?.is_none();
     bookmark::ensure_no_restore(reader).await?;
@@ -65,7 +65,7 @@ pub async fn back_up(
     let place = &match mode {
         Mode::Resume => Place::resume(repository, &cluster).await?,
         _ => {
-            let plan = plan(reader, cluster.clone(), mode, was_empty).await?;
+            let plan = plan(reader, origin, mode, was_empty).await?;
             Place::begin(repository, plan).await?
         }
     };
@@ -83,24 +83,39 @@ pub async fn back_up(
     Ok(Saved { id: place.id.clone(), time: place.plan.time, unproved })
 }
 
-async fn plan(reader: &Reader, cluster: Bytes, mode: Mode, was_empty: bool) -> Result<BackupPlan> {
+async fn plan(
+    reader: &Reader,
+    origin: BeginBackupReply,
+    mode: Mode,
+    was_empty: bool,
+) -> Result<BackupPlan> {
+    let BeginBackupReply { cluster, keep_history_seconds } = origin;
     let size = reader.groups().div_ceil(USUAL_SLICES).min(MAX_SLICE_GROUPS);
     let slices = (0..).map_while(|slice| reader.first_hash(slice * size)).collect();
     let (began_unix_micros, full) = (unix_micros(), mode == Mode::Full);
     let (floor, was_empty) = (String::new(), Some(was_empty));
     let time = reader.time_for_cut(None).await?;
-    Ok(BackupPlan { cluster, began_unix_micros, slices, full, floor, was_empty, time })
+    Ok(BackupPlan {
+        cluster,
+        began_unix_micros,
+        slices,
+        full,
+        floor,
+        was_empty,
+        time,
+        keep_history_seconds,
+    })
 }
 
-/// Tells the first node that answers, and returns the cluster's id.
-async fn announce(reader: &Reader, repository: &Repository) -> Result<Bytes> {
+/// Tells the first node that answers, and returns what that says of the cluster.
+async fn announce(reader: &Reader, repository: &Repository) -> Result<BeginBackupReply> {
     let request = BeginBackupRequest { location: repository.path_of("") };
     for node in reader.client.map().nodes() {
         // Connecting has a limit of its own, which allows for a slow lookup of the node's name.
         let Ok(node) = reader.client.node(node.id).await else { continue };
         let mut archive = node.archive();
         match tokio::time::timeout(ANNOUNCE_TIMEOUT, archive.begin_backup(request.clone())).await {
-            Ok(Ok(reply)) => return Ok(reply.into_inner().cluster),
+            Ok(Ok(reply)) => return Ok(reply.into_inner()),
             Ok(Err(status)) if status.code() == Code::PermissionDenied => {
                 bail!("{}", status.message())
             }

@@ -1,7 +1,9 @@
 //! Storing the groups of one slice, and describing them for its index.
 
 use crate::{
-    Reader, Repository, Tally, cut,
+    Reader, Repository, Tally,
+    copies::is_unused,
+    cut,
     unadopted::next_confirmed,
     walk::{Ended, Step, Walk},
 };
@@ -62,9 +64,7 @@ pub(crate) async fn store(
                 tally.update(|counts| counts.unchanged_groups += 1);
                 continue;
             }
-            Step::End(Ended { revision: Revision { version: 0, .. }, .. })
-                if extents.is_empty() =>
-            {
+            Step::End(Ended { revision, .. }) if is_unused(revision) && extents.is_empty() => {
                 continue;
             }
             Step::End(Ended { wanted, revision, .. }) => {

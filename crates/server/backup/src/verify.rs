@@ -26,6 +26,8 @@ pub struct Backup {
     pub began_unix_micros: u64,
     /// That of its cut. One of format 1 is no cut, and has 0.
     pub time: u64,
+    /// How long its cluster kept plain changes. One of format 1 has 0.
+    pub keep_history_seconds: u64,
     /// The groups for which it may hold wrong values: no copy could be proved, or in format 1, they differed.
     pub unproved: Vec<UnprovedGroup>,
     /// In format 1, the groups for which it rests on one copy, since no other could be compared with that.
@@ -76,6 +78,7 @@ impl Backup {
             id,
             began_unix_micros,
             time: plan.time,
+            keep_history_seconds: plan.keep_history_seconds,
             unproved: manifest.unproved,
             uncompared: manifest.uncompared,
             repository,
