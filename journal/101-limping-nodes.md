@@ -67,6 +67,7 @@ Five nodes in network namespaces held 10,000 groups, at 2,000 writes a second. O
 The node led nothing in the last 15 s of all eight. In the two that missed, the median rose too, as the machine grew busier. That this is their cause is not shown.
 
 With the rule as it now is for five nodes, and at a load average over 250, loss, the half stop and the pauses gave 8.3, 8.7 and 8.7 ms, against 8.7, 8.0 and 8.1 before the fault. With no fault, the node kept all its groups.
+At a load average of 480, the long stops gave 27 ms against 43 before, and the crashes missed again, with **42** against 12.
 No node limped then in `node-failures`, `zone-failures`, `storm` or `overload-5x`, at a fifth to a quarter of their size and load averages of 70 to 490.
 
 With the first rule, no node was found late in `storm`, `overload-5x` or `node-failures`, at full size and a load average of about 100.
