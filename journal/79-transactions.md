@@ -1,6 +1,6 @@
 # Transactions, and where they wait
 
-**Status:** in the core and the simulator. No node has a manager yet, and the gateway refuses `Transact` and `Statement`.
+**Status:** in use. [Step links](92-step-links.md) carry the steps, and [Payments under load](93-payments-under-load.md) has what they really cost.
 
 ## The problem
 
@@ -56,7 +56,5 @@ A group without intents looks nothing up. In a hot group, on one thread of a bus
 
 ## What is left
 
-- The node needs a thread for the manager, a client for steps that is addressed by group and ignores their deadlines, a role that may send them, and the call that asks nodes for their horizons.
-- Backups and exports are not yet cuts. `cluster recover` neither lists a survivor's intents nor raises its time.
-- A Prepare is counted against the disk at what it will come to store, but only until the disk is next measured. The steps that end it pass a full disk by its reserve.
+- An intent's room on the disk stays reserved on every member. But one that has just restarted or taken a snapshot counts it only from its group's next step or term.
 - A follower that is sent a payment prepares the other legs before it learns that it does not lead. They are aborted at once.

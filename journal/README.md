@@ -95,6 +95,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 82. [Hot links](82-hot-links.md). Hot groups' messages have their own connection and thread, and their syncs bypass the poller.
 83. [Trusted disks](83-trusted-disks.md). An operator's word lets one boot do without the absent disks, but never without the witness of a parting.
 84. [Leaders](84-leaders.md). Leaderships follow zones and load, by the order of replicas in the map. Counts rule out flapping.
+92. [Step links](92-step-links.md). Steps go from manager to manager by the peer port, where no client has a place.
+93. [Payments under load](93-payments-under-load.md). A collapse and its cure, a home that is asked last, and the targets that are missed.
 96. [Idempotent transfers](96-idempotent-transfers.md). A transfer keeps its key with the payer, and needs nothing of the nodes.
 97. [Payments under faults](97-payments-under-faults.md). One checker replays the statements, for `chaos` and the verifier.
 103. [Rolling restarts](103-rolling-restarts.md). A check that some nodes may stop, and where the 31 s of a restart went.
