@@ -1,6 +1,6 @@
 //! The change feed, and expiry.
 
-use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, find, until};
+use crate::harness::{Cluster, GROUPS, Load, QUILLMARK, TIMEOUT, account_in, find, run, until};
 use crate::transactions::post;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use std::{
     fs,
     time::Duration,
 };
-use tokio::time::timeout;
+use tokio::{process::Command, time::timeout};
 use tonic::Code;
 
 /// Each account's changes, without repeats.
@@ -159,6 +159,37 @@ async fn a_consumer_that_keeps_up_has_no_history_read_and_wakes_no_idle_group() 
 }
 
 #[tokio::test]
+async fn a_cut_adds_no_entry_to_an_idle_group() {
+    let cluster = Cluster::start(3).await;
+    trade(&cluster, 0).await;
+    let logged = async || {
+        let copies = join_all((0..GROUPS).map(|group| cluster.copy(1, group))).await;
+        Vec::from_iter(copies.iter().map(|it| it.logged))
+    };
+    // The last writes are followed by a few entries of their own.
+    until("an export leaves every log as it was", async || {
+        let before = logged().await;
+        let lines = cluster.shell("export").await.succeeds().lines().count();
+        assert_eq!(lines as u64, 3 * GROUPS + 1);
+        logged().await == before
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_backups_hold_stops_expiry_at_its_time() {
+    let cluster = Cluster::start(3).await;
+    let write =
+        async || cluster.client.execute("alice", [Op::add("n", 1, None)]).await.unwrap().time;
+    let (held, last) = (write().await, write().await);
+    cluster.client.hold_history(held).await.unwrap();
+    cluster.shell(&format!("history expire --through {last} --yes")).await.succeeds();
+    let at = async |time| cluster.client.get_at("alice", "n", time).await;
+    until("the first change expires", async || at(held - 1).await == Err(Error::TooOld)).await;
+    assert_eq!(at(held).await, Ok(Some("1".into())));
+}
+
+#[tokio::test]
 async fn the_command_goes_on_from_its_cursor_file_after_a_kill() {
     let cluster = Cluster::start(3).await;
     let [cursor, lines] = ["cursor", "lines"].map(|name| cluster.path(name));
@@ -239,6 +270,29 @@ async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_n
     assert_eq!(rest[&b"shop"[..]][0].keys[0].value, Some((GROUPS + 1).to_string().into()));
     let backup = cluster.path("backup");
     cluster.shell(&format!("backup {}", backup.display())).await.succeeds();
+}
+
+#[tokio::test]
+async fn the_manuals_recipe_archives_every_change_however_often_it_runs() {
+    let manual = include_str!("../../../../docs/feed.md");
+    let recipe = manual.split("```").find_map(|it| it.strip_prefix("sh\nset -e")).unwrap();
+    let (cluster, mut times) = (Cluster::start(3).await, Vec::new());
+    let archive = cluster.path("archive");
+    fs::create_dir(&archive).unwrap();
+    fs::write(archive.join("archived"), "0").unwrap();
+    let script = format!(
+        r#"quillmark() {{ "$0" "$@" --timeout 30s; }}; {{ {recipe} {recipe} }} >&2; cat changes-*"#
+    );
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", &script, QUILLMARK]).current_dir(&archive);
+    shell.env("QUILLMARK_ADDRESS", cluster.address(1));
+    for _ in 0..3 {
+        let written = cluster.client.execute("alice", [Op::add("n", 1, None)]).await.unwrap();
+        times.push(Value::from(written.time.to_string()));
+        let lines = run(&mut shell).await.succeeds();
+        let time = |line| serde_json::from_str::<Value>(line).unwrap()["time"].take();
+        assert_eq!(Vec::from_iter(lines.lines().map(time)), times);
+    }
 }
 
 #[tokio::test]

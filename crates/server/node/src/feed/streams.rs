@@ -66,7 +66,9 @@ impl Follower {
         let (mut calls, mut next, mut sent_at) = (JoinSet::new(), None, Instant::now());
         loop {
             let is_owed = sent_at.elapsed() >= HEARTBEAT || self.cursor.watermark >= self.through;
-            next = next.or_else(|| stream.next_batch()).or_else(|| is_owed.then(Batch::default));
+            next = next
+                .or_else(|| stream.next_batch(node.clock.now()))
+                .or_else(|| is_owed.then(Batch::default));
             let (due, timer) = wiring::calls(&*node, &mut stream, &self.cursor).map_err(status)?;
             for call in due {
                 calls.spawn(carry(node.clone(), self.peers.clone(), call));
