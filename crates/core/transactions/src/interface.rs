@@ -29,9 +29,8 @@ pub enum Event<T> {
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum Action<T> {
-    /// Put a request in the mailbox of this node's own replica, once. If that `is_crowded` with steps, it
-    /// may wait a little for more, with which it shares an entry.
-    Submit { group: GroupId, request: Request, token: Token, is_crowded: bool },
+    /// Put a request in the mailbox of this node's own replica, once.
+    Submit { group: GroupId, request: Request, token: Token },
     /// Have a step reach the manager of the node that leads `group`, which may be this one. It may be sent any
     /// number of times. Exactly one reply must come of that, if need be `OUTCOME_UNKNOWN` after `timeout`.
     /// Its account need not be in that group, and its receiver gives it a deadline.

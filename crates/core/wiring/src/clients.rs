@@ -61,7 +61,6 @@ fn mail<I: Io>(
     let handling = match &waiter {
         // A hot group is paced anyway, so its requests need not each wake a worker.
         Waiter::Client(ticket) if I::is_hot(ticket) => Handling::Unhurried,
-        Waiter::Manager(_, true) => Handling::Unhurried,
         _ => Handling::Prompt,
     };
     let message = Input::Request(Box::new(request), waiter);
@@ -75,7 +74,7 @@ pub(crate) fn reply<I: Io>(io: &I, replies: impl IntoIterator<Item = (Waiter<I::
             io.tell(Event::MetadataReply { token, reply });
             None
         }
-        Waiter::Manager(token, _) => {
+        Waiter::Manager(token) => {
             io.manage(Managed::Reply { token, reply });
             None
         }

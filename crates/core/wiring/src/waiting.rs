@@ -11,8 +11,8 @@ pub enum Waiter<T> {
     Client(T),
     /// The coordinator, using the metadata group.
     Coordinator(u64),
-    /// The manager of transactions, and whether it has many requests with that group.
-    Manager(Token, bool),
+    /// The manager of transactions.
+    Manager(Token),
     /// Some other part of the node. This must not block.
     Local(Box<dyn FnOnce(Reply) + Send>),
 }

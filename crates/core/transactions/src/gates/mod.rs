@@ -24,10 +24,8 @@ use std::{collections::BTreeMap, time::Duration};
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 /// How long a transaction waits for one that outranks it. That breaks deadlocks.
 const DEFERENCE: Duration = Duration::from_millis(10);
-/// With more requests than this at its replica, a group is not woken for each.
-const CROWD: u32 = 8;
-/// With more than this, a Prepare that has queued for [`FRESHNESS`] is dropped. However many nodes overload
-/// a group, it then spends itself only on votes that are still wanted.
+/// With more requests than this at its replica, a Prepare that has queued for [`FRESHNESS`] is dropped. However many
+/// nodes overload a group, it then spends itself only on votes that are still wanted.
 const BACKLOG: u32 = 128;
 const FRESHNESS: Duration = Duration::from_millis(200);
 
@@ -151,13 +149,12 @@ impl<T> Gates<T> {
         }
         let running = self.running_in.entry(group).or_default();
         *running += 1;
-        let is_crowded = *running > CROWD && passage.request.writes();
         let mut request = passage.request.clone();
         if *running > BACKLOG && passage.is_perishable {
             let latest = turn.outside.unix_micros + FRESHNESS.as_micros() as u64;
             request.deadline_unix_micros = request.deadline_unix_micros.min(latest);
         }
-        turn.actions.push(Action::Submit { group, request, token, is_crowded });
+        turn.actions.push(Action::Submit { group, request, token });
         self.running.insert(token.owner, passage);
     }
 }

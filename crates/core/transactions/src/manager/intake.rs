@@ -25,9 +25,9 @@ pub struct Thrift {
 }
 
 impl Default for Thrift {
-    /// That takes about 2,000 payments a second on one node.
+    /// That takes about 4,000 payments a second on one node.
     fn default() -> Thrift {
-        Thrift { tasks: 24, sharers: 2 }
+        Thrift { tasks: 96, sharers: 2 }
     }
 }
 

@@ -66,7 +66,7 @@ impl<T> Stating<T> {
     fn try_at_once(&mut self, token: Token, turn: &mut Turn<'_, T>) -> Standing {
         self.awaited = Awaited::Try;
         let request = self.asking_for(self.statement.clone());
-        turn.actions.push(Action::Submit { group: self.group, request, token, is_crowded: false });
+        turn.actions.push(Action::Submit { group: self.group, request, token });
         Standing::Waiting
     }
 

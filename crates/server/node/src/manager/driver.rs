@@ -12,11 +12,7 @@ use quillmark_wiring::{
     submit,
     transactions::{ManagerIo, take_turn},
 };
-use std::{
-    pin::pin,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{task::yield_now, time::sleep};
 
 /// The credits for other nodes' steps. Those that end work may take as much again.
@@ -26,9 +22,6 @@ const STEP_CHARGE: usize = 512;
 const READ_CHARGE: usize = 16 << 10;
 /// How long this node looks for a leader on another's behalf.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
-/// With so many tasks, the manager begins at most one turn in each [`BEAT`], so that steps share packets and wake-ups.
-const BUSY_TASKS: usize = 24;
-const BEAT: Duration = Duration::from_micros(400);
 
 /// Must be the main future of a runtime that has no other thread.
 pub(crate) async fn run(node: Arc<Node>) -> ! {
@@ -43,18 +36,11 @@ pub(crate) async fn run(node: Arc<Node>) -> ! {
             () = &mut alarm, if rings_at.is_some() => rings_at = None,
             () = node.manager.has_mail.notified() => {}
         }
-        let began = Instant::now();
         if let Some(at) = driver.turn().filter(|&at| rings_at.is_none_or(|set| at < set)) {
             alarm.as_mut().reset(node.clock.instant(at).into());
             rings_at = Some(at);
         }
         yield_now().await;
-        if driver.manager.tasks() >= BUSY_TASKS {
-            std::thread::sleep(BEAT.saturating_sub(began.elapsed()));
-            // The first has the runtime look for sockets that are ready, and the second runs their tasks.
-            yield_now().await;
-            yield_now().await;
-        }
     }
 }
 
