@@ -99,6 +99,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 86. [Threads for merges](86-threads-for-merges.md). Each table has its own, or a long wave ends in refused writes.
 89. [A second poller](89-second-poller.md). Leaders and followers have one each, the log's threads acknowledge, and notices wait. It costs CPU.
 90. [The disk's core](90-the-disks-core.md). Single nodes' spells of 10 to 25 ms were a poller on the core that takes the disk's interrupts.
+92. [Step links](92-step-links.md). Steps go from manager to manager by the peer port, where no client has a place.
+93. [Payments under load](93-payments-under-load.md). A collapse and its cure, a home that is asked last, and the targets that are missed.
 94. [Backups as cuts](94-cuts.md). One pass undoes later changes and proves them, and a restore loads history.
 95. [Payments after a recovery](95-audit.md). Counting changes finds a lost leg.
 96. [Idempotent transfers](96-idempotent-transfers.md). A transfer keeps its key with the payer, and needs nothing of the nodes.
