@@ -5,6 +5,7 @@ use crate::{
     lane, refresh::SharedMap, seeds::Seeds,
 };
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_proto::{
     CLUSTER_HEADER, Leg, ListAccountsReply, ListAccountsRequest, NowReply, NowRequest, Op,
     OpResult, Refusal, Reply, Request, limits, refusal::Reason,
@@ -15,6 +16,8 @@ use tonic::{Code, Response, Status};
 
 /// Nodes refuse a deadline over 60 s ahead. This leaves room for their clocks to be behind.
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(55);
+/// A node that has not told the time by then may be stopped, so the next is asked too.
+const NOW_HEAD_START: Duration = Duration::from_millis(500);
 
 /// A handle on a cluster. Clones are cheap, and share connections.
 #[derive(Clone)]
@@ -178,24 +181,28 @@ impl Client {
             let request = request.clone();
             async move { node.accounts().list(request).await }
         };
-        self.ask_any(list).await
+        self.ask_any(self.options.timeout, list).await
     }
 
     /// A time for a cut: at least that of every write that was answered before this call.
     /// It is [unavailable](Error::Unavailable) unless a majority of every group answers.
     pub async fn now(&self) -> Result<NowReply, Error> {
-        self.ask_any(|node| async move { node.changes().now(NowRequest::default()).await }).await
+        self.ask_time(NowRequest::default()).await
     }
 
     /// The same, and for a minute no change with a time beyond `after` expires. It needs the admin role.
     pub async fn hold_history(&self, after: u64) -> Result<NowReply, Error> {
-        let request = NowRequest { hold_after: Some(after) };
-        self.ask_any(|node| async move { node.changes().now(request).await }).await
+        self.ask_time(NowRequest { hold_after: Some(after) }).await
     }
 
-    /// Makes a call to one node after another, until one answers it.
+    async fn ask_time(&self, request: NowRequest) -> Result<NowReply, Error> {
+        self.ask_any(NOW_HEAD_START, |it| async move { it.changes().now(request).await }).await
+    }
+
+    /// Makes a call to one node after another, until one answers it. Each has a `head_start` on the next.
     async fn ask_any<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
+        head_start: Duration,
         call: impl Fn(NodeConnection) -> F,
     ) -> Result<T, Error> {
         let map = self.map();
@@ -204,8 +211,14 @@ impl Client {
             Some(call(node).await)
         };
         let (mut members, mut strangers) = (0, 0);
-        for node in self.seeds.around(&map) {
-            match tokio::time::timeout(self.options.timeout, ask(node)).await {
+        let (mut nodes, mut calls) = (self.seeds.around(&map).into_iter(), FuturesUnordered::new());
+        loop {
+            if let Some(node) = nodes.next() {
+                calls.push(tokio::time::timeout(self.options.timeout, ask(node)));
+            }
+            let Ok(ended) = tokio::time::timeout(head_start, calls.next()).await else { continue };
+            let Some(outcome) = ended else { break };
+            match outcome {
                 Ok(Some(Ok(reply))) => return Ok(reply.into_inner()),
                 Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {
                     return Err(Error::Invalid(status.message().into()));
