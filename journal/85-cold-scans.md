@@ -60,3 +60,6 @@ So the size of requests stays, and arriving copies need no pacing. Reusing files
 ## What is left
 
 History's files have no such filter, so a cold `Statement` still reads every run of that table.
+
+With history, [the second poller](89-second-poller.md) and all of its windows, one more run served every quiet write. It had 5.5 ms in the calm, 8.0 beside the scans, 13.6 beside hot groups, 12.3 in the wave and 12.7 in the cleanup.
+The p99 of a sync was 7 to 8 ms in those three, with the shared disk reading and writing 300 to 400 MB/s each. So that disk is now the limit, and holding merges back should be tried again.
