@@ -4,10 +4,16 @@ use crate::{Backend, monitoring::coalesce::Coalesced, peers::Peers};
 use futures::future::join_all;
 use quillmark_proto::{GetHorizonRequest, NodeHorizon, NowReply};
 use std::{sync::Arc, time::Duration};
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout},
+};
 use tonic::Status;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A round can fail in a sound cluster, on a slow first connection or a new map. Others follow for this long.
+const PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Timekeeper<B> {
     backend: Arc<B>,
@@ -24,7 +30,7 @@ impl<B: Backend> Timekeeper<B> {
     /// `Changes.Now`.
     pub(crate) async fn now(self: &Arc<Self>) -> Result<NowReply, Status> {
         let this = self.clone();
-        let round = self.round.get(Duration::ZERO, async move { this.go_round().await });
+        let round = self.round.get(Duration::ZERO, async move { this.find_time().await });
         round.await.ok_or_else(stopping)?
     }
 
@@ -32,6 +38,16 @@ impl<B: Backend> Timekeeper<B> {
     pub(crate) async fn hold(&self, after: u64) {
         let request = GetHorizonRequest { heard: 0, hold_after: Some(after) };
         self.ask(self.backend.members(), request).await;
+    }
+
+    async fn find_time(&self) -> Result<NowReply, Status> {
+        let began = Instant::now();
+        loop {
+            match self.go_round().await {
+                Err(_) if began.elapsed() < PATIENCE => sleep(RETRY_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn go_round(&self) -> Result<NowReply, Status> {
