@@ -94,12 +94,13 @@ async fn a_node_that_restarts_during_its_retirement_is_retired() {
     await_retired(stage).await;
 }
 
+async fn is_wanted_elsewhere(stage: &Stage) -> bool {
+    let spans = stage.cluster.map(1).await.spans;
+    spans.iter().any(|it| (it.start..it.end).contains(&stage.group) && !it.nodes.contains(&3))
+}
+
 async fn await_move_off_node_3(stage: &Stage) {
-    until("the map wants it elsewhere", async || {
-        let spans = stage.cluster.map(1).await.spans;
-        spans.iter().any(|it| (it.start..it.end).contains(&stage.group) && !it.nodes.contains(&3))
-    })
-    .await;
+    until("the map wants it elsewhere", async || is_wanted_elsewhere(stage).await).await;
 }
 
 /// Node 2 is lost while the retirement of node 3 is held up, by a leader that sends no snapshots.
@@ -114,6 +115,8 @@ async fn repair_during_a_retirement(nodes: u32) -> Stage {
     await_move_off_node_3(&stage).await;
     destroy(&mut stage.cluster, &[2]).await;
     declare_destroyed(&stage.cluster, &[2]).await;
+    // Otherwise the move may end before the rebalancer's next round, and leave nothing to call back.
+    until("node 3's replica is called back", async || !is_wanted_elsewhere(&stage).await).await;
     stage.cluster.withhold_snapshots(&[1, 3], false).await;
     until("the group has three voters that run", async || {
         let voters = voters(&stage).await;
