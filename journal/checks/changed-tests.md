@@ -1639,7 +1639,7 @@ The same reader read this, and two more.
 
 ## When heartbeats stopped keeping step
 
-Heartbeats now come every 93 or 109 ms, which gave every staged test other random draws. Four had passed by luck. No second reader has checked these changes yet.
+Heartbeats now come every 93 or 109 ms, which gave every staged test other random draws. Four had passed by luck. [A second reader](#a-second-reading-of-those-changes) has checked them.
 
 | Test | Change |
 |---|---|
@@ -1650,7 +1650,7 @@ Heartbeats now come every 93 or 109 ms, which gave every staged test other rando
 
 ## Payments in `chaos` and the verifier
 
-Nobody else has checked these yet.
+[A second reader](#a-second-reading-of-those-changes) has checked them.
 
 | Test | Change |
 |---|---|
@@ -1661,7 +1661,7 @@ Nobody else has checked these yet.
 
 ## Changed when backups became cuts
 
-Nobody else has read these yet.
+[A second reader](#a-second-reading-of-those-changes) has checked them.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1686,7 +1686,7 @@ A reader who had not written [`cluster trust-disks`](../83-trusted-disks.md) com
 
 ## Restarts, floods and fresh ids
 
-Their author changed these. **Nobody else has checked them yet.**
+Their author changed these. [A second reader](#a-second-reading-of-those-changes) has checked them.
 
 | Test | Change |
 |---|---|
@@ -1700,14 +1700,14 @@ Their author changed these. **Nobody else has checked them yet.**
 
 ## Places on the client port
 
-Neither change has been checked by anyone but its author.
+[A second reader](#a-second-reading-of-those-changes) has checked them.
 
 - `idle_connections_leave_a_node_the_descriptors_that_it_needs` demanded that the last of 256 silent connections be closed. A full port now turns out the oldest, so that an operator gets in. The test demands that 128 be closed, and counted as refused, where it demanded one.
 - The stand-in nodes of the Python tests `busy`, `fresh_id`, `queue_behind_a_window`, `slow_link` and `close_a_named_link` now send a pipeline's headers at once, as a node does, since [the client waits for them](../107-many-clients.md). Their loads and assertions are the same.
 
 ## History in every node
 
-Their author changed these. **Nobody else has checked them yet.**
+Their author changed these. [A second reader](#a-second-reading-of-those-changes) has checked them.
 
 | Test | Change |
 |---|---|
@@ -1719,3 +1719,31 @@ Their author changed these. **Nobody else has checked them yet.**
 | `a_write_that_keeps_no_history…` is removed | Its switch is gone. |
 | `feeds_its_consumers`, in the simulator | It was wrong. It demanded that a watermark pass the ledger time of a node that holds no group and has no peer, as in seed 200000258. Only `Now` can show that time, and it spreads it. The check now spreads such a node's time first, and no other's. Its limits are the same. |
 | `a_deposed_leader_closes_nothing` is replaced | It never passed: its paused leader steps down as it wakes, so it staged nothing. `a_closing_needs_a_follower_in_the_leaders_term_and_each_others_boots` hands a stream just the reports that it was meant to stage. |
+
+## A second reading of those changes
+
+A reader who had written none of them compared the tests and oracles with those of 1c16a7db, and read the assertions that single commits since had removed. The planted bugs were not run again.
+
+| Test | Verdict |
+|---|---|
+| `flood_beyond_refusing.py` | **Restored, and its bug is open again.** It failed three times of three on a crowded machine, with 98,000 to 124,000 calls unanswered. |
+| `a_deposed_leader_closes_nothing` | **Restored.** One author mended it while another deleted it, and the merge kept the deletion. The mended test passes. Its replacement runs no replica, so both stay. |
+| `stored_bytes` | **Tightened.** It left history out of every test. The limits on room, the comparison of two copies and the test of expired outcomes count it again. The two tests that demand an empty group still leave it out. |
+| `on_a_short_disk_a_large_value_is_freed_at_once…` | **Unrecorded, and tightened.** It had stopped checking the neighbouring account after each expiry. |
+| The forged votes in `wire.rs` | **Unrecorded, and tightened.** Their new field of time was always 0. |
+| The rule that a sole voter commits no write | **Still weaker than it was,** as the product's rule is. It asked the product which steps are exempt, and now lists them itself. Decisions and expiries are among them. |
+| `check_cut` | **Weaker,** as the product's rule is, and only once two disks of a group are declared destroyed. It also excuses a write that the survivor holds. |
+| The simulator's client for steps | **Easier outside storms.** A real node tries a hint or the likeliest leader, and never a random node, so the old client was wrong. |
+| `a_hot_account_that_is_offered_far_more…` | Unrecorded. Its author changed its load and bounds after first committing it, and it now runs 2 s where it ran 4. It is new, so no earlier demand was lost. |
+| `a_member_whose_disk_goes_back_is_told_of_the_clone_again` | Unrecorded. It mounts the old copy without asking the simulator's limit on faults. Its demands are the same. |
+| `stream_fills_the_brief_search.py` | Rightly removed. It passed again, once. |
+| The oracles of proposals, of replays, of statements and of forgotten writes | Each excuses only what the product now does by design. A second effect, or an effect after a refusal, still fails. |
+| The rest | As strict, or stricter. The deleted tests went with what they tested. `hot_links.rs` is whole in `side_links.rs`. |
+
+That reader then ran the whole suite, on a machine with ten times as much work as cores. Three tests failed.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `a_node_of_8_gib…serves_5_000_clients_at_once` | Clients that began together each opened a second connection 30 s later, to check the map, and filled the port. More threads for the test did not help. | The Rust client waits a random 15 to 30 s. The test is unchanged. |
+| `a_client_may_follow_but_not_expire…` | A new, sound cluster found no time for a cut. By reading, its first connections took longer than the probe's 250 ms. | A node asks again for up to a second. The test is unchanged. |
+| `it_is_repaired_even_if_only_the_target_of_that_retirement_is_left` | In two runs of seven the move ended with no recall. The test let snapshots go as soon as the disk was declared destroyed, and the rebalancer runs only every 300 ms. | **The test is changed,** and no second reader has checked that. It demands the recall before it lets them go. Its other demands are the same. |
