@@ -3,7 +3,14 @@
 //! Of the three that a write brings, the second commits it and the third settles it. A draft that the leader
 //! awaits from its applier counts as another. This decides only how soon mail is read, and so does not bear on safety.
 
-use super::Member;
+use super::{Member, Parked};
+
+impl Parked {
+    /// No client waits for it, but a move may.
+    pub(crate) fn answers_needed(&self) -> u8 {
+        u8::from(!self.consensus.membership().sealed)
+    }
+}
 
 impl<T> Member<T> {
     pub(crate) fn answers_needed(&self) -> u8 {
@@ -12,7 +19,7 @@ impl<T> Member<T> {
         }
         let (consensus, voters) = (&self.consensus, &self.consensus.membership().voters);
         if consensus.handed() == consensus.last_index() {
-            return 1;
+            return u8::from(self.requests.has_proposals());
         }
         let holders = voters.iter().filter(|&&id| consensus.matched(id) > consensus.handed());
         let acknowledgements = (voters.len() / 2 + 1).saturating_sub(holders.count());
