@@ -11,7 +11,7 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Response, Status};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
-const CALL_LIMIT: Duration = Duration::from_secs(2);
+pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(2);
 /// A machine that loses power closes nothing, so silence must end a connection. This outlasts
 /// most pauses, since what a node answers on waking is of particular interest.
 const SILENCE_LIMIT: Duration = Duration::from_secs(6);

@@ -4,7 +4,7 @@
 //! until that node's copy is gone.
 
 use super::Nemesis;
-use crate::clients::{nodes::briefly, routing::holders};
+use crate::clients::{nodes::CALL_LIMIT, nodes::briefly, routing::holders};
 use anyhow::{Context, Result, ensure};
 use quillmark_proto::{
     CopyReport, InjectFaultRequest, InspectCopyRequest,
@@ -12,6 +12,7 @@ use quillmark_proto::{
     inspect_copy_request::Depth,
 };
 use rand::{Rng, seq::IndexedRandom};
+use tokio::time::{Instant, timeout_at};
 
 const METADATA_GROUP: u64 = u64::MAX;
 /// How many groups are drawn at a time. Those that the node does not hold are left out.
@@ -71,11 +72,11 @@ impl Nemesis {
     }
 
     /// Demands that each damaged copy is gone, or adds up. Asking for the proof is all that it does about it.
-    pub(super) async fn check_mended(&mut self) -> Result<()> {
+    pub(super) async fn check_mended(&mut self, end: Instant) -> Result<()> {
         let mut unmended = Vec::new();
         for (group, Damaged { node, name }) in self.damaged.clone() {
             let copy = match self.members.contains(&node) {
-                true => self.inspect_copy(node, group, Depth::Prove).await?,
+                true => self.prove_copy(node, group, end).await?,
                 false => None,
             };
             match copy.filter(|it| (it.replica, it.copy) == name) {
@@ -93,6 +94,22 @@ impl Nemesis {
             "these nodes keep damaged copies of these groups: {unmended:?}"
         );
         Ok(())
+    }
+
+    /// A proof reads the whole copy, and hot groups grow throughout a run. So it may last until `end`.
+    async fn prove_copy(&self, id: u32, group: u64, end: Instant) -> Result<Option<CopyReport>> {
+        let node = self.run.nodes.get(id).context("a member has no address")?;
+        let (request, began) =
+            (InspectCopyRequest { group, depth: Depth::Prove.into() }, Instant::now());
+        let report =
+            timeout_at(end.max(began + CALL_LIMIT), node.admin().inspect_copy(request)).await;
+        let took = began.elapsed();
+        let report = report
+            .with_context(|| format!("node {id} has not proved group {group} in {took:.1?}"))??;
+        if took > CALL_LIMIT {
+            self.run.note(format_args!("  node {id} took {took:.1?} to prove group {group}"));
+        }
+        Ok(Some(report.into_inner()).filter(|it| it.replica != 0))
     }
 
     async fn is_damaged_elsewhere(&self, group: u64, id: u32) -> bool {

@@ -93,7 +93,7 @@ impl Nemesis {
         while !self.has_state(node, &["retired"]).await {
             self.notice_exits();
             if Instant::now() > end {
-                let state = self.check_whole().await.err().map(|error| format!("{error:#}"));
+                let state = self.check_whole(end).await.err().map(|error| format!("{error:#}"));
                 self.run.report(Violation::Stuck, format!("node {node} never retired: {state:?}"));
                 return Ok(());
             }
@@ -125,7 +125,7 @@ impl Nemesis {
         while streak < WHOLE_POLLS {
             sleep(POLL_INTERVAL).await;
             self.notice_exits();
-            match self.check_whole().await {
+            match self.check_whole(end).await {
                 Ok(()) if held.is_ok() => streak += 1,
                 Err(_) if Instant::now() < end && self.all_running() => streak = 0,
                 outcome => {
@@ -145,7 +145,7 @@ impl Nemesis {
         self.members.iter().all(|&id| self.cluster.pid(id).is_some())
     }
 
-    async fn check_whole(&mut self) -> Result<()> {
+    async fn check_whole(&mut self, end: Instant) -> Result<()> {
         let mut versions = Vec::new();
         for &id in &self.members {
             let node = self.run.nodes.get(id).context("a member has no address")?;
@@ -157,6 +157,6 @@ impl Nemesis {
             versions.push(status.map_version);
         }
         ensure!(versions.iter().all(|it| *it == versions[0]), "maps differ: {versions:?}");
-        self.check_mended().await
+        self.check_mended(end).await
     }
 }
