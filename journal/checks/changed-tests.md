@@ -1747,3 +1747,8 @@ That reader then ran the whole suite, on a machine with ten times as much work a
 | `a_node_of_8_gib…serves_5_000_clients_at_once` | Clients that began together each opened a second connection 30 s later, to check the map, and filled the port. More threads for the test did not help. | The Rust client waits a random 15 to 30 s. The test is unchanged. |
 | `a_client_may_follow_but_not_expire…` | A new, sound cluster found no time for a cut. By reading, its first connections took longer than the probe's 250 ms. | A node asks again for up to a second. The test is unchanged. |
 | `it_is_repaired_even_if_only_the_target_of_that_retirement_is_left` | In two runs of seven the move ended with no recall. The test let snapshots go as soon as the disk was declared destroyed, and the rebalancer runs only every 300 ms. | **The test is changed,** and no second reader has checked that. It demands the recall before it lets them go. Its other demands are the same. |
+
+## Proofs in chaos, and damaged cuts
+
+- **Chaos gave each proof 2 s,** which a hot group outgrows in a long run. A proof may now last until the end of the wait that asks for it. Someone who did not write that change read it: the wait keeps its limit, and each verdict is the same.
+- **The payment seeds damaged only about ten readings of cuts,** which is the least that their test demands. They now damage more, and the demand is unchanged.

@@ -76,7 +76,9 @@ impl Simulation {
     ) -> Option<Vec<crate::oracle::Record>> {
         let (mut applied, mut contents) = self.read_copy(node, group)?;
         let is_closed = is_closed(reports, group, &applied, time);
-        if self.strikes(node, Cargo::Snapshot) {
+        // Few cuts fall within a spell of damage, so after the first any reading may go wrong.
+        let is_flaky = !self.damages.in_transit.is_empty();
+        if self.strikes(node, Cargo::Snapshot) || is_flaky && self.rng.percent(20) {
             self.damage_reading(node, group, &mut applied, &mut contents);
         }
         let mut head = Head::of(&applied).filter(Head::is_whole)?;
