@@ -1740,10 +1740,13 @@ A reader who had written none of them compared the tests and oracles with those 
 | The oracles of proposals, of replays, of statements and of forgotten writes | Each excuses only what the product now does by design. A second effect, or an effect after a refusal, still fails. |
 | The rest | As strict, or stricter. The deleted tests went with what they tested. `hot_links.rs` is whole in `side_links.rs`. |
 
-That reader then ran the whole suite, on a machine with ten times as much work as cores. Three tests failed.
+That reader then ran the whole suite, with 18 clusters at once where it allows itself 8, on a machine with ten to twenty times as much work as cores. Six tests failed.
 
 | Test | Cause | Fix |
 |---|---|---|
-| `a_node_of_8_gib…serves_5_000_clients_at_once` | Clients that began together each opened a second connection 30 s later, to check the map, and filled the port. More threads for the test did not help. | The Rust client waits a random 15 to 30 s. The test is unchanged. |
+| `a_node_of_8_gib…serves_5_000_clients_at_once` | Clients that began together each opened a second connection 30 s later, to check the map, and filled the port. More threads for the test did not help. | The Rust client waits a random 15 to 30 s. The test is unchanged. It then passed in 13 s, which is too soon to show that this helps. |
 | `a_client_may_follow_but_not_expire…` | A new, sound cluster found no time for a cut. By reading, its first connections took longer than the probe's 250 ms. | A node asks again for up to a second. The test is unchanged. |
-| `it_is_repaired_even_if_only_the_target_of_that_retirement_is_left` | In two runs of seven the move ended with no recall. The test let snapshots go as soon as the disk was declared destroyed, and the rebalancer runs only every 300 ms. | **The test is changed,** and no second reader has checked that. It demands the recall before it lets them go. Its other demands are the same. |
+| `it_is_repaired_even_if_only_the_target_of_that_retirement_is_left` | In two runs of seven the move ended with no recall. The test let snapshots go as soon as the disk was declared destroyed. The map could not record that until then, so the move raced the recall. | **The test is changed,** and no second reader has checked that. It lets the metadata group finish its own move first, and demands the recall before it lets snapshots go. Its other demands are the same. It passed 20 runs of 20. |
+| `a_node_that_is_starved_of_cpu_gives_way_and_is_named` | Probably the crowding, since a node is named only if it is far later than all others. It failed again in one of two runs, at five times as much work as cores. | None |
+| `readiness_waits_for_a_copy_that_is_under_way` | Writing its data alone took a minute. It passed twice with less crowding. | None |
+| `the_promises_hold_through_a_rolling_restart_with_a_node_dead` | **Not established.** Two groups took no write for a minute after a node was stopped within 2 s of another's death, amid moves. No answer was wrong. It passed once with less crowding. | None |

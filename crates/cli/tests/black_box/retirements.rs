@@ -7,7 +7,7 @@ use crate::{
     laggards::Stage,
     scrub::hashes,
 };
-use quillmark_model::ReplicaId;
+use quillmark_model::{METADATA_GROUP, ReplicaId};
 
 /// Node 2 is told to take the damaged copy of node 1 while node 3 is away, and behind.
 async fn repair_beside_a_laggard(nodes: u32) -> Stage {
@@ -110,6 +110,11 @@ async fn repair_during_a_retirement(nodes: u32) -> Stage {
     stage.cluster.shell("cluster retire 3 --no-wait").await.succeeds();
     stage.cluster.restart(3).await;
     stage.await_snapshot(3).await;
+    // The map must take edits without node 2, and without a snapshot.
+    until("the metadata group has left node 3", async || {
+        stage.cluster.copy(3, METADATA_GROUP).await.replica == 0
+    })
+    .await;
     stage.cluster.withhold_snapshots(&[1, 2, 3], true).await;
     stage.cluster.shell("cluster resume-rebalancer --no-wait").await.succeeds();
     await_move_off_node_3(&stage).await;
