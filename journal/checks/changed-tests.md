@@ -1757,3 +1757,5 @@ That reader then ran the whole suite, with 18 clusters at once where it allows i
 
 - **Chaos gave each proof 2 s,** which a hot group outgrows in a long run. A proof may now last until the end of the wait that asks for it. Someone who did not write that change read it: the wait keeps its limit, and each verdict is the same.
 - **The payment seeds damaged only about ten readings of cuts,** which is the least that their test demands. They now damage more, and the demand is unchanged. A second reader found that as strict.
+- **The retirement tests' two new waits** were read by someone who did not write them. They only add demands.
+- **`a_node_that_is_starved_of_cpu_gives_way_and_is_named` runs beside no other cluster.** It failed at load averages of 160 and more, where by the rule no node stands out. Its fault, limits and demands are the same. Nobody else has read this change.

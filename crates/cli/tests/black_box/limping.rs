@@ -12,7 +12,8 @@ use tokio::time::sleep;
 
 #[tokio::test]
 async fn a_node_that_is_starved_of_cpu_gives_way_and_is_named() {
-    let cluster = Cluster::start(5).await;
+    // Where all nodes are starved, none is to be named.
+    let cluster = Cluster::start_alone(5).await;
     let pid = cluster.nodes.pid(1).unwrap().to_string();
     let starve = async {
         for (signal, millis) in [("-STOP", 300), ("-CONT", 150)].into_iter().cycle() {

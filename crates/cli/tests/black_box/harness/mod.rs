@@ -71,7 +71,16 @@ impl Cluster {
     }
 
     pub(crate) async fn launch(nodes: u32, adjust: impl FnOnce(&mut Options)) -> Cluster {
-        let room = ROOM.acquire_many(places().min(nodes as usize / 7).max(1) as u32).await.unwrap();
+        Cluster::launch_in(places().min(nodes as usize / 7).max(1), nodes, adjust).await
+    }
+
+    /// While no other cluster runs.
+    pub(crate) async fn start_alone(nodes: u32) -> Cluster {
+        Cluster::launch_in(places(), nodes, |_| ()).await
+    }
+
+    async fn launch_in(places: usize, nodes: u32, adjust: impl FnOnce(&mut Options)) -> Cluster {
+        let room = ROOM.acquire_many(places as u32).await.unwrap();
         let directory = scratch();
         let mut options = Options::new(QUILLMARK, directory.path(), nodes, GROUPS);
         // Or the map would lead the client through the proxies, and cuts would hit it too.
