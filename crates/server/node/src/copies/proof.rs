@@ -5,14 +5,15 @@ use crate::Node;
 use quillmark_copies::{CopyReport, Finding, Standing, Tally};
 use quillmark_model::{Applied, GroupId, METADATA_GROUP};
 use quillmark_store::{SnapshotReader, Unreadable};
-use tokio::task::block_in_place;
+use tokio::{task::block_in_place, time::Instant};
 
 const STEP_BYTES: usize = 256 << 10;
 
 /// How fast a copy is read.
 #[derive(Clone, Copy)]
 pub(super) enum Pace {
-    Scrubbing,
+    /// Slowly, and from `until` on as if awaited. A busy group's history can grow faster than that reads.
+    Scrubbing { until: Instant },
     /// As for a backup, since a repair or an operator waits.
     Awaited,
 }
@@ -94,8 +95,10 @@ pub(super) async fn read_on(
     })?;
     node.metrics.scrub.bytes.add(bytes as u64);
     match pace {
-        Pace::Scrubbing => node.snapshots.pace_scrubbing(bytes).await,
-        Pace::Awaited => node.snapshots.pace_archiving(bytes).await,
+        Pace::Scrubbing { until } if Instant::now() < until => {
+            node.snapshots.pace_scrubbing(bytes).await
+        }
+        Pace::Scrubbing { .. } | Pace::Awaited => node.snapshots.pace_archiving(bytes).await,
     }
     Ok(is_done)
 }

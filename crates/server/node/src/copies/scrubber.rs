@@ -26,7 +26,7 @@ pub(super) async fn run(node: Arc<Node>, period: Duration) {
             sleep_until(due).await;
         }
         if is_here && !node.state.holds_condemned(group) {
-            prove(&node, group, Pace::Scrubbing).await;
+            prove(&node, group, Pace::Scrubbing { until: Instant::now() + period }).await;
         }
     }
 }
