@@ -41,7 +41,7 @@ Its tests also plant 32 lies in a record that is written out in full, and 18 of 
 
 ## Runs
 
-**No run has yet lasted half an hour.** Three were begun, and each ended early, since the cluster was not seen whole within a minute. No answer, statement, cut or sum was wrong in any run.
+**[A later run](checks/promises/fourteenth-check.md) passed half an hour.** Three had been begun before it, and each ended early, since the cluster was not seen whole within a minute. No answer, statement, cut or sum was wrong in any run.
 
 The machine had 32 cores and a load average of 60 to 200. All runs but the last were at the lowest priority. A probe at that priority, beside 9606 and 9607, got a third of a core at the median, and under 5% a tenth of the time.
 That is the likely cause, and is not proved. The builds differ from run to run.

@@ -95,7 +95,7 @@ Started again from its disks, that cluster was whole in seconds. Its hot groups 
 [Seed 9607](../../97-payments-under-faults.md#runs) had ended in the same way. The other two early ends there are not explained by this.
 
 A proof may now last until the wait's own end, which is unchanged. Another reader found that as strict. The same seed then ran on 32e7b0de, at a load of 40 to 350. Proofs of hot groups took up to 6.8 s there.
-When this was written it had lasted 26 minutes with nothing stuck. Its answers are judged only at its end.
+It passed its whole half hour and the restore, with nothing stuck, no wrong answer, and the books always balanced.
 
 **In 1403, four of 600 groups each took no write for 15 s,** after `cluster wait` had succeeded. That run offered 15,000 requests a second, 9,000 more to hot groups, and 2,000 payments.
 In the span of three of those, a third of all attempts went unanswered, on every node alike, and the logs have no line. Each of the four groups answered some request meanwhile.
