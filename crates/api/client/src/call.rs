@@ -36,7 +36,7 @@ impl From<u64> for Tag {
 #[derive(Clone, Copy)]
 pub(crate) struct Flight {
     pub(crate) node: u32,
-    /// Its place among all the copies that the lane has sent.
+    /// Its place among all the copies that the driver has sent.
     pub(crate) number: u64,
     /// When it was sent, or last moved up in its node's queue.
     pub(crate) since: Instant,

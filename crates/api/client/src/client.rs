@@ -2,7 +2,7 @@
 
 use crate::{
     Committed, ConnectError, Error, Map, NodeConnection, Options, Page, Transacted, call::Call,
-    lane, refresh::SharedMap, seeds::Seeds,
+    driver, refresh::SharedMap, seeds::Seeds,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -22,7 +22,7 @@ const NOW_HEAD_START: Duration = Duration::from_millis(500);
 /// A handle on a cluster. Clones are cheap, and share connections.
 #[derive(Clone)]
 pub struct Client {
-    lanes: Arc<[mpsc::UnboundedSender<Call>]>,
+    drivers: Arc<[mpsc::UnboundedSender<Call>]>,
     in_flight: Arc<Semaphore>,
     map: SharedMap,
     seeds: Seeds,
@@ -41,9 +41,9 @@ impl Client {
         let seeds = Seeds::new(seeds)?;
         let map = SharedMap::connect(seeds.all().to_vec(), &options).await?;
         let options = Arc::new(options);
-        let lane = |_| lane::spawn(seeds.clone(), map.clone(), options.clone());
+        let driver = |_| driver::spawn(seeds.clone(), map.clone(), options.clone());
         Ok(Client {
-            lanes: (0..options.connections_per_node).map(lane).collect(),
+            drivers: (0..options.connections_per_node).map(driver).collect(),
             in_flight: Arc::new(Semaphore::new(options.max_in_flight)),
             map,
             seeds,
@@ -285,9 +285,9 @@ impl Client {
             });
         }
         let group = self.map.load().group_of(&request.account);
-        let lane = &self.lanes[(group % self.lanes.len() as u64) as usize];
+        let driver = &self.drivers[(group % self.drivers.len() as u64) as usize];
         let call = Call::new(request, chooses_id, group, time_left, permit, Box::new(done));
-        if let Err(unsent) = lane.send(call) {
+        if let Err(unsent) = driver.send(call) {
             unsent.0.give_up();
         }
     }

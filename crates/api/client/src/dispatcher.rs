@@ -6,7 +6,7 @@ use crate::{
     call::{Call, Flight, Tag},
     hints::Hints,
     link::{Closure, Event},
-    links::{Links, SWEEP_INTERVAL},
+    links::{Links, TICK_INTERVAL},
     overdue,
     refresh::SharedMap,
     route::Route,
@@ -27,7 +27,7 @@ pub(crate) struct Dispatcher {
     last_id: u64,
     last_flight: u64,
     paused: BinaryHeap<Reverse<(Instant, u64, Route)>>,
-    next_sweep: Option<Instant>,
+    next_tick: Option<Instant>,
     hints: Hints,
     links: Links,
     map: SharedMap,
@@ -42,7 +42,7 @@ impl Dispatcher {
             last_id: 0,
             last_flight: 0,
             paused: BinaryHeap::new(),
-            next_sweep: None,
+            next_tick: None,
             hints: Hints::new(map.load().unwilling()),
             links,
             map,
@@ -58,12 +58,12 @@ impl Dispatcher {
     /// When `handle_time` is next due.
     pub(crate) fn next_wake(&self) -> Option<Instant> {
         let resume = self.paused.peek().map(|Reverse((at, ..))| *at);
-        resume.into_iter().chain(self.next_sweep).min()
+        resume.into_iter().chain(self.next_tick).min()
     }
 
     pub(crate) fn handle_call(&mut self, call: Call, now: Instant) {
         self.last_id += 1;
-        self.next_sweep.get_or_insert(now + SWEEP_INTERVAL);
+        self.next_tick.get_or_insert(now + TICK_INTERVAL);
         if now >= call.deadline {
             return call.refuse(Refusal::new(Reason::Expired, "expired before it was sent"));
         }
@@ -96,9 +96,9 @@ impl Dispatcher {
                 self.send(id, call, route, now);
             }
         }
-        if self.next_sweep.is_some_and(|at| at <= now) {
-            self.sweep(now);
-            self.next_sweep = (!self.is_idle()).then(|| now + SWEEP_INTERVAL);
+        if self.next_tick.is_some_and(|at| at <= now) {
+            self.tick(now);
+            self.next_tick = (!self.is_idle()).then(|| now + TICK_INTERVAL);
         }
     }
 
@@ -213,7 +213,7 @@ impl Dispatcher {
     }
 
     /// Takes calls away from silent nodes, resends forgotten ones, and ends those out of time.
-    fn sweep(&mut self, now: Instant) {
+    fn tick(&mut self, now: Instant) {
         let overdue = overdue::find(&mut self.calls, &mut self.links, now);
         for (id, call) in self.take_flights(overdue) {
             let route = call.flight.map_or(Route::Leader, |flight| Route::After(flight.node));
@@ -221,7 +221,7 @@ impl Dispatcher {
         }
         let held_too_long = self.calls.extract_if(|_, call| call.is_held && now >= call.deadline);
         held_too_long.for_each(|(_, call)| call.give_up());
-        self.windows.sweep(now).into_iter().for_each(|key| self.send_held(key, now));
+        self.windows.tick(now).into_iter().for_each(|key| self.send_held(key, now));
     }
 
     fn return_credit(&mut self, call: &mut Call) {

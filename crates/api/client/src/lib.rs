@@ -17,8 +17,8 @@
 //! # }
 //! ```
 //!
-//! A request goes from [`Client`] to a *lane*, one task that holds a *link* (a `Pipeline` stream)
-//! to each node it has needed. The lane's *dispatcher* picks the node, and sends further copies of
+//! A request goes from [`Client`] to a *driver*, one task that holds a *link* (a `Pipeline` stream)
+//! to each node it has needed. The driver's *dispatcher* picks the node, and sends further copies of
 //! the request until one is answered or the deadline passes. It keeps to the *window* that a node gives
 //! for a busy group, so requests that would only be refused never leave this process.
 //! If the leader stays out of this process's reach, the copies are *relayed* by another node,
@@ -28,10 +28,10 @@ mod answer;
 mod call;
 mod client;
 mod dispatcher;
+mod driver;
 mod feed;
 mod hints;
 mod init;
-mod lane;
 mod link;
 mod links;
 mod map;

@@ -31,7 +31,7 @@ pub(crate) const FULL_BATCH_BYTES: usize = 32 << 10;
 /// How long requests to busy groups wait for company. Each packet costs both ends a wake-up.
 const GATHERING: Duration = Duration::from_millis(1);
 
-/// What a link tells its lane. `Closed` is the last.
+/// What a link tells its driver. `Closed` is the last.
 pub(crate) enum Event {
     /// The node opened the stream, or answered a probe.
     Alive,
@@ -67,7 +67,7 @@ impl From<time::error::Elapsed> for Closure {
     }
 }
 
-/// The lane's end of a link. Dropping it ends the task.
+/// The driver's end of a link. Dropping it ends the task.
 pub(crate) struct Link {
     pub(crate) address: String,
     requests: mpsc::Sender<Tagged>,
@@ -116,7 +116,7 @@ struct Reporter {
 
 impl Reporter {
     async fn report(&self, event: Event) {
-        // If the lane is gone, so is its `Link`, and this task is about to end.
+        // If the driver is gone, so is its `Link`, and this task is about to end.
         let _ = self.events.send((self.node, event)).await;
     }
 }

@@ -1,4 +1,4 @@
-//! A lane's links, and which nodes are worth sending to.
+//! A driver's links, and which nodes are worth sending to.
 
 use crate::{
     Map, Options,
@@ -15,9 +15,9 @@ use std::{mem, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
 /// One pass over the open calls stands in for a timer on each.
-pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
-/// A node is silent after so long a run of sweeps that found requests waiting on it, with no reply in
-/// between. Counting sweeps, not time, keeps a client that was itself paused from blaming anyone.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(25);
+/// A node is silent after so long a run of ticks that found requests waiting on it, with no reply in
+/// between. Counting ticks, not time, keeps a client that was itself paused from blaming anyone.
 const SILENCE: Duration = Duration::from_millis(250);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// The pause grows fourfold up to this while a node has no room, as each try costs a handshake.
@@ -28,7 +28,7 @@ const RELAY_AFTER: Duration = Duration::from_millis(500);
 enum State {
     Trusted {
         link: Link,
-        unanswered_sweeps: u32,
+        unanswered_ticks: u32,
     },
     /// Silent, or reconnecting. It gets no requests until it is heard from.
     Doubted(Link),
@@ -103,7 +103,7 @@ impl Links {
         let (address, cluster) = (address.to_owned(), map.cluster().to_owned());
         let link = Link::open(node, address, cluster, self.options.clone(), self.events.clone());
         let state = match first_use {
-            true => State::Trusted { link, unanswered_sweeps: 0 },
+            true => State::Trusted { link, unanswered_ticks: 0 },
             false => State::Doubted(link),
         };
         self.nodes.insert(node, state);
@@ -129,7 +129,7 @@ impl Links {
         let Some(state) = self.nodes.get_mut(&node) else { return };
         *state = match mem::replace(state, State::Closing) {
             State::Trusted { link, .. } | State::Doubted(link) => {
-                State::Trusted { link, unanswered_sweeps: 0 }
+                State::Trusted { link, unanswered_ticks: 0 }
             }
             ended => ended,
         };
@@ -172,17 +172,17 @@ impl Links {
 
     /// Finds the nodes that have fallen silent. For one that requests wait on, `awaited` says how
     /// many bytes may have to reach it before it can reply.
-    pub(crate) fn sweep(&mut self, awaited: impl Fn(u32) -> Option<usize>, now: Instant) {
+    pub(crate) fn tick(&mut self, awaited: impl Fn(u32) -> Option<usize>, now: Instant) {
         for (&node, state) in &mut self.nodes {
-            let State::Trusted { unanswered_sweeps, .. } = state else { continue };
+            let State::Trusted { unanswered_ticks, .. } = state else { continue };
             let progress = self.progress.entry(node).or_default();
             let Some(bytes) = awaited(node) else {
                 progress.patience.end_wait();
                 continue;
             };
             progress.patience.note_waiting(bytes, now);
-            *unanswered_sweeps += 1;
-            if SWEEP_INTERVAL * *unanswered_sweeps >= progress.patience.stretch(SILENCE)
+            *unanswered_ticks += 1;
+            if TICK_INTERVAL * *unanswered_ticks >= progress.patience.stretch(SILENCE)
                 && let State::Trusted { link, .. } = mem::replace(state, State::Closing)
             {
                 // The stream stays open: if the node was only slow, its replies still count.

@@ -27,7 +27,7 @@ pub(crate) fn find(calls: &mut FxHashMap<u64, Call>, links: &mut Links, now: Ins
         }
     }
     let next_batch = |&(sum, largest): &(usize, usize)| sum.min(FULL_BATCH_BYTES + largest);
-    links.sweep(|node| awaited.get(&node).map(next_batch), now);
+    links.tick(|node| awaited.get(&node).map(next_batch), now);
 
     let (mut ids, mut large) = (Vec::new(), Vec::new());
     for (&id, call) in calls {

@@ -63,7 +63,7 @@ impl Windows {
     }
 
     /// Forgets the windows that have lapsed and are not in use, and returns those that hold calls.
-    pub(crate) fn sweep(&mut self, now: Instant) -> Vec<Key> {
+    pub(crate) fn tick(&mut self, now: Instant) -> Vec<Key> {
         self.0.retain(|_, it| now < it.lapses_at || it.in_flight > 0 || !it.held.is_empty());
         self.0.iter().filter(|(_, window)| !window.held.is_empty()).map(|(&key, _)| key).collect()
     }

@@ -28,7 +28,7 @@ use crate::{
     waiting,
 };
 use bytes::Bytes;
-use quillmark_liveness::{Duty, Gate, HEARTBEAT_INTERVAL, Monitor};
+use quillmark_liveness::{Duty, FrameFilter, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, Disk, METADATA_GROUP, Moment, NodeId, World};
 use quillmark_placement::{Command, CommandClock, HeatGauge, Refused, Swings};
 use std::{collections::BTreeMap, sync::Arc};
@@ -167,9 +167,9 @@ impl Coordinator {
         wakes.into_iter().flatten().fold(self.monitor.next_wake(), Moment::min)
     }
 
-    /// The gate for the network threads.
-    pub fn gate(&self) -> Arc<Gate> {
-        self.monitor.gate().clone()
+    /// The frame filter for the network threads.
+    pub fn frame_filter(&self) -> Arc<FrameFilter> {
+        self.monitor.frame_filter().clone()
     }
 
     /// The disk that this node runs on.
@@ -256,7 +256,7 @@ impl Coordinator {
             Event::Trust(boot) => {
                 self.publisher.view().into_iter().for_each(|view| self.recovery.trust(boot, view));
             }
-            Event::AskWord(node) => drop(self.outbox.send(node, Body::AskWord)),
+            Event::AskRemovalAck(node) => drop(self.outbox.send(node, Body::AskRemovalAck)),
             Event::ControlMessage { from, bytes } => self.read_note(from, &[], &bytes),
             Event::Called => self.monitor.note_call(),
             Event::Unreached(node) => drop(self.outbox.send(node, Body::Unreached)),
@@ -265,8 +265,8 @@ impl Coordinator {
                 self.addresses.note_failure(node, &address, failure);
             }
             Event::Sealed { group, epoch } => self.metadata_client.seal(group, epoch, self.now),
-            Event::Unwitnessed { group, round } => {
-                self.metadata_client.witnesses.wait(group, round);
+            Event::Unvouched { group, round } => {
+                self.metadata_client.vouchers.wait(group, round);
             }
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
             Event::Measured { requester, summaries, horizon } => {
@@ -304,7 +304,7 @@ impl Coordinator {
                 }
                 (stored != Stored::Nothing).then(|| self.follow_map());
             }
-            Some(Storing::Marks) => self.recovery.marks.finish_store(),
+            Some(Storing::FenceMarks) => self.recovery.marks.finish_store(),
             Some(Storing::Destroyed) => {
                 self.recovery.destroyed.finish_store(self.map_store.version(), &mut self.outbox);
             }

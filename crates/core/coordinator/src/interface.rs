@@ -65,8 +65,8 @@ pub enum Event {
     /// A local leader has completed the move of `epoch`.
     Sealed { group: GroupId, epoch: MapVersion },
     /// A sole voter has reads to answer, if this boot is still its node's latest. An
-    /// [`Action::Witnessed`] may follow.
-    Unwitnessed { group: GroupId, round: ReadRound },
+    /// [`Action::Vouched`] may follow.
+    Unvouched { group: GroupId, round: ReadRound },
     /// One group of an [`Action::Enforce`] has durably done what that version demands.
     Enforced { group: GroupId, version: MapVersion },
     /// The answer to an [`Action::Measure`], in the same order, less the groups that have no replica.
@@ -75,8 +75,8 @@ pub enum Event {
     Obstructed(GroupId),
     /// The answer to an [`Action::Metadata`].
     MetadataReply { token: u64, reply: Reply },
-    /// A [`RemovalWatch`](crate::RemovalWatch) needs this node's word. An [`Action::Word`] may follow.
-    AskWord(NodeId),
+    /// A [`RemovalWatch`](crate::RemovalWatch) needs this node's ack. An [`Action::RemovalAck`] may follow.
+    AskRemovalAck(NodeId),
     /// An operator wants a cluster of this id bootstrapped, by the lowest node in the file. It lasts for
     /// a few seconds, so repeat it until [`cluster`](crate::Coordinator::cluster) has an answer.
     Init(ClusterId),
@@ -119,10 +119,10 @@ pub enum Action {
     Store { token: u64, values: Vec<(String, Option<Bytes>)>, urgency: Urgency },
     /// From now on replicas see this.
     Publish(Arc<View>),
-    /// The gate had held these messages. Receive them again.
+    /// The frame filter had held these messages. Receive them again.
     Receive { from: NodeId, stamp: Stamp, messages: Vec<Envelope> },
     /// The metadata group has answered since these rounds began, and has named no later boot of this node.
-    Witnessed(BTreeMap<GroupId, ReadRound>),
+    Vouched(BTreeMap<GroupId, ReadRound>),
     /// These groups should look at the view again.
     Review(Vec<GroupId>),
     /// `version` has removed the local replicas of these groups. Each must answer.
@@ -131,8 +131,8 @@ pub enum Action {
     Measure { requester: NodeId, groups: Vec<GroupId> },
     /// Run this on the local replica of the metadata group, which must answer.
     Metadata { token: u64, request: Request },
-    /// This node has answered an [`Event::AskWord`].
-    Word(NodeId, crate::Word),
+    /// This node has answered an [`Event::AskRemovalAck`].
+    RemovalAck(NodeId, crate::RemovalAck),
     /// Run this on another thread, and give back the event that it returns.
     Compute(Job),
     /// The answer to an [`Event::Command`].

@@ -35,8 +35,8 @@ pub use message::Committed;
 pub use metadata::job::{Computed, Job};
 pub use metadata::layout::holds_map;
 pub use quillmark_liveness::{
-    DiskReport, Gate, Health, StoreReport, StrainGauge, Symptom, TimeOfDay,
+    DiskReport, FrameFilter, Health, StoreReport, StrainGauge, Symptom, TimeOfDay,
 };
-pub use removals::{RemovalReport, RemovalWatch, Word};
+pub use removals::{RemovalAck, RemovalReport, RemovalWatch};
 pub use view::View;
 pub use warnings::Warnings;

@@ -64,8 +64,8 @@ pub(crate) enum Body {
     /// The new peer addresses of members, which the sender's map does not show yet.
     Moved(Vec<(NodeId, String)>),
     /// Asks which removals the receiver has enforced.
-    AskWord,
-    Word(crate::Word),
+    AskRemovalAck,
+    RemovalAck(crate::RemovalAck),
     /// For whichever node leads the metadata group.
     MetadataRequest(PendingId, MetadataRequest),
     Verdict(PendingId, Result<Committed, Refused>),

@@ -17,7 +17,7 @@ pub(crate) enum Storing {
     /// The boot that has superseded this one.
     Successor,
     Map,
-    Marks,
+    FenceMarks,
     Parting,
     Destroyed,
     /// That this very disk was declared destroyed.
@@ -82,7 +82,7 @@ impl Actions {
     pub(crate) fn store(&mut self, purpose: Storing, values: Vec<(String, Option<Bytes>)>) {
         let token = self.token();
         // These vouch for everything that is ahead of them in the log's queue.
-        let vouches = matches!(purpose, Storing::Marks | Storing::Parting);
+        let vouches = matches!(purpose, Storing::FenceMarks | Storing::Parting);
         let urgency = if vouches { Urgency::Hot } else { Urgency::Quiet };
         self.stores.insert(token, purpose);
         self.push(Action::Store { token, values, urgency });

@@ -2,7 +2,7 @@
 //!
 //! A replica is *voted out* once its group has sealed the move and the map has dropped it. It can
 //! then gather no majority, but a paused one does not know that, and no timer can silence it. It is
-//! *removed* only once the disk that it was made on has given its [`Word`], or is declared
+//! *removed* only once the disk that it was made on has given its [`RemovalAck`], or is declared
 //! destroyed.
 
 use quillmark_model::{DiskId, GroupId, MapVersion, ReplicaId};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 /// It stays true, so it may arrive however late.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct Word {
+pub struct RemovalAck {
     pub disk: DiskId,
     pub enforced: MapVersion,
 }
@@ -24,7 +24,7 @@ pub struct RemovalWatch {
     /// Older maps do not show the move.
     recorded: MapVersion,
     /// What it was last advanced with.
-    seen: Option<(MapVersion, Option<Word>)>,
+    seen: Option<(MapVersion, Option<RemovalAck>)>,
     /// Replicas that the map still has.
     pending: Vec<Removal>,
     /// Replicas that had left the map by this version, but may still be running.
@@ -47,9 +47,9 @@ impl RemovalWatch {
         RemovalWatch { recorded, seen: None, pending, voted_out, called_off }
     }
 
-    /// Takes in the newest map, and the last word of the node that the replicas are leaving.
-    pub fn advance(&mut self, map: &Map, word: Option<Word>) -> RemovalReport {
-        let (mut report, news) = (RemovalReport::default(), (map.version(), word));
+    /// Takes in the newest map, and the last ack of the node that the replicas are leaving.
+    pub fn advance(&mut self, map: &Map, ack: Option<RemovalAck>) -> RemovalReport {
+        let (mut report, news) = (RemovalReport::default(), (map.version(), ack));
         if map.version() < self.recorded || self.seen.replace(news) == Some(news) {
             return report;
         }
@@ -70,14 +70,14 @@ impl RemovalWatch {
             false
         });
         let has_stopped = |&mut (removal, dropped): &mut (Removal, MapVersion)| {
-            has_stopped(removal.replica, dropped, map, word)
+            has_stopped(removal.replica, dropped, map, ack)
         };
         report.removed.extend(self.voted_out.extract_if(.., has_stopped).map(|(it, _)| it));
         report
     }
 
-    /// The replicas that wait for their node's word. While there are any, keep giving the local
-    /// coordinator [`Event::AskWord`](crate::Event::AskWord).
+    /// The replicas that wait for their node's ack. While there are any, keep giving the local
+    /// coordinator [`Event::AskRemovalAck`](crate::Event::AskRemovalAck).
     pub fn awaited(&self) -> impl ExactSizeIterator<Item = Removal> {
         self.voted_out.iter().map(|&(removal, _)| removal)
     }
@@ -95,12 +95,17 @@ impl RemovalWatch {
 
 /// Whether `replica`, which the map of version `dropped` no longer lists, will never act again.
 /// An empty disk never speaks for the one before it, which may only have been unmounted.
-fn has_stopped(replica: ReplicaId, dropped: MapVersion, map: &Map, word: Option<Word>) -> bool {
-    let is_its_word = |word: Word| {
-        map.disk_of(replica).is_some_and(|disk| disk.id == word.disk) && word.enforced >= dropped
+fn has_stopped(
+    replica: ReplicaId,
+    dropped: MapVersion,
+    map: &Map,
+    ack: Option<RemovalAck>,
+) -> bool {
+    let is_its_ack = |ack: RemovalAck| {
+        map.disk_of(replica).is_some_and(|disk| disk.id == ack.disk) && ack.enforced >= dropped
     };
     let has_departed = map.node(replica.node()).is_some_and(|node| node.departed);
-    word.is_some_and(is_its_word)
+    ack.is_some_and(is_its_ack)
         || has_departed && map.is_current(replica)
         || map.is_destroyed(replica)
 }

@@ -36,15 +36,15 @@ impl Draft {
 pub struct Findings {
     /// `None` while the group has had only entries of older formats, which no two copies compare.
     pub receipt: Option<Receipt>,
-    /// If it left records of outcomes, the time after which a sweep should forget them.
-    pub sweep_after: Option<u64>,
-    /// The time for a sweep that should be proposed now, if any.
+    /// If it left records of outcomes, the time after which a prune should forget them.
+    pub prune_after: Option<u64>,
+    /// The time for a prune that should be proposed now, if any.
     ///
     /// The group keeps outcomes from a jump of the clocks that its entries' times have not shown. Each
     /// such jump will leave a gap, and only an entry whose time goes back makes room for many.
     pub backdate: Option<u64>,
-    /// Whether it is without requests, and so ends any plan for a sweep.
-    pub is_sweep: bool,
+    /// Whether it is without requests, and so ends any plan for a prune.
+    pub is_prune: bool,
     /// See [`Adoption::trusted`](crate::Adoption::trusted).
     pub trusted: Option<ReplicaId>,
     /// The group's ledger time after it.
@@ -158,7 +158,7 @@ impl Desk<'_> {
             Body::Writes(writes) => Some(*writes),
             Body::Decoded(command) => match &**command {
                 Command::BeginTerm => Some(Writes::none(0)),
-                Command::Sweep(time) => Some(Writes::none(*time)),
+                Command::Prune(time) => Some(Writes::none(*time)),
                 Command::Writes(batch) => {
                     format = entry.data[0];
                     Some(batch.encode(&mut converted))
@@ -175,7 +175,7 @@ impl Desk<'_> {
             },
         };
         if let Some(writes) = writes {
-            findings.is_sweep = writes.is_empty();
+            findings.is_prune = writes.is_empty();
             ledger.run_entry(writes, format, &mut |write, result| {
                 link = chain(link, result);
                 answer(write, result);
@@ -186,10 +186,10 @@ impl Desk<'_> {
         }
         // A copy can be measured for its adoption only once its head is signed.
         if entry.data.is_empty() && receipt.is_none() && ledger.summary.adoptions == 0 {
-            ledger.sweep_after = Some(0);
+            ledger.prune_after = Some(0);
         }
         ledger.summary.time = ledger.summary.time.max(heading.time);
-        (findings.sweep_after, findings.backdate) = (ledger.sweep_after, ledger.backdate);
+        (findings.prune_after, findings.backdate) = (ledger.prune_after, ledger.backdate);
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
         findings.kept_after = ledger.summary.extent.kept_after;
         let run = ledger.finish();

@@ -49,7 +49,7 @@ pub struct Ledger<'a> {
     /// That of the present entry.
     pub(crate) heading: Heading,
     /// See [`Findings`](crate::Findings).
-    pub(crate) sweep_after: Option<u64>,
+    pub(crate) prune_after: Option<u64>,
     pub(crate) backdate: Option<u64>,
     pub(crate) unfinished: Option<Unfinished>,
     /// The largest reply that the present step may store.
@@ -83,14 +83,14 @@ impl<'a> Ledger<'a> {
     #[inline]
     pub(crate) fn over(overlay: Overlay<'a>, stored: &[u8], cache: &'a mut Cache) -> Ledger<'a> {
         let format = stored.first().copied().unwrap_or(format::FIRST_VERSION);
-        let (summary, heading, sweep_after, backdate, encoded) = Default::default();
+        let (summary, heading, prune_after, backdate, encoded) = Default::default();
         let (index, unfinished, allowed_bytes) = (&mut cache.outcomes, None, 0);
         let mut ledger = Ledger {
             overlay,
             summary,
             format,
             heading,
-            sweep_after,
+            prune_after,
             backdate,
             unfinished,
             allowed_bytes,
@@ -160,7 +160,7 @@ impl<'a> Ledger<'a> {
         if self.format == format::FIRST_VERSION {
             self.summary.outcomes.note_time(0);
         }
-        self.sweep_after = self.summary.outcomes.has_records().then_some(0);
+        self.prune_after = self.summary.outcomes.has_records().then_some(0);
         self.close_tally(true);
     }
 
@@ -187,7 +187,7 @@ impl<'a> Ledger<'a> {
         self.close_history();
     }
 
-    /// Stores the entry's outcomes, and plans how they will be forgotten. One sweep is enough for all
+    /// Stores the entry's outcomes, and plans how they will be forgotten. One prune is enough for all
     /// records, unless a clock that was far ahead left some. Nothing waits for those.
     fn spill_outcomes(&mut self, now: u64, has_writes: bool) {
         let Summary { outcomes, resendable_until_unix_micros: last, .. } = &mut self.summary;
@@ -200,8 +200,8 @@ impl<'a> Ledger<'a> {
             index.pack_distant(now);
             let last = Some(*last).filter(is_near);
             let time = |first| if first < now { 0 } else { last.unwrap_or(first) };
-            self.sweep_after =
-                self.sweep_after.or(index.first_deadline().filter(is_near).map(time));
+            self.prune_after =
+                self.prune_after.or(index.first_deadline().filter(is_near).map(time));
         }
     }
 

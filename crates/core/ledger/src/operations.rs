@@ -42,7 +42,7 @@ pub(crate) fn run<'a>(
     out: &mut Vec<u8>,
 ) -> Ending {
     out.clear();
-    let (mark, done) = (overlay.edits.mark(), OpenField::new(out, reply::DONE));
+    let (savepoint, done) = (overlay.edits.savepoint(), OpenField::new(out, reply::DONE));
     let mut attempt = Attempt {
         overlay,
         account,
@@ -57,7 +57,7 @@ pub(crate) fn run<'a>(
         done.close(attempt.out);
         return attempt.ending;
     };
-    attempt.overlay.edits.roll_back(mark);
+    attempt.overlay.edits.roll_back(savepoint);
     attempt.out.clear();
     failure.encode(attempt.out);
     if attempt.ending == Ending::Malformed { Ending::Malformed } else { Ending::Unchanged }

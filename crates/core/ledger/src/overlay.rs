@@ -6,7 +6,7 @@ mod merge;
 mod run;
 mod scanned;
 
-pub(crate) use edits::{Mark, Slot, Value};
+pub(crate) use edits::{Savepoint, Slot, Value};
 pub(crate) use merge::{Changes, Span, Visit, scan_through};
 pub(crate) use run::Run;
 

@@ -9,7 +9,7 @@ mod client_port;
 mod clocks;
 mod fitness;
 mod flaps;
-mod gate;
+mod frame_filter;
 mod heartbeat;
 mod limp;
 mod liveness_snapshot;
@@ -20,7 +20,7 @@ mod strain;
 
 pub use clocks::{ClockTrouble, Probation, TimeOfDay};
 pub use fitness::{DiskReport, Duty, Fitness};
-pub use gate::Gate;
+pub use frame_filter::FrameFilter;
 pub use heartbeat::Heartbeat;
 pub use limp::Symptom;
 pub use liveness_snapshot::{Health, LivenessSnapshot, Sighting};

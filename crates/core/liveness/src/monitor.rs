@@ -3,7 +3,7 @@
 mod symptoms;
 
 use crate::{
-    ClockTrouble, DiskReport, Duty, Gate, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
+    ClockTrouble, DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
     Probation, SUSPICION, Sighting, TimeOfDay,
     clocks::{Clocks, PeerClock},
     fitness::{Condition, Fitness, lags},
@@ -29,7 +29,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 pub struct Monitor {
     disk: Disk,
     boot: BootId,
-    gate: Arc<Gate>,
+    frame_filter: Arc<FrameFilter>,
     condition: Condition,
     clocks: Clocks,
     peers: BTreeMap<NodeId, Peer>,
@@ -60,7 +60,7 @@ impl Monitor {
             returning,
             is_waiting: false,
             refused_accounts: Vec::new(),
-            gate: Arc::default(),
+            frame_filter: Arc::default(),
             condition: Condition::new(),
             clocks: Clocks::default(),
             peers: BTreeMap::new(),
@@ -77,9 +77,9 @@ impl Monitor {
         }
     }
 
-    /// The gate that this monitor opens and shuts.
-    pub fn gate(&self) -> &Arc<Gate> {
-        &self.gate
+    /// The frame filter that this monitor opens and shuts.
+    pub fn frame_filter(&self) -> &Arc<FrameFilter> {
+        &self.frame_filter
     }
 
     /// The disk that `node` runs on, if each of the two lets the other's frames in.
@@ -152,7 +152,7 @@ impl Monitor {
     pub fn follow_map(&mut self, version: MapVersion, neighbours: &BTreeSet<NodeId>) {
         self.map_version = version;
         for (node, _) in self.peers.extract_if(.., |node, _| !neighbours.contains(node)) {
-            self.gate.close(node);
+            self.frame_filter.close(node);
         }
         for &node in neighbours {
             self.peers.entry(node).or_insert_with(|| Peer::new(node, self.now));
@@ -232,18 +232,18 @@ impl Monitor {
         heartbeat.echo.take_if(|echo| echo.boot != self.boot);
         if let Some(peer) = self.peers.get_mut(&from).filter(|peer| !peer.is_stale(&heartbeat)) {
             self.counter += 1;
-            peer.meet(&heartbeat, self.counter, &self.gate);
+            peer.meet(&heartbeat, self.counter, &self.frame_filter);
             if let Some(clock) = peer.clock_mut() {
                 clock.hear(heartbeat.reading, heartbeat.echo.is_some(), &self.clocks);
             }
-            peer.hear(heartbeat, self.now < self.drowsy_until, &self.gate, self.now);
+            peer.hear(heartbeat, self.now < self.drowsy_until, &self.frame_filter, self.now);
         }
     }
 
     /// Stops admitting `node`, if the boot that it was heard in is earlier than this one.
     pub fn shut_out_before(&mut self, node: NodeId, boot: BootId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.shut_out_before(boot, &self.gate);
+            peer.shut_out_before(boot, &self.frame_filter);
         }
     }
 

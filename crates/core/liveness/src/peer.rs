@@ -1,7 +1,7 @@
 //! One neighbour: the handshake that admits its boot, and the judgement of whether it is alive.
 
 use crate::{
-    Fitness, Gate, Health, Heartbeat, SETTLING, SUSPICION, Sighting, Symptom,
+    Fitness, FrameFilter, Health, Heartbeat, SETTLING, SUSPICION, Sighting, Symptom,
     client_port::ClientPort,
     clocks::PeerClock,
     flaps::Flaps,
@@ -34,7 +34,7 @@ pub(crate) struct Peer {
 #[derive(Debug)]
 struct Session {
     number: u64,
-    /// Whether it has repeated that number, and so has been let through the gate.
+    /// Whether it has repeated that number, and so has been let through the frame filter.
     is_admitted: bool,
     /// The peer's own session.
     theirs: Option<u64>,
@@ -70,15 +70,15 @@ impl Peer {
     }
 
     /// Ends the session, if it is with an earlier boot than this.
-    pub(crate) fn shut_out_before(&mut self, boot: BootId, gate: &Gate) {
+    pub(crate) fn shut_out_before(&mut self, boot: BootId, frame_filter: &FrameFilter) {
         if self.session.take_if(|session| session.boot() < boot).is_some() {
-            gate.close(self.node);
+            frame_filter.close(self.node);
         }
     }
 
     /// Begins session `number`, unless the sender of `heartbeat` has one already.
-    pub(crate) fn meet(&mut self, heartbeat: &Heartbeat, number: u64, gate: &Gate) {
-        self.shut_out_before(heartbeat.boot, gate);
+    pub(crate) fn meet(&mut self, heartbeat: &Heartbeat, number: u64, frame_filter: &FrameFilter) {
+        self.shut_out_before(heartbeat.boot, frame_filter);
         self.session.get_or_insert_with(|| Session {
             number,
             is_admitted: false,
@@ -93,14 +93,20 @@ impl Peer {
 
     /// Takes in a heartbeat of the present session. Its echo, if any, is meant for this boot.
     /// A `drowsy` node was just paused, and expects to have been given up on.
-    pub(crate) fn hear(&mut self, heartbeat: Heartbeat, drowsy: bool, gate: &Gate, now: Moment) {
+    pub(crate) fn hear(
+        &mut self,
+        heartbeat: Heartbeat,
+        drowsy: bool,
+        frame_filter: &FrameFilter,
+        now: Moment,
+    ) {
         let session = self.session.as_mut().expect("the peer was met first");
         session.heard_at = Some(now);
         if let Some(echo) = heartbeat.echo {
             session.theirs = Some(echo.session);
             if echo.answers == Some(session.number) && !session.is_admitted {
                 session.is_admitted = true;
-                gate.open(self.node, heartbeat.boot);
+                frame_filter.open(self.node, heartbeat.boot);
             }
         }
         let listening = heartbeat.echo.is_some_and(|echo| echo.listening);

@@ -70,7 +70,7 @@ impl Pair {
     }
 
     fn admits(&self, boot: u64) -> bool {
-        self.monitors[0].gate().admits(2, BootId(boot))
+        self.monitors[0].frame_filter().admits(2, BootId(boot))
     }
 }
 

@@ -45,7 +45,7 @@ pub enum Body {
     /// The leader asks the receiver to campaign at once.
     TimeoutNow,
     /// The sender has acted on the belief that the receiver leads.
-    Doubt,
+    AskIfLeading,
     /// The sender does not lead in this term, or in an earlier one.
     NotLeading,
     /// The leader lacks a second receipt for a committed entry.

@@ -7,7 +7,7 @@ use crate::{
     DiskState, Location, NodeRecord, NodeState, Refused, Span,
     draft::{Draft, wanted_on},
     quorum::has_majority,
-    survey::{Survey, others, trio},
+    topology::{Topology, others, trio},
     validate::is_admissible,
 };
 use quillmark_model::{Assignment, Disk, DiskId, MapVersion, NodeId, ReplicaId};
@@ -102,13 +102,13 @@ impl Draft<'_> {
             stranded.map(|_| self.replacing(assignment, node, node))
         };
         let (mut edits, mut is_needed, mut is_diverted) = (Vec::new(), false, false);
-        let mut survey = None;
+        let mut topology = None;
         for span in self.map.spans_of(node) {
             let Some(assignment) = rebuilt(&span.assignment) else { continue };
             let is_risky = self.leaving_on(&span.assignment, node).is_none()
                 && self.provisional_beside(node, others(trio(&span.assignment), node)).is_some();
-            let survey = is_risky.then(|| survey.get_or_insert_with(|| Survey::of(self)));
-            let diverting = survey.filter(|it| {
+            let topology = is_risky.then(|| topology.get_or_insert_with(|| Topology::of(self)));
+            let diverting = topology.filter(|it| {
                 it.has_sound_successor(span, node) || it.sound_way_back(span, node).is_some()
             });
             is_diverted |= diverting.is_some();
@@ -122,8 +122,8 @@ impl Draft<'_> {
             if room == 0 || edits.len() >= MAX_SPANS_PER_EDIT {
                 break;
             }
-            if let Some(survey) = diverting {
-                edits.extend(survey.redirect(span, node));
+            if let Some(topology) = diverting {
+                edits.extend(topology.redirect(span, node));
                 continue;
             }
             let edit = Span { assignment, ..span.clone().take_front(room) };
@@ -194,11 +194,11 @@ impl Draft<'_> {
         self.map.rebalancer.has_work = true;
         self.mend_metadata();
 
-        let mut survey = Survey::of(self);
+        let mut topology = Topology::of(self);
         let mut edits = Vec::new();
         let moving = self.map.moving_spans();
         for span in moving.filter(|span| wanted_on(&span.assignment, node).is_some()) {
-            edits.extend(survey.redirect(span, node));
+            edits.extend(topology.redirect(span, node));
         }
         self.overwrite(edits);
     }

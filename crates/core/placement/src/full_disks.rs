@@ -1,7 +1,8 @@
 //! Moves whose target turns out to have no room.
 
 use crate::{
-    NodeState, Span, census::is_arriving, disks::MAX_SPANS_PER_EDIT, draft::Draft, survey::Survey,
+    NodeState, Span, census::is_arriving, disks::MAX_SPANS_PER_EDIT, draft::Draft,
+    topology::Topology,
 };
 use quillmark_model::NodeId;
 
@@ -13,21 +14,22 @@ impl Draft<'_> {
         if self.conditions.full.is_empty() {
             return false;
         }
-        let (mut survey, mut edits) = (None, Vec::new());
+        let (mut topology, mut edits) = (None, Vec::new());
         for span in self.map.moving_spans() {
             let Some(full) = self.blocked_by(span) else { continue };
-            let survey = survey.get_or_insert_with(|| Survey::of(self));
+            let topology = topology.get_or_insert_with(|| Topology::of(self));
             // Only a group that cannot stay where it is may gain a second provisional replica.
             let must_move = self.recallable(&span.assignment).is_none();
-            if survey.has_sound_successor(span, full)
-                || must_move && survey.open_successor(span, full).is_some()
+            if topology.has_sound_successor(span, full)
+                || must_move && topology.open_successor(span, full).is_some()
             {
-                edits
-                    .extend(survey.scatter(span.clone(), full, survey.piece()).unwrap_or_default());
+                edits.extend(
+                    topology.scatter(span.clone(), full, topology.piece()).unwrap_or_default(),
+                );
             } else if let Some(back) =
-                survey.sound_way_back(span, full).filter(|&it| self.is_open(it))
+                topology.sound_way_back(span, full).filter(|&it| self.is_open(it))
             {
-                edits.push(survey.transfer(span.clone(), full, back));
+                edits.push(topology.transfer(span.clone(), full, back));
             }
             if edits.len() >= MAX_SPANS_PER_EDIT {
                 break;

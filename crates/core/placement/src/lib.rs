@@ -51,9 +51,9 @@ mod span;
 mod spans;
 mod standing;
 mod sum;
-mod survey;
 mod swings;
 mod tally;
+mod topology;
 mod tree;
 mod upgrade;
 mod validate;
@@ -82,8 +82,8 @@ pub use retention::Retention;
 pub use space::{AccountSize, Space};
 pub use span::Span;
 pub use sum::Sum;
-pub use survey::MAX_ARRIVING;
 pub use swings::Swings;
+pub use topology::MAX_ARRIVING;
 pub use validate::MAX_NAME_BYTES;
 
 /// How many replicas a data group has, and so the fewest nodes that a cluster can have.

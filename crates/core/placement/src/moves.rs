@@ -6,7 +6,7 @@ use crate::{
     draft::{Draft, wanted_on},
     leader_zones::Favoured,
     quorum::wants_majority,
-    survey::{Survey, others, trio},
+    topology::{Topology, others, trio},
 };
 use quillmark_model::{
     Assignment, GroupId, METADATA_GROUP, MapVersion, NodeId, ReplicaId, Replicas,
@@ -160,17 +160,17 @@ impl Draft<'_> {
     }
 
     fn send_anywhere(&mut self, sources: Vec<Span>, from: NodeId) -> Result<Vec<Span>, Refused> {
-        let mut survey = match self.tallies.take() {
-            Some(tallies) => Survey::resume(self, tallies),
-            None => Survey::of(self),
+        let mut topology = match self.tallies.take() {
+            Some(tallies) => Topology::resume(self, tallies),
+            None => Topology::of(self),
         };
         let piece =
-            sources.iter().map(Span::count).sum::<u64>().div_ceil(PARTS).min(survey.piece());
+            sources.iter().map(Span::count).sum::<u64>().div_ceil(PARTS).min(topology.piece());
         let mut edits = Vec::new();
         for span in sources {
-            edits.extend(survey.scatter(span, from, piece)?);
+            edits.extend(topology.scatter(span, from, piece)?);
         }
-        self.tallies = Some(survey.nodes);
+        self.tallies = Some(topology.nodes);
         Ok(edits)
     }
 

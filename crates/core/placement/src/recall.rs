@@ -6,7 +6,7 @@ use crate::{
     disks::MAX_SPANS_PER_EDIT,
     draft::Draft,
     quorum::has_majority,
-    survey::{Survey, others, trio},
+    topology::{Topology, others, trio},
 };
 use quillmark_model::{Assignment, NodeId};
 
@@ -43,7 +43,7 @@ impl Draft<'_> {
     /// Calls off or redirects the moves that still want a node which is gone, as there was nowhere to
     /// send them then, unless an ordinary repair will take them. Returns whether there were any.
     pub(crate) fn redirect_stranded_moves(&mut self) -> bool {
-        let (mut survey, mut edits) = (None, Vec::new());
+        let (mut topology, mut edits) = (None, Vec::new());
         for span @ Span { assignment, .. } in self.map.moving_spans() {
             let gone = assignment.wanted.iter().find(|id| self.map.nodes[&id.node()].is_gone());
             let is_stranded =
@@ -51,11 +51,11 @@ impl Draft<'_> {
             let Some(gone) = gone.filter(|&&id| is_stranded(id)).map(|id| id.node()) else {
                 continue;
             };
-            let survey = survey.get_or_insert_with(|| Survey::of(self));
-            if survey.open_successor(span, gone).is_none()
+            let topology = topology.get_or_insert_with(|| Topology::of(self));
+            if topology.open_successor(span, gone).is_none()
                 || !has_majority(assignment, |id| self.is_sound(id))
             {
-                edits.extend(survey.redirect(span, gone));
+                edits.extend(topology.redirect(span, gone));
             }
             if edits.len() >= MAX_SPANS_PER_EDIT {
                 break;

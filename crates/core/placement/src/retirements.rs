@@ -9,7 +9,7 @@ use crate::{
     census::is_arriving,
     disks::MAX_SPANS_PER_EDIT,
     draft::Draft,
-    survey::{others, trio},
+    topology::{others, trio},
     zones::Zones,
 };
 use quillmark_model::{Assignment, NodeId, ReplicaId};

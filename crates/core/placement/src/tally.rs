@@ -1,10 +1,10 @@
-//! What a survey counts about each node.
+//! What is counted about each node.
 
 use crate::{fill::Fill, space::ROOMY};
 use quillmark_model::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What a survey has counted.
+/// What has been counted.
 pub(crate) type Tallies = BTreeMap<NodeId, Tally>;
 
 #[derive(Default, Clone)]

@@ -259,7 +259,7 @@ impl<T> Replica<T> {
             (Input::EntriesEnded(to, delivery), Occupant::Awake(member)) => {
                 member.entries_ended(to, delivery, turn)
             }
-            (Input::Witnessed(round), Occupant::Awake(member)) => member.witnessed(round),
+            (Input::Vouched(round), Occupant::Awake(member)) => member.vouched(round),
 
             (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival, turn),
             // It is about the copy that is being replaced, since nobody has seen the new one.
@@ -287,7 +287,7 @@ impl<T> Replica<T> {
             (Input::Review, _) => self.report_empty(turn),
             (Input::Drafted(_) | Input::Readout(_) | Input::Adopt(_) | Input::Resume(_), _) => {}
             (Input::SnapshotEnded(..) | Input::EntriesEnded(..), _) => {}
-            (Input::Witnessed(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
+            (Input::Vouched(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
         }
     }
 
@@ -301,7 +301,7 @@ impl<T> Replica<T> {
 
     fn answer_for_nobody(&self, envelope: &Envelope, turn: &mut Turn<'_, T>) {
         let answer = match &envelope.body {
-            Body::Doubt => Body::NotLeading,
+            Body::AskIfLeading => Body::NotLeading,
             Body::Append { previous, .. } if self.awaits(envelope.to, turn) => {
                 Body::AppendRejected { index: previous.index, hint: Position::default() }
             }

@@ -38,7 +38,7 @@ pub enum Input<T> {
     /// The same for an [`EntriesOrder`](crate::EntriesOrder).
     EntriesEnded(ReplicaId, Delivery),
     /// The metadata group has answered this boot since it was asked about this round of reads.
-    Witnessed(ReadRound),
+    Vouched(ReadRound),
     /// This replica's copy is damaged, and must be replaced by a sound one.
     Condemn(ReplicaId),
     /// This replica's copy, which was condemned for a failed read, can be read again.
@@ -90,8 +90,8 @@ pub struct Effects<T> {
     pub unfinished: Vec<(GroupId, Unfinished, u64)>,
     /// Moves that are done, by the map version that wanted them.
     pub sealed: Vec<(GroupId, MapVersion)>,
-    /// A sole voter's rounds of reads, which wait for [`Input::Witnessed`].
-    pub unwitnessed: Vec<(GroupId, ReadRound)>,
+    /// A sole voter's rounds of reads, which wait for [`Input::Vouched`].
+    pub unvouched: Vec<(GroupId, ReadRound)>,
     /// Groups in which this node's floor has held up an election.
     pub obstructed: Vec<GroupId>,
     /// Groups in which two copies have differed, so that this one is to be proved.
@@ -121,7 +121,7 @@ impl<T> Default for Effects<T> {
             held: Vec::new(),
             unfinished: Vec::new(),
             sealed: Vec::new(),
-            unwitnessed: Vec::new(),
+            unvouched: Vec::new(),
             obstructed: Vec::new(),
             contradicted: Vec::new(),
             discarded: Vec::new(),

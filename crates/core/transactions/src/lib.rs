@@ -10,7 +10,7 @@
 //! 5. **Forget** the decision, once all have followed it.
 //!
 //! A manager keeps nothing that matters, and repeats no step. If one is lost, or the node dies, an intent
-//! or a decision stays. Its group's leader then finds it in a *survey*, and takes the work up from there.
+//! or a decision stays. Its group's leader then finds it in a *search*, and takes the work up from there.
 //! No timer or clock bears on safety.
 
 mod calls;

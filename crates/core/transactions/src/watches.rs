@@ -1,7 +1,7 @@
 //! Finds the work that is left over in the groups that this node leads, or has led.
 //!
-//! A group is surveyed once it has been without a moment free of intents and decisions for a while. That goes
-//! on until a survey finds nothing old, whoever leads by then.
+//! A group is searched once it has been without a moment free of intents and decisions for a while. That goes
+//! on until a search finds nothing old, whoever leads by then.
 
 use crate::{
     interface::{Token, Turn},
@@ -19,8 +19,8 @@ use std::{
 
 /// Far longer than an intent lasts while all goes well.
 const OVERDUE_AFTER: Duration = Duration::from_millis(250);
-/// Each inquiry is an entry. So after this many surveys in a row have found something, they come less often.
-const PROMPT_SURVEYS: u32 = 4;
+/// Each inquiry is an entry. So after this many searches in a row have found something, they come less often.
+const PROMPT_SEARCHES: u32 = 4;
 const DOUBLINGS: u32 = 3;
 /// How long a decision that may be forgotten waits for a Prepare to go with. It holds up nothing.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
@@ -29,10 +29,10 @@ const FORGOTTEN_AT_ONCE: usize = 256;
 #[derive(Default)]
 pub(crate) struct Watches {
     groups: FxHashMap<GroupId, Watch>,
-    /// Those in which the prompt surveys are over, and the last two have found the same intent.
+    /// Those in which the prompt searches are over, and the last two have found the same intent.
     pub(crate) stuck: BTreeSet<GroupId>,
-    /// The group of each survey that is under way, and its time, by its owner.
-    surveys: BTreeMap<u64, (GroupId, u64)>,
+    /// The group of each search that is under way, and its time, by its owner.
+    searches: BTreeMap<u64, (GroupId, u64)>,
     pub(crate) timers: Timers,
 }
 
@@ -41,12 +41,12 @@ struct Watch {
     /// What the group had at `time`, which is the last that is known here.
     left: Unfinished,
     time: u64,
-    /// When the next survey is due, and the time that it covers.
+    /// When the next search is due, and the time that it covers.
     planned: Option<(Moment, u64)>,
-    is_surveying: bool,
+    is_searching: bool,
     /// How many in a row have failed, or found something.
     fruitful: u32,
-    /// The first intent that the present survey has found, and that the last one did.
+    /// The first intent that the present search has found, and that the last one did.
     first_intents: [Option<Attempt>; 2],
     /// Decisions that every group has followed, and when they are to be forgotten at the latest.
     followed: Vec<Attempt>,
@@ -78,7 +78,7 @@ impl Watches {
         self.plan(group, now);
     }
 
-    /// The decisions that the group's next step should have it forget. If that is lost, a survey finds them.
+    /// The decisions that the group's next step should have it forget. If that is lost, a search finds them.
     pub(crate) fn take_followed(&mut self, group: GroupId, now: Moment) -> Vec<Attempt> {
         let Some(watch) = self.groups.get_mut(&group) else { return Vec::new() };
         let followed = mem::take(&mut watch.followed);
@@ -92,9 +92,9 @@ impl Watches {
             let Some(watch) = self.groups.get_mut(&group) else { continue };
             if let Some((_, through)) = watch.planned.take_if(|(at, _)| *at <= now) {
                 let token = Token { owner: turn.new_owner(), part: 0 };
-                watch.is_surveying = true;
-                self.surveys.insert(token.owner, (group, through));
-                turn.call(group, &Step::Survey { through, from: Attempt::default() }, token);
+                watch.is_searching = true;
+                self.searches.insert(token.owner, (group, through));
+                turn.call(group, &Step::Search { through, from: Attempt::default() }, token);
             }
             if watch.forget_at <= now && !watch.followed.is_empty() {
                 let token = Token { owner: turn.new_owner(), part: 0 };
@@ -103,15 +103,15 @@ impl Watches {
         }
     }
 
-    /// If `reply` is to a survey, returns what that has found. Its token's part is 1 if an earlier page found any.
+    /// If `reply` is to a search, returns what that has found. Its token's part is 1 if an earlier page found any.
     pub(crate) fn hear<T>(
         &mut self,
         token: Token,
         reply: &Reply,
         turn: &mut Turn<'_, T>,
     ) -> Option<(GroupId, Vec<Leftover>)> {
-        let &(group, through) = self.surveys.get(&token.owner)?;
-        let watch = self.groups.get_mut(&group).expect("a watch outlasts its survey");
+        let &(group, through) = self.searches.get(&token.owner)?;
+        let watch = self.groups.get_mut(&group).expect("a watch outlasts its search");
         let (mut leftovers, next, is_clear) = match Answer::of(reply) {
             Some(Answer::Leftovers(found, next)) => {
                 let is_clear = found.is_empty() && token.part == 0;
@@ -124,14 +124,14 @@ impl Watches {
         leftovers.retain(|it| !watch.followed.contains(&it.attempt));
         if let Some(from) = next {
             let token = Token { part: u8::from(!is_clear), ..token };
-            turn.call(group, &Step::Survey { through, from }, token);
+            turn.call(group, &Step::Search { through, from }, token);
         } else {
-            self.surveys.remove(&token.owner);
-            watch.is_surveying = false;
+            self.searches.remove(&token.owner);
+            watch.is_searching = false;
             watch.fruitful = if is_clear { 0 } else { watch.fruitful.saturating_add(1) };
             let [first, earlier] = watch.first_intents;
             watch.first_intents = [None, first];
-            match first.is_some() && first == earlier && watch.fruitful >= PROMPT_SURVEYS {
+            match first.is_some() && first == earlier && watch.fruitful >= PROMPT_SEARCHES {
                 true => self.stuck.insert(group),
                 false => self.stuck.remove(&group),
             };
@@ -148,11 +148,11 @@ impl Watches {
         if watch.left.intents == 0 && watch.left.decisions as usize <= watch.followed.len() {
             (watch.planned, watch.fruitful) = (None, 0);
             self.stuck.remove(&group);
-            if watch.followed.is_empty() && !watch.is_surveying {
+            if watch.followed.is_empty() && !watch.is_searching {
                 self.groups.remove(&group);
             }
-        } else if watch.planned.is_none() && !watch.is_surveying {
-            let doublings = watch.fruitful.saturating_sub(PROMPT_SURVEYS).min(DOUBLINGS);
+        } else if watch.planned.is_none() && !watch.is_searching {
+            let doublings = watch.fruitful.saturating_sub(PROMPT_SEARCHES).min(DOUBLINGS);
             let at = now + OVERDUE_AFTER * (1 << doublings);
             watch.planned = Some((at, watch.time));
             self.timers.set(group, at);

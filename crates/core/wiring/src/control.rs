@@ -2,7 +2,7 @@
 
 use crate::{AfterSync, Io, Job, Mail, Waiter, Write, receive, submit};
 use bytes::Bytes;
-use quillmark_coordinator::{Action, CommandError, Committed, StopReason, View, Word};
+use quillmark_coordinator::{Action, CommandError, Committed, RemovalAck, StopReason, View};
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_replica::Input;
 use std::{collections::BTreeMap, sync::Arc};
@@ -22,7 +22,7 @@ pub trait ControlIo {
     fn measure(&mut self, requester: NodeId, groups: Vec<GroupId>);
 
     /// Keeps a node's latest word for whatever follows removals from it.
-    fn keep_word(&mut self, from: NodeId, word: Word);
+    fn keep_removal_ack(&mut self, from: NodeId, ack: RemovalAck);
 
     /// Runs `job` on another thread, and tells the coordinator the event that it returns.
     fn compute(&mut self, job: quillmark_coordinator::Job);
@@ -49,10 +49,8 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         }
         Action::Publish(view) => control.publish(view),
         Action::Receive { from, stamp, messages } => _ = receive(io, from, stamp, messages),
-        Action::Witnessed(rounds) => {
-            io.post(
-                rounds.into_iter().map(|(group, it)| Mail::signal(group, Input::Witnessed(it))),
-            );
+        Action::Vouched(rounds) => {
+            io.post(rounds.into_iter().map(|(group, it)| Mail::signal(group, Input::Vouched(it))));
         }
         Action::Review(groups) => {
             io.post(groups.into_iter().map(|group| Mail::chore(group, Input::Review)));
@@ -64,7 +62,7 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::Metadata { token, request } => {
             submit(io, [(METADATA_GROUP, request, Waiter::Coordinator(token))]);
         }
-        Action::Word(from, word) => control.keep_word(from, word),
+        Action::RemovalAck(from, ack) => control.keep_removal_ack(from, ack),
         Action::Compute(job) => control.compute(job),
         Action::Answer { token, result } => control.answer(token, result),
         Action::Hear(horizon) => io.budget().clock.hear_of(horizon),

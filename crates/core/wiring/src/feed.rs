@@ -95,7 +95,8 @@ pub fn report(
     let (closing, bulletin) = (closing(io, heard)?, &io.budget().bulletin);
     // All that follows is at least as recent as the closing.
     let view = &*io.view().filter(|view| view.vouches_for_all())?;
-    let peers = view.present_nodes().filter(|&(node, boot)| io.gate().admits(node, boot)).collect();
+    let peers =
+        view.present_nodes().filter(|&(node, boot)| io.frame_filter().admits(node, boot)).collect();
     let (boot, (edition, stances, rest, news, news_through, has_more_news)) =
         (io.boot(), Default::default());
     let mut report =

@@ -1,7 +1,7 @@
 //! What the wiring needs from the process that runs it.
 
 use crate::{Job, Waiter};
-use quillmark_coordinator::{Event, Gate, View};
+use quillmark_coordinator::{Event, FrameFilter, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Stamp, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
@@ -83,12 +83,12 @@ pub trait Io {
     /// This boot.
     fn boot(&self) -> BootId;
 
-    /// The coordinator's gate.
-    fn gate(&self) -> &Gate;
+    /// The coordinator's frame filter.
+    fn frame_filter(&self) -> &FrameFilter;
 
     /// What must go with any message or copy that has been handed over for sending by now.
     fn stamp(&self) -> Stamp {
-        Stamp { boot: self.boot(), edition: self.gate().edition() }
+        Stamp { boot: self.boot(), edition: self.frame_filter().edition() }
     }
 
     /// Starts a transfer, by the steps in [`snapshots`](crate::snapshots).

@@ -22,7 +22,7 @@ pub(crate) fn send(io: &impl Io, messages: impl IntoIterator<Item = (Envelope, U
 /// Delivers a peer's messages, if it may be heard. Returns how many were shed at a full queue.
 pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>) -> u64 {
     let Some(view) = io.view() else { return 0 };
-    let Some(messages) = io.gate().screen(from, stamp, messages) else { return 0 };
+    let Some(messages) = io.frame_filter().screen(from, stamp, messages) else { return 0 };
     let (is_log_full, mut shed_for_log) = (io.is_log_full(), 0);
     // A mailbox is never freed, so none is made for a group that does not exist.
     let known = messages.into_iter().filter_map(|it| Some((view.assignment(it.group)?, it)));

@@ -80,8 +80,8 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     for (group, epoch) in effects.sealed.drain(..) {
         io.tell(Event::Sealed { group, epoch });
     }
-    for (group, round) in effects.unwitnessed.drain(..) {
-        io.tell(Event::Unwitnessed { group, round });
+    for (group, round) in effects.unvouched.drain(..) {
+        io.tell(Event::Unvouched { group, round });
     }
     for group in effects.obstructed.drain(..) {
         io.tell(Event::Obstructed(group));

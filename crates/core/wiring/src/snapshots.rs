@@ -90,7 +90,7 @@ impl Header {
     pub fn is_expected(&self, io: &impl Io, peer: NodeId) -> bool {
         io.view().is_some_and(|view| view.own_replica(self.group) == Some(self.to))
             && self.applied.replica.node() == peer
-            && io.gate().admits_stamp(peer, self.stamp)
+            && io.frame_filter().admits_stamp(peer, self.stamp)
     }
 
     /// Hands the snapshot to its replica. The contents must be whole and durable as `copy`.

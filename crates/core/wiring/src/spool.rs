@@ -59,7 +59,7 @@ pub fn deliver(io: &impl Io, peer: NodeId, stamp: Stamp, append: Envelope) -> bo
     let (group, cost) = (append.group, append.cost() as u32);
     let is_expected = io.view().is_some_and(|view| view.own_replica(group) == Some(append.to))
         && append.from.node() == peer
-        && io.gate().admits_stamp(peer, stamp);
+        && io.frame_filter().admits_stamp(peer, stamp);
     if is_expected {
         let weight = match &append.body {
             Body::Append { entries, .. } => entries.iter().map(memory_of).sum::<usize>() as u32,

@@ -4,7 +4,7 @@ use crate::{
     agenda::{Micros, Step},
     node::{Node, Waiter, wait_for},
 };
-use quillmark_coordinator::{Event, Gate, View};
+use quillmark_coordinator::{Event, FrameFilter, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::{Reply, reply::Outcome};
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
@@ -111,8 +111,8 @@ impl Io for Node {
         self.founder.boot
     }
 
-    fn gate(&self) -> &Gate {
-        &self.founder.gate
+    fn frame_filter(&self) -> &FrameFilter {
+        &self.founder.frame_filter
     }
 
     fn tell(&self, _: Event) {

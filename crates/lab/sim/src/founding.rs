@@ -1,7 +1,7 @@
 //! A cluster that has just been founded, for those who drive the wiring by themselves.
 
 use crate::{event_queue::SECOND, simulation::Simulation};
-use quillmark_coordinator::{Gate, View};
+use quillmark_coordinator::{FrameFilter, View};
 use quillmark_model::{BootId, Moment, NodeId};
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use std::sync::Arc;
 #[allow(missing_docs)]
 pub struct Founder {
     pub view: Arc<View>,
-    pub gate: Arc<Gate>,
+    pub frame_filter: Arc<FrameFilter>,
     pub boot: BootId,
     pub now: Moment,
     pub unix_micros: u64,
@@ -29,7 +29,13 @@ pub fn found(nodes: NodeId, groups: u64) -> Vec<Founder> {
         let process = simulation.process(node);
         let view =
             process.view.clone().filter(|view| view.ready()).expect("nothing kept it waiting");
-        Founder { view, gate: process.gate.clone(), boot: process.boot, now, unix_micros }
+        Founder {
+            view,
+            frame_filter: process.frame_filter.clone(),
+            boot: process.boot,
+            now,
+            unix_micros,
+        }
     };
     (1..=nodes).map(founder).collect()
 }

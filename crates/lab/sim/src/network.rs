@@ -106,7 +106,7 @@ impl Simulation {
         // The metadata group's members ask once a second whether they lead it.
         let routine = matches!(
             envelope.body,
-            Body::Doubt
+            Body::AskIfLeading
                 | Body::ReadIndex { .. }
                 | Body::ReadIndexAck { .. }
                 | Body::Read { .. }
@@ -147,7 +147,7 @@ impl Simulation {
                 self.wire(to, |io| wiring::spool::deliver(io, from, stamp, append));
             }
             Packet::Message(stamp, envelope) => {
-                if !self.process(to).gate.admits_stamp(from, stamp) {
+                if !self.process(to).frame_filter.admits_stamp(from, stamp) {
                     trace!(self, "node {to} shuts out or holds {}", describe(&envelope));
                 }
                 self.wire(to, |io| wiring::receive(io, from, stamp, vec![envelope]));

@@ -51,8 +51,8 @@ impl Simulation {
         if let Some((watch, view)) = call.watch.as_mut().zip(process.view.as_ref())
             && is_awake
         {
-            let word = process.words.get(&call.from).copied();
-            let RemovalReport { voted_out, removed } = watch.advance(view.map(), word);
+            let ack = process.removal_acks.get(&call.from).copied();
+            let RemovalReport { voted_out, removed } = watch.advance(view.map(), ack);
             self.counts.add("removals: reported as voted out", voted_out.len() as u64);
             for removal in removed {
                 trace!(self, "node {} acknowledges {removal:?}", call.node);
@@ -64,7 +64,7 @@ impl Simulation {
                 return self.repeat(call);
             }
             if watch.awaited().len() > 0 {
-                self.tell(call.node, Control::AskWord(call.from));
+                self.tell(call.node, Control::AskRemovalAck(call.from));
             }
         }
         self.calls.push(call);

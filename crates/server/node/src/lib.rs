@@ -37,7 +37,7 @@ pub use start::run;
 use arc_swap::ArcSwapOption;
 use clock::Clock;
 use dashmap::DashMap;
-use quillmark_coordinator::{Gate, View};
+use quillmark_coordinator::{FrameFilter, View};
 use quillmark_model::{BootId, DiskId, GroupId, ReplicaId, Stored, World};
 use quillmark_replica::Budget;
 use quillmark_store::{Log, Spool, State};
@@ -70,7 +70,7 @@ struct Node {
     state: State,
     spool: Spool,
     transport: Transport,
-    gate: Arc<Gate>,
+    frame_filter: Arc<FrameFilter>,
     snapshots: snapshots::Snapshots,
     copies: copies::Copies,
     feed: feed::Feed,

@@ -148,7 +148,7 @@ fn assemble(
     };
     let last_backup = crate::admin::figures::LastBackup::recover(&values);
     let coordinator = Coordinator::start(coordinator_settings, values, clock.now())?;
-    let gate = coordinator.gate();
+    let frame_filter = coordinator.frame_filter();
 
     let usual = quillmark_transport::Options::default();
     let connection_limit =
@@ -216,7 +216,7 @@ fn assemble(
         boot,
         disk: coordinator.disk().id,
         clock,
-        gate,
+        frame_filter,
         transport,
         manager: Default::default(),
         control,

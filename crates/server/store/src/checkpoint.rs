@@ -25,7 +25,7 @@ use std::{
 /// A group's record is pruned each time it has grown by this much.
 const PRUNE_BYTES: usize = 8 << 10;
 /// Between two checkpoints, large records that have not grown again are pruned this many times.
-const SWEEPS: u64 = 8;
+const REVISITS: u64 = 8;
 /// How long a checkpoint waits for a flush that would happen anyway.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a disk that is short of room looks for saved entries that have become needless.
@@ -95,7 +95,7 @@ impl Checkpointer {
 
     /// Waits for commits, folds them in, and makes a checkpoint if one is due. `None` once closed.
     pub(crate) fn turn(&mut self, backlog: &Backlog, stream: &Arc<Stream>) -> Option<()> {
-        let sweeps_before = self.sweeps_due();
+        let revisits_before = self.revisits_due();
         let limit = (!self.large.is_empty()).then_some(RELEASE_INTERVAL);
         for commit in backlog.take(limit)? {
             self.fold(&commit).expect("a commit decodes as it was encoded");
@@ -103,20 +103,20 @@ impl Checkpointer {
         self.state.note_logged(mem::take(&mut self.new_bytes));
         if self.bytes >= self.interval {
             self.save(Arc::clone(stream));
-        } else if self.sweeps_due() > sweeps_before {
-            self.sweep();
+        } else if self.revisits_due() > revisits_before {
+            self.revisit();
         } else if self.state.room().is_short() {
             self.release();
         }
         Some(())
     }
 
-    fn sweeps_due(&self) -> u64 {
-        self.bytes * SWEEPS / self.interval
+    fn revisits_due(&self) -> u64 {
+        self.bytes * REVISITS / self.interval
     }
 
     /// Large writes to many groups would otherwise keep a whole interval of the log in memory.
-    fn sweep(&mut self) {
+    fn revisit(&mut self) {
         let large = self.groups.iter_mut().filter(|(_, folded)| folded.may_be_large());
         large.for_each(|(&group, folded)| folded.prune(group, &self.state));
     }
@@ -135,14 +135,14 @@ impl Checkpointer {
         }
     }
 
-    /// Folds in a commit that a start has read, and sweeps as often as a running node does. Nothing is
+    /// Folds in a commit that a start has read, and revisits as often as a running node does. Nothing is
     /// applied meanwhile, so it drops only what the state store has made durable.
     pub(crate) fn replay(&mut self, commit: &Synced<&[u8]>, writes: Vec<Write>) {
-        let sweeps_before = self.sweeps_due();
+        let revisits_before = self.revisits_due();
         self.count(commit);
         writes.into_iter().for_each(|write| self.fold_write(write, false));
-        if self.sweeps_due() > sweeps_before {
-            self.sweep();
+        if self.revisits_due() > revisits_before {
+            self.revisit();
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! identity      format, node, store, lanes and a checksum; `identity.new` until the store is complete
-//! log/0/        the log's files and its receipt; earlier formats have more such lanes
+//! log/0/        the log's files and its tip; earlier formats have more such lanes
 //! state/        the state store
 //! spool/      entries for members that lag; it may be deleted while the node is down
 //! set-aside-N/  earlier contents; `setting-aside` while they are being moved

@@ -17,7 +17,7 @@ pub(crate) const SPOOL: &str = "spool";
 pub(crate) const COMMITS: &str = "commits";
 /// A file of the log that is being deleted.
 pub(crate) const DISCARDED: &str = "discarded";
-pub(crate) const RECEIPT: &str = "receipt";
+pub(crate) const TIP: &str = "receipt";
 /// What a file system keeps at its top.
 pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 /// How the name of a file begins until the state store has taken it in.
@@ -87,7 +87,7 @@ pub(crate) fn is_log_file(name: &str, extension: &str) -> bool {
 }
 
 pub(crate) fn is_lane_file(name: &str) -> bool {
-    matches!(name, RECEIPT | DISCARDED)
+    matches!(name, TIP | DISCARDED)
         || name.starts_with(MARKER)
         || is_log_file(name, COMMITS)
         || is_earlier_log_file(name)

@@ -4,15 +4,15 @@
 //! where every `Move` finds it, however much later and on whichever node.
 
 use super::Coordinator;
-use crate::{Word, message::Body};
+use crate::{RemovalAck, message::Body};
 use quillmark_model::NodeId;
 use quillmark_placement::{Command, Map, NodeState};
 use std::sync::Arc;
 
 impl Coordinator {
-    pub(super) fn give_word(&mut self, to: NodeId) {
+    pub(super) fn give_removal_ack(&mut self, to: NodeId) {
         if let Some(enforced) = self.view().map(|view| view.enforced_map_version()) {
-            self.outbox.send(to, Body::Word(Word { disk: self.disk.id, enforced }));
+            self.outbox.send(to, Body::RemovalAck(RemovalAck { disk: self.disk.id, enforced }));
         }
     }
 

@@ -56,14 +56,14 @@ impl Coordinator {
     /// Stores what is new, and has it go with all that is sent from now on.
     fn tell_boots(&mut self) {
         if self.boots.begin_store(&mut self.outbox) {
-            self.monitor.gate().set_edition(self.outbox.rolls.edition());
+            self.monitor.frame_filter().set_edition(self.outbox.rolls.edition());
             self.monitor.beat_now();
         }
     }
 
     fn admit_what_is_stored(&mut self) {
         for (from, level) in self.boots.take_stored_stamps() {
-            for (stamp, messages) in self.monitor.gate().level(from, level) {
+            for (stamp, messages) in self.monitor.frame_filter().level(from, level) {
                 self.outbox.push(Action::Receive { from, stamp, messages });
             }
         }

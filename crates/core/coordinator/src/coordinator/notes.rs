@@ -117,8 +117,8 @@ impl Coordinator {
                 }
             }
             (Body::Heat(heat), _) => self.placement_driver.heats.record(from, heat, now),
-            (Body::AskWord, _) => self.give_word(from),
-            (Body::Word(word), _) => outbox.push(Action::Word(from, word)),
+            (Body::AskRemovalAck, _) => self.give_removal_ack(from),
+            (Body::RemovalAck(ack), _) => outbox.push(Action::RemovalAck(from, ack)),
             (Body::Survey(..), _) => self.announce(from),
             (Body::Fetch(pending_id), _) => {
                 self.gossip.serve((from, version, pending_id), &self.map_store, now, outbox);

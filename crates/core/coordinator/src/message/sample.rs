@@ -4,7 +4,7 @@
 use super::*;
 use crate::joining::rolls::Rolls;
 use crate::{
-    Word,
+    RemovalAck,
     codec::{decode, encode},
 };
 use expect_test::expect_file;
@@ -113,8 +113,8 @@ fn every_body() -> Vec<Body> {
             versions: Versions::BUILD,
         }),
         Body::Moved(vec![(2, "n2:3".into())]),
-        Body::AskWord,
-        Body::Word(Word { disk: DISK.id, enforced: 2 }),
+        Body::AskRemovalAck,
+        Body::RemovalAck(RemovalAck { disk: DISK.id, enforced: 2 }),
         Body::Verdict(PENDING, Err(Refused::IdTaken(5))),
         Body::Redirect(PENDING, 2),
         Body::AskVoteFloors(page),

@@ -6,7 +6,7 @@ use crate::{
     message::{Absent, MetadataRequest, Needs, PendingId},
     metadata::{
         pending_requests::{PendingRequests, Purpose},
-        witnesses::Witnesses,
+        vouchers::Vouchers,
     },
     outbox::Actions,
 };
@@ -47,7 +47,7 @@ pub(crate) struct MetadataClient {
     pub(crate) confirmed: Option<MapVersion>,
     /// The disks that replicas here wait for: see [`Needs::awaited`].
     pub(crate) awaited: BTreeSet<Disk>,
-    pub(crate) witnesses: Witnesses,
+    pub(crate) vouchers: Vouchers,
     pub(crate) reach: Reach,
     /// The disk, once it has been measured.
     pub(crate) space: Option<Space>,
@@ -90,7 +90,7 @@ impl MetadataClient {
             pending_requests,
             confirmed: None,
             awaited: BTreeSet::new(),
-            witnesses: Witnesses::default(),
+            vouchers: Vouchers::default(),
             reach: Reach::default(),
             refusal: None,
             sealed: BTreeMap::new(),
@@ -158,9 +158,7 @@ impl MetadataClient {
             Some(Purpose::Operator(token)) => {
                 outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
             }
-            Some(Purpose::Witness) => {
-                outbox.push(Action::Witnessed(self.witnesses.take_answered()))
-            }
+            Some(Purpose::Voucher) => outbox.push(Action::Vouched(self.vouchers.take_answered())),
             Some(Purpose::Absent) => self.is_unanswered = false,
             Some(Purpose::Join) => self.refusal = verdict.err(),
             Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
@@ -202,16 +200,16 @@ impl MetadataClient {
         // A join comes second, so that the replicas which it brings are known to have no past.
         let join = if unconfirmed { None } else { self.join(map, now) };
         let absent = self.absent(map, monitor, now);
-        let is_asking = self.pending_requests.is_running(Purpose::Witness);
-        let mut witness = !is_asking && self.witnesses.ask();
-        if witness && Witnesses::are_gone(map) {
-            witness = false;
-            outbox.push(Action::Witnessed(self.witnesses.take_answered()));
+        let is_asking = self.pending_requests.is_running(Purpose::Voucher);
+        let mut voucher = !is_asking && self.vouchers.ask();
+        if voucher && Vouchers::are_gone(map) {
+            voucher = false;
+            outbox.push(Action::Vouched(self.vouchers.take_answered()));
         }
         let question = MetadataRequest::Confirm(self.versions);
         let metadata_requests = [
             (Purpose::Confirm, confirm.then(|| question.clone()), TIMEOUT),
-            (Purpose::Witness, witness.then(|| question.clone()), TIMEOUT),
+            (Purpose::Voucher, voucher.then(|| question.clone()), TIMEOUT),
             (Purpose::Versions, self.offers_upgrade(map, now).then_some(question), REPEAT),
             (Purpose::Needs, self.needs(map, monitor, now), REPEAT),
             (Purpose::Join, join.map(MetadataRequest::Command), TIMEOUT),

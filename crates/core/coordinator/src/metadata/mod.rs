@@ -9,4 +9,4 @@ pub(crate) mod layout;
 pub(crate) mod pending_requests;
 pub(crate) mod placement_driver;
 pub(crate) mod spaces;
-pub(crate) mod witnesses;
+pub(crate) mod vouchers;

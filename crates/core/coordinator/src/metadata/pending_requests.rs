@@ -29,7 +29,7 @@ pub(crate) enum Purpose {
     Join,
     Depart,
     Confirm,
-    Witness,
+    Voucher,
     Versions,
     Done,
     Absent,

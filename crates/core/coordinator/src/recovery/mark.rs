@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Mark {
+pub(super) struct FenceMark {
     /// The version that raised the fence.
     pub(super) fence: MapVersion,
     /// What the fenced disk had told this one, since a log may not have reached those floors yet.

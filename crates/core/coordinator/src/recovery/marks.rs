@@ -1,11 +1,11 @@
-//! Marks, which let a node restart while a neighbour is away.
+//! Fence marks, which let a node restart while a neighbour is away.
 //!
 //! Once a disk is fenced, this node sends it nothing. A mark is then written behind everything else
 //! in the log, so any copy of this disk that has the mark also has every promise that it made to
 //! the fenced one. While that same fence stands there can have been no later promise, and a restart
 //! need not wait for that disk's answer. A copy from before the mark lacks it, and does wait.
 
-use super::{Answer, Verdict, mark::Mark};
+use super::{Answer, Verdict, mark::FenceMark};
 use crate::{
     StartError,
     codec::{self, Recovered},
@@ -25,26 +25,26 @@ const KEY_PREFIX: &str = "mark/";
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
-pub(crate) struct Marks {
+pub(crate) struct FenceMarks {
     /// What this boot found, until it knows whether their fences stand.
-    found: Vec<Mark>,
-    stored: BTreeMap<Disk, Mark>,
+    found: Vec<FenceMark>,
+    stored: BTreeMap<Disk, FenceMark>,
     /// What `stored` will be once the write in flight is durable.
-    storing: Option<BTreeMap<Disk, Mark>>,
+    storing: Option<BTreeMap<Disk, FenceMark>>,
     next_look: Moment,
     next_review: Moment,
     /// The version of the map on which nothing was left to write.
     complete_for: MapVersion,
 }
 
-impl Marks {
-    pub(super) fn recover(recovered: &Recovered) -> Result<Marks, StartError> {
+impl FenceMarks {
+    pub(super) fn recover(recovered: &Recovered) -> Result<FenceMarks, StartError> {
         let keys = recovered.keys().filter(|key| key.starts_with(KEY_PREFIX));
-        let found: Vec<Mark> = keys
+        let found: Vec<FenceMark> = keys
             .filter_map(|key| codec::recover(recovered, key).transpose())
             .collect::<Result<_, _>>()?;
         let stored = found.iter().map(|mark| (mark.answer.disk, mark.clone())).collect();
-        Ok(Marks {
+        Ok(FenceMarks {
             found,
             stored,
             storing: None,
@@ -55,7 +55,7 @@ impl Marks {
     }
 
     /// The marks of earlier boots whose fences still stand in `map`, which must be current.
-    pub(super) fn take_valid(&mut self, map: &Map) -> Vec<Mark> {
+    pub(super) fn take_valid(&mut self, map: &Map) -> Vec<FenceMark> {
         self.found.drain(..).filter(|mark| mark.stands_in(map)).collect()
     }
 
@@ -102,8 +102,9 @@ impl Marks {
             if known.is_some() && now < self.next_review {
                 continue;
             }
-            let is_better = |mark: &Mark| known.is_none_or(|old| mark.exceptions.len() < old.len());
-            if let Some(mark) = Mark::make(disk, fence, verdict, monitor).filter(is_better) {
+            let is_better =
+                |mark: &FenceMark| known.is_none_or(|old| mark.exceptions.len() < old.len());
+            if let Some(mark) = FenceMark::make(disk, fence, verdict, monitor).filter(is_better) {
                 values.push((key(disk), Some(codec::encode(&mark))));
                 marks.insert(disk, mark);
             }
@@ -116,7 +117,7 @@ impl Marks {
         }
         if !values.is_empty() {
             self.storing = Some(marks);
-            outbox.store(Storing::Marks, values);
+            outbox.store(Storing::FenceMarks, values);
         }
     }
 
@@ -125,10 +126,15 @@ impl Marks {
     }
 }
 
-impl Mark {
+impl FenceMark {
     /// A mark for `fenced`, once every replica that shares a group with it has recovered, and every
     /// member of those groups that is present has stored the fence.
-    fn make(fenced: Disk, fence: MapVersion, verdict: &Verdict, monitor: &Monitor) -> Option<Mark> {
+    fn make(
+        fenced: Disk,
+        fence: MapVersion,
+        verdict: &Verdict,
+        monitor: &Monitor,
+    ) -> Option<FenceMark> {
         let Verdict { evidence, map, .. } = verdict;
         let lists = |it: &Assignment, disk| it.replicas().any(|id| map.disk_of(id) == Some(disk));
         let shared = shares(map, evidence.disk.node).filter(|(_, assignment)| {
@@ -152,7 +158,7 @@ impl Mark {
         let answer = evidence.answer_of(fenced).cloned();
         let answer = answer.unwrap_or_else(|| Arc::new(Answer::empty(fenced, 0)));
         let is_ripe = !exceptions.iter().any(|&disk| monitor.is_present(disk));
-        is_ripe.then_some(Mark { fence, answer, exceptions })
+        is_ripe.then_some(FenceMark { fence, answer, exceptions })
     }
 
     fn stands_in(&self, map: &Map) -> bool {

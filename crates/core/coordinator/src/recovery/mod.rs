@@ -28,7 +28,7 @@ pub(crate) use verdict::Verdict;
 
 use crate::{StartError, View, codec::Recovered, message::Body, outbox::Actions};
 use destroyed::Destroyed;
-use marks::Marks;
+use marks::FenceMarks;
 use parting::Parting;
 use quillmark_liveness::Monitor;
 use quillmark_model::{
@@ -61,7 +61,7 @@ pub(crate) struct Recovery {
     has_stored_parting: bool,
     has_dropped_parting: bool,
     pub(crate) requester: Requester,
-    pub(crate) marks: Marks,
+    pub(crate) marks: FenceMarks,
     pub(crate) destroyed: Destroyed,
     /// When each disk's floor last held up an election.
     obstructed_at: BTreeMap<Disk, Moment>,
@@ -81,7 +81,7 @@ impl Recovery {
             has_stored_parting: false,
             has_dropped_parting: false,
             requester: Requester::new(boot),
-            marks: Marks::recover(recovered)?,
+            marks: FenceMarks::recover(recovered)?,
             destroyed: Destroyed::recover(recovered, disk)?,
             obstructed_at: BTreeMap::new(),
         })

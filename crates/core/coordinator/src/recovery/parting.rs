@@ -78,7 +78,7 @@ impl Parting {
 #[cfg(test)]
 mod tests {
     use super::{
-        super::{mark::Mark, rule::Evidence},
+        super::{mark::FenceMark, rule::Evidence},
         *,
     };
     use quillmark_model::{DiskId, VoteFloor};
@@ -95,7 +95,7 @@ mod tests {
             let (answers, newcomers) = (vec![parted], BTreeSet::new());
             let parting = Parting { boot: BootId(1), answers, version: 6, newcomers };
             let mut evidence = Evidence::new(own, true, Some(parting));
-            let mark = Mark { fence: 5, answer: marked.clone(), exceptions: [witness].into() };
+            let mark = FenceMark { fence: 5, answer: marked.clone(), exceptions: [witness].into() };
             evidence.marks.insert(absent, mark);
             evidence.witnesses.insert(witness);
             assert_eq!(evidence.answer_of(absent).unwrap().floor(0).unwrap().term, term);

@@ -3,7 +3,7 @@
 //! A majority would not do: the member that is missing may be the only one that knows what was
 //! forgotten. `crates/lab/recovery-model` checks this rule, and what goes wrong without each part of it.
 
-use super::{Answer, mark::Mark, parting::Parting};
+use super::{Answer, mark::FenceMark, parting::Parting};
 use quillmark_model::{
     Assignment, Disk, GroupId, METADATA_GROUP, MapVersion, Membership, ReplicaId, Replicas,
 };
@@ -27,7 +27,7 @@ pub(super) struct Evidence {
     /// The latest that each disk has given to this boot, this disk's own among them.
     pub(super) answers: BTreeMap<Disk, Arc<Answer>>,
     /// Those of earlier boots whose fences were found to be still standing.
-    pub(super) marks: BTreeMap<Disk, Mark>,
+    pub(super) marks: BTreeMap<Disk, FenceMark>,
     /// That of an earlier boot.
     pub(super) parting: Option<Arc<Parting>>,
     /// The disks that met no boot of this node between that one and this.
@@ -207,7 +207,7 @@ impl Evidence {
     }
 
     fn is_excused(&self, map: &Map, assignment: &Assignment, disk: Disk) -> bool {
-        let applies = |mark: &Mark| {
+        let applies = |mark: &FenceMark| {
             !self.members(map, assignment).any(|(_, member)| mark.exceptions.contains(&member))
         };
         // Every map that has listed such a replica had the fence, so it never dealt with that disk.

@@ -306,8 +306,8 @@ impl Cluster {
                     self.send(node, to, bytes);
                 }
             }
-            Action::Word(from, word) => drop(process.words.insert(from, word)),
-            Action::Receive { .. } | Action::Witnessed(_) => unreachable!("there are no replicas"),
+            Action::RemovalAck(from, ack) => drop(process.removal_acks.insert(from, ack)),
+            Action::Receive { .. } | Action::Vouched(_) => unreachable!("there are no replicas"),
             Action::Addresses(table) => process.addresses = table,
             Action::Store { token, values, .. } => {
                 self.schedule(sync_time, node, Happening::Sync(boot, token, values))

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quillmark_config::ClusterFile;
-use quillmark_coordinator::{Coordinator, Event, StopReason, View, Word};
+use quillmark_coordinator::{Coordinator, Event, RemovalAck, StopReason, View};
 use quillmark_model::{GroupId, METADATA_GROUP, Moment, NodeId, Versions, VoteFloor, World};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,7 +43,7 @@ pub(crate) struct Process {
     /// The groups whose replica has vanished, but was not yet told so.
     pub(crate) unenforced: BTreeSet<GroupId>,
     pub(crate) rebuilt: bool,
-    pub(crate) words: BTreeMap<NodeId, Word>,
+    pub(crate) removal_acks: BTreeMap<NodeId, RemovalAck>,
 }
 
 impl Host {
@@ -75,7 +75,7 @@ impl Process {
             unreviewed,
             unenforced,
             rebuilt: false,
-            words: BTreeMap::new(),
+            removal_acks: BTreeMap::new(),
         }
     }
 

@@ -31,11 +31,11 @@ fn watch(cluster: &mut Cluster, node: NodeId, command: &Command) -> RemovalWatch
 fn follow(cluster: &mut Cluster, node: NodeId, watch: &mut RemovalWatch) -> (usize, usize) {
     let mut counts = (0, 0);
     for _ in 0..300 {
-        cluster.give(node, Event::AskWord(SOURCE));
+        cluster.give(node, Event::AskRemovalAck(SOURCE));
         cluster.run_for(SECOND / 10);
-        let word = cluster.process(node).unwrap().words.get(&SOURCE).copied();
+        let ack = cluster.process(node).unwrap().removal_acks.get(&SOURCE).copied();
         let RemovalReport { voted_out, removed } =
-            watch.advance(cluster.view(node).unwrap().map(), word);
+            watch.advance(cluster.view(node).unwrap().map(), ack);
         counts = (counts.0 + voted_out.len(), counts.1 + removed.len());
     }
     counts
@@ -82,7 +82,7 @@ fn an_empty_disk_does_not_speak_for_the_old_one() {
     let mut first = watch(&mut cluster, 1, &command);
     cluster.start_on(SOURCE, Disk::default());
     assert_eq!(follow(&mut cluster, 1, &mut first), (1, 0));
-    assert!(cluster.process(1).unwrap().words.contains_key(&SOURCE));
+    assert!(cluster.process(1).unwrap().removal_acks.contains_key(&SOURCE));
     let mut repeat = watch(&mut cluster, 2, &command);
     assert_eq!(follow(&mut cluster, 2, &mut repeat), (1, 0));
 }

@@ -27,7 +27,7 @@ const BODY_AT: usize = HEADING_AT + 32;
 const OLD_BARE_BYTES: usize = 14;
 
 const WRITES: u8 = 1;
-const SWEEP: u8 = 2;
+const PRUNE: u8 = 2;
 const CONFIGURE: u8 = 3;
 const ADOPT: u8 = 4;
 const IS_SHORT: u8 = 0x80;
@@ -51,7 +51,7 @@ pub enum Command {
     /// Run these requests.
     Writes(Batch),
     /// Forget the outcomes whose deadlines are before this time.
-    Sweep(u64),
+    Prune(u64),
     /// Take this for the group's membership.
     Configure(Membership),
     /// Correct the sums.
@@ -99,7 +99,7 @@ impl<'a> Opened<'a> {
         let (checksum, (heading, body)) = (verified_checksum(entry)?, split(data)?);
         let body = match kind_of(data)? {
             WRITES => Body::Writes(Writes::read(body)?),
-            SWEEP => decoded(Command::Sweep(postcard::from_bytes(body).ok()?)),
+            PRUNE => decoded(Command::Prune(postcard::from_bytes(body).ok()?)),
             CONFIGURE => decoded(Command::Configure(postcard::from_bytes(body).ok()?)),
             ADOPT => decoded(Command::Adopt(postcard::from_bytes(body).ok()?)),
             _ => return None,
@@ -116,7 +116,7 @@ impl Command {
                 return Entry { term, kind: EntryKind::Requests, data: Bytes::new() };
             }
             Command::Writes(batch) => (WRITES, batch.total_growth(), batch.usual_bytes()),
-            Command::Sweep(_) => (SWEEP, 0, 0),
+            Command::Prune(_) => (PRUNE, 0, 0),
             Command::Configure(_) => (CONFIGURE, 0, 0),
             Command::Adopt(_) => (ADOPT, 0, 0),
         };
@@ -134,7 +134,7 @@ impl Command {
                 batch.encode(&mut data);
                 Ok(data)
             }
-            Command::Sweep(time) => postcard::to_extend(time, data),
+            Command::Prune(time) => postcard::to_extend(time, data),
             Command::Configure(membership) => postcard::to_extend(membership, data),
             Command::Adopt(adoption) => postcard::to_extend(adoption, data),
         };

@@ -45,12 +45,12 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// Must come after each entry's requests, once the oldest vote is known. Sweeps settle what it leaves.
+    /// Must come after each entry's requests, once the oldest vote is known. Prunes settle what it leaves.
     pub(super) fn close_history(&mut self) {
         if self.recorder.is_some() || self.summary.settlement.first_unsettled.is_some() {
             let oldest_vote = self.summary.tally.oldest_vote();
             let (recorder, mut group) = self.history();
-            self.sweep_after = recorder.close(oldest_vote, &mut group).then_some(0);
+            self.prune_after = recorder.close(oldest_vote, &mut group).then_some(0);
         }
     }
 

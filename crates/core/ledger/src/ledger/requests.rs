@@ -10,7 +10,7 @@ use crate::{
     numbers::NumberNames,
     operations::{self, Ending},
     outcomes::{Identity, Recall},
-    overlay::Mark,
+    overlay::Savepoint,
     reply, transactions,
 };
 use prost::Message;
@@ -99,13 +99,13 @@ impl Ledger<'_> {
         self.heading.time.max(last.saturating_add(u64::from(last != 0)))
     }
 
-    pub(super) fn savepoint(&self) -> (Mark, NumberNames) {
-        (self.overlay.edits.mark(), self.summary.numbers)
+    pub(super) fn savepoint(&self) -> (Savepoint, NumberNames) {
+        (self.overlay.edits.savepoint(), self.summary.numbers)
     }
 
     /// Undoes the operations that have run since a savepoint.
-    pub(super) fn roll_back(&mut self, (mark, numbers): (Mark, NumberNames)) {
-        self.overlay.edits.roll_back(mark);
+    pub(super) fn roll_back(&mut self, (savepoint, numbers): (Savepoint, NumberNames)) {
+        self.overlay.edits.roll_back(savepoint);
         self.summary.numbers = numbers;
     }
 

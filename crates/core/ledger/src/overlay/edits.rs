@@ -21,7 +21,7 @@ pub(crate) struct Slot(usize);
 
 /// A state that the edits can be rolled back to.
 #[derive(Clone, Copy)]
-pub(crate) struct Mark(usize);
+pub(crate) struct Savepoint(usize);
 
 #[derive(Default)]
 pub(crate) struct Edits {
@@ -141,11 +141,11 @@ impl Edits {
         });
     }
 
-    pub(crate) fn mark(&self) -> Mark {
-        Mark(self.undo.len())
+    pub(crate) fn savepoint(&self) -> Savepoint {
+        Savepoint(self.undo.len())
     }
 
-    pub(crate) fn roll_back(&mut self, to: Mark) {
+    pub(crate) fn roll_back(&mut self, to: Savepoint) {
         for (slot, value, old_weight) in self.undo.drain(to.0..).rev() {
             let key = &mut self.keys[slot.0];
             key.value = if matches!(value, Value::Read(..)) { Value::Unknown } else { value };

@@ -196,7 +196,7 @@ fn no_changed_bit_of_an_entry_passes() {
     let membership = Membership::bootstrap([ReplicaId::new(1, 1)][..].into());
     let agreed = Some(Receipt { position: Position::BOOTSTRAP, hash: 7 });
     let writes = Command::Writes(Batch::new(1, vec![deposit(1, 100)]));
-    for command in [writes, Command::Sweep(9), Command::Configure(membership)] {
+    for command in [writes, Command::Prune(9), Command::Configure(membership)] {
         let good = command.to_entry(1, crate::Heading { agreed, is_short: false, time: 5 });
         assert_eq!(Command::decode(&good).unwrap().command, command);
         assert!(Command::is_intact(&good) && Command::agreed_in(&good) == agreed);
@@ -218,7 +218,7 @@ fn an_older_copy_has_one_surplus_at_every_index_and_adds_up_once_that_is_adopted
     assert_eq!((copy.draft(Command::BeginTerm).0, copy.prove()), (None, Proof::Unadopted(None)));
     copy.write([Op::delete("key")]);
     let Proof::Unadopted(Some(adoption)) = copy.prove() else { panic!("{:?}", copy.prove()) };
-    copy.draft(Command::Sweep(200));
+    copy.draft(Command::Prune(200));
     copy.write([Op::add("balance", 1, None)]);
     assert_eq!(copy.prove(), Proof::Unadopted(Some(adoption)));
     for adoption in [adoption, adoption, Adoption { after: 7, ..adoption }] {
@@ -247,7 +247,7 @@ fn two_reads_that_find_the_same_for_different_keys_have_different_checksums() {
 fn no_entry_with_a_damaged_mark_passes_for_one_of_an_older_format() {
     use quillmark_model::{Membership, ReplicaId};
     let voters = [1, 2, 3].map(|node| ReplicaId::new(node, 1));
-    for command in [Command::Configure(Membership::bootstrap(voters.into())), Command::Sweep(1)] {
+    for command in [Command::Configure(Membership::bootstrap(voters.into())), Command::Prune(1)] {
         let entry = command.to_entry(1, Default::default());
         for mark in (0..=u8::MAX).filter(|&it| it != entry.data[0]) {
             let data = [&[mark], &entry.data[1..]].concat().into();

@@ -22,11 +22,11 @@ impl Group {
         self.apply(0, steps.into_iter().map(|it| it.to_request("shop".into())).collect())
     }
 
-    fn survey(&mut self, through: u64) -> Reply {
+    fn search(&mut self, through: u64) -> Reply {
         let (data, stored) = (&self.data, &self.head());
         let stack = crate::Stack { data, group: 0, stored, drafts: &[], is_careful: false };
-        let survey = Step::Survey { through, from: Attempt::default() }.to_request("shop".into());
-        stack.open(&mut self.cache).read(&survey).unwrap().0.decode()
+        let search = Step::Search { through, from: Attempt::default() }.to_request("shop".into());
+        stack.open(&mut self.cache).read(&search).unwrap().0.decode()
     }
 
     fn step(&mut self, step: Step) -> Reply {
@@ -95,7 +95,7 @@ fn a_transaction_that_reuses_the_id_of_another_is_invalid() {
 
 proptest::proptest! {
     #[test]
-    fn a_survey_finds_just_what_is_old_whatever_the_order_of_births_and_ends(
+    fn a_search_finds_just_what_is_old_whatever_the_order_of_births_and_ends(
         acts in proptest::collection::vec((0..6, 1..80_u64, 0..3_000_000_u64), 1..200),
     ) {
         let (mut group, mut open) = (Group::default(), BTreeMap::new());
@@ -119,7 +119,7 @@ proptest::proptest! {
                 _ => {}
             }
             let through = open.range(born / 2..).next().map_or(0, |(_, it)| it.0);
-            let Some(Answer::Leftovers(found, None)) = Answer::of(&group.survey(through)) else { panic!() };
+            let Some(Answer::Leftovers(found, None)) = Answer::of(&group.search(through)) else { panic!() };
             let old = open.iter().filter(|(_, it)| it.0 <= through).map(|(&born, _)| born);
             assert_eq!(Vec::from_iter(found.iter().map(|it| it.attempt.born)), Vec::from_iter(old));
         }

@@ -1,7 +1,7 @@
 //! A summary of a group's intents, or of its decisions, in one small record.
 //!
 //! A hot group deletes tens of thousands of them a second, and a scan steps over every deletion. So the oldest
-//! vote is read from here, and a survey looks only where this shows something old. Records whose votes are close
+//! vote is read from here, and a search looks only where this shows something old. Records whose votes are close
 //! share a *cohort*, which lasts until the last of them has ended.
 
 use super::{Books, Records};

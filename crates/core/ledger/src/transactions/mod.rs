@@ -11,16 +11,16 @@ mod conflicts;
 mod decide;
 mod locks;
 mod prepare;
+mod queries;
 mod records;
 mod step;
-mod survey;
 
 pub(crate) use books::{Books, Commit, Records};
 pub(crate) use conflicts::is_held;
+pub use queries::visit_intents;
 pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Verdict, Work};
-pub use survey::visit_intents;
 
 use crate::{Errand, Oversized};
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
@@ -58,9 +58,9 @@ pub(crate) fn run(
 /// Answers a step that does not write.
 pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Reply {
     match Step::decode(step) {
-        Some(Step::Look { legs, .. }) => survey::look(&legs, tally, books),
-        Some(Step::Survey { through, from }) => {
-            survey::survey(through, from, tally, books).at(books.time())
+        Some(Step::Look { legs, .. }) => queries::look(&legs, tally, books),
+        Some(Step::Search { through, from }) => {
+            queries::search(through, from, tally, books).at(books.time())
         }
         Some(Step::Errand(Errand::Read(stretch))) => books.read_changes(&stretch),
         _ => malformed(),

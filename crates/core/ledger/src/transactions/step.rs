@@ -102,7 +102,7 @@ pub enum Step {
     /// That reader is done. This never reaches the ledger.
     Release(Attempt),
     /// Lists what is unfinished though it was voted on by `through`, beginning at an attempt.
-    Survey { through: u64, from: Attempt },
+    Search { through: u64, from: Attempt },
     /// No part of a transaction.
     Errand(Errand),
     /// A home's `Prepare`, given the other groups' votes. If it passes, it is decided at once.
@@ -120,7 +120,7 @@ pub enum Answer {
     Committed(Vec<u64>),
     /// It has done as it was told.
     Ended,
-    /// A page of a survey, and where the next begins.
+    /// A page of a search, and where the next begins.
     Leftovers(Vec<Leftover>, Option<Attempt>),
 }
 
@@ -177,7 +177,7 @@ impl Step {
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
             _ if let Some(work) = self.work() => (step_class::BEGINS, work.room()),
-            Step::Look { .. } | Step::Release(_) | Step::Survey { .. } => (step_class::READS, 0),
+            Step::Look { .. } | Step::Release(_) | Step::Search { .. } => (step_class::READS, 0),
             Step::Errand(Errand::Read(_)) => (step_class::READS, 0),
             _ => (step_class::ENDS, 0),
         };

@@ -8,8 +8,8 @@ use crate::{
     REPLICAS, Span,
     layout::Trio,
     leader_zones::Favoured,
-    survey::{others, trio},
     tally::Tally,
+    topology::{others, trio},
 };
 use quillmark_model::NodeId;
 use std::{
@@ -80,9 +80,10 @@ impl Step<'_> {
         // Filling the emptiest nodes relieves the fullest for free.
         for distance in [Goal::shortfall, Goal::surplus] {
             let distance = |tally: &Tally| if tally.open { distance(&goal, tally) } else { 0 };
-            let outliers = goal.among.iter().filter(|node| distance(&self.survey.nodes[node]) > 0);
+            let outliers =
+                goal.among.iter().filter(|node| distance(&self.topology.nodes[node]) > 0);
             let mut outliers: Vec<NodeId> = outliers.copied().collect();
-            outliers.sort_by_key(|node| Reverse(distance(&self.survey.nodes[node])));
+            outliers.sort_by_key(|node| Reverse(distance(&self.topology.nodes[node])));
             if !outliers.is_empty() && !self.is_busy() {
                 self.bring_in(outliers.into(), &goal, distance);
             }
@@ -90,10 +91,10 @@ impl Step<'_> {
     }
 
     fn goal(&self, measure: Measure) -> Goal {
-        let nodes = &self.survey.nodes;
+        let nodes = &self.topology.nodes;
         let percent =
-            if nodes.len() <= self.survey.peer_limit() + 1 { NARROW_BAND } else { WIDE_BAND };
-        let favoured = Favoured::of(&self.survey.draft.map);
+            if nodes.len() <= self.topology.peer_limit() + 1 { NARROW_BAND } else { WIDE_BAND };
+        let favoured = Favoured::of(&self.topology.draft.map);
         let takes_part = |&node: &NodeId| measure == Measure::Replicas || favoured.includes(node);
         let among: BTreeSet<NodeId> = nodes.keys().copied().filter(takes_part).collect();
         let total: u64 = among.iter().map(|node| measure.of(&nodes[node])).sum();
@@ -111,10 +112,10 @@ impl Step<'_> {
         goal: &Goal,
         distance: impl Fn(&Tally) -> u64,
     ) {
-        let mut pool = Pool::of(&self.survey);
+        let mut pool = Pool::of(&self.topology);
         while let Some(node) = outliers.pop_front().filter(|_| self.choices_left > 0) {
-            let wanted = distance(&self.survey.nodes[&node]).min(self.survey.piece());
-            let takes = goal.shortfall(&self.survey.nodes[&node]) > 0;
+            let wanted = distance(&self.topology.nodes[&node]).min(self.topology.piece());
+            let takes = goal.shortfall(&self.topology.nodes[&node]) > 0;
             if wanted == 0 || takes && !self.has_room(node, wanted) {
                 continue;
             }
@@ -129,14 +130,16 @@ impl Step<'_> {
 
     /// How much more the giver has than the taker.
     fn gap(&self, Transfer { measure, from, to, .. }: Transfer) -> u64 {
-        measure.of(&self.survey.nodes[&from]).saturating_sub(measure.of(&self.survey.nodes[&to]))
+        measure
+            .of(&self.topology.nodes[&from])
+            .saturating_sub(measure.of(&self.topology.nodes[&to]))
     }
 
     /// How many groups the taker's disk has room for.
     fn room(&self, Transfer { measure, from, to, .. }: Transfer) -> u64 {
-        let fill = |node| self.survey.nodes[&node].fill.as_ref();
+        let fill = |node| self.topology.nodes[&node].fill.as_ref();
         let taker = fill(to).filter(|_| measure == Measure::Replicas);
-        taker.map_or(u64::MAX, |it| it.room_to_even_out(fill(from)) / self.survey.sizes.ordinary)
+        taker.map_or(u64::MAX, |it| it.room_to_even_out(fill(from)) / self.topology.sizes.ordinary)
     }
 
     fn best_transfer(
@@ -147,7 +150,7 @@ impl Step<'_> {
         takes: bool,
     ) -> Option<Transfer> {
         let measure = goal.measure;
-        let everyone: Vec<NodeId> = self.survey.nodes.keys().copied().collect();
+        let everyone: Vec<NodeId> = self.topology.nodes.keys().copied().collect();
         let mut best = None;
         let must_hold = !takes || measure == Measure::Leaders;
         for trio in pool.trios().filter(|trio| trio.contains(&node) == must_hold) {
@@ -169,23 +172,23 @@ impl Step<'_> {
     /// Greater is better, and `None` rules the transfer out.
     fn merit(&self, transfer: Transfer, goal: &Goal) -> Option<(Reverse<usize>, bool, i64)> {
         let Transfer { measure, trio, from, to } = transfer;
-        let (giver, taker) = (&self.survey.nodes[&from], &self.survey.nodes[&to]);
+        let (giver, taker) = (&self.topology.nodes[&from], &self.topology.nodes[&to]);
         // Closing a narrow gap is not worth the spans that it would split.
-        let least = (self.survey.piece() / 4).max(2);
+        let least = (self.topology.piece() / 4).max(2);
         if !taker.open || self.gap(transfer) < least || self.room(transfer) < least / 2 {
             return None;
         }
-        let harmless = measure.of(giver) >= goal.band.start() + self.survey.piece()
-            && measure.of(taker) + self.survey.piece() <= *goal.band.end();
+        let harmless = measure.of(giver) >= goal.band.start() + self.topology.piece()
+            && measure.of(taker) + self.topology.piece() <= *goal.band.end();
         if measure == Measure::Leaders {
             let is_allowed = goal.among.contains(&from) && goal.among.contains(&to);
             return is_allowed.then_some((Reverse(0), harmless, self.gap(transfer) as i64));
         }
-        let fit = self.survey.fit(to, others(trio, from));
+        let fit = self.topology.fit(to, others(trio, from));
         let allowed = !trio.contains(&to)
-            && self.survey.draft.provisional_beside(to, others(trio, from)).is_none()
-            && fit.spread >= self.survey.zones.spread(trio)
-            && fit.excess <= self.survey.peer_limit() / 2;
+            && self.topology.draft.provisional_beside(to, others(trio, from)).is_none()
+            && fit.spread >= self.topology.zones.spread(trio)
+            && fit.excess <= self.topology.peer_limit() / 2;
         allowed.then_some((
             Reverse(fit.excess),
             harmless,
@@ -196,18 +199,18 @@ impl Step<'_> {
     fn carry_out(&mut self, pool: &mut Pool, transfer: Transfer, count: u64) {
         let Transfer { measure, from, to, .. } = transfer;
         // A new replica inherits the old one's rank, so choosing well here spares leader transfers later.
-        let taker = &self.survey.nodes[&to];
+        let taker = &self.topology.nodes[&to];
         let needs_leaders = taker.leaders * REPLICAS as u64 <= taker.replicas;
         let rank = |span: &Span| {
             transfer.suits(span).then(|| (trio(&span.assignment)[0] == from) == needs_leaders)
         };
         for span in pool.take(transfer.trio, count, rank) {
             let edit = match measure {
-                Measure::Replicas => self.survey.transfer(span, from, to),
+                Measure::Replicas => self.topology.transfer(span, from, to),
                 Measure::Leaders => {
                     let mut assignment = span.assignment.clone();
                     assignment.wanted.sort_by_key(|id| id.node() != to);
-                    self.survey.reassign(span, assignment)
+                    self.topology.reassign(span, assignment)
                 }
             };
             self.edits.push(edit);

@@ -4,7 +4,7 @@ use super::{pool::take_groups, step::Step, takers::Takers};
 use crate::{
     NodeState, Span,
     quorum::has_majority,
-    survey::{others, trio},
+    topology::{others, trio},
 };
 use quillmark_model::{GroupId, NodeId};
 use std::{
@@ -41,8 +41,8 @@ impl Eviction {
 impl<'a> Step<'a> {
     /// Moves what has to leave for `reason`, as far as other disks have room for it.
     pub(super) fn evict(&mut self, reason: Reason) {
-        let takers = Takers::of(&self.survey);
-        let zones = self.survey.draft.map.best_spread(&self.survey.zones);
+        let takers = Takers::of(&self.topology);
+        let zones = self.topology.draft.map.best_spread(&self.topology.zones);
         let evictions = self.evictions(|span| self.evicted(span, reason, zones));
         self.carry_off(evictions, |step, eviction| step.destination(eviction, &takers, reason));
     }
@@ -68,13 +68,13 @@ impl<'a> Step<'a> {
                 continue;
             }
             let Some((to, most)) = place(self, &eviction) else { continue };
-            let count = eviction.count().min(self.survey.piece()).min(most);
+            let count = eviction.count().min(self.topology.piece()).min(most);
             if !self.claim_room(to, count) {
                 continue;
             }
             givers.insert(alike, eviction.from);
             for span in take_groups(&mut eviction.spans, count, |_| true) {
-                self.edits.push(self.survey.transfer(span, eviction.from, to));
+                self.edits.push(self.topology.transfer(span, eviction.from, to));
             }
             queue.push_back(eviction);
         }
@@ -85,7 +85,7 @@ impl<'a> Step<'a> {
         &self,
         leavers: impl Fn(&'a Span) -> I,
     ) -> Vec<Eviction> {
-        let (draft, sizes) = (self.survey.draft, &self.survey.sizes);
+        let (draft, sizes) = (self.topology.draft, &self.topology.sizes);
         let mut alike: BTreeMap<_, Vec<Span>> = BTreeMap::new();
         for span @ Span { assignment, pins, .. } in draft.map.spans() {
             for from in leavers(span).into_iter().filter(|_| self.can_move(span)) {
@@ -109,20 +109,20 @@ impl<'a> Step<'a> {
 
     /// A group that has lost its majority for good moves once an operator has revived it.
     fn can_move(&self, Span { assignment, .. }: &Span) -> bool {
-        let draft = self.survey.draft;
+        let draft = self.topology.draft;
         let counts = |id| draft.is_sound(id) || draft.map.is_destroyed(id);
         has_majority(assignment, counts) && assignment.replicas().any(|id| draft.is_sound(id))
     }
 
     /// Whether `span` is not moving, and needs no repair, which would come first.
     pub(super) fn is_at_rest(&self, Span { assignment, .. }: &Span) -> bool {
-        let map = &self.survey.draft.map;
+        let map = &self.topology.draft.map;
         assignment.moving.is_none() && !assignment.wanted.iter().any(|&id| map.needs_repair(id))
     }
 
     /// The node that `span` has to leave for `reason`.
     fn evicted(&self, span: &Span, reason: Reason, zones: usize) -> Option<NodeId> {
-        let (draft, assignment) = (self.survey.draft, &span.assignment);
+        let (draft, assignment) = (self.topology.draft, &span.assignment);
         let retiring = |&node: &NodeId| draft.standing(node) == Ok(NodeState::Retiring);
         match reason {
             Reason::Repair => {
@@ -136,16 +136,16 @@ impl<'a> Step<'a> {
 
     /// If `span` is in fewer than `zones` zones, the node to leave in the crowded one.
     fn crowding(&self, span: &Span, zones: usize) -> Option<NodeId> {
-        let (survey, trio) = (&self.survey, trio(&span.assignment));
-        if survey.zones.spread(trio) >= zones {
+        let (topology, trio) = (&self.topology, trio(&span.assignment));
+        if topology.zones.spread(trio) >= zones {
             return None;
         }
-        let zone = |node| survey.zones.zone(node);
+        let zone = |node| topology.zones.zone(node);
         trio.into_iter()
             .filter(|&node| {
                 others(trio, node).map(zone).contains(&zone(node)) && !span.pins.contains(&node)
             })
-            .max_by_key(|node| survey.nodes.get(node).map(|tally| tally.replicas))
+            .max_by_key(|node| topology.nodes.get(node).map(|tally| tally.replicas))
     }
 
     /// Where some of `eviction` should go, and how many of its groups there is room for.
@@ -155,18 +155,19 @@ impl<'a> Step<'a> {
         takers: &Takers,
         reason: Reason,
     ) -> Option<(NodeId, u64)> {
-        let (survey, span, from) = (&self.survey, eviction.spans.last()?, eviction.from);
+        let (topology, span, from) = (&self.topology, eviction.spans.last()?, eviction.from);
         let trio = trio(&span.assignment);
         let others @ [first, second] = others(trio, from);
         let must_spread = reason == Reason::SharedZone;
-        let spreads = |to| survey.zones.spread([to, first, second]) > survey.zones.spread(trio);
-        let count_for = |to: NodeId| survey.nodes[&to].room() / eviction.group_bytes;
-        let is_harmless =
-            |to| survey.draft.provisional_beside(to, others).is_none() && !span.pins.contains(&to);
+        let spreads = |to| topology.zones.spread([to, first, second]) > topology.zones.spread(trio);
+        let count_for = |to: NodeId| topology.nodes[&to].room() / eviction.group_bytes;
+        let is_harmless = |to| {
+            topology.draft.provisional_beside(to, others).is_none() && !span.pins.contains(&to)
+        };
         let candidates = takers.among(|to| !must_spread || spreads(to), |_| true);
         let candidates =
             candidates.filter(|&to| count_for(to) > 0 && (!must_spread || is_harmless(to)));
-        let to = survey.best_of(candidates, span, from, eviction.group_bytes)?;
+        let to = topology.best_of(candidates, span, from, eviction.group_bytes)?;
         Some((to, count_for(to)))
     }
 }

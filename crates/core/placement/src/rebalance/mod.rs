@@ -76,13 +76,13 @@ pub fn needs_spaces<'a>(map: &Map, mut known: impl Iterator<Item = &'a Space>) -
 /// Works on the most urgent task that has anything to do, so edits never overlap. Returns them, and
 /// whether no task had.
 fn plan(mut step: Step<'_>) -> (Vec<Span>, bool) {
-    let Rebalancer { paused, has_work, .. } = step.survey.draft.map.rebalancer;
+    let Rebalancer { paused, has_work, .. } = step.topology.draft.map.rebalancer;
     let tasks: [(bool, Task); 8] = [
         (!paused, |step| step.relieve(true)),
         (has_work, |step| step.evict(Reason::Repair)),
         (has_work, |step| step.rank_leader_zones()),
         (!paused && has_work, |step| step.evict(Reason::Retiring)),
-        (!paused && step.survey.draft.map.is_crowded(), |step| step.evict(Reason::SharedZone)),
+        (!paused && step.topology.draft.map.is_crowded(), |step| step.evict(Reason::SharedZone)),
         (!paused, |step| step.relieve(false)),
         (!paused && has_work, |step| step.even_out(Measure::Replicas)),
         (!paused && has_work, |step| step.even_out(Measure::Leaders)),

@@ -3,7 +3,7 @@
 use crate::{
     Span,
     layout::Trio,
-    survey::{Survey, trio},
+    topology::{Topology, trio},
 };
 use quillmark_model::{GroupId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,15 +14,15 @@ pub(super) struct Pool(BTreeMap<Trio, Vec<Span>>);
 impl Pool {
     /// The groups that are healthy and not moving. None has a large account, which would be far more
     /// to copy than it counts for. None is hot, or evening out would undo their spreading.
-    pub(super) fn of(survey: &Survey) -> Pool {
-        let draft = survey.draft;
+    pub(super) fn of(topology: &Topology) -> Pool {
+        let draft = topology.draft;
         let hot = draft.conditions.heats.values().flat_map(|heat| &heat.groups);
         let hot: BTreeSet<GroupId> = hot.map(|it| it.group).collect();
         let mut pool: BTreeMap<Trio, Vec<Span>> = BTreeMap::new();
         for span in draft.map.spans().filter(|span| span.assignment.moving.is_none()) {
             let mut nodes = trio(&span.assignment);
             nodes.sort_unstable();
-            let ordinary = survey.sizes.sort_out(span).filter(|(_, is_large)| !is_large);
+            let ordinary = topology.sizes.sort_out(span).filter(|(_, is_large)| !is_large);
             let parts =
                 ordinary.flat_map(|(it, _)| it.apart_from(hot.range(it.groups.clone()).copied()));
             pool.entry(nodes)

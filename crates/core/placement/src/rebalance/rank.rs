@@ -8,11 +8,11 @@ const MAX_SPANS: usize = 4096;
 
 impl Step<'_> {
     pub(super) fn rank_leader_zones(&mut self) {
-        let map = &self.survey.draft.map;
+        let map = &self.topology.draft.map;
         let favoured = Favoured::of(map);
         for span in favoured.unranked(map).take(MAX_SPANS) {
             let ranked = favoured.rank(span.assignment.clone());
-            self.edits.push(self.survey.reassign(span.clone(), ranked));
+            self.edits.push(self.topology.reassign(span.clone(), ranked));
         }
     }
 }

@@ -6,7 +6,7 @@
 use super::{evict::Eviction, step::Step, takers::Takers};
 use crate::{
     fill::Fill,
-    survey::{others, trio},
+    topology::{others, trio},
 };
 use quillmark_model::NodeId;
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ impl Step<'_> {
     /// If it `is_urgent`, only the disks that are about to refuse writes. Any disk below its limit
     /// will do for those, and neither pins, the number of peers nor a third zone stand in the way.
     pub(super) fn relieve(&mut self, is_urgent: bool) {
-        let takers = Takers::of(&self.survey);
+        let takers = Takers::of(&self.topology);
         let givers = self.givers(&takers, is_urgent);
         if givers.is_empty() {
             return;
@@ -36,20 +36,20 @@ impl Step<'_> {
     /// The nodes that have something to give up, and may find a place for it.
     fn givers(&self, takers: &Takers, is_urgent: bool) -> BTreeSet<NodeId> {
         let gives = |node: NodeId, fill: &Fill| {
-            !self.survey.draft.is_down(node)
+            !self.topology.draft.is_down(node)
                 && fill.surplus(true, is_urgent) > 0
                 && takers
                     .emptiest()
                     .is_some_and(|to| self.room_to_relieve(to, fill, is_urgent).is_some())
         };
-        let nodes = self.survey.nodes.iter();
+        let nodes = self.topology.nodes.iter();
         let givers =
             nodes.filter(|(node, it)| it.fill.as_ref().is_some_and(|it| gives(**node, it)));
         givers.map(|(&node, _)| node).collect()
     }
 
     fn room_to_relieve(&self, node: NodeId, giver: &Fill, is_urgent: bool) -> Option<u64> {
-        let taker = &self.survey.nodes[&node];
+        let taker = &self.topology.nodes[&node];
         let fill = taker.fill.as_ref().filter(|_| !is_urgent);
         fill.map_or(Some(taker.room()), |fill| fill.room_to_relieve(giver))
     }
@@ -61,29 +61,30 @@ impl Step<'_> {
         takers: &Takers,
         is_urgent: bool,
     ) -> Option<(NodeId, u64)> {
-        let (survey, span, from) = (&self.survey, eviction.spans.last()?, eviction.from);
-        let giver = survey.nodes[&from].fill.as_ref()?;
+        let (topology, span, from) = (&self.topology, eviction.spans.last()?, eviction.from);
+        let giver = topology.nodes[&from].fill.as_ref()?;
         let surplus = Some(giver.surplus(eviction.is_large, is_urgent)).filter(|&it| it > 0)?;
         let trio = trio(&span.assignment);
         let others @ [first, second] = others(trio, from);
-        let spread = survey.zones.spread(trio).min(if is_urgent { 2 } else { 3 });
+        let spread = topology.zones.spread(trio).min(if is_urgent { 2 } else { 3 });
         let count_for =
             |to| self.room_to_relieve(to, giver, is_urgent).unwrap_or(0) / eviction.group_bytes;
         let suits = |&to: &NodeId| {
             let is_harmless = || {
-                !span.pins.contains(&to) && survey.fit(to, others).excess <= survey.peer_limit() / 2
+                !span.pins.contains(&to)
+                    && topology.fit(to, others).excess <= topology.peer_limit() / 2
             };
-            let fill = survey.nodes[&to].fill.as_ref().filter(|_| eviction.is_large);
+            let fill = topology.nodes[&to].fill.as_ref().filter(|_| eviction.is_large);
             count_for(to) > 0
                 && fill.is_none_or(|it| it.suits_large(eviction.group_bytes))
-                && survey.draft.provisional_beside(to, others).is_none()
+                && topology.draft.provisional_beside(to, others).is_none()
                 && (is_urgent || is_harmless())
         };
         let candidates = takers.among(
-            |to| survey.zones.spread([to, first, second]) >= spread,
+            |to| topology.zones.spread([to, first, second]) >= spread,
             |to| self.room_to_relieve(to, giver, is_urgent).is_some(),
         );
-        let to = survey.best_of(candidates.filter(suits), span, from, eviction.group_bytes)?;
+        let to = topology.best_of(candidates.filter(suits), span, from, eviction.group_bytes)?;
         Some((to, surplus.min(count_for(to))))
     }
 }

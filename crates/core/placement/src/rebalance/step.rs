@@ -1,13 +1,13 @@
 //! One step of the rebalancer, in the making.
 
-use crate::{MAX_ARRIVING, Span, draft::Draft, survey::Survey, tally::Tally};
+use crate::{MAX_ARRIVING, Span, draft::Draft, tally::Tally, topology::Topology};
 use quillmark_model::NodeId;
 
 /// Bounds the time that one step takes to plan.
 const MAX_CHOICES: usize = 64;
 
 pub(super) struct Step<'a> {
-    pub(super) survey: Survey<'a>,
+    pub(super) topology: Topology<'a>,
     pub(super) edits: Vec<Span>,
     /// Whether there is a move to make as soon as its target has room.
     pub(super) waiting: bool,
@@ -17,7 +17,7 @@ pub(super) struct Step<'a> {
 impl<'a> Step<'a> {
     pub(super) fn new(draft: &'a Draft<'a>) -> Step<'a> {
         Step {
-            survey: Survey::of(draft),
+            topology: Topology::of(draft),
             edits: Vec::new(),
             waiting: false,
             choices_left: MAX_CHOICES,
@@ -31,10 +31,11 @@ impl<'a> Step<'a> {
     /// Whether `count` more groups may set out for `node`. If not, the step waits for it rather
     /// than settle for a worse place.
     pub(super) fn has_room(&mut self, node: NodeId, count: u64) -> bool {
-        let (survey, Tally { arriving, fill, .. }) = (&self.survey, &self.survey.nodes[&node]);
+        let (topology, Tally { arriving, fill, .. }) =
+            (&self.topology, &self.topology.nodes[&node]);
         let room = arriving + count <= MAX_ARRIVING
-            && fill.as_ref().is_none_or(|it| it.is_ready_for(count, *arriving, &survey.sizes))
-            && !survey.draft.conditions.unheard.contains(&node);
+            && fill.as_ref().is_none_or(|it| it.is_ready_for(count, *arriving, &topology.sizes))
+            && !topology.draft.conditions.unheard.contains(&node);
         self.waiting |= !room;
         room
     }

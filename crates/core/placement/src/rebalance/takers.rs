@@ -2,7 +2,7 @@
 //!
 //! Replicas may wait for room for days, and every step looks for a place for them.
 
-use crate::survey::Survey;
+use crate::topology::Topology;
 use quillmark_model::NodeId;
 use std::collections::BTreeMap;
 
@@ -10,15 +10,15 @@ use std::collections::BTreeMap;
 pub(super) struct Takers(Vec<Vec<NodeId>>);
 
 impl Takers {
-    pub(super) fn of(survey: &Survey) -> Takers {
-        let takes = |&node: &NodeId| survey.nodes[&node].takes(survey.sizes.ordinary);
-        let mut nodes: Vec<NodeId> = survey.nodes.keys().copied().filter(takes).collect();
+    pub(super) fn of(topology: &Topology) -> Takers {
+        let takes = |&node: &NodeId| topology.nodes[&node].takes(topology.sizes.ordinary);
+        let mut nodes: Vec<NodeId> = topology.nodes.keys().copied().filter(takes).collect();
         nodes.sort_by(|one, other| {
-            survey.nodes[one].share().total_cmp(&survey.nodes[other].share())
+            topology.nodes[one].share().total_cmp(&topology.nodes[other].share())
         });
         let (mut zones, mut places) = (Vec::<Vec<NodeId>>::new(), BTreeMap::new());
         for node in nodes {
-            let place = *places.entry(survey.zones.zone(node)).or_insert(zones.len());
+            let place = *places.entry(topology.zones.zone(node)).or_insert(zones.len());
             zones.resize_with(zones.len().max(place + 1), Vec::new);
             zones[place].push(node);
         }

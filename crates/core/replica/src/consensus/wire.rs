@@ -103,7 +103,7 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
             }
         }
         Body::TimeoutNow => MessageType::MsgTimeoutNow,
-        Body::Behind { .. } | Body::Doubt | Body::NotLeading => return None,
+        Body::Behind { .. } | Body::AskIfLeading | Body::NotLeading => return None,
         Body::SendSnapshot { .. } | Body::SnapshotStatus { .. } => return None,
         Body::AskReceipt | Body::Receipt | Body::Read { .. } | Body::ReadChecksums { .. } => {
             return None;

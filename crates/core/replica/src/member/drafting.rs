@@ -178,7 +178,7 @@ impl<T> Member<T> {
         for slot in agreement.take_through(index) {
             let drafted = slot.drafted.expect("only a draft that has come back is matched");
             (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
-            self.plan_sweep(drafted.findings, turn);
+            self.plan_prune(drafted.findings, turn);
             turn.budget.clock.hear_of_loss(drafted.findings.kept_after);
             if let Some(left) = drafted.findings.unfinished {
                 self.lasting.retention.reserve(left.room, turn);

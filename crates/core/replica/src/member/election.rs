@@ -11,7 +11,7 @@ use quillmark_model::{
 use std::time::Duration;
 
 /// How long each candidate lets the one before it try, with a client waiting and without. The
-/// second outlasts a sweep, since the first candidate's node may reach this group last.
+/// second outlasts a round of reviews, since the first candidate's node may reach this group last.
 const URGENT_STAGGER: Duration = Duration::from_millis(250);
 const IDLE_STAGGER: Duration = Duration::from_secs(20);
 /// The same while the members change, when the first in line may not know that it has a vote.
@@ -211,11 +211,11 @@ impl Election {
         let held = self.holding_since.take().filter(|&since| turn.now - since < 2 * HOLD);
         let held_since = held.unwrap_or(turn.now);
         if let Some(leader) = self.live_leader(turn.world) {
-            turn.send(id, leader, consensus.term(), Body::Doubt, Urgency::Lazy);
+            turn.send(id, leader, consensus.term(), Body::AskIfLeading, Urgency::Lazy);
             // The last notice may have been lost, and this group may take no write for days. A doubt
             // that names another term changes nobody's, and is answered with a notice.
             if turn.group == METADATA_GROUP && consensus.committed() < consensus.last_index() {
-                turn.send(id, leader, consensus.term() + 1, Body::Doubt, Urgency::Lazy);
+                turn.send(id, leader, consensus.term() + 1, Body::AskIfLeading, Urgency::Lazy);
             }
             return Some(leader.node());
         }
@@ -257,7 +257,7 @@ impl Election {
         if is_wanted && consensus.membership().voters.contains(&leader) {
             return None;
         }
-        Some(self.repeat(Body::Doubt, &[leader], consensus, turn))
+        Some(self.repeat(Body::AskIfLeading, &[leader], consensus, turn))
     }
 
     /// Nor does a voter tell the others if it cannot win. They may go by another membership, under

@@ -13,6 +13,7 @@ mod lag;
 mod laggard;
 mod leader_transfer;
 mod pace;
+mod prune;
 mod readings;
 mod receive;
 mod reconfigure;
@@ -23,7 +24,6 @@ mod retention;
 mod roles;
 mod rounds;
 mod senders;
-mod sweep;
 mod voice;
 mod waiting;
 
@@ -67,7 +67,7 @@ pub(crate) struct Member<T> {
     handover: Option<Handover>,
     /// Whether a client has been refused for lack of memory since this member last acted as a follower.
     has_turned_away: bool,
-    /// The time for a sweep that a draft has asked for. If this is lost, the next write asks again.
+    /// The time for a prune that a draft has asked for. If this is lost, the next write asks again.
     backdate: Option<u64>,
     /// The move that has been reported as done since waking.
     reported: Option<MapVersion>,
@@ -84,10 +84,10 @@ struct Lasting {
     /// When the move that the map wants may begin.
     move_at: Option<Moment>,
     /// When a leader is to have its group forget outcomes.
-    sweep_at: Option<Moment>,
-    /// Whether a draft has said when that is, since the last sweep.
-    is_sweep_planned: bool,
-    /// The latest that it wakes for a sweep.
+    prune_at: Option<Moment>,
+    /// Whether a draft has said when that is, since the last prune.
+    is_prune_planned: bool,
+    /// The latest that it wakes for a prune.
     vigil_until: Moment,
     /// When a follower that is below its floor is to say so.
     seek_at: Option<Moment>,
@@ -217,8 +217,8 @@ impl<T> Member<T> {
         }
     }
 
-    pub(crate) fn witnessed(&mut self, round: ReadRound) {
-        self.requests.rounds.witnessed(round);
+    pub(crate) fn vouched(&mut self, round: ReadRound) {
+        self.requests.rounds.vouched(round);
     }
 
     pub(crate) fn review(&mut self) {

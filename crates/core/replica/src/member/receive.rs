@@ -41,7 +41,7 @@ impl<T> Member<T> {
         }
         envelope.opinion.into_iter().for_each(|it| self.note_opinion(Source::Member(from), it));
         match &envelope.body {
-            Body::Doubt => return self.answer_doubt(from, term, turn),
+            Body::AskIfLeading => return self.answer_if_leading(from, term, turn),
             Body::AskReceipt => {
                 self.lasting.salvaged.iter_mut().for_each(|guesses| guesses.reverse());
                 return turn.send(self.id(), from, term, Body::Receipt, Urgency::Quiet);
@@ -184,11 +184,11 @@ impl<T> Member<T> {
         }
         self.lasting.election.disown(candidate);
         let Some(leader) = self.lasting.election.live_leader(turn.world) else { return false };
-        turn.send(self.id(), leader, self.consensus.term(), Body::Doubt, Urgency::Quiet);
+        turn.send(self.id(), leader, self.consensus.term(), Body::AskIfLeading, Urgency::Quiet);
         true
     }
 
-    fn answer_doubt(&self, from: ReplicaId, term: u64, turn: &mut Turn<'_, T>) {
+    fn answer_if_leading(&self, from: ReplicaId, term: u64, turn: &mut Turn<'_, T>) {
         if self.consensus.is_leader() {
             if term != self.consensus.term() {
                 self.assert_leadership(from, turn);

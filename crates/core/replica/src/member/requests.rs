@@ -6,8 +6,8 @@
 use super::{
     intake,
     pace::Pace,
+    prune::entry_time,
     rounds::{Asking, Rounds},
-    sweep::entry_time,
     waiting::Waiting,
 };
 use crate::{Turn, Visit, consensus::Consensus};

@@ -33,14 +33,14 @@ impl<T> Member<T> {
         let is_condemned = self.lasting.is_condemned;
         let has_quorum = || self.consensus.membership().has_quorum(|id| turn.is_present(id));
         let fit = !is_condemned && (!is_shaken || turn.is_present(self.id()) && has_quorum());
-        let (mut resume, mut move_at, mut sweep_at) = (None, None, None);
+        let (mut resume, mut move_at, mut prune_at) = (None, None, None);
         if !fit {
             let successor =
                 election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
             self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
         } else if !self.lasting.leader_transfer.is_under_way() {
             move_at = self.reconfigure(reviewing, turn);
-            sweep_at = self.sweep(turn);
+            prune_at = self.prune(turn);
             if let Some(adoption) = self.adoption.take() {
                 self.consensus.propose(&Command::Adopt(*adoption));
             }
@@ -70,7 +70,7 @@ impl<T> Member<T> {
         );
         self.handover =
             self.lasting.leader_transfer.is_under_way().then(|| turn.budget.begin_handover());
-        earliest([resume, move_at, sweep_at, retry, probe.flatten(), leader_transfer])
+        earliest([resume, move_at, prune_at, retry, probe.flatten(), leader_transfer])
     }
 
     pub(super) fn follow(
@@ -83,7 +83,7 @@ impl<T> Member<T> {
         self.lasting.followers = Followers::default();
         (self.lasting.leader_transfer, self.handover) = (LeaderTransfer::default(), None);
         self.lasting.move_at = None;
-        self.lasting.sweep_at = None;
+        self.lasting.prune_at = None;
         let election = &mut self.lasting.election;
         let is_asked = mem::take(&mut self.has_turned_away) || !self.requests.is_empty();
         let demand = if is_asked { Demand::Waiting } else { Demand::None };

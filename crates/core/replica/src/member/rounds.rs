@@ -60,11 +60,11 @@ impl<T> Rounds<T> {
         turn: &mut Turn<'_, T>,
     ) {
         self.0.push(Round::begin(reads, manner, asking, turn));
-        self.ask_for_witness(turn);
+        self.ask_for_voucher(turn);
     }
 
-    pub(super) fn witnessed(&mut self, through: ReadRound) {
-        self.0.iter_mut().for_each(|it| it.needs_witness &= it.id > through);
+    pub(super) fn vouched(&mut self, through: ReadRound) {
+        self.0.iter_mut().for_each(|it| it.needs_voucher &= it.id > through);
     }
 
     pub(super) fn note_own(&mut self, readout: Readout) {
@@ -114,7 +114,7 @@ impl<T> Rounds<T> {
                 }
             }
         }
-        self.ask_for_witness(turn);
+        self.ask_for_voucher(turn);
         if self.0.iter().any(|round| !round.is_confirmed) {
             consensus.confirm_again();
         }
@@ -126,9 +126,9 @@ impl<T> Rounds<T> {
         }
     }
 
-    fn ask_for_witness(&self, turn: &mut Turn<'_, T>) {
-        let last = self.0.iter().rfind(|round| round.needs_witness);
-        turn.effects.unwitnessed.extend(last.map(|it| (turn.group, it.id)));
+    fn ask_for_voucher(&self, turn: &mut Turn<'_, T>) {
+        let last = self.0.iter().rfind(|round| round.needs_voucher);
+        turn.effects.unvouched.extend(last.map(|it| (turn.group, it.id)));
     }
 
     fn find(&mut self, question: Question) -> Option<&mut Round<T>> {

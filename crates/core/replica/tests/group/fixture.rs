@@ -374,7 +374,7 @@ impl Group {
         self.sealed.extend(effects.sealed);
         self.proofs.extend(effects.contradicted.iter().map(|_| node));
         let tasks = effects.tasks.into_iter().map(|(_, task)| task);
-        let witnessed = effects.unwitnessed.into_iter().map(|(_, round)| Input::Witnessed(round));
+        let witnessed = effects.unvouched.into_iter().map(|(_, round)| Input::Vouched(round));
         let mut returned: Vec<_> = witnessed.collect();
         let clock = Cell::new(now.0);
         let unix_micros = &|| clock.replace(clock.get() + self.read_micros);

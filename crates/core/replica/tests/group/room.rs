@@ -107,7 +107,7 @@ fn an_idle_group_forgets_its_outcomes_whoever_leads_it_and_then_rests() {
         assert!(
             group.node(3).budget.index_bytes() > 0 && bytes_beside_history(&mut group, 3) > 50_000
         );
-        // Only a sweep can bring room back.
+        // Only a prune can bring room back.
         (1..=3).for_each(|node| group.node(node).budget.set_disk_headroom(0));
         if fails_over {
             group.restart(1);

@@ -377,7 +377,7 @@ fn a_leader_that_is_being_moved_away_is_asked_whether_it_still_leads() {
     group.move_away(1);
     group.in_flight.clear();
     group.wait(A_WHILE);
-    assert!(group.sent().contains(&envelope(2, 1, 1, Body::Doubt)));
+    assert!(group.sent().contains(&envelope(2, 1, 1, Body::AskIfLeading)));
 }
 
 #[test]
@@ -390,7 +390,7 @@ fn a_leader_that_was_called_back_too_late_is_asked_whether_it_still_leads() {
     group.call_back();
     group.turn(2, Some(Input::Review));
     group.wait(A_WHILE);
-    assert!(group.sent().contains(&envelope(2, 1, 1, Body::Doubt)));
+    assert!(group.sent().contains(&envelope(2, 1, 1, Body::AskIfLeading)));
 }
 
 #[test]

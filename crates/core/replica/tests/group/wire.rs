@@ -36,7 +36,7 @@ fn position() -> impl Strategy<Value = Position> {
 
 fn entry() -> impl Strategy<Value = Entry> {
     let batch = any::<u64>()
-        .prop_map(|unix_micros| Command::Sweep(unix_micros).to_entry(0, Default::default()).data);
+        .prop_map(|unix_micros| Command::Prune(unix_micros).to_entry(0, Default::default()).data);
     let contents = prop_oneof![
         7 => (Just(EntryKind::Requests), batch),
         2 => Just((EntryKind::Requests, Bytes::new())),
@@ -75,7 +75,7 @@ fn body() -> impl Strategy<Value = Body> {
         1 => Just(Body::AskReceipt),
         1 => Just(Body::Receipt),
         1 => Just(Body::TimeoutNow),
-        1 => Just(Body::Doubt),
+        1 => Just(Body::AskIfLeading),
         1 => Just(Body::NotLeading),
     ]
 }

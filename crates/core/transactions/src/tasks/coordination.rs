@@ -51,7 +51,7 @@ enum Phase {
     Deciding(Reply),
     /// With the votes, if it has committed.
     Decided(Option<Vec<u64>>),
-    /// There is no telling what the home has made of it. Surveys will see to that.
+    /// There is no telling what the home has made of it. Searches will see to that.
     InDoubt,
 }
 
@@ -158,7 +158,7 @@ impl<T> Coordination<T> {
     fn note_objection(&mut self, place: usize, mut reply: Reply) {
         let from = &mut self.participants[place];
         // A group that is overloaded must not get a Resolve for each Prepare that it turns away. If an earlier copy
-        // has left an intent after all, a survey finds that.
+        // has left an intent after all, a search finds that.
         from.must_be_told = is_unknown(&reply);
         let verdict = match &mut reply.outcome {
             Some(Outcome::Refusal(_)) if !self.is_first => return,

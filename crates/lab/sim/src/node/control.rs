@@ -8,7 +8,7 @@ use crate::{
     world::{Event as Happening, Packet, Step, Ticket},
 };
 use bytes::Bytes;
-use quillmark_coordinator::{Action, CommandError, Committed, Event, StopReason, View, Word};
+use quillmark_coordinator::{Action, CommandError, Committed, Event, RemovalAck, StopReason, View};
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_replica::Role;
 use quillmark_wiring::control::{ControlIo, carry_out};
@@ -34,8 +34,8 @@ impl ControlIo for &Host<'_> {
         self.simulation().soon(self.node, Step::Measure(requester, groups));
     }
 
-    fn keep_word(&mut self, from: NodeId, word: Word) {
-        self.simulation().process(self.node).words.insert(from, word);
+    fn keep_removal_ack(&mut self, from: NodeId, ack: RemovalAck) {
+        self.simulation().process(self.node).removal_acks.insert(from, ack);
     }
 
     fn compute(&mut self, job: quillmark_coordinator::Job) {

@@ -6,7 +6,7 @@ use crate::{
     simulation::Simulation,
     world::{Step, Ticket, Waiter},
 };
-use quillmark_coordinator::{Event, Gate, View};
+use quillmark_coordinator::{Event, FrameFilter, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
@@ -22,7 +22,7 @@ pub(crate) struct Host<'a> {
     simulation: RefCell<&'a mut Simulation>,
     pub(super) node: NodeId,
     budget: Rc<Budget>,
-    gate: Arc<Gate>,
+    frame_filter: Arc<FrameFilter>,
     /// They wait for the end of the step, by when the oracle has seen what they rest on.
     replies: RefCell<Vec<(AttemptId, Reply)>>,
 }
@@ -31,9 +31,14 @@ impl Simulation {
     /// Calls the wiring on a running node.
     pub(crate) fn wire<R>(&mut self, node: NodeId, call: impl FnOnce(&Host<'_>) -> R) -> R {
         let budget = self.process(node).budget.clone();
-        let gate = self.process(node).gate.clone();
-        let host =
-            Host { simulation: RefCell::new(self), node, budget, gate, replies: Vec::new().into() };
+        let frame_filter = self.process(node).frame_filter.clone();
+        let host = Host {
+            simulation: RefCell::new(self),
+            node,
+            budget,
+            frame_filter,
+            replies: Vec::new().into(),
+        };
         let result = call(&host);
         for (attempt, reply) in host.replies.into_inner() {
             self.answer_client(node, attempt, reply);
@@ -153,8 +158,8 @@ impl Io for Host<'_> {
         self.simulation().process(self.node).boot
     }
 
-    fn gate(&self) -> &Gate {
-        &self.gate
+    fn frame_filter(&self) -> &FrameFilter {
+        &self.frame_filter
     }
 
     fn send_snapshot(&self, group: GroupId, order: SnapshotOrder) {

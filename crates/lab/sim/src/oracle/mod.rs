@@ -268,7 +268,7 @@ fn requests_in(group: GroupId, entry: &Entry) -> Option<Batch> {
     match Command::decode(entry).expect("an entry decodes").command {
         _ if group == METADATA_GROUP => None,
         Command::Writes(batch) => Some(batch),
-        Command::Sweep(time) => Some(Batch::new(time, Vec::new())),
+        Command::Prune(time) => Some(Batch::new(time, Vec::new())),
         Command::BeginTerm => Some(Batch::default()),
         Command::Configure(_) | Command::Adopt(_) => None,
     }

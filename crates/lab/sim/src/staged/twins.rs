@@ -41,7 +41,7 @@ fn a_member_that_restarts_does_not_go_back_to_the_original_of_a_clone() {
         simulation.network.filters.clear();
         simulation.starve(0, 2);
         simulation.start(2);
-        let is_admitted = |it: &Simulation| it.running(2).unwrap().gate.admits(1, original);
+        let is_admitted = |it: &Simulation| it.running(2).unwrap().frame_filter.admits(1, original);
         simulation.await_state("it is judged", |it| is_admitted(it) || it.has_exited(1, original));
         assert!(!is_admitted(&simulation));
         simulation.delete_twin();
@@ -70,7 +70,7 @@ fn a_member_whose_disk_goes_back_is_told_of_the_clone_again() {
         simulation.swap_twins();
         simulation.run_for(SECOND);
         simulation.end_absence(&cut);
-        let is_admitted = |it: &Simulation| it.running(2).unwrap().gate.admits(1, original);
+        let is_admitted = |it: &Simulation| it.running(2).unwrap().frame_filter.admits(1, original);
         simulation.await_state("it is judged", |it| is_admitted(it) || it.has_exited(1, original));
         assert!(!is_admitted(&simulation));
         simulation.delete_twin();
@@ -86,7 +86,7 @@ fn a_member_that_never_met_the_clone_shuts_the_original_out_all_the_same() {
         simulation.begin_absence(Absence::partition(&[1], [2].into_iter()));
         assert!(simulation.start_twin(1, copy));
         simulation.run_for(200 * MILLISECOND);
-        assert!(!simulation.process(2).gate.admits(1, original));
+        assert!(!simulation.process(2).frame_filter.admits(1, original));
     }
 }
 
@@ -182,7 +182,7 @@ fn a_learner_that_gets_no_heartbeats_learns_of_the_clone_before_it_is_made_a_vot
         }
         assert!(simulation.takes_write(0, 0, 200 * MILLISECOND));
         simulation.run_for(100 * MILLISECOND);
-        assert!(simulation.process(learner).gate.admits(cloned, original));
+        assert!(simulation.process(learner).frame_filter.admits(cloned, original));
         assert_eq!(last(&simulation), before, "it took entries while it admitted the original");
         simulation.delete_twin();
         simulation.recover_unaided();
@@ -219,11 +219,12 @@ fn a_write_waits_only_for_a_sync_when_another_node_restarts() {
         let mut simulation = Simulation::calm_with(seed, 3, 1, |it| it.sync = 5 * MILLISECOND);
         let [leader, _, restarted] = simulation.nodes_of(0)[..] else { unreachable!() };
         simulation.demand_writes(0);
-        let edition = simulation.process(leader).gate.edition();
+        let edition = simulation.process(leader).frame_filter.edition();
         simulation.crash(restarted);
         simulation.start(restarted);
-        simulation
-            .await_state("it is heard", |it| it.running(leader).unwrap().gate.edition() > edition);
+        simulation.await_state("it is heard", |it| {
+            it.running(leader).unwrap().frame_filter.edition() > edition
+        });
         let write = simulation.begin_write(0, leader);
         simulation.run_for(50 * MILLISECOND);
         assert!(simulation.oracle.history.is_complete(write));

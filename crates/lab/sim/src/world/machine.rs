@@ -6,7 +6,7 @@ use crate::{
     event_queue::{Micros, SECOND},
 };
 use quillmark_config::ClusterFile;
-use quillmark_coordinator::{Coordinator, Gate, View, Word};
+use quillmark_coordinator::{Coordinator, FrameFilter, RemovalAck, View};
 use quillmark_ledger::MemoryData;
 use quillmark_model::{self as model, BootId, CopyId, GroupId, NodeId, Stamp, Stored};
 use quillmark_replica::Budget;
@@ -51,9 +51,9 @@ pub(crate) struct Process {
     pub(crate) coordinator: Coordinator,
     pub(crate) tick_at: Option<Micros>,
     pub(crate) hot_work_taken_at: Option<Micros>,
-    pub(crate) gate: Arc<Gate>,
+    pub(crate) frame_filter: Arc<FrameFilter>,
     pub(crate) addresses: BTreeMap<NodeId, String>,
-    pub(crate) words: BTreeMap<NodeId, Word>,
+    pub(crate) removal_acks: BTreeMap<NodeId, RemovalAck>,
     pub(crate) view: Option<Arc<View>>,
     pub(crate) budget: Rc<Budget>,
     pub(crate) data: MemoryData,
@@ -93,7 +93,7 @@ pub(crate) struct Twin {
 
 impl Process {
     pub(crate) fn stamp(&self) -> Stamp {
-        Stamp { boot: self.boot, edition: self.gate.edition() }
+        Stamp { boot: self.boot, edition: self.frame_filter.edition() }
     }
 }
 

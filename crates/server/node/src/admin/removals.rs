@@ -31,11 +31,11 @@ async fn follow(node: Arc<Node>, source: NodeId) {
     let mut calls = Vec::new();
     while node.watches.take(source, &mut calls) {
         if let Some(view) = node.view.load_full() {
-            let word = node.watches.word(source);
-            calls.retain_mut(|call| call.report(view.map(), word));
+            let ack = node.watches.ack(source);
+            calls.retain_mut(|call| call.report(view.map(), ack));
         }
         if calls.iter().any(|call| call.watch.awaited().len() > 0) {
-            node.control.tell(Event::AskWord(source));
+            node.control.tell(Event::AskRemovalAck(source));
         }
         sleep(POLL).await;
     }

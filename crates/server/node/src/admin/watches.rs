@@ -1,7 +1,7 @@
 //! The calls of `Move` that wait for their removals, by the node that the replicas are leaving.
 
 use parking_lot::Mutex;
-use quillmark_coordinator::{RemovalReport, RemovalWatch, Word};
+use quillmark_coordinator::{RemovalAck, RemovalReport, RemovalWatch};
 use quillmark_model::NodeId;
 use quillmark_placement::Map;
 use quillmark_proto::Removed;
@@ -20,12 +20,12 @@ pub(crate) struct Watches(Mutex<FxHashMap<NodeId, Source>>);
 struct Source {
     /// The calls that its task has yet to take up.
     arrivals: Vec<Call>,
-    word: Option<Word>,
+    ack: Option<RemovalAck>,
 }
 
 impl Watches {
-    pub(crate) fn keep_word(&self, from: NodeId, word: Word) {
-        self.0.lock().entry(from).and_modify(|source| source.word = Some(word));
+    pub(crate) fn keep_removal_ack(&self, from: NodeId, ack: RemovalAck) {
+        self.0.lock().entry(from).and_modify(|source| source.ack = Some(ack));
     }
 
     /// Returns whether `source` had no task, so that the caller must start one.
@@ -36,8 +36,8 @@ impl Watches {
         is_new
     }
 
-    pub(super) fn word(&self, source: NodeId) -> Option<Word> {
-        self.0.lock()[&source].word
+    pub(super) fn ack(&self, source: NodeId) -> Option<RemovalAck> {
+        self.0.lock()[&source].ack
     }
 
     /// Adds the new calls to `calls`. If there are then none, the task must end.
@@ -60,13 +60,13 @@ pub(super) struct Call {
 
 impl Call {
     /// Reports what is new, if the caller has room for it. Returns whether more is to come.
-    pub(super) fn report(&mut self, map: &Map, word: Option<Word>) -> bool {
+    pub(super) fn report(&mut self, map: &Map, ack: Option<RemovalAck>) -> bool {
         let room = match self.reports.try_reserve() {
             Ok(room) => room,
             Err(TrySendError::Full(())) => return true,
             Err(TrySendError::Closed(())) => return false,
         };
-        let RemovalReport { mut voted_out, removed } = self.watch.advance(map, word);
+        let RemovalReport { mut voted_out, removed } = self.watch.advance(map, ack);
         if !self.report_voted_out {
             voted_out.clear();
         }
@@ -94,7 +94,7 @@ mod tests {
     use quillmark_model::{BootId, ClusterId, DiskId, ReplicaId};
     use quillmark_placement::{InitialNode, Location, Removal};
 
-    const WORD: Option<Word> = Some(Word { disk: DiskId(4), enforced: 1 });
+    const ACK: Option<RemovalAck> = Some(RemovalAck { disk: DiskId(4), enforced: 1 });
 
     /// One group is gone from node 4. Another is called off, if `with_stayer`.
     fn call(with_stayer: bool) -> (Map, Call, mpsc::Receiver<Result<Removed, Status>>) {
@@ -119,10 +119,10 @@ mod tests {
     fn a_removal_is_reported_once_it_is_enforced_and_the_caller_has_room() {
         let (map, mut call, mut reports) = call(false);
         call.report_voted_out = true;
-        assert!(call.report(&map, None) && call.report(&map, WORD));
+        assert!(call.report(&map, None) && call.report(&map, ACK));
         let first = reports.try_recv().unwrap().unwrap();
         assert_eq!((first.voted_out.len(), first.groups.len()), (1, 0));
-        assert!(!call.report(&map, WORD));
+        assert!(!call.report(&map, ACK));
         assert_eq!(reports.try_recv().unwrap().unwrap().groups, first.voted_out);
     }
 
@@ -130,9 +130,9 @@ mod tests {
     fn a_group_that_stays_ends_the_call_only_after_the_others_are_reported() {
         let (map, mut call, mut reports) = call(true);
         assert!(call.report(&map, None) && reports.is_empty());
-        assert!(call.report(&map, WORD));
+        assert!(call.report(&map, ACK));
         assert_eq!(reports.try_recv().unwrap().unwrap().groups.len(), 1);
-        assert!(!call.report(&map, WORD));
+        assert!(!call.report(&map, ACK));
         assert_eq!(reports.try_recv().unwrap().unwrap_err().code(), tonic::Code::Aborted);
     }
 

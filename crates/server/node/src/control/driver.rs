@@ -10,8 +10,8 @@ use crate::{Node, governor::Governor, loading, space::SpaceGauge};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_coordinator::{
-    CommandError, Committed, Coordinator, DiskReport, Event, StopReason, StoreReport, StrainGauge,
-    View, Word,
+    CommandError, Committed, Coordinator, DiskReport, Event, RemovalAck, StopReason, StoreReport,
+    StrainGauge, View,
 };
 use quillmark_model::{Data, GroupId, NodeId, Strain, Versions};
 use quillmark_proto::unix_micros;
@@ -168,8 +168,8 @@ impl ControlIo for Driver {
         loader.send((requester, groups)).expect("its thread never ends");
     }
 
-    fn keep_word(&mut self, from: NodeId, word: Word) {
-        self.node.watches.keep_word(from, word);
+    fn keep_removal_ack(&mut self, from: NodeId, ack: RemovalAck) {
+        self.node.watches.keep_removal_ack(from, ack);
     }
 
     fn compute(&mut self, job: quillmark_coordinator::Job) {

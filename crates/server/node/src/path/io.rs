@@ -6,7 +6,7 @@ use crate::{
     snapshots::{self, Order},
 };
 use arc_swap::Guard;
-use quillmark_coordinator::{Event, Gate, View};
+use quillmark_coordinator::{Event, FrameFilter, View};
 use quillmark_gateway::Ticket;
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
 use quillmark_proto::Reply;
@@ -126,8 +126,8 @@ impl Io for Node {
         self.boot
     }
 
-    fn gate(&self) -> &Gate {
-        &self.gate
+    fn frame_filter(&self) -> &FrameFilter {
+        &self.frame_filter
     }
 
     fn send_snapshot(&self, group: GroupId, order: SnapshotOrder) {

@@ -1,8 +1,8 @@
 //! Both sides of a transfer of spooled entries.
 
 use super::{
+    channels::Channel,
     frame::{self, Opening},
-    lanes::Lane,
     outbox::Order,
 };
 use crate::Node;
@@ -22,7 +22,7 @@ pub(super) async fn send(
     node: &Node,
     group: GroupId,
     order: EntriesOrder,
-    lane: &mut Lane,
+    channel: &mut Channel,
 ) -> io::Result<Delivery> {
     let has_become_urgent = || node.snapshots.has_become_urgent(group, Order::Entries(order));
     let check = || match spool::may_send(node, group, order) {
@@ -41,7 +41,7 @@ pub(super) async fn send(
     if batch.appends.is_empty() {
         return Ok(Delivery::Missing);
     }
-    let mut stream = lane.take_stream(node).await?;
+    let mut stream = channel.take_stream(node).await?;
     // Only now, so that it names every boot that was known when these entries were committed.
     let (stamp, is_urgent, mut through) = (node.stamp(), order.is_urgent, order.after);
     stream.feed(frame::encode(&Opening::Entries { stamp, is_urgent })).await?;
@@ -58,7 +58,7 @@ pub(super) async fn send(
         }
         batch = block_in_place(|| Batch::read(&mut appends));
     }
-    lane.finish(stream).await?;
+    channel.finish(stream).await?;
     Ok(Delivery::Through(through))
 }
 

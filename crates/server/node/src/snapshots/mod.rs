@@ -1,9 +1,9 @@
 //! Streams what a follower needs and memory no longer has: spooled entries, or a copy of the group.
 //! It has threads and connections of its own, and a bounded rate.
 
+mod channels;
 mod entries;
 mod frame;
-mod lanes;
 mod outbox;
 mod pacer;
 mod partials;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 /// Streams to one peer, so that one very large group does not hold up all the others. Urgent
 /// transfers have as many again, so that they never wait for another kind to end.
-const LANES: usize = 3;
+const CHANNELS: usize = 3;
 
 type Key = (GroupId, ReplicaId);
 
@@ -63,7 +63,7 @@ impl Order {
     }
 }
 
-/// Which queue an order waits in. The last two share their lanes.
+/// Which queue an order waits in. The last two share their channels.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Rank {
     Urgent,
@@ -82,12 +82,12 @@ pub(super) struct Outbox {
     queues: [VecDeque<(u64, Key)>; 3],
     arrivals: u64,
     /// By whether they are urgent.
-    lanes: [usize; 2],
+    channels: [usize; 2],
 }
 
 impl Outbox {
     /// Replaces any order that still waits for the same follower. Returns whether the caller must
-    /// start a lane, which then calls [`Outbox::next`] until that has nothing.
+    /// start a channel, which then calls [`Outbox::next`] until that has nothing.
     pub(super) fn push(&mut self, group: GroupId, order: Order) -> bool {
         let (key, rank) = ((group, order.to()), order.rank());
         let replaced = self.waiting.insert(key, order);
@@ -98,10 +98,10 @@ impl Outbox {
             self.arrivals += 1;
             self.queues[rank as usize].push_back((self.arrivals, key));
         }
-        let lanes = &mut self.lanes[usize::from(order.is_urgent())];
-        let needs_lane = *lanes < LANES;
-        *lanes += usize::from(needs_lane);
-        needs_lane
+        let channels = &mut self.channels[usize::from(order.is_urgent())];
+        let needs_channel = *channels < CHANNELS;
+        *channels += usize::from(needs_channel);
+        needs_channel
     }
 
     /// The caller must [`Outbox::finish`] it.
@@ -116,13 +116,13 @@ impl Outbox {
                 return self.waiting.remove(&key).map(|order| (key.0, order));
             }
         }
-        self.lanes[usize::from(is_urgent)] -= 1;
+        self.channels[usize::from(is_urgent)] -= 1;
         self.queues.iter_mut().filter(|it| it.is_empty()).for_each(VecDeque::shrink_to_fit);
         self.waiting.shrink_to_fit();
         None
     }
 
-    /// Other orders overtake moves in all lanes but one, so that even those that fail again and again
+    /// Other orders overtake moves in all channels but one, so that even those that fail again and again
     /// cannot stop them. A move overtakes nothing.
     fn next_rank(&self, is_urgent: bool) -> Rank {
         let first = |rank: Rank| self.queues[rank as usize].front().map(|it| it.0);
@@ -166,8 +166,8 @@ mod tests {
     #[test]
     fn an_urgent_snapshot_waits_for_no_other_kind_and_is_sent_once() {
         let mut outbox = Outbox::default();
-        assert_eq!((0..5).filter(|&group| outbox.push(group, order(false))).count(), LANES);
-        assert!(outbox.push(3, order(true)), "it gets a lane of its own");
+        assert_eq!((0..5).filter(|&group| outbox.push(group, order(false))).count(), CHANNELS);
+        assert!(outbox.push(3, order(true)), "it gets a channel of its own");
         let mut drain = |is_urgent| {
             Vec::from_iter(std::iter::from_fn(|| outbox.next(is_urgent)).map(|(group, _)| group))
         };
@@ -185,11 +185,11 @@ mod tests {
     }
 
     #[test]
-    fn voters_overtake_moves_in_all_lanes_but_one_and_get_no_more_lanes() {
+    fn voters_overtake_moves_in_all_channels_but_one_and_get_no_more_channels() {
         let (mut outbox, to) = (Outbox::default(), a_move().to());
-        assert_eq!((0..4).filter(|&group| outbox.push(group, a_move())).count(), LANES);
+        assert_eq!((0..4).filter(|&group| outbox.push(group, a_move())).count(), CHANNELS);
         assert!((10..14).all(|group| !outbox.push(group, order(false))));
-        assert_eq!(take(&mut outbox, LANES), [0, 10, 11]);
+        assert_eq!(take(&mut outbox, CHANNELS), [0, 10, 11]);
         for (ended, next) in [(10, 12), (0, 1), (11, 13), (12, 2), (13, 3)] {
             outbox.finish(ended, to);
             assert_eq!(take(&mut outbox, 1), [next]);
@@ -201,7 +201,7 @@ mod tests {
         let mut outbox = Outbox::default();
         (10..13).for_each(|group| _ = outbox.push(group, order(false)));
         outbox.push(0, a_move());
-        assert_eq!(take(&mut outbox, LANES), [10, 11, 12]);
+        assert_eq!(take(&mut outbox, CHANNELS), [10, 11, 12]);
     }
 
     #[test]

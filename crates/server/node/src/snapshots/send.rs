@@ -2,8 +2,8 @@
 
 use super::{
     STRIDE_BYTES, blocking_if,
+    channels::Channel,
     frame::{self, LastKey, Opening},
-    lanes::Lane,
     outbox::Order,
     reading_head,
     resumption::{Interrupted, RESUME_POLL, RESUME_TIMEOUT},
@@ -51,7 +51,7 @@ pub(super) async fn send_snapshot(
     node: &Arc<Node>,
     group: GroupId,
     order: SnapshotOrder,
-    lane: &mut Lane,
+    channel: &mut Channel,
     ending: &mut Ending,
 ) -> io::Result<Delivery> {
     let interrupted = node.snapshots.interrupted.lock().remove(&(group, order.to));
@@ -66,12 +66,12 @@ pub(super) async fn send_snapshot(
         },
     };
     let mut sending = Sending { reader, is_resumable, has_advanced: false };
-    let mut sent = sending.run(node, group, order, lane).await;
+    let mut sent = sending.run(node, group, order, channel).await;
     // At once, or the room that has been made would go to entries which the snapshot replaces.
     if sent.as_ref().is_ok_and(|answer| *answer == frame::AGAIN) {
         sending.reader.seek(&[]);
         sending.is_resumable = false;
-        sent = sending.run(node, group, order, lane).await;
+        sent = sending.run(node, group, order, channel).await;
     }
     if sent.as_ref().is_ok_and(|answer| *answer == frame::REFUSED) {
         node.copies.prove_soon(group);
@@ -123,11 +123,11 @@ impl Sending {
         node: &Node,
         group: GroupId,
         order: SnapshotOrder,
-        lane: &mut Lane,
+        channel: &mut Channel,
     ) -> io::Result<Bytes> {
         let applied = &self.reader.applied().clone();
         check_copy(node, group, order, applied)?;
-        let mut stream = lane.take_stream(node).await?;
+        let mut stream = channel.take_stream(node).await?;
         let pacer = node.snapshots.sending.of(node, group, order.is_urgent);
         pacer.begin().await;
         let surplus = confirmation::surplus(node, group);
@@ -184,7 +184,7 @@ impl Sending {
             })?;
         }
         check_copy(node, group, order, applied)?;
-        let answer = lane.finish(stream).await?;
+        let answer = channel.finish(stream).await?;
         node.metrics.snapshots_sent.add(1);
         Ok(answer)
     }

@@ -1,8 +1,8 @@
 //! Takes orders from the outboxes, and tells the replicas what became of them.
 
 use super::{
+    channels::Channel,
     entries,
-    lanes::Lane,
     outbox::{Kind, Order},
     send::send_snapshot,
 };
@@ -25,18 +25,18 @@ pub(crate) fn send(node: &Node, group: GroupId, order: Order) {
 }
 
 async fn run(node: Arc<Node>, outbox: (NodeId, Kind), is_urgent: bool) {
-    let (outboxes, mut lane) = (&node.snapshots.outboxes, Lane::new(outbox.0));
+    let (outboxes, mut channel) = (&node.snapshots.outboxes, Channel::new(outbox.0));
     let next_order = || outboxes.lock().get_mut(&outbox)?.next(is_urgent);
     while let Some((group, order)) = next_order() {
         let mut ending = Ending::Final;
         let sent = match order {
             Order::Snapshot(order) => {
-                send_snapshot(&node, group, order, &mut lane, &mut ending).await
+                send_snapshot(&node, group, order, &mut channel, &mut ending).await
             }
-            Order::Entries(order) => entries::send(&node, group, order, &mut lane).await,
+            Order::Entries(order) => entries::send(&node, group, order, &mut channel).await,
         };
         let delivery = sent.unwrap_or_else(|error| {
-            tracing::debug!(group, peer = lane.peer, %error, "a transfer failed");
+            tracing::debug!(group, peer = channel.peer, %error, "a transfer failed");
             Delivery::Failed
         });
         let next = outboxes.lock().get_mut(&outbox).and_then(|it| it.finish(group, order.to()));

@@ -37,23 +37,23 @@ fn apply(state: &State, index: u64) {
     state.write(GROUP, &applied, &[]);
 }
 
-fn holds_entries_after_sweep(checkpointer: &mut Checkpointer) -> bool {
-    checkpointer.sweep();
+fn holds_entries_after_revisit(checkpointer: &mut Checkpointer) -> bool {
+    checkpointer.revisit();
     !is_settled(&checkpointer.groups[&GROUP].record)
 }
 
 #[test]
-fn a_sweep_comes_back_for_large_entries_that_were_applied_late() {
+fn a_revisit_comes_back_for_large_entries_that_were_applied_late() {
     let (_path, state, mut checkpointer) = open();
     append(&mut checkpointer, 2, 100);
     apply(&state, 2);
-    assert!(holds_entries_after_sweep(&mut checkpointer), "a small record is not worth a look");
+    assert!(holds_entries_after_revisit(&mut checkpointer), "a small record is not worth a look");
 
     // This prunes the record at once, when the new entry cannot have been applied.
     append(&mut checkpointer, 3, PRUNE_BYTES);
-    assert!(holds_entries_after_sweep(&mut checkpointer));
+    assert!(holds_entries_after_revisit(&mut checkpointer));
     apply(&state, 3);
-    assert!(!holds_entries_after_sweep(&mut checkpointer));
+    assert!(!holds_entries_after_revisit(&mut checkpointer));
 }
 
 #[test]

@@ -10,10 +10,10 @@ mod job;
 mod power_cuts;
 mod queue;
 mod reader;
-mod receipt;
 mod records;
 mod ring;
 mod stream;
+mod tip;
 mod writer;
 
 pub(crate) use commit::Heading;

@@ -2,7 +2,7 @@
 //!
 //! A commit lies where the one before it ends, or else at the start of the next file. Syncs overlap,
 //! and a commit counts only once all before it are synced. So the log ends at its first gap. Nobody was
-//! told of what lies beyond, unless a label there or the receipt says that the missing commit had been synced.
+//! told of what lies beyond, unless a label there or the tip says that the missing commit had been synced.
 //!
 //! A commit that overtook a lost one names that one's tag, and so never follows the commit that takes
 //! its place. The lost one's own label is erased, or the sectors of a later write could make it whole.
@@ -11,8 +11,8 @@ use super::{
     block::{Block, PAGE_BYTES},
     commit::{Heading, Label, Link},
     disk::{Access, Disk, DiskFile},
-    receipt::Receipt,
     ring::{Extent, file_name},
+    tip::Tip,
 };
 use crate::{
     OpenError,
@@ -46,7 +46,7 @@ pub(super) fn read(disk: &dyn Disk, store: StoreId, visit: Visitor) -> Result<Co
     disk.sync()?;
     let (oldest, newest) = numbers(disk)?.into_inner();
     let (mut extent, mut last) = (Extent { oldest, newest, ..Extent::default() }, None::<Label>);
-    let mut synced = Receipt::open(disk, store)?.read()?;
+    let mut synced = Tip::open(disk, store)?.read()?;
     let mut torn = Vec::new();
     for number in oldest..=newest {
         let (mut file, mut offset) = (Pages::open(disk, number)?, 0);

@@ -4,8 +4,8 @@ use super::{
     commit::{Commit, Heading},
     disk::{Access, Disk, DiskFile, RealDisk},
     reader::{self, Contents, Visitor},
-    receipt::Receipt,
     ring::{Place, Ring, Sizes, file_name},
+    tip::Tip,
 };
 use crate::{
     OpenError, Options,
@@ -24,7 +24,7 @@ use std::{
 
 pub(crate) struct Stream {
     pub(crate) ring: Ring,
-    pub(super) receipt: Receipt,
+    pub(super) tip: Tip,
     pub(super) faults: Arc<Faults>,
     store: StoreId,
 }
@@ -74,8 +74,8 @@ impl Stream {
     }
 
     pub(super) fn new(ring: Ring, store: StoreId) -> io::Result<Stream> {
-        let receipt = Receipt::open(&*ring.disk, store)?;
-        Ok(Stream { ring, receipt, faults: Arc::default(), store })
+        let tip = Tip::open(&*ring.disk, store)?;
+        Ok(Stream { ring, tip, faults: Arc::default(), store })
     }
 
     pub(super) fn appender(&self) -> Appender<'_> {

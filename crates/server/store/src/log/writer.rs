@@ -54,7 +54,7 @@ impl Writer {
         threads: usize,
     ) -> Writer {
         let index = state.synced();
-        stream.receipt.note(index);
+        stream.tip.note(index);
         let finished = Signal::new(Finished { index, ..Finished::default() });
         Writer { stream, state, backlog, telemetry, threads, placed: Signal::new(index), finished }
     }
@@ -151,7 +151,7 @@ impl Writer {
         shared: &Shared<T>,
         sink: &impl Sink<T>,
     ) -> Instant {
-        self.stream.receipt.note(index);
+        self.stream.tip.note(index);
         self.state.note_synced(index);
         shared.queued_bytes.fetch_sub(batch.bytes, Relaxed);
         shared.queue.lock().end_sync();

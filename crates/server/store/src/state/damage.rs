@@ -7,8 +7,8 @@
 
 use super::{
     State,
+    bypass::Bypass,
     compaction::File,
-    detour::Detour,
     merge::{Cursor, Direction},
     scans::Trust,
 };
@@ -129,7 +129,7 @@ impl State {
         }
         // Those that did not open have no entries.
         for file in files.iter().filter(|file| file.entries == 0) {
-            if let Some(Err(error)) = Detour::within(self, file).as_ref().map(Cursor::item) {
+            if let Some(Err(error)) = Bypass::within(self, file).as_ref().map(Cursor::item) {
                 self.note_damaged(file.name.clone(), &error);
             }
         }

@@ -8,6 +8,7 @@
 
 mod balances;
 mod buffer;
+mod bypass;
 mod caching;
 mod ceiling;
 mod changes;
@@ -17,7 +18,6 @@ mod compaction;
 mod cursor;
 mod damage;
 mod data;
-mod detour;
 mod faults;
 mod flusher;
 mod gaps;

@@ -4,10 +4,10 @@
 
 use super::{
     Key, Records, State,
+    bypass::{Bypass, Moment},
     caching::uncached,
     changes::{Changes, SortKey},
     decode,
-    detour::{Detour, Moment},
     keys::{Table, is_number},
     merge::{Direction, Visit, merge, with_second_try},
     sieve::Account,
@@ -129,10 +129,10 @@ impl State {
         let first = |visit: Visit| merge(direction, changes.clone(), cursor, visit);
         // The bad block may lie outside the range. What is within it has not changed meanwhile.
         with_second_try(visit, first, |error, visit| {
-            let Some(detour) = Detour::open(self, moment, range, direction) else {
+            let Some(bypass) = Bypass::open(self, moment, range, direction) else {
                 return Err(error);
             };
-            merge(direction, changes.clone(), detour, visit).map_err(|_| error)
+            merge(direction, changes.clone(), bypass, visit).map_err(|_| error)
         })
     }
 

@@ -4,11 +4,11 @@ mod freezing;
 
 use super::{
     State,
+    bypass::Moment,
     caching::uncached,
     changes::{Changes, SortKey, Value},
     chunk::ChunkBuilder,
     cleanup::Pin,
-    detour::Moment,
     keys::{COPY_PREFIX_BYTES, TABLES, Table, cutoff_for},
     merge::{Direction, Visit},
     window::{Window, furthest_end},

@@ -12,7 +12,7 @@ use rocksdb::{
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const BLOCK_BYTES: usize = 8 * KIB;
-/// For each copy, in a filter that only a detour consults.
+/// For each copy, in a filter that only a bypass consults.
 const COPY_BITS: f64 = 10.0;
 /// It halves the time that LZ4 takes. A merge soon compresses those blocks anew.
 const FLUSH_ACCELERATION: i32 = 4;
@@ -28,7 +28,7 @@ pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Resul
         "strict_bytes_per_sync=true",
         // Or the blocks of deleted files would stay, and in time fill a cache of any size.
         "uncache_aggressiveness=10000",
-        // Only a detour consults the filters of copies.
+        // Only a bypass consults the filters of copies.
         "prefix_seek_opt_in_only=true",
     ];
     let mut options = Options::default().get_options_from_string(without_setters.join(";"))?;

@@ -24,7 +24,7 @@ pub(super) struct Round<T> {
     pub(super) is_confirmed: bool,
     /// A sole voter is its own quorum, and would not learn that a clone of its node has gone on. So it
     /// also waits for the metadata group, which knows of any such clone.
-    pub(super) needs_witness: bool,
+    pub(super) needs_voucher: bool,
     /// For each read of the present try, with its deadline, until it is answered.
     pub(super) tickets: Vec<Option<(T, u64)>>,
     /// The present try.
@@ -58,7 +58,7 @@ struct Lack {
 impl<T> Round<T> {
     pub(super) fn begin(
         reads: Vec<(Request, T)>,
-        (needs_witness, urgency): (bool, Urgency),
+        (needs_voucher, urgency): (bool, Urgency),
         asking: &mut Asking<'_>,
         turn: &mut Turn<'_, T>,
     ) -> Round<T> {
@@ -78,7 +78,7 @@ impl<T> Round<T> {
             id: (question.term, question.number),
             began: turn.now,
             is_confirmed: false,
-            needs_witness,
+            needs_voucher,
             tickets,
             reading,
             own: None,
@@ -97,7 +97,7 @@ impl<T> Round<T> {
 
     /// One without clients stays until it is confirmed, since it shows whether the leader is heard.
     pub(super) fn is_over(&self) -> bool {
-        (self.is_confirmed || self.needs_witness) && self.tickets.iter().all(Option::is_none)
+        (self.is_confirmed || self.needs_voucher) && self.tickets.iter().all(Option::is_none)
     }
 
     pub(super) fn has_heard(&self, voter: ReplicaId) -> bool {
@@ -123,7 +123,7 @@ impl<T> Round<T> {
         let Some(Readout { checksums, answers, .. }) = &mut self.own else { return Ok(lack) };
         let is_alone = consensus.membership().has_sole_voter();
         let is_handed = self.reading.position.index <= consensus.handed();
-        let may_tell = self.is_confirmed && !self.needs_witness && is_handed;
+        let may_tell = self.is_confirmed && !self.needs_voucher && is_handed;
         for (place, waiting) in self.tickets.iter_mut().enumerate().filter(|it| it.1.is_some()) {
             let Some(answer) = answers.each.get_mut(place) else {
                 lack.second_copy = true;

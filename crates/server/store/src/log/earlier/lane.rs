@@ -18,7 +18,7 @@ use crate::{
     OpenError,
     files::names,
     log::disk::DiskFile,
-    ownership::{RECEIPT, is_log_file},
+    ownership::{TIP, is_log_file},
 };
 use std::{
     collections::BTreeMap,
@@ -44,12 +44,12 @@ pub(super) struct Lane {
 
 impl Lane {
     /// A commit was written only once the one before it in its lane was synced. So the commit after
-    /// the last readable one was merely torn, unless it has a receipt or there is a trace of yet another.
+    /// the last readable one was merely torn, unless it has a tip or there is a trace of yet another.
     pub(super) fn open(path: &Path, id: u64) -> Result<Lane, OpenError> {
         let mut lane = Lane { id, files: Vec::new(), commits: BTreeMap::new() };
-        let mut synced = match fs::read(path.join(RECEIPT)) {
+        let mut synced = match fs::read(path.join(TIP)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
-            receipt => lane.highest_label(&receipt?),
+            tip => lane.highest_label(&tip?),
         };
         let mut names = names(path)?;
         names.sort();

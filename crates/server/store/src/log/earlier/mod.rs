@@ -14,7 +14,7 @@ use crate::{
     OpenError, Options,
     directory::{Directory, lane_marker},
     files::{names, sync_directory},
-    ownership::{COMMITS, LOG, RECEIPT, is_earlier_log_file, is_log_file},
+    ownership::{COMMITS, LOG, TIP, is_earlier_log_file, is_log_file},
 };
 use lane::Lane;
 use serde::Deserialize;
@@ -104,7 +104,7 @@ impl EarlierLog {
         for lane in names(&log)?.iter().flat_map(|name| name.parse()).filter(|&lane| lane != 0) {
             let (path, marker) = (log.join(format!("{lane}")), lane_marker(directory.store, lane));
             if path.join(&marker).exists() {
-                remove_files(&path, |name| is_earlier_log_file(name) || name == RECEIPT)?;
+                remove_files(&path, |name| is_earlier_log_file(name) || name == TIP)?;
                 // Last, so that a removal which is cut short is taken up again.
                 fs::remove_file(path.join(marker))?;
                 // It may be a mount point or a link, or hold someone else's files.

@@ -12,7 +12,7 @@ use super::{
     ring::{Place, Ring, Sizes, file_name},
     stream::{Appender, Stream},
 };
-use crate::{OpenError, ownership::RECEIPT};
+use crate::{OpenError, ownership::TIP};
 use disk::{Image, SECTOR_BYTES, SimulatedDisk};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
@@ -119,7 +119,7 @@ impl World {
                     self.advance(self.told + 1 + chosen as u64, appender, commit);
                 }
                 9..11 if self.commits.get(&(self.told + 1)).is_some_and(|it| it.is_synced) => {
-                    stream.receipt.note(self.told + 1);
+                    stream.tip.note(self.told + 1);
                     self.told += u64::from(!disk.is_dead());
                     idle.extend(busy.pop_front());
                 }
@@ -183,7 +183,7 @@ fn no_power_cut_loses_what_anyone_was_told_of_or_brings_back_what_was_lost() {
 }
 
 #[test]
-fn damage_to_a_commit_is_reported_if_the_receipt_or_a_later_commit_knows_of_it() {
+fn damage_to_a_commit_is_reported_if_the_tip_or_a_later_commit_knows_of_it() {
     for mut world in worlds() {
         world.live_and_die(3);
         let told_before = world.told;
@@ -192,11 +192,9 @@ fn damage_to_a_commit_is_reported_if_the_receipt_or_a_later_commit_knows_of_it()
         }
         let (random, last) = (&mut world.random, &world.commits[&world.told]);
         let mut known = last.heading.synced;
-        match world.image.contents(RECEIPT) {
-            receipt if random.random() => receipt.clear(),
-            receipt => {
-                known = known.max(receipt.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)))
-            }
+        match world.image.contents(TIP) {
+            tip if random.random() => tip.clear(),
+            tip => known = known.max(tip.first_chunk().map_or(0, |it| u64::from_le_bytes(*it))),
         }
         // The last few are the hardest to tell from a torn write.
         let index = known.saturating_sub([0, 1, 5, 30][random.random_range(0..4)]).max(world.cut);

@@ -26,7 +26,7 @@ use super::{
     READ, State,
     ceiling::is_prop,
     keys::{TABLES, Table},
-    sieve::Survey,
+    sieve::Estimator,
     usage::Usage,
 };
 use crate::{
@@ -94,7 +94,7 @@ struct Shared {
     /// By table, in order of level and then key.
     files: [Arc<Vec<File>>; TABLES],
     /// Of the files of entries, as they lately were.
-    survey: Survey,
+    estimator: Estimator,
     /// By table, the levels that are being merged.
     claimed: [Vec<Levels>; TABLES],
     /// By table, whether the last merge to end passed over a step for lack of room.
@@ -151,9 +151,9 @@ impl Compaction {
         Arc::clone(&self.shared.lock().files[table as usize])
     }
 
-    pub(super) fn take_in(&self, survey: Survey) {
-        if self.shared.lock().survey != survey {
-            self.change(|shared| shared.survey = survey);
+    pub(super) fn take_in(&self, estimator: Estimator) {
+        if self.shared.lock().estimator != estimator {
+            self.change(|shared| shared.estimator = estimator);
         }
     }
 
@@ -261,7 +261,7 @@ impl State {
         claimed.extend(self.damaged_levels(files).map(|level| level..=level));
         let is_lazy = matches!(table, Table::Entries | Table::History | Table::Meta);
         let policy = if is_lazy { Policy::LAZY } else { Policy::EAGER };
-        let stack = Stack::of(files).hiding(files, &shared.survey.hidden_bytes);
+        let stack = Stack::of(files).hiding(files, &shared.estimator.hidden_bytes);
         // Debt holds back hot groups and repairs, so some merge must be paying it off.
         let is_owing = compaction.filters.pace.debts[table as usize].load(Relaxed) > 0
             && shared.claimed[table as usize].is_empty();

@@ -15,7 +15,8 @@ impl State {
     pub(super) fn settle_next(&self, is_full: bool) -> Option<bool> {
         let tables = Table::DATA.into_iter().chain([Table::Meta]);
         let tables = Vec::from_iter(tables.map(|table| (table, self.0.compaction.files(table))));
-        let (mut due, weedy) = (Vec::new(), self.0.compaction.shared.lock().survey.weedy.clone());
+        let (mut due, weedy) =
+            (Vec::new(), self.0.compaction.shared.lock().estimator.weedy.clone());
         for (table, files) in &tables {
             let is_due = |file: &&File| {
                 let is_littered = matches!(table, Table::Entries | Table::Numbers)

@@ -1,7 +1,7 @@
 //! Reads the filters of new files into memory, as many as fit.
 
 use super::{
-    Properties, Run, Slot, Survey, Tables,
+    Estimator, Properties, Run, Slot, Tables,
     accounts::NAMES_ACCOUNTS,
     building::SAMPLE,
     filter::{Filter, describe},
@@ -38,7 +38,7 @@ impl State {
         let tables = sieve.tables()?;
         let has_evicted = self.load_filters(&tables)?;
         sieve.is_loaded.store(true, Relaxed);
-        self.0.compaction.take_in(Survey::of(&tables[Table::Entries as usize]));
+        self.0.compaction.take_in(Estimator::of(&tables[Table::Entries as usize]));
         if has_evicted {
             self.list_files();
         }

@@ -10,13 +10,13 @@
 mod accounts;
 mod bounds;
 mod building;
+mod estimator;
 mod filter;
 mod loading;
-mod survey;
 
 pub(super) use accounts::{Account, name_accounts};
 pub(super) use building::{BLOOM_BITS, sample_keys, vary_filters};
-pub(super) use survey::Survey;
+pub(super) use estimator::Estimator;
 
 use super::{
     compaction::File,

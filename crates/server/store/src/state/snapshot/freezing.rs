@@ -3,7 +3,7 @@
 use super::{Frozen, SnapshotReader};
 use crate::error::OrFatal;
 use crate::state::{
-    Current, Key, READ, State, buffer::Span, changes::Changes, decode, detour::Moment,
+    Current, Key, READ, State, buffer::Span, bypass::Moment, changes::Changes, decode,
     keys::number_of, merge::Direction,
 };
 use bytes::Bytes;

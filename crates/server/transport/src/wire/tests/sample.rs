@@ -22,7 +22,7 @@ fn every_message() -> Vec<Envelope> {
         Body::RequestVote { pre_vote: true, leader_transfer: false, last: late, commit: early },
         Body::Vote { pre_vote: false, granted: true, commit: early, time: 9 },
         Body::TimeoutNow,
-        Body::Doubt,
+        Body::AskIfLeading,
         Body::NotLeading,
         Body::AskReceipt,
         Body::Receipt,

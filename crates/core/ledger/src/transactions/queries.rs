@@ -7,7 +7,7 @@ use super::{
 use crate::Scanner;
 use quillmark_proto::{Intent, LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
 
-/// A page of a survey ends once it has read this much.
+/// A page of a search ends once it has read this much.
 const PAGE_BYTES: usize = 64 << 10;
 
 /// Reads some legs at one instant. The reply has the group's version.
@@ -32,7 +32,7 @@ pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records)
     }
 }
 
-pub(super) fn survey(through: u64, from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {
+pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {
     let (mut leftovers, mut next, mut bytes) = (Vec::new(), None, 0);
     let mut start = attempt_key(from);
     for births in tally.births(through, copy) {

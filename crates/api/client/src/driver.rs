@@ -10,12 +10,12 @@ use tokio::{
     time::{self, Instant},
 };
 
-/// Batches of replies that may wait for the lane, before its links stop reading.
+/// Batches of replies that may wait for the driver, before its links stop reading.
 const EVENTS: usize = 256;
 /// The most calls taken at once, so that a flood of them does not hold up replies.
 const CALLS_PER_TURN: usize = 256;
 
-/// Starts a lane, which runs until its senders are gone and its calls are answered.
+/// Starts a driver, which runs until its senders are gone and its calls are answered.
 /// The channel is bounded by the permits that its calls hold.
 pub(crate) fn spawn(
     seeds: Seeds,

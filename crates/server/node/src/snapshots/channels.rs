@@ -6,15 +6,15 @@ use quillmark_model::NodeId;
 use quillmark_transport::Bulk;
 use std::io;
 
-/// A lane's stream to its peer, which is kept from one transfer to the next.
-pub(super) struct Lane {
+/// A channel's stream to its peer, which is kept from one transfer to the next.
+pub(super) struct Channel {
     pub(super) peer: NodeId,
     idle: Option<Bulk>,
 }
 
-impl Lane {
-    pub(super) fn new(peer: NodeId) -> Lane {
-        Lane { peer, idle: None }
+impl Channel {
+    pub(super) fn new(peer: NodeId) -> Channel {
+        Channel { peer, idle: None }
     }
 
     pub(super) async fn take_stream(&mut self, node: &Node) -> io::Result<Bulk> {

@@ -5,18 +5,18 @@
 //! the process, and a power cut can only leave it behind the truth.
 
 use super::disk::{Access, Disk, DiskFile};
-use crate::{directory::StoreId, error::OrFatal, ownership::RECEIPT};
+use crate::{directory::StoreId, error::OrFatal, ownership::TIP};
 use std::io;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(super) struct Receipt {
+pub(super) struct Tip {
     file: Box<dyn DiskFile>,
     store: StoreId,
 }
 
-impl Receipt {
-    pub(super) fn open(disk: &dyn Disk, store: StoreId) -> io::Result<Receipt> {
-        Ok(Receipt { file: disk.open(RECEIPT, Access::Cached)?, store })
+impl Tip {
+    pub(super) fn open(disk: &dyn Disk, store: StoreId) -> io::Result<Tip> {
+        Ok(Tip { file: disk.open(TIP, Access::Cached)?, store })
     }
 
     /// The index that it shows. That is 0 if it is new or garbled.

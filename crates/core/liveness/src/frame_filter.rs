@@ -15,7 +15,7 @@ const HELD_BYTES: usize = 1 << 20;
 ///
 /// Nor does it admit a frame before this node has stored every boot that the sender knew of.
 #[derive(Debug, Default)]
-pub struct Gate {
+pub struct FrameFilter {
     entries: RwLock<BTreeMap<NodeId, Entry>>,
     edition: AtomicU64,
 }
@@ -41,7 +41,7 @@ impl Entry {
     }
 }
 
-impl Gate {
+impl FrameFilter {
     /// Whether this is the boot of `node` that may be heard.
     pub fn admits(&self, node: NodeId, boot: BootId) -> bool {
         self.entries.read().get(&node).is_some_and(|entry| entry.admitted == Some(boot))

@@ -1,4 +1,4 @@
-//! The reads of sole voters, for which the metadata group is the witness.
+//! The reads of sole voters, for which the metadata group is the voucher.
 //!
 //! A revived group has no other member to shut out the original of a clone. But the clone speaks only
 //! once a majority of the metadata group has stored its boot. So any later verdict comes with a roll
@@ -9,13 +9,13 @@ use quillmark_placement::{DiskState, Map};
 use std::{collections::BTreeMap, mem};
 
 #[derive(Debug, Default)]
-pub(crate) struct Witnesses {
+pub(crate) struct Vouchers {
     /// The rounds that began before the request in flight.
     asked: BTreeMap<GroupId, ReadRound>,
     waiting: BTreeMap<GroupId, ReadRound>,
 }
 
-impl Witnesses {
+impl Vouchers {
     /// Whether every disk of the metadata group is destroyed. It can then let no clone speak, and a
     /// read that waited for it would leave the group's last copy unreadable for ever.
     pub(super) fn are_gone(map: &Map) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! RocksDB's iterator reads a block of every run, even one that lies far outside its bounds. So a
 //! bad block at either end of a file, or a bad footer, would fail the scans of any number of copies that
-//! have no key in it. A scan that fails is therefore taken up again by a [`Detour`], which skips such files.
+//! have no key in it. A scan that fails is therefore taken up again by a [`Bypass`], which skips such files.
 //! It knows them by their first and last keys, and by their filters, which name the copies that they hold.
 
 #![expect(unsafe_code, reason = "the Rust crate's iterator cannot be given a filter of tables")]
@@ -23,7 +23,7 @@ use std::{ffi::c_void, ops::Range, ptr::null};
 /// The numbers of files.
 type Skipped = FxHashSet<u64>;
 
-/// A snapshot of RocksDB that a detour can read.
+/// A snapshot of RocksDB that a bypass can read.
 pub(super) struct Moment(State, *const sys::rocksdb_snapshot_t);
 
 // SAFETY: a snapshot never changes, and any thread may read or release it.
@@ -44,29 +44,29 @@ impl Drop for Moment {
     }
 }
 
-pub(super) struct Detour<'a> {
+pub(super) struct Bypass<'a> {
     cursor: RawCursor<'a>,
     /// The cursor points to these, and so is dropped first.
     _skipped: Box<Skipped>,
 }
 
-impl<'a> Detour<'a> {
+impl<'a> Bypass<'a> {
     /// Starts at the end of `range` that `direction` leads away from.
     pub(super) fn open(
         state: &'a State,
         moment: Option<&'a Moment>,
         range: Range<&'a [u8]>,
         direction: Direction,
-    ) -> Option<Detour<'a>> {
+    ) -> Option<Bypass<'a>> {
         let is_needed = |file: &File| *file.first < *range.end && *file.last >= *range.start;
         let skipped = others(state, is_needed)?;
-        Some(Detour::new(state, moment, range, direction, skipped))
+        Some(Bypass::new(state, moment, range, direction, skipped))
     }
 
     /// Starts at the beginning of `file`, and keeps out of all others.
-    pub(super) fn within(state: &'a State, file: &'a File) -> Option<Detour<'a>> {
+    pub(super) fn within(state: &'a State, file: &'a File) -> Option<Bypass<'a>> {
         let skipped = others(state, |it| it.name == file.name)?;
-        Some(Detour::new(state, None, &file.first[..]..&[u8::MAX], Direction::Ascending, skipped))
+        Some(Bypass::new(state, None, &file.first[..]..&[u8::MAX], Direction::Ascending, skipped))
     }
 
     fn new(
@@ -75,11 +75,11 @@ impl<'a> Detour<'a> {
         range: Range<&'a [u8]>,
         direction: Direction,
         skipped: Skipped,
-    ) -> Detour<'a> {
+    ) -> Bypass<'a> {
         let is_within_copy = is_within_copy(&range, direction);
         let skipped = Box::new(skipped);
         let numbers = (&raw const *skipped).cast_mut().cast();
-        // SAFETY: the detour keeps or borrows all that the options point to.
+        // SAFETY: the bypass keeps or borrows all that the options point to.
         let cursor = unsafe {
             RawCursor::open(range, direction, |options| {
                 sys::rocksdb_readoptions_set_table_filter(options, numbers, None, Some(is_wanted));
@@ -89,7 +89,7 @@ impl<'a> Detour<'a> {
                 sys::rocksdb_create_iterator(state.0.database.as_raw_ptr(), options)
             })
         };
-        Detour { cursor, _skipped: skipped }
+        Bypass { cursor, _skipped: skipped }
     }
 }
 
@@ -116,7 +116,7 @@ unsafe extern "C" fn is_wanted(
     number.is_none_or(|number| !skipped.contains(&number)).into()
 }
 
-impl Cursor for Detour<'_> {
+impl Cursor for Bypass<'_> {
     type Error = String;
 
     fn item(&self) -> Result<Option<Pair<'_>>, String> {

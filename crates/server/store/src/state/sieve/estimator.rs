@@ -15,7 +15,7 @@ const MANY_DELETIONS: u64 = 8192;
 
 /// The files of one table, at one moment.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(in crate::state) struct Survey {
+pub(in crate::state) struct Estimator {
     /// By the number of a file, the bytes beneath it for which it has the next version.
     pub(in crate::state) hidden_bytes: BTreeMap<u64, u64>,
     /// The files with many deletions, of which most hide nothing.
@@ -29,14 +29,14 @@ pub(in crate::state) struct Beneath {
     checked: FxHashSet<(u64, usize)>,
 }
 
-impl Survey {
-    pub(super) fn of(runs: &[Run]) -> Survey {
+impl Estimator {
+    pub(super) fn of(runs: &[Run]) -> Estimator {
         let stride = runs.iter().map(|run| run.slots.len()).sum::<usize>() / FILES + 1;
-        let mut survey = Survey::default();
+        let mut estimator = Estimator::default();
         for (depth, run) in runs.iter().enumerate() {
             let is_weedy =
                 |it: &&Slot| *it.is_weedy.get_or_init(|| is_weedy(it, &runs[depth + 1..]));
-            survey
+            estimator
                 .weedy
                 .extend(run.slots.iter().map(|it| &**it).filter(is_weedy).map(|it| it.number));
             for slots in run.slots.chunks(stride) {
@@ -50,12 +50,12 @@ impl Survey {
                     let mut above = Verdicts::new();
                     sift(&runs[..depth], sample.key, &mut above);
                     if let Some(next) = above.iter().rfind(|it| it.may_hold) {
-                        *survey.hidden_bytes.entry(next.file).or_default() += each;
+                        *estimator.hidden_bytes.entry(next.file).or_default() += each;
                     }
                 }
             }
         }
-        survey
+        estimator
     }
 }
 

@@ -22,7 +22,7 @@ pub const MAX_ARRIVING: u64 = 4000;
 const LINK_PERCENT: u64 = 5;
 
 /// The nodes that stay, as they will be once every move that is planned so far is done.
-pub(crate) struct Survey<'a> {
+pub(crate) struct Topology<'a> {
     pub(crate) draft: &'a Draft<'a>,
     pub(crate) zones: Zones,
     pub(crate) nodes: Tallies,
@@ -43,8 +43,8 @@ pub(crate) struct Fit {
     pub(crate) burden: u64,
 }
 
-impl<'a> Survey<'a> {
-    pub(crate) fn of(draft: &'a Draft<'a>) -> Survey<'a> {
+impl<'a> Topology<'a> {
+    pub(crate) fn of(draft: &'a Draft<'a>) -> Topology<'a> {
         let staying = draft.map.nodes.iter().filter(|(_, record)| record.stays());
         let stays = |node| draft.map.node(node).is_some_and(|record| record.stays());
         let tally = |node| {
@@ -65,16 +65,16 @@ impl<'a> Survey<'a> {
                 nodes.entry(replica.node()).and_modify(|tally| tally.arriving += span.count());
             }
         }
-        let mut survey = Survey::resume(draft, nodes);
-        survey.sizes.weigh(&mut survey.nodes, &draft.map, draft.conditions);
-        survey
+        let mut topology = Topology::resume(draft, nodes);
+        topology.sizes.weigh(&mut topology.nodes, &draft.map, draft.conditions);
+        topology
     }
 
-    /// Goes on from an earlier survey, whose edits must be the only ones made since.
-    pub(crate) fn resume(draft: &'a Draft<'a>, nodes: Tallies) -> Survey<'a> {
+    /// Goes on from an earlier topology, whose edits must be the only ones made since.
+    pub(crate) fn resume(draft: &'a Draft<'a>, nodes: Tallies) -> Topology<'a> {
         let share = draft.map.groups() * crate::REPLICAS as u64 / nodes.len().max(1) as u64;
         let (zones, sizes) = (Zones::of(&draft.map.nodes), Sizes::of(&draft.map, draft.conditions));
-        Survey { draft, zones, nodes, sizes, share, streaks: BTreeMap::new() }
+        Topology { draft, zones, nodes, sizes, share, streaks: BTreeMap::new() }
     }
 
     /// How many groups to move at a time: few enough to steer by, and enough to keep spans long.

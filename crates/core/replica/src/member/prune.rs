@@ -1,7 +1,7 @@
 //! How a group that has fallen idle comes to forget its outcomes.
 //!
 //! Only an entry may make it forget them, or replicas would differ. So once their deadlines have
-//! passed, the leader proposes a *sweep*: an entry with the time and no requests. Its drafts say
+//! passed, the leader proposes a *prune*: an entry with the time and no requests. Its drafts say
 //! when, at the first record and again after each entry without requests, such as a new leader's
 //! first. That ends once no record is left.
 //!
@@ -18,7 +18,7 @@ use std::{mem, time::Duration};
 /// How far an entry's time is behind the clock. After a jump, a group that forgets an outcome refuses
 /// every deadline in the same whole second, so all of that second must have passed.
 const LAG_MICROS: u64 = 1_000_000;
-/// Beyond the last deadline, so that one sweep is enough though clocks differ a little.
+/// Beyond the last deadline, so that one prune is enough though clocks differ a little.
 const GRACE_MICROS: u64 = LAG_MICROS + 1_000_000;
 const GRACE: Duration = Duration::from_micros(GRACE_MICROS);
 /// Long enough for any valid deadline, though two leaders' clocks may differ by a few seconds.
@@ -43,17 +43,17 @@ impl<T> Member<T> {
             self.lasting.vigil_until = turn.now + VIGIL;
             // The applier plans nothing for deadlines that are far from the entry's time.
             if turn.steady_unix_micros < turn.unix_micros && self.consensus.is_leader() {
-                self.lasting.sweep_at.get_or_insert(turn.now + STEP_PROBATION + GRACE);
+                self.lasting.prune_at.get_or_insert(turn.now + STEP_PROBATION + GRACE);
             }
         }
     }
 
-    /// Takes in what an entry that is now stored means for the next sweep.
-    pub(super) fn plan_sweep(&mut self, findings: Findings, turn: &Turn<'_, T>) {
+    /// Takes in what an entry that is now stored means for the next prune.
+    pub(super) fn plan_prune(&mut self, findings: Findings, turn: &Turn<'_, T>) {
         self.backdate = findings.backdate.or(self.backdate);
-        self.lasting.is_sweep_planned &= !findings.is_sweep;
-        let Some(after_unix_micros) = findings.sweep_after else { return };
-        if mem::replace(&mut self.lasting.is_sweep_planned, true) {
+        self.lasting.is_prune_planned &= !findings.is_prune;
+        let Some(after_unix_micros) = findings.prune_after else { return };
+        if mem::replace(&mut self.lasting.is_prune_planned, true) {
             return;
         }
         // The clock may have gone back since that time was worked out.
@@ -61,18 +61,18 @@ impl<T> Member<T> {
             after_unix_micros.min(turn.steady_unix_micros + DEADLINE_AHEAD_MICROS) + GRACE_MICROS;
         let wait = Duration::from_micros(due.saturating_sub(turn.steady_unix_micros));
         let (at, until) = (turn.now + wait, self.lasting.vigil_until);
-        self.lasting.sweep_at = Some(if turn.now < until { at.min(until) } else { at });
+        self.lasting.prune_at = Some(if turn.now < until { at.min(until) } else { at });
     }
 
-    /// Proposes a sweep if one is due, and otherwise returns when to wake for it.
-    pub(super) fn sweep(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
+    /// Proposes a prune if one is due, and otherwise returns when to wake for it.
+    pub(super) fn prune(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
         if let Some(time) = self.backdate.take() {
-            self.consensus.propose(&Command::Sweep(time));
+            self.consensus.propose(&Command::Prune(time));
         }
-        if self.lasting.sweep_at.take_if(|at| *at <= turn.now).is_some() {
+        if self.lasting.prune_at.take_if(|at| *at <= turn.now).is_some() {
             let time = turn.steady_unix_micros.saturating_sub(LAG_MICROS);
-            self.consensus.propose(&Command::Sweep(time));
+            self.consensus.propose(&Command::Prune(time));
         }
-        self.lasting.sweep_at.filter(|&at| at <= self.lasting.vigil_until)
+        self.lasting.prune_at.filter(|&at| at <= self.lasting.vigil_until)
     }
 }
