@@ -16,7 +16,7 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: Some groups cannot serve, and `quillmark status` says why.
-              runbook: docs/operations.md#is-the-cluster-well
+              runbook: docs/operating/monitor.md#is-the-cluster-well
 
   - interval: 1m
     input_series:
@@ -33,7 +33,7 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: Some groups are short of a copy, so one more failure may stop them.
-              runbook: docs/operations.md#is-the-cluster-well
+              runbook: docs/operating/monitor.md#is-the-cluster-well
 
   - interval: 1m
     input_series:
@@ -50,7 +50,7 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations:
               summary: Some groups would not survive the loss of a zone, and `quillmark status` names it.
-              runbook: docs/operations.md#zones
+              runbook: docs/operating/troubleshoot.md#groups-depend-on-one-zone
 
   - interval: 1m
     input_series:
@@ -65,7 +65,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: page }
             exp_annotations:
               summary: The node does not answer.
-              runbook: docs/operations.md#a-dead-node
+              runbook: docs/operating/troubleshoot.md#a-node-is-down
 
   - interval: 1m
     input_series:
@@ -80,7 +80,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: ticket }
             exp_annotations:
               summary: The node does not hear some of its peers.
-              runbook: docs/operations.md#a-dead-node
+              runbook: docs/operating/troubleshoot.md#a-node-is-down
 
   - interval: 1m
     input_series:
@@ -95,7 +95,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: page }
             exp_annotations:
               summary: Some groups cannot serve here, and `quillmark status` says why.
-              runbook: docs/operations.md#a-waiting-group
+              runbook: docs/operating/troubleshoot.md#a-group-waits-for-a-disk
 
   - interval: 1m
     input_series:
@@ -114,7 +114,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: page, stage: total, class: quiet }
             exp_annotations:
               summary: Quiet requests take over 10 ms at p99.
-              runbook: docs/operations.md#slow-quiet-requests
+              runbook: docs/operating/troubleshoot.md#quiet-requests-are-slow
 
   - interval: 1m
     input_series:
@@ -133,7 +133,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: ticket, stage: sync, class: quiet }
             exp_annotations:
               summary: Over a tenth of the syncs take more than 10 ms.
-              runbook: docs/operations.md#a-bad-disk
+              runbook: docs/operating/troubleshoot.md#a-disk-is-slow
 
   - interval: 1m
     input_series:
@@ -152,7 +152,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: page }
             exp_annotations:
               summary: The node is full, and refuses requests to groups that are not hot.
-              runbook: docs/operations.md#growing
+              runbook: docs/operating/change.md#adding-a-node
 
   - interval: 1m
     input_series:
@@ -167,7 +167,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: ticket }
             exp_annotations:
               summary: A group is offered more than it may take.
-              runbook: docs/operations.md#a-hot-merchant
+              runbook: docs/operating/troubleshoot.md#an-account-is-hot
 
   - interval: 1m
     input_series:
@@ -186,7 +186,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: ticket }
             exp_annotations:
               summary: Groups keep electing leaders that no leader asked for.
-              runbook: docs/operations.md#a-dead-node
+              runbook: docs/operating/troubleshoot.md#a-node-is-down
 
   - interval: 1m
     input_series:
@@ -201,7 +201,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: ticket }
             exp_annotations:
               summary: Removed replicas are not being deleted.
-              runbook: docs/operations.md#a-bad-disk
+              runbook: docs/operating/troubleshoot.md#a-copy-is-damaged
 
   - interval: 1m
     input_series:
@@ -216,7 +216,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: ticket }
             exp_annotations:
               summary: Compaction is behind, so hot groups and moves are slowed.
-              runbook: docs/operations.md#slow-quiet-requests
+              runbook: docs/operating/troubleshoot.md#quiet-requests-are-slow
 
   - interval: 1m
     input_series:
@@ -231,7 +231,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: page }
             exp_annotations:
               summary: Moves or rebuilds make no progress, so their groups may lack a copy or a majority.
-              runbook: docs/operations.md#a-move-that-does-not-end
+              runbook: docs/operating/troubleshoot.md#a-move-does-not-end
 
   - interval: 1m
     input_series:
@@ -246,7 +246,7 @@ tests:
           - exp_labels: { job: quillmark, instance: ill, severity: ticket }
             exp_annotations:
               summary: A certificate runs out within 30 days.
-              runbook: docs/operations.md#tls
+              runbook: docs/operating/secure.md#renewing
 
   - interval: 1m
     input_series:
@@ -265,7 +265,7 @@ tests:
           - exp_labels: { severity: ticket, job: quillmark, instance: ill }
             exp_annotations:
               summary: The disk has under a fifth to spare, or will be full within 12 hours.
-              runbook: docs/operations.md#a-full-disk
+              runbook: docs/operating/troubleshoot.md#a-disk-is-full
 
   - interval: 1m
     input_series:
@@ -280,7 +280,7 @@ tests:
           - exp_labels: { severity: page, job: quillmark, instance: ill }
             exp_annotations:
               summary: The disk is nearly full, so its largest accounts may add no data. `quillmark status` names them.
-              runbook: docs/operations.md#a-filling-disk
+              runbook: docs/operating/troubleshoot.md#a-disk-is-filling
 
   - interval: 1m
     input_series:
@@ -295,7 +295,7 @@ tests:
           - exp_labels: { severity: page, job: quillmark, instance: ill }
             exp_annotations:
               summary: A transaction stays undecided, so reads of its keys and its groups' statements wait.
-              runbook: docs/operations.md#an-undecided-transaction
+              runbook: docs/operating/troubleshoot.md#a-transaction-stays-undecided
 
   - interval: 1m
     input_series:
@@ -310,7 +310,7 @@ tests:
           - exp_labels: { severity: page, job: quillmark, instance: ill }
             exp_annotations:
               summary: The disk is full, so this node's groups refuse writes that add data.
-              runbook: docs/operations.md#a-full-disk
+              runbook: docs/operating/troubleshoot.md#a-disk-is-full
 
   - interval: 1m
     input_series:
@@ -325,7 +325,7 @@ tests:
           - exp_labels: { severity: ticket, job: quillmark, instance: ill }
             exp_annotations:
               summary: The state store has a bad block. The node still serves, but its disk should be replaced.
-              runbook: docs/operations.md#a-bad-block
+              runbook: docs/operating/troubleshoot.md#a-copy-is-damaged
 
   - interval: 1m
     input_series:
@@ -340,7 +340,7 @@ tests:
           - exp_labels: { severity: page, job: quillmark, instance: ill }
             exp_annotations:
               summary: The node's clock disagrees with most others.
-              runbook: docs/operations.md#a-wrong-clock
+              runbook: docs/operating/troubleshoot.md#a-clock-is-wrong
 
   - interval: 1m
     input_series:
@@ -355,7 +355,7 @@ tests:
           - exp_labels: { severity: ticket, job: quillmark, instance: ill }
             exp_annotations:
               summary: The node is much slower than its peers, or keeps going away, so it leads nothing.
-              runbook: docs/operations.md#a-limping-node
+              runbook: docs/operating/troubleshoot.md#a-node-is-limping
 
   - interval: 1m
     input_series:
@@ -372,7 +372,7 @@ tests:
           - exp_labels: { severity: page, job: quillmark, instance: ill }
             exp_annotations:
               summary: A damaged copy still serves, since nothing has replaced or mended it.
-              runbook: docs/operations.md#no-sound-copy
+              runbook: docs/operating/recover.md#no-sound-copy
 
   - interval: 1m
     input_series:
@@ -389,4 +389,4 @@ tests:
           - exp_labels: { severity: ticket, job: quillmark, instance: ill }
             exp_annotations:
               summary: Some groups from version 0.2 have no sums yet, and move only for repair.
-              runbook: docs/operations.md#data-from-version-02
+              runbook: docs/operating/upgrade.md#data-from-version-02

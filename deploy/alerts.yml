@@ -9,7 +9,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Some groups cannot serve, and `quillmark status` says why.
-          runbook: docs/operations.md#is-the-cluster-well
+          runbook: docs/operating/monitor.md#is-the-cluster-well
 
       - alert: QuillmarkGroupsUnderReplicated
         expr: max(quillmark_groups_under_replicated) > 0
@@ -17,7 +17,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Some groups are short of a copy, so one more failure may stop them.
-          runbook: docs/operations.md#is-the-cluster-well
+          runbook: docs/operating/monitor.md#is-the-cluster-well
 
       - alert: QuillmarkGroupsExposed
         expr: max(quillmark_groups_exposed) > 0
@@ -25,7 +25,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Some groups would not survive the loss of a zone, and `quillmark status` names it.
-          runbook: docs/operations.md#zones
+          runbook: docs/operating/troubleshoot.md#groups-depend-on-one-zone
 
       - alert: QuillmarkNodeDown
         expr: up{job="quillmark"} == 0
@@ -33,7 +33,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The node does not answer.
-          runbook: docs/operations.md#a-dead-node
+          runbook: docs/operating/troubleshoot.md#a-node-is-down
 
       - alert: QuillmarkPeerUnheard
         expr: quillmark_peers_down > 0
@@ -41,7 +41,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The node does not hear some of its peers.
-          runbook: docs/operations.md#a-dead-node
+          runbook: docs/operating/troubleshoot.md#a-node-is-down
 
       - alert: QuillmarkGroupsWaiting
         expr: quillmark_waiting > 0
@@ -49,7 +49,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Some groups cannot serve here, and `quillmark status` says why.
-          runbook: docs/operations.md#a-waiting-group
+          runbook: docs/operating/troubleshoot.md#a-group-waits-for-a-disk
 
       - alert: QuillmarkQuietRequestsSlow
         expr: |
@@ -60,7 +60,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Quiet requests take over 10 ms at p99.
-          runbook: docs/operations.md#slow-quiet-requests
+          runbook: docs/operating/troubleshoot.md#quiet-requests-are-slow
 
       - alert: QuillmarkDiskSlow
         expr: |
@@ -71,7 +71,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Over a tenth of the syncs take more than 10 ms.
-          runbook: docs/operations.md#a-bad-disk
+          runbook: docs/operating/troubleshoot.md#a-disk-is-slow
 
       - alert: QuillmarkDiskFilling
         expr: |
@@ -81,7 +81,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The disk has under a fifth to spare, or will be full within 12 hours.
-          runbook: docs/operations.md#a-full-disk
+          runbook: docs/operating/troubleshoot.md#a-disk-is-full
 
       - alert: QuillmarkDiskFull
         expr: quillmark_disk_full > 0
@@ -89,7 +89,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The disk is full, so this node's groups refuse writes that add data.
-          runbook: docs/operations.md#a-full-disk
+          runbook: docs/operating/troubleshoot.md#a-disk-is-full
 
       - alert: QuillmarkTransactionStuck
         expr: quillmark_stuck_groups > 0
@@ -97,7 +97,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A transaction stays undecided, so reads of its keys and its groups' statements wait.
-          runbook: docs/operations.md#an-undecided-transaction
+          runbook: docs/operating/troubleshoot.md#a-transaction-stays-undecided
 
       - alert: QuillmarkAccountRefused
         expr: quillmark_accounts_refused > 0
@@ -105,7 +105,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The disk is nearly full, so its largest accounts may add no data. `quillmark status` names them.
-          runbook: docs/operations.md#a-filling-disk
+          runbook: docs/operating/troubleshoot.md#a-disk-is-filling
 
       - alert: QuillmarkClockWrong
         expr: quillmark_clock_wrong > 0
@@ -113,7 +113,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The node's clock disagrees with most others.
-          runbook: docs/operations.md#a-wrong-clock
+          runbook: docs/operating/troubleshoot.md#a-clock-is-wrong
 
       - alert: QuillmarkNodeLimping
         expr: avg_over_time(quillmark_limping[10m]) > 0.25
@@ -121,7 +121,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The node is much slower than its peers, or keeps going away, so it leads nothing.
-          runbook: docs/operations.md#a-limping-node
+          runbook: docs/operating/troubleshoot.md#a-node-is-limping
 
       - alert: QuillmarkNodeOverloaded
         expr: |
@@ -132,7 +132,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The node is full, and refuses requests to groups that are not hot.
-          runbook: docs/operations.md#growing
+          runbook: docs/operating/change.md#adding-a-node
 
       - alert: QuillmarkHotGroup
         expr: sum without (reason) (rate(quillmark_requests_shed_total{reason="group_full"}[2m])) > 100
@@ -140,7 +140,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: A group is offered more than it may take.
-          runbook: docs/operations.md#a-hot-merchant
+          runbook: docs/operating/troubleshoot.md#an-account-is-hot
 
       - alert: QuillmarkElections
         expr: |
@@ -151,7 +151,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Groups keep electing leaders that no leader asked for.
-          runbook: docs/operations.md#a-dead-node
+          runbook: docs/operating/troubleshoot.md#a-node-is-down
 
       - alert: QuillmarkCleanupStuck
         expr: |
@@ -161,7 +161,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Removed replicas are not being deleted.
-          runbook: docs/operations.md#a-bad-disk
+          runbook: docs/operating/troubleshoot.md#a-copy-is-damaged
 
       - alert: QuillmarkCompactionBehind
         expr: quillmark_state_compaction_debt >= 10
@@ -169,7 +169,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Compaction is behind, so hot groups and moves are slowed.
-          runbook: docs/operations.md#slow-quiet-requests
+          runbook: docs/operating/troubleshoot.md#quiet-requests-are-slow
 
       - alert: QuillmarkMovesStuck
         expr: |
@@ -179,14 +179,14 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Moves or rebuilds make no progress, so their groups may lack a copy or a majority.
-          runbook: docs/operations.md#a-move-that-does-not-end
+          runbook: docs/operating/troubleshoot.md#a-move-does-not-end
 
       - alert: QuillmarkDamagedCopy
         expr: increase(quillmark_scrub_damaged_total[1d]) > 0
         labels: { severity: page }
         annotations:
           summary: A copy was found to be unreadable, or not to add up to its sums.
-          runbook: docs/operations.md#the-scrubber
+          runbook: docs/operating/troubleshoot.md#a-copy-is-damaged
 
       - alert: QuillmarkNoSoundCopy
         expr: quillmark_damaged_copies > 0
@@ -194,7 +194,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A damaged copy still serves, since nothing has replaced or mended it.
-          runbook: docs/operations.md#no-sound-copy
+          runbook: docs/operating/recover.md#no-sound-copy
 
       - alert: QuillmarkNotAdopted
         expr: quillmark_unadopted_copies > 0
@@ -202,17 +202,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Some groups from version 0.2 have no sums yet, and move only for repair.
-          runbook: docs/operations.md#data-from-version-02
+          runbook: docs/operating/upgrade.md#data-from-version-02
 
       - alert: QuillmarkBadBlock
         expr: quillmark_state_damaged_files > 0 or increase(quillmark_state_read_errors_total[1d]) > 0
         labels: { severity: ticket }
         annotations:
           summary: The state store has a bad block. The node still serves, but its disk should be replaced.
-          runbook: docs/operations.md#a-bad-block
+          runbook: docs/operating/troubleshoot.md#a-copy-is-damaged
       - alert: QuillmarkCertificateExpiring
         expr: quillmark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }
         annotations:
           summary: A certificate runs out within 30 days.
-          runbook: docs/operations.md#tls
+          runbook: docs/operating/secure.md#renewing

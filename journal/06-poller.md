@@ -1,6 +1,6 @@
 # One worker that reads, runs and writes
 
-**Status:** in use (58cf34f, 8373664). It about halves the CPU. The tail fell only later, with [small disk requests](43-disk-requests.md) and [thread priorities](44-thread-priorities.md). Every run is in [write-path.csv](../docs/data/write-path.csv).
+**Status:** in use (58cf34f, 8373664). It about halves the CPU. The tail fell only later, with [small disk requests](43-disk-requests.md) and [thread priorities](44-thread-priorities.md). Every run is in [write-path.csv](data/write-path.csv).
 
 ## The problem
 
@@ -38,7 +38,7 @@ The calm's median is no better, at 3.5 ms, and its tail hardly. `peak` served 97
 ## How much the poller keeps for itself
 
 I expected a larger batch to do better, since it hands less to other threads. It does worse: the stressed node's poller is nearly always busy, and a burst then waits for it alone.
-Runs of `hot` changed the batch every 2 s. Each cell is the median of those intervals' quiet p99, in ms ([data](../docs/data/poller-batch.csv)).
+Runs of `hot` changed the batch every 2 s. Each cell is the median of those intervals' quiet p99, in ms ([data](data/poller-batch.csv)).
 
 | Batch | 2 | 6 | **12** | 24 | 128 |
 |---|---|---|---|---|---|

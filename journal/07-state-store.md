@@ -30,7 +30,7 @@ A group does not yet record its range. Only initial copies borrow their number f
 
 `crates/server/store/examples/postings` runs 20,000 postings a second through the real ledger, on the store alone. A read is 4 KiB from the disk, and
 includes compaction's. These are single runs on a crowded machine, so the costs are fair and the p99 is not.
-[The data file](../docs/data/state-store.csv) has every window.
+[The data file](data/state-store.csv) has every window.
 
 | 1 GiB of memory, 120 s | Data | CPU a posting, applying + background | Reads | Bytes written | On disk afterwards |
 |---|---|---|---|---|---|
@@ -56,12 +56,12 @@ The third run, with that cure, passed. The fill took 203 s and each overwriting 
 ## Why `storm-full` misses
 
 **It no longer collapses, but its wave's p99 is still too high.** On 4530426 and a quiet Xeon, the wave gave 11.4 ms and the other windows 4.2 to 7.2, and the space was back 146 s after the wave.
-On 263a3be and an EPYC, [three runs](../docs/benchmarks.md#full-groups) gave 10.8 ms in the wave, and 20 and 29 while the host was crowded.
+On 263a3be and an EPYC, [three runs](investigations/results-on-one-machine.md#full-groups) gave 10.8 ms in the wave, and 20 and 29 while the host was crowded.
 What remained was [the sum of all work on a disk that four nodes share](46-sharing-the-disk.md).
 
 At f22489a, 12% of quiet requests were missed in the calm, and the wave
 took 240 s. In a full-size run of 61650e5, none was missed in the windows that were recorded, and the wave took about 36 s. But p99 was 10 to 22 ms in each two seconds from the calm to
-the cleanup, on a host that withheld 468 s of CPU, and the space had not come back when the run was stopped, about 300 s after the wave. [All runs are in a data file](../docs/data/full-groups.csv).
+the cleanup, on a host that withheld 468 s of CPU, and the space had not come back when the run was stopped, about 300 s after the wave. [All runs are in a data file](data/full-groups.csv).
 
 | Cause | Cure | Effect |
 |---|---|---|
@@ -73,7 +73,7 @@ the cleanup, on a host that withheld 468 s of CPU, and the space had not come ba
 RocksDB cannot move a stranded run down without rewriting it, since it refuses such a move while a compaction filter is set. In a model of 110 flushes, merging seven runs at a time and
 the bottom at a quadrupling rewrote each byte 2.1 times with 8.3 runs on average. Five and a doubling gave 2.9 and 7.0.
 
-Gearing merges to flushes had been tried before, without gain. The creep was then still hiding its effect. These were found earlier, at [a quarter of the size](../docs/data/storm-quarter-full.csv):
+Gearing merges to flushes had been tried before, without gain. The creep was then still hiding its effect. These were found earlier, at [a quarter of the size](data/storm-quarter-full.csv):
 
 - **The log read before it wrote.** It overwrites old files, so an append that ended within an uncached page made the kernel read that page.
   Spares were read into the page cache beforehand, at up to 72 MB/s a node, but compaction pushed them out again. Beside a compaction, a log thread was

@@ -41,7 +41,7 @@ scripts/limit-memory 1G postings run DIR --seconds 45
 ```
 
 The first table is from a machine that ran nothing else. The stores took turns, in single runs of 30 or 45 s at 20,000 postings a second, with 1 GiB
-of memory including page cache. A read is 4 KiB, and background work is included. [All runs are in a data file](../docs/data/second-store.csv).
+of memory including page cache. A read is 4 KiB, and background work is included. [All runs are in a data file](data/second-store.csv).
 
 | Data | Store | p99, ms | p99.9, ms | CPU a posting, µs | Reads a posting | Bytes written a posting |
 |---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Probes, the chart, and the whole cluster on one page
 
-**Status:** in use. The image and the chart have [never met a container engine](../docs/kubernetes.md).
+**Status:** in use. The image and the chart have [never met a container engine](../docs/operating/kubernetes.md).
 
 ## Probes without a certificate
 

@@ -6,7 +6,7 @@
 a lock of its own, on the threads that also read quiet requests. Any client may ignore whatever we offer, so both ways had to be cheap.
 
 The figures are single runs of 6 s on a crowded 32-core EPYC, with 60,000 groups, data in memory, and real-time priority. They are
-good for CPU and for large differences, and poor for p99. [The raw runs](../docs/data/credits-and-pacing.csv) are in a data file.
+good for CPU and for large differences, and poor for p99. [The raw runs](data/credits-and-pacing.csv) are in a data file.
 
 ## A client that ignores credits
 
@@ -62,7 +62,7 @@ ones get in, so they seemed to be all of the load. Measuring it by the last 20 m
 
 ## What is left
 
-- **On a quiet machine with a real disk, `storm-shared-plain` missed:** 27 to 35 ms in its one run ([a9ff3c2](../docs/data/write-path.csv)), where three runs of `storm` gave 11 to 16 in the wave.
+- **On a quiet machine with a real disk, `storm-shared-plain` missed:** 27 to 35 ms in its one run ([a9ff3c2](data/write-path.csv)), where three runs of `storm` gave 11 to 16 in the wave.
   Hot groups kept their whole share, so the governor either did not see the delay or took it for the calm. The cause is not known. With data in memory the wave gave 6.4 and 3.1 ms, and 4.1 in `storm-plain`; confined to 20 crowded cores, it gave 51.
 - In two runs of `overload-5x` every request was answered in time. The node served 99% and **79%** of its capacity, where 80% is the aim.
 - A light account in a hot *group* shares that group's fate, unless it has a connection of its own.

@@ -37,7 +37,7 @@ A frozen view holds a copy of its group's unflushed writes, so those that wait s
 ## Results
 
 Each run had a virtual machine of 8 cores to itself, for the load and all three or four nodes, with the `quick` profile. Those machines differed in
-speed by up to a factor of two. The figures are the worst of three runs, and [all are recorded](../docs/data/catch-up.csv).
+speed by up to a factor of two. The figures are the worst of three runs, and [all are recorded](data/catch-up.csv).
 
 | Scenario and `--scale` | Aim | Worst of three |
 |---|---|---|
@@ -58,13 +58,13 @@ nothing, and was stopped after a minute of the move.
 
 ### Later runs
 
-These are [single runs](../docs/data/full-groups.csv). At full size, on 32 cores, `empty-disk` gave 99 MB/s at a p99 of 12.3 ms, and `merchant-move` gave 57 and 47 MB/s at under 8 ms.
+These are [single runs](data/full-groups.csv). At full size, on 32 cores, `empty-disk` gave 99 MB/s at a p99 of 12.3 ms, and `merchant-move` gave 57 and 47 MB/s at under 8 ms.
 The first guess was that the sender's reading and sending took turns. Overlapping them gained nothing, and the rate was close to the governor's floor. So a large copy's bytes now count for two fifths of
 a wave's. At a fifth of the size that gave 108 MB/s at 5.8 ms. It was later changed to a third, when the governor's floor was lowered.
 
 ### At full size
 
-[The benchmark guide](../docs/benchmarks.md#catching-up-and-backup) has the table. Each row below is one run of `catch-up`, and other changes lie between them.
+[The benchmark guide](investigations/results-on-one-machine.md#catching-up-and-backup) has the table. Each row below is one run of `catch-up`, and other changes lie between them.
 
 | Pace of entries | Seconds | Quiet p99, ms |
 |---|---|---|

@@ -39,7 +39,7 @@ returned in 6b76cd9: it governs only the share above 55%, so that a hot group ke
 
 **No excuse where the promise is only just kept.** On separate machines a node misses the target with no hot group at all, but keeps the promise, and a seventh more is enough to break it.
 So if the p99 from before any group was hot lies within 3 ms above the target, the target stands, and hot groups fall towards a fifth. Switching the share each second within a run showed what that is worth:
-a p99 of 8.5 ms at a fifth, against 9.1 at a half ([those runs](../docs/data/five-machines-switches.csv)). Of [eight alternating storms](../docs/data/five-machines-governor.csv), hosts or an overloaded load machine spoiled five.
+a p99 of 8.5 ms at a fifth, against 9.1 at a half ([those runs](data/five-machines-switches.csv)). Of [eight alternating storms](data/five-machines-governor.csv), hosts or an overloaded load machine spoiled five.
 In the other three, the worst window was 8.7 ms with the rule, and 9.7 twice without it. The price is about 20,000 hot writes a second in place of 40,000 to 60,000. A node that meets its target is not affected, nor is one that cannot keep the promise.
 
 **An earlier slow start for moves** (2303885, removed in a1cedbc). A wave of 2,000 moves is over in about 3 s, which is little time for the governor to act in, and 10 are allowed.

@@ -55,7 +55,7 @@ larger the map is the longer it waits between refreshes. Its test fetches 4.8 mi
 Sixty nodes, 4.8 million groups, 2,000 random groups moved each hour. To save time, the days that are not shown
 have their 48,000 moves in one wave. An edit's time is that of applying it, comparing the two maps and encoding one
 page. This is one run, by the wall clock, on a machine with up to 80 runnable threads on 32 cores.
-The figures are also in [docs/data/map-year.csv](../docs/data/map-year.csv).
+The figures are also in [journal/data/map-year.csv](data/map-year.csv).
 
 | Day | Spans | Whole map | Largest page | Largest delta | An edit of 2,000 groups: median, slowest |
 |---|---|---|---|---|---|

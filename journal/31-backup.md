@@ -46,7 +46,7 @@ deadline would cost 60 s, so the summary keeps the latest deadline that a group 
 
 ## At full size
 
-[One run](../docs/data/catch-up.csv) backed up 9 GB from four nodes at **40 MB/s** each, for an aim of 50. Quiet p99 rose from 7.8 to **10.1 ms**, on a very noisy host, beside a scrub at a full node's rate.
+[One run](data/catch-up.csv) backed up 9 GB from four nodes at **40 MB/s** each, for an aim of 50. Quiet p99 rose from 7.8 to **10.1 ms**, on a very noisy host, beside a scrub at a full node's rate.
 At rest the rate was 80 MB/s a node. The restore onto five nodes took 282 s, and all 40 million keys matched.
 
 Before that run, parts were made to reach a directory in [small requests](43-disk-requests.md), where each had been one write of 8 MiB (24aa70c), and the pace rose from 128 to 160 MB/s.
@@ -55,5 +55,5 @@ That floor allows 67 MB/s of reading, so it does not explain all of the shortfal
 
 ## Earlier runs
 
-All [four runs](../docs/data/backup.csv) were on a crowded machine, with the backup going to the nodes' own disk. Three of them missed 10 ms before the backup began.
+All [four runs](data/backup.csv) were on a crowded machine, with the backup going to the nodes' own disk. Three of them missed 10 ms before the backup began.
 In one, p99 rose from 26 to 926 ms during the backup, and the cause was not found. The first suspect is that the syncs of parts hold up the log's on a shared file system.

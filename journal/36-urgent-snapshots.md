@@ -11,7 +11,7 @@
 3. Snapshots left in the order asked for, at a pace meant for work that nobody waits for. These queued among the rebuild's, and among those of groups that had a majority anyway.
 
 **The staging.** Fill every group on five nodes. Pause node 2, and write to every group until the others have flushed. Kill all, wipe node 5, start all, and once they are
-ready write to every group at once. The figures are the time until the last group answered. [All runs](../docs/data/restart-during-rebuild.csv) were on a busy machine, with the data in memory.
+ready write to every group at once. The figures are the time until the last group answered. [All runs](data/restart-during-rebuild.csv) were on a busy machine, with the data in memory.
 
 | | Before | Urgent snapshots first |
 |---|---|---|

@@ -8,7 +8,7 @@ cached, and the store's cost did not show. The run also ended in `FAILED` when e
 
 **What the new workload showed.** The storm still passed, barely, at 9.98 ms. On full groups the store ran out of memory while it was
 being filled, and with twice the memory it filled an 80 GB disk. With 2 GiB a node, 1% to 99% of the quiet load was served, and the five hot groups got at most 2,100 writes a second together.
-On 16 cores the storm's wave gave 40 ms. These were single runs at 3e2428c: see the data for [the storm](../docs/data/first-store-on-real-postings.csv) and for [full groups](../docs/data/first-store-on-full-groups.csv).
+On 16 cores the storm's wave gave 40 ms. These were single runs at 3e2428c: see the data for [the storm](data/first-store-on-real-postings.csv) and for [full groups](data/first-store-on-full-groups.csv).
 
 **Choices.** These were weighed, not measured.
 

@@ -1,6 +1,6 @@
 # Background work uses the disk in small, direct requests
 
-**Status:** in use (e5830bc). It took the storm's calm p99 from 9 ms to 5.4, and ended stalls of 80 ms. The runs are in [write-path.csv](../docs/data/write-path.csv).
+**Status:** in use (e5830bc). It took the storm's calm p99 from 9 ms to 5.4, and ended stalls of 80 ms. The runs are in [write-path.csv](data/write-path.csv).
 
 ## The problem
 
@@ -14,7 +14,7 @@ A trace of the block layer (`perf record -e block:block_rq_issue -e block:block_
 
 ## Options
 
-Fifteen threads each wrote 8 KiB and synced, once a millisecond, beside five threads of background work. These are single runs of 4 s ([data](../docs/data/disk-requests.csv)), by a small program that was not kept.
+Fifteen threads each wrote 8 KiB and synced, once a millisecond, beside five threads of background work. These are single runs of 4 s ([data](data/disk-requests.csv)), by a small program that was not kept.
 
 | Background work | MB/s | Sync p99, ms | p99.9 |
 |---|---|---|---|

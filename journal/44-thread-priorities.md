@@ -1,7 +1,7 @@
 # Which threads may displace which
 
 **Status:** in use (2d14486), with [weights and reserved workers](#weights-and-reserved-workers) added later (241408c, 847134d). Those about halve the wave's p99 where the cores run out,
-but do not bring it under 10 ms there. On 16 cores the storm has held its 10 ms in one run on a Xeon, and [never on an EPYC](../docs/benchmarks.md#the-storm).
+but do not bring it under 10 ms there. On 16 cores the storm has held its 10 ms in one run on a Xeon, and [never on an EPYC](investigations/results-on-one-machine.md#the-storm).
 
 ## The problem
 
@@ -11,7 +11,7 @@ Such a thread wakes on the core that it last used, even if that is busy and othe
 
 ## Options
 
-One run of `hot` on 16 cores, load generator included, changed its threads' settings every 2 s. Each row has four or five such intervals. The figure is the p99 of all quiet writes ([data](../docs/data/thread-priorities.csv); the single intervals were not kept).
+One run of `hot` on 16 cores, load generator included, changed its threads' settings every 2 s. Each row has four or five such intervals. The figure is the p99 of all quiet writes ([data](data/thread-priorities.csv); the single intervals were not kept).
 
 | Senders | Poller and log | Workers, apply and upkeep | Median, ms | Range | Hot writes/s |
 |---|---|---|---|---|---|
@@ -51,7 +51,7 @@ The table is of a storm of four nodes on two EPYC machines of 8 cores, generator
 | No | Nice 10 | Nice 10 | 61 | 33 |
 | **Yes** | **Nice 10** | **Nice 10** | 32 | 29 |
 
-Whole runs, taking turns, agree on those machines, and are mixed on a Xeon that builds were crowding ([all runs](../docs/data/write-path.csv)).
+Whole runs, taking turns, agree on those machines, and are mixed on a Xeon that builds were crowding ([all runs](data/write-path.csv)).
 
 | Quiet p99 in the wave, ms | Before (1658eff) | After (0d3c0d6) |
 |---|---|---|

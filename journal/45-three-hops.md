@@ -7,7 +7,7 @@ there was disturbed. They cost 5 to 17% more CPU, and a second protocol in every
 
 ## The problem
 
-A write goes from the client to the leader, to a follower, back to the leader, and back to the client. On separate machines that [did not hold 10 ms](../docs/scale.md).
+A write goes from the client to the leader, to a follower, back to the leader, and back to the client. On separate machines that [did not hold 10 ms](investigations/results-on-many-machines.md).
 But an entry is committed as soon as a majority has synced it in its own term, whoever knows that. So followers could tell the client. In the limit, that had saved 0.3 to 1.1 ms of the median.
 
 ## What was built
@@ -26,7 +26,7 @@ It took about 400 lines, behind `--three-hops` on the node and on the benchmark.
 Both arms ran the same binary, which was that change on c40fc44, without link-time optimisation. No answer was wrong in any run.
 
 **One machine.** These are three alternating pairs of `storm --short --scale 1` on 26 cores of a Xeon, with other work on the other six. The limit's p99 was 2.8 to 3.1 ms.
-About nine quiet writes in ten completed in three hops. Latencies are the stressed node's, in ms ([every run](../docs/data/three-hops.csv)).
+About nine quiet writes in ten completed in three hops. Latencies are the stressed node's, in ms ([every run](data/three-hops.csv)).
 
 | | Four hops | Three hops |
 |---|---|---|
@@ -41,7 +41,7 @@ About nine quiet writes in ten completed in three hops. Latencies are the stress
 Packets hardly rose, since each client here already talks to every node, and notices ride with replies.
 
 **Five machines.** These are five alternating pairs on three sets of 8-core virtual machines. All ten runs were [disturbed](checks/disturbed-runs.md): the hosts stole up to 31% of the stressed machine's
-time or its client's, and the limit's p99 was 11 to 52 ms. Each cell is four hops, and then three ([every run](../docs/data/three-hops-five-machines.csv)).
+time or its client's, and the limit's p99 was 11 to 52 ms. Each cell is four hops, and then three ([every run](data/three-hops-five-machines.csv)).
 
 | Pair | Calm, median | Worst window's p99 | Hot writes a second, in thousands | CPU for a calm write, in µs | Quiet writes missed |
 |---|---|---|---|---|---|

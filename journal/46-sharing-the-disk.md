@@ -1,6 +1,6 @@
 # During a wave, merges wait for moves
 
-**Status:** in use (6b76cd9). It shortened the wave's tail on full groups. Its smaller steps were removed again in 0b781c1. [The benchmarks](../docs/benchmarks.md#full-groups) have the present figures.
+**Status:** in use (6b76cd9). It shortened the wave's tail on full groups. Its smaller steps were removed again in 0b781c1. [The benchmarks](investigations/results-on-one-machine.md#full-groups) have the present figures.
 
 ## The problem
 
@@ -20,7 +20,7 @@ Only the last two must happen at once. Moves have 45 s, and merging and freeing 
 ## Options
 
 One run switched among these every two seconds, through two waves and two returns under the hot load. Builds ran on the machine's other six cores, so all values are high.
-Each has 19 or 20 samples, and each was affected by the one before it. [The data file](../docs/data/sharing-the-disk.csv) has them all.
+Each has 19 or 20 samples, and each was affected by the one before it. [The data file](data/sharing-the-disk.csv) has them all.
 
 | For two seconds | Median of the quiet p99s, ms |
 |---|---|

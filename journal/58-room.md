@@ -1,6 +1,6 @@
 # Placement weighs bytes and capacity
 
-**Status:** in use. [The manual](../docs/operations.md#a-filling-disk) has the marks.
+**Status:** in use. [The manual](../docs/operating/troubleshoot.md#a-disk-is-filling) has the marks.
 
 **Problem.** Placement counted replicas, and knew of a disk only that it was full, which is when its groups refuse writes. Three runs on six nodes in three zones showed the cost:
 

@@ -61,8 +61,8 @@ Two pollers, each with half of the groups and its own links, would halve a round
 
 ## The release build's runs
 
-Release builds of 6d304a7f and 79fb89a9 took turns on a 32-core EPYC, with `--short --scale 1`, and 6d304a7f's generator for both. These are all of those runs, and [the manual](../docs/benchmarks.md#the-storm) sets them against the aims.
-`half.toml` is `storm-full` with 2,000 groups and a wave of 1,000. It was interrupted at its limit of 400 s, and how far it had come was not recorded. [A run at a quarter of the size](../docs/benchmarks.md#full-groups), of bd2b70c2, did end.
+Release builds of 6d304a7f and 79fb89a9 took turns on a 32-core EPYC, with `--short --scale 1`, and 6d304a7f's generator for both. These are all of those runs, and [the manual](investigations/results-on-one-machine.md#the-storm) sets them against the aims.
+`half.toml` is `storm-full` with 2,000 groups and a wave of 1,000. It was interrupted at its limit of 400 s, and how far it had come was not recorded. [A run at a quarter of the size](investigations/results-on-one-machine.md#full-groups), of bd2b70c2, did end.
 
 A `wave` line has the window's seconds, the stressed node's p99 and worst second, all nodes' p99, the share served, hot writes a second, and µs a write.
 In `figures`, the first `hot` is a p99 in ms, and the second is writes a second in the worst window. Verdicts are cut short, and a run without one passed.

@@ -6,7 +6,7 @@
 A posting seeks a missing key in about 25 runs, whose filters of 16 bits had made 0.5 to 1.4% of postings read. With little memory, balances were evicted.
 A queue above a large run got slower with every job. And the planner could not see that a small value had replaced a large one.
 
-All runs are single ones, at the lowest priority on a machine with a load of 25 to 95 on 32 cores. Trust the counts, and not the times. [The windows](../docs/data/full-keys-store.csv) are in a data file.
+All runs are single ones, at the lowest priority on a machine with a load of 25 to 95 on 32 cores. Trust the counts, and not the times. [The windows](data/full-keys-store.csv) are in a data file.
 
 ## A missing key
 

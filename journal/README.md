@@ -2,7 +2,7 @@
 
 Each numbered file is one decision, the most important first. It gives the status, the problem, the options with their
 numbers, the choice, and what went wrong on the way. Figures are as measured at the commits named, and are not kept
-up to date: [docs/benchmarks.md](../docs/benchmarks.md) has those of version 0.2. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
+up to date: [docs/benchmarks.md](investigations/results-on-one-machine.md) has those of version 0.2. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
 Older entries name files and flags as they were then, and `inf` in a table means that over 1% of the writes were refused or late.
 
 [Bugs](bugs/README.md) has a file for each bug that was found after version 0.2, and [one check](checks/cost-of-the-fixes.md) times their fixes together.
@@ -150,6 +150,7 @@ How the promises were checked, and what each check found.
 
 Measurements and hunts for a cause.
 
+- [Results on one machine](investigations/results-on-one-machine.md) and [on many](investigations/results-on-many-machines.md). What earlier builds measured. The raw runs are in [data/](data).
 - [Three failures](investigations/three-failures.md). Naive designs that drain, delete and tick, run against ours.
 - [Against etcd](investigations/against-etcd.md). The same load on etcd, and what makes that fair.
 - [Baseline](investigations/baseline.md). The first version that ran the storm, against later ones.

@@ -32,5 +32,5 @@ That winner can be the abandoned cluster, if it completes a backup before the re
 
 That limit was judged again later. It loses no confirmed backup: none is changed or deleted, and each can be restored by `--id`. Nor does `restore` give anything but what the latest complete backup holds.
 It takes an operator who runs `backup` on the abandoned cluster, at the real one's location, and the real one's next backup then fails and names the file that gives it the series back.
-No rule could do better, since a drill and a real recovery are the same commands and leave the same files. [The manual](../../docs/backup.md) now says how to run a drill.
+No rule could do better, since a drill and a real recovery are the same commands and leave the same files. [The manual](../../docs/operating/backup.md) now says how to run a drill.
 But two backups that overlapped could both be confirmed, with the real one hidden. That is [bug 169](169-overlapping-backups.md).

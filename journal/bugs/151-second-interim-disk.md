@@ -17,7 +17,7 @@ Afterwards no replica waited for a disk. The old disks were fenced, and only the
 
 ## Fix
 
-- `status` also says how many more groups may have such a majority at any moment: those in which most members are provisional or not running. [The manual](../../docs/operations.md#a-bad-disk) has the disks put back together only if there are none of either kind.
+- `status` also says how many more groups may have such a majority at any moment: those in which most members are provisional or not running. [The manual](../../docs/operating/recover.md#failed-mounts) has the disks put back together only if there are none of either kind.
 - If most of a group's members are on disks that their nodes no longer run on, `status` names those disks, and says to start the nodes on them again.
 
 ## Test

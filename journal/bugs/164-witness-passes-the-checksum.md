@@ -136,7 +136,7 @@ By reading, a group still has only one order, so an ordinary one for the same gr
 
 ### Of the landmarks' formats
 
-Another tester tried what [the manual](../../docs/operations.md#a-rolling-restart) says of upgrades, on real processes under load, and found it true.
+Another tester tried what [the manual](../../docs/operating/change.md#a-rolling-restart) says of upgrades, on real processes under load, and found it true.
 
 - A cluster of 670c927 was upgraded one node at a time, with six short pauses and a spool of 64 KiB after each step. One of 7c70588 was upgraded with every node stopped. No write was lost, and the scrubber found no damage or dispute.
   Each node held three shelved copies just after the last pauses of the first. Those were not followed up.

@@ -21,7 +21,7 @@ The advice now comes from which disks each group needs, given those that run (`p
 - If groups have stopped, one disk is named: the metadata group's first, and a voter that stays before one that moves.
 - `cluster destroyed` is offered only for a disk whose groups have a running majority without it. A node that has gone back to an old disk refuses it for an interim one that may hold the last writes.
 
-[The manual](../../docs/operations.md#a-bad-disk) has one node changed at a time.
+[The manual](../../docs/operating/recover.md#failed-mounts) has one node changed at a time.
 
 ## Test
 

@@ -16,7 +16,7 @@ The manual took counts that could not fall for counts that had stopped falling, 
 ## Fix
 
 That of bug 178: both nodes are told to stay on their interim disks, no command is offered that destroys those, and a node that has gone back to its old disk refuses one.
-[The manual](../../docs/operations.md#a-bad-disk) now also has every node started first, since one that is stopped gives no advice, and has its steps taken even if the old disks are already back.
+[The manual](../../docs/operating/recover.md#failed-mounts) now also has every node started first, since one that is stopped gives no advice, and has its steps taken even if the old disks are already back.
 
 ## Test
 

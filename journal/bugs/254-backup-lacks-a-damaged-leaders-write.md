@@ -7,7 +7,7 @@
 ## How it showed
 
 All nodes are up. A balance of 100 is damaged to 101 on the leader, as bad memory would do it, and the scrubber has not yet passed. A debit of 101 with a floor of 0 is acknowledged.
-A backup is then confirmed, and restores 100, though it [should hold every acknowledged write](../../docs/backup.md). With the damage left out, the debit is refused.
+A backup is then confirmed, and restores 100, though it [should hold every acknowledged write](../../docs/operating/backup.md). With the damage left out, the debit is refused.
 
 ## Cause
 

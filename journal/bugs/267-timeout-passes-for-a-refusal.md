@@ -36,6 +36,6 @@ Plain `keep-copy` sends several orders, and exits by its last error alone (`cli/
 - It repeats a failed order for 10 s. If the node stores the verdict and dies before it answers, the repeats cannot connect, and the unknown outcome is forgotten.
 - One node may refuse while another obeys, or the comparison may fail after the copies were condemned.
 
-[The manual](../../docs/operations.md) promises that exit 1 has changed nothing only for writes. After any failure of `keep-copy`, look at `quillmark status --group`.
+[The manual](../../docs/operating/deploy.md) promises that exit 1 has changed nothing only for writes. After any failure of `keep-copy`, look at `quillmark status --group`.
 
 That became [bug 269](269-keep-copy-fails-midway.md), which is fixed.

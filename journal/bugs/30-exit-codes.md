@@ -15,7 +15,7 @@ Every error had code 1. `execute` printed lossy text through a filter for termin
 
 ## Fix
 
-[The codes](../../docs/operations.md#exit-codes) are 4 for an unknown outcome, also of a change to the cluster, 5 for a `get` that could not find out, and 6 for a result that could not be printed.
+[The codes](../../docs/reference/exit-codes.md) are 4 for an unknown outcome, also of a change to the cluster, 5 for a `get` that could not find out, and 6 for a result that could not be printed.
 No printing macro panics. `execute` escapes values as `scan` does, and backslashes are escaped too.
 
 ## Test

@@ -19,7 +19,7 @@ the delay was. A clock that is not known to within 0.4 s counts only if it is ce
 
 A node that is over 1 s from most of the clocks that it hears goes by theirs: as leader, at its client port, when it forwards or lists, and in the metadata group. It keeps that time by its monotonic
 clock, so a wall clock that goes back is not followed even for a moment. One that steps ahead may be a machine that wakes, and is believed until a new round trip says otherwise.
-After 2 s the node hands its groups over, and keeps voting. [The manual](../../docs/operations.md#a-wrong-clock) says how that shows.
+After 2 s the node hands its groups over, and keeps voting. [The manual](../../docs/operating/troubleshoot.md#a-clock-is-wrong) says how that shows.
 
 Handing over alone would not do: the node would still refuse what it should forward, and would run writes late until it had handed over, or whenever it had to lead.
 

@@ -132,7 +132,7 @@ A star marks the round that waited 456 s for its host. c16870ab's third waited 2
 | CPU for a calm write over all nodes, µs | 336, 334\*, 353 | 300, 303, 287 | 322, 328\*, 346 | 285, 291, 290 |
 | The hot groups' writes a second in the wave, thousands | 62, 6.8\*, 38 | 26, 34, 32 | 19.1, 17.7\*, 9.6 | 14.0, 8.9, 10.2 |
 
-No answer was wrong. [storm.csv](../../docs/data/storm.csv) and [reads-and-overwrites.csv](../../docs/data/reads-and-overwrites.csv) had the runs, up to bd2b70c2.
+No answer was wrong. [storm.csv](../data/storm.csv) and [reads-and-overwrites.csv](../data/reads-and-overwrites.csv) had the runs, up to bd2b70c2.
 
 On 32 cores 79fb89a9 held the fourth promise in three runs, and c16870ab in two. Only c16870ab's first round was as undisturbed as the other build's. There it was 2.2 ms faster in the calm and 2.6 in the wave,
 and its hot groups got over twice as much in the wave. The disturbed round was not repeated, and no round shows what 79fb89a9 does on so crowded a host.

@@ -300,7 +300,7 @@ The checker caught each of its 22 planted lies.
 3. **`status` was said to have succeeded through a group's silence,** three times and four. In six cases the group had hardly been asked until a later fault, which `status` did report.
    In the seventh the client had not tried the other side of a partition, which answered when it did. The rule suits groups that are asked often, and was left as it is.
 4. **Two groups lost their majority after two failed mounts.** A move gave both interim disks a vote, and the episode then deleted both. `status` and `recover` named just those groups, and
-   once they were revived no write was missing. `quillmark chaos` met the same, so [the manual](../../docs/operations.md#a-bad-disk) now warns of it.
+   once they were revived no write was missing. `quillmark chaos` met the same, so [the manual](../../docs/operating/recover.md#failed-mounts) now warns of it.
 
 Two limits showed plainly. When all power was cut during a partition of two nodes from three, 1,789 of the 2,000 groups [waited](../../docs/guarantees.md#the-waits) until it healed.
 And a node that was ousted and refilled again and again had 3,400 cleanups pending, with 1.2 GiB free. They were all done within minutes.
@@ -350,7 +350,7 @@ and four of one, a partition and an empty disk. All six demands for service were
 
 Restores had just been made resumable, and each write guarded only its first key. One restore was paused, and a second finished the job. Clients then deleted each account's first key, and debited its balance. When the first restore woke,
 **it undid 14 of 60 acknowledged debits.** Since cb4d5c7 every key is guarded, and the same test undoes none, whether the pause comes during the verifying or the writing. Such a command can still put back a run of keys
-that clients have wholly deleted, as [the manual](../../docs/backup.md#restoring) says.
+that clients have wholly deleted, as [the manual](../../docs/operating/backup.md#restoring) says.
 
 Two backups that were made under load and faults were then restored into clusters of other shapes, and every account was compared with the record. One restore, on 263a3be, was killed 25 times. The other, of 1.2 GB on 1b3a16b, was killed
 six times, and met a power cut of one machine and one of all. Each held every earlier posting, each group as of one moment, and no key of its own. A restore goes on slice by slice, so runs that are each shorter than a slice make no progress.

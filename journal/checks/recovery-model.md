@@ -8,7 +8,7 @@ way the model found five ways to lose an acknowledged write in drafts of the rul
     scripts/check-model Mark       those whose names contain the word, with their counterexamples
 
 `scripts/test` runs the small searches and their controls. Every result is in
-[docs/data/recovery-model.csv](../../docs/data/recovery-model.csv).
+[journal/data/recovery-model.csv](../data/recovery-model.csv).
 
 ## The problem
 

@@ -27,7 +27,7 @@ This is what became of each.
 | A backup during `cluster recover` may be wrong. | No bug was found. It waits for the revival, and holds what the revived groups hold. A later one is not misled by a version that the group has reached twice: `backups_before_during_and_after_a_revival_each_restore_what_the_cluster_then_held`. |
 | Errors from S3 may spoil a backup or a restore. | No bug was found. `a_backup_that_is_complete_despite_errors_from_s3_restores_exactly` has 500, 503, 409, dropped connections, writes whose answer is lost or that are stored in part, and reads that are cut off, short or garbled. Some make a command fail, and it must be run again. A part that the store changes and keeps at its size is found only by `--verify`. |
 | Any writer can stop backups. | [Bug 89](../bugs/89-writer-blocks-backups.md). |
-| Under the systemd unit, every share of a backup to a directory goes by way of the command. | No bug: the backup is sound. [The document](../../docs/backup.md#backing-up) now names `ReadWritePaths`. |
+| Under the systemd unit, every share of a backup to a directory goes by way of the command. | No bug: the backup is sound. [The document](../../docs/operating/backup.md#backing-up) now names `ReadWritePaths`. |
 | A very long `--timeout` panics. | [Bug 91](../bugs/91-endless-durations.md). |
 | `move` takes `ABORTED` for a passing error. | [Bug 92](../bugs/92-move-hides-its-reason.md). |
 | Clients refresh the map only after a setback. | [Bug 93](../bugs/93-client-outlives-its-map.md). |
@@ -53,7 +53,7 @@ This is what became of each.
 | `/healthz` still fails now and then during moves. | Real: [bug 135](../bugs/135-slow-look.md). |
 | `keep-copy` fails with "its address now belongs to node N" after two nodes have swapped addresses. | Real: [bug 229](../bugs/229-command-keeps-a-stale-map.md). |
 | `certs` takes an empty or truncated certificate for done. | Real: [bug 230](../bugs/230-certificate-cut-short.md). |
-| The check for room ignores inodes. | It does, and nothing is lost. On three real nodes under writes, two or all three disks were left 0 to 12 inodes, in four runs. Those nodes stopped with code 74, and refused to start, [as when something else takes the last of a disk](../../docs/operations.md#a-bad-disk). Once they had inodes again, all 3,073 acknowledged values were read back right. A node gives no `BUSY` first, so inodes are now listed under sizing. |
+| The check for room ignores inodes. | It does, and nothing is lost. On three real nodes under writes, two or all three disks were left 0 to 12 inodes, in four runs. Those nodes stopped with code 74, and refused to start, [as when something else takes the last of a disk](../../docs/operating/recover.md#failed-mounts). Once they had inodes again, all 3,073 acknowledged values were read back right. A node gives no `BUSY` first, so inodes are now listed under sizing. |
 | A huge `restore_epoch` that is written by hand blocks restores in silence. | Real: [bug 134](../bugs/134-epoch-by-hand.md). |
 | A full node that lagged did not surrender its copy within 55 s of the deletes. | Not settled. It was seen in one of the first 14 stagings in `surrender.rs`, on a crowded machine, with nothing in the logs. That build still [widened merges](../bugs/132-merge-frees-nothing.md) with almost no room left, which by reading can make every merge pass over its steps, and in time stop flushes and snapshots. That is now ruled out, but was not shown to be the cause. It did not recur in 30 more stagings of that build, nor in over 30 of the next. Twelve more stagings, at a load of about 200, took 16 to 31 s from the deletes. Most of that is the leader's three retries before it tries a snapshot, which begin again whenever the disk has room for a moment. So one or two tries that come to nothing on a starved machine would explain it, but that was not seen. |
 | A snapshot that does not fit is begun a second time. | Real: [bug 251](../bugs/251-snapshot-slips-past-its-exclusion.md). |
@@ -69,7 +69,7 @@ This is what became of each.
 | Behind a proxy, a write without an id can run twice though its caller never retries. | True, and not the node's doing. Behind HAProxy 2.6, grpc-js ran about 1% of such writes twice. HAProxy sends `REFUSED_STREAM` for calls that it has already passed on, and gRPC takes that to mean that they were not read. A stub server showed the same. So [writes that pass a proxy need ids](../../docs/guarantees.md), which the project's clients always give. |
 | A `Pipeline`'s default deadline may miss a pause that comes after HTTP/2 has taken the batch. | Real: [bug 186](../bugs/186-late-after-a-pause.md). |
 | The planted bug `mark-ahead-of-queue` may no longer be caught. | It still was, but barely: by 1 of the first 3,500 seeds, number 2970, and by no staged test. So `SEEDS=2000` would have missed it. It takes a queue of hot writes just as a mark is written. `neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups` now stages that. It fails with the bug, and passes without. |
-| `export` piped into `finish_transfers.py` exits 0 if the export fails. | True of the shell's pipes. Its commands are guarded, so none does harm, but a lone leg could be missed. [The document](../../docs/backup.md) now exports to a file first. |
+| `export` piped into `finish_transfers.py` exits 0 if the export fails. | True of the shell's pipes. Its commands are guarded, so none does harm, but a lone leg could be missed. [The document](../../docs/operating/backup.md) now exports to a file first. |
 | With 75,000 groups, service returns only after minutes, and with 640,000, large moves time out. | Not settled. [Both were seen](promises/seventh-check.md#not-settled) only at a load of 500 to 700 on 32 cores. |
 | With 240,000 replicas on each node, a restart beside a dead node takes 17 s to serve, and the node that returns is still catching up after 90 s. | Not settled. [It was seen once](promises/eighth-check.md#not-settled), at a load of about 200 on 32 cores. No answer was wrong. |
 | A refused command may still take effect, if a copy waits at a silent leader that is deposed and then leads again. | Real: [bug 225](../bugs/225-refusal-leaves-no-trace.md). |

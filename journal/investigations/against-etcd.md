@@ -11,7 +11,7 @@ etcd puts every key in one Raft group, so a quiet write queues behind the hot on
 ## The last runs
 
 The two alternated on one 32-core EPYC VM, with Quillmark at 263a3be, and etcd 3.5.1 with the careful client and `--etcd-transactions 2`. There was no time for etcd's third run, or for 3.4.
-No answer was wrong, and no quiet write was missed ([all runs](../../docs/data/version-0.2.csv)).
+No answer was wrong, and no quiet write was missed ([all runs](../data/version-0.2.csv)).
 
 | | Calm p99, ms | Hot p99 | Hot postings/s | CPU a posting, calm / hot, ms | CPU that the host withheld, s |
 |---|---|---|---|---|---|
@@ -29,7 +29,7 @@ Only the first pair had a quiet host. In the calm, etcd takes slightly less CPU 
 - The hot load has connections of its own, and at most 32 requests open over all of them. The client refuses the rest as busy.
 - `GOGC=800` makes Go collect garbage an eighth as often.
 
-These are single short runs, on 26 cores with builds on the other six, so small differences mean nothing ([all runs](../../docs/data/etcd-tuning.csv)).
+These are single short runs, on 26 cores with builds on the other six, so small differences mean nothing ([all runs](../data/etcd-tuning.csv)).
 
 | etcd | Transactions in flight | Hot requests open | `GOGC` | Calm p99, ms | Hot p99 | Hot postings/s |
 |---|---|---|---|---|---|---|
@@ -48,7 +48,7 @@ when each posting was a transaction of its own.
 
 ## Version 0.2, with the earlier client
 
-The two alternated on one 32-core EPYC VM, with Quillmark at 4530426 and etcd 3.4.23, tuned as below. No answer was wrong ([all runs](../../docs/data/version-0.2.csv)).
+The two alternated on one 32-core EPYC VM, with Quillmark at 4530426 and etcd 3.4.23, tuned as below. No answer was wrong ([all runs](../data/version-0.2.csv)).
 
 | | Calm p99, ms | Hot p99 | Quiet writes missed, of 100,000 beside the hot load | Hot postings/s | CPU a posting, calm / hot, ms |
 |---|---|---|---|---|---|

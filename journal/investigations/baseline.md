@@ -5,7 +5,7 @@
 4912a61 is the first version on which `quillmark bench storm` ran from start to finish with right answers. Later versions are measured
 against it. It was right and slow: it could not keep up with the quiet load alone, so its p99 is infinite in every window.
 
-In three runs in turn with version 0.2 it was still infinite in every window, against 7.2 to 8.3 ms in the wave ([those runs](../../docs/data/version-0.2.csv)).
+In three runs in turn with version 0.2 it was still infinite in every window, against 7.2 to 8.3 ms in the wave ([those runs](../data/version-0.2.csv)).
 
 Below is each commit's own `quillmark bench storm --short`, alternately, on an otherwise idle 32-core AMD EPYC virtual machine. These are all the
 runs made for version 0.1. No answer was wrong, and no election needless. 33,333 quiet writes a second were offered.

@@ -1,7 +1,7 @@
 # The CPU of a write
 
 **`peak` is still missed, because the machine runs out of cores.** Three changes cut a write's CPU there by about a seventh, and what remains is
-spread thinly. The runs are in [write-path.csv](../../docs/data/write-path.csv). They used the `quick` profile with frame pointers, on a shared
+spread thinly. The runs are in [write-path.csv](../data/write-path.csv). They used the `quick` profile with frame pointers, on a shared
 32-core virtual machine, where one binary varied by a tenth from run to run. So small changes were judged by running two clusters side by side.
 
 | µs of CPU a write | 0bb40c6 | 08b05c8, which also has the table of balances |

@@ -1,6 +1,6 @@
 # Version 0.1 on many machines
 
-**Status:** superseded by [docs/scale.md](../../docs/scale.md). These runs used an easier workload, with one account in each group, and commands that have since changed.
+**Status:** superseded by [docs/scale.md](results-on-many-machines.md). These runs used an easier workload, with one account in each group, and commands that have since changed.
 
 | Aim | Measured | |
 |---|---|---|
@@ -25,7 +25,7 @@ They are virtual, on shared hosts, with 4 GiB for each core and 8 GiB of disk fo
 tunnels that use their own cores. Processors differ by up to a factor of two, and each run got other machines,
 so a difference between two runs says little. No delay was added to syncs. TLS was off.
 
-The *floor* is the p99 of `bare_path`, a trivial program since replaced by [`quillmark limit`](../../docs/benchmarks.md#the-machines-limit), that makes a write's four hops
+The *floor* is the p99 of `bare_path`, a trivial program since replaced by [`quillmark limit`](../../docs/reference/benchmark.md#the-machines-limit), that makes a write's four hops
 and one sync. It ran from every load machine, beside the load, about 50 times a second (10 to 13 on small machines).
 Its followers are the next two machines, not the leader's real peers. The load's own packets raise it, so it is
 the floor for this design at this rate, not for any design: with no load it was 3.4 to 5.8 ms on the large

@@ -1,12 +1,12 @@
 # Where the time goes on five machines
 
 **Status:** understood, and mostly not ours to cure. On these machines the hosts decide the p99. What the node adds is about 1 ms in the calm, 1 ms for hot groups at their
-whole share, and 1 to 2 ms in the wave. [The governor](../20-governor.md) now takes back most of the second. [docs/scale.md](../../docs/scale.md) has the final figures. Those ran on more crowded hosts, and the undisturbed plain and TLS storms were 4 to 5 ms above the limit.
+whole share, and 1 to 2 ms in the wave. [The governor](../20-governor.md) now takes back most of the second. [docs/scale.md](results-on-many-machines.md) has the final figures. Those ran on more crowded hosts, and the undisturbed plain and TLS storms were 4 to 5 ms above the limit.
 
 ## The hosts decide
 
 A virtual core that has gone idle must wait for a real one when it is woken, and a write wakes a dozen or more in turn. One machine shows what that does. Its host became crowded
-in the middle of a storm, while the binary and the quiet load stayed the same ([run 5](../../docs/data/five-machines-governor.csv)). Each cell is the median and then the p99, in ms.
+in the middle of a storm, while the binary and the quiet load stayed the same ([run 5](../data/five-machines-governor.csv)). Each cell is the median and then the p99, in ms.
 
 | The stressed machine | A sync | Waiting for a peer link | In the node | At the client |
 |---|---|---|---|---|
@@ -22,7 +22,7 @@ Their p99 was under 0.07 ms. The poller and the log then take 0.3 ms of a write 
 ## What the node adds
 
 Separate runs could not show an effect of 1 ms under such noise. So an experimental build changed one setting every second, on all machines at once, and each setting got every third to eighth second of one run.
-[The data file](../../docs/data/five-machines-switches.csv) has all eight runs, and the switches were not kept. This table is from the runs in which the stressed machine's host was quiet.
+[The data file](../data/five-machines-switches.csv) has all eight runs, and the switches were not kept. This table is from the runs in which the stressed machine's host was quiet.
 
 | Change | Median | p99 | |
 |---|---|---|---|
@@ -57,7 +57,7 @@ reply from 0.8 to 3.6. The light probe beside the storm has a p99 of 10 to 12 ms
 
 ### What was tried then
 
-Each ran on two to six sets of machines, whose differences were larger than most effects. [The data file](../../docs/data/five-machines-trials.csv)
+Each ran on two to six sets of machines, whose differences were larger than most effects. [The data file](../data/five-machines-trials.csv)
 names the variant in each run's name. In many of those runs the load began late or a load machine's record was lost, and the file says which.
 
 | Variant | Result |

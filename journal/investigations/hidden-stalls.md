@@ -42,7 +42,7 @@ next one was faulted in again, a huge page at a time. On this virtual machine th
 | An arena for blocks from 256 KiB | 1,017 | 5.3, 8.8, 20 | | |
 | And everything kept for 10 minutes | 318 | 5.2, 7.3, 7.1 | | |
 | Or only those blocks (7abba94) | 697 | 5.1, 7.9, 9.5 | | 1.8 |
-| **Blocks from 1 MiB, for 2 minutes** (af761bf) | | See [the results](../../docs/data/version-0.1.csv) | | 1.6 |
+| **Blocks from 1 MiB, for 2 minutes** (af761bf) | | See [the results](../data/version-0.1.csv) | | 1.6 |
 
 The first four alternatives are settings of `MALLOC_CONF`, and needed no commit. Keeping everything is the fastest and cannot be had:
 freed memory is too scattered to be used again. The last row also stops the checkpointer from holding large entries for a whole interval.

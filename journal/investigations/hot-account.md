@@ -1,10 +1,10 @@
 # What capped one hot account, and what caps a node
 
-**Status:** in [the release's three runs](../../docs/benchmarks.md#throughput) one account took 115,600 and 104,400 writes/s with quiet p99 under 10 ms, but once only
-**70,300 at 16 ms,** which misses both aims. Three nodes do not take 200,000 under 10 ms: they served 106,000 to 139,000. Earlier runs are in [the write path's data](../../docs/data/write-path.csv).
+**Status:** in [the release's three runs](results-on-one-machine.md#throughput) one account took 115,600 and 104,400 writes/s with quiet p99 under 10 ms, but once only
+**70,300 at 16 ms,** which misses both aims. Three nodes do not take 200,000 under 10 ms: they served 106,000 to 139,000. Earlier runs are in [the write path's data](../data/write-path.csv).
 
 The figures are single runs of 6 s on a crowded 32-core EPYC, with data in memory and real-time priority, beside 33,000 quiet writes/s.
-[The raw runs](../../docs/data/credits-and-pacing.csv) are in a data file.
+[The raw runs](../data/credits-and-pacing.csv) are in a data file.
 
 ## One account, offered 125,000 writes/s
 

@@ -30,7 +30,7 @@ Two more designs were weighed and not built. Keeping values out of the tree woul
 over as many reads as it has entries, and a move must read them all. Ingesting a snapshot as a finished table stops all writes for a time
 that grows with the number of tables, of which a full node has 30,000.
 
-These single runs flatter the moves: [the results](../../docs/data/version-0.1.csv) have later ones, which miss.
+These single runs flatter the moves: [the results](../data/version-0.1.csv) have later ones, which miss.
 
 ## Through the page cache, or past it
 

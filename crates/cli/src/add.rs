@@ -6,6 +6,7 @@ use anyhow::Result;
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
 pub(crate) struct Arguments {
+    /// The account's name
     account: String,
     /// A missing key counts as 0
     key: String,

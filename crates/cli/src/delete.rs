@@ -6,6 +6,7 @@ use quillmark_client::Op;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    /// The account's name
     account: String,
     /// It need not exist
     key: String,

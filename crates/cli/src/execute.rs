@@ -18,7 +18,9 @@ Each get and add prints one line, which is empty for a missing key. A value that
 or has a backslash, is shown with escapes; `quillmark get` gives it exactly. For example:
   quillmark execute alice expect-missing rent-1 put rent-1 -900 add balance -900 floor 0")]
 pub(crate) struct Arguments {
+    /// The account's name
     account: String,
+    /// One or more of the operations below
     #[arg(required = true, allow_negative_numbers = true)]
     operations: Vec<String>,
     #[command(flatten)]

@@ -11,7 +11,8 @@ pub(crate) const CODES: &str = "Exit codes:
   3  `bench` or `chaos` could not judge
   4  Outcome unknown: it may have taken effect, or may yet
   5  `get` could not find out
-  6  Done, but the result could not be printed";
+  6  Done, but the result could not be printed
+  74 A node stopped because its disk failed or ran out of space";
 
 /// A failure that has a code of its own.
 #[derive(Debug, thiserror::Error)]

@@ -6,7 +6,9 @@ use anyhow::{Context, Result};
 #[derive(clap::Args)]
 #[command(after_help = time::HELP)]
 pub(crate) struct Arguments {
+    /// The account's name
     account: String,
+    /// A key in that account
     key: String,
     /// Print what it held at this time
     #[arg(long, value_name = "T", value_parser = time::parse)]

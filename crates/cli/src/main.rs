@@ -33,6 +33,8 @@ mod node;
 mod own_addresses;
 mod progress;
 mod put;
+#[cfg(test)]
+mod reference;
 mod restore;
 mod scan;
 mod statement;
@@ -58,7 +60,7 @@ use tokio::runtime::{Builder, Runtime};
 enum Command {
     /// Run one node
     Node(node::Arguments),
-    /// Found a new cluster from nodes that are running
+    /// Bootstrap a new cluster from nodes that are running
     Init(init::Arguments),
     /// Run a cluster on this machine until interrupted
     Up(up::Arguments),
@@ -100,11 +102,11 @@ enum Command {
     Status(status::Arguments),
     /// Move replicas from one node to another
     Move(move_groups::Arguments),
-    /// Add, drain and retire nodes, and steer the rebalancer
+    /// Add, drain and retire nodes, upgrade the cluster, and recover from failures
     Cluster(cluster::Arguments),
     /// Make certificates for mutual TLS
     Certs(certs::Arguments),
-    /// Load and hurt a cluster, and check that it keeps its promises
+    /// Inject faults into a cluster under load, and check that it keeps its promises
     Chaos(chaos::Arguments),
     /// Load a cluster, check its answers, and judge its latency
     Bench(Box<bench::Arguments>),

@@ -5,8 +5,11 @@ use anyhow::Result;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    /// The account's name
     account: String,
+    /// A key in that account
     key: String,
+    /// What the key is to hold
     #[arg(allow_negative_numbers = true)]
     value: String,
     #[command(flatten)]

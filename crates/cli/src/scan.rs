@@ -10,6 +10,7 @@ const PAGE_ENTRIES: u64 = 1000;
 #[derive(clap::Args)]
 #[command(after_help = "A long listing is read a page at a time, so it is not one snapshot.")]
 pub(crate) struct Arguments {
+    /// The account's name
     account: String,
     /// The first key
     #[arg(long, default_value = "", hide_default_value = true)]

@@ -8,6 +8,7 @@ use quillmark_client::Period;
 #[derive(clap::Args)]
 #[command(after_help = format!("{}\n\n{}", change::HELP, time::HELP))]
 pub(crate) struct Arguments {
+    /// The account's name
     account: String,
     /// Only changes later than this [default: from the oldest that is kept]
     #[arg(long, value_name = "T", value_parser = time::parse)]

@@ -13,9 +13,10 @@ All take effect or none does. Name the least busy account first. For example:
 One that writes may have no get, and prints its ledger time. One of gets alone reads all its accounts
 at one instant, and prints a line for each get, as `execute` does.")]
 pub(crate) struct Arguments {
+    /// An account and its operations, once for each account
     #[arg(required = true, allow_negative_numbers = true, value_name = "on ACCOUNT OPERATIONS")]
     legs: Vec<String>,
-    /// What the statements say of it
+    /// A note for the statements of all its accounts
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     memo: String,
     #[command(flatten)]

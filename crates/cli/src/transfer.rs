@@ -10,7 +10,9 @@ use quillmark_client::{Paid, Transfer};
     its ledger time. For example:
   quillmark transfer alice shop 30 --fee fees 1 --floor 0 --memo tea --key order-17")]
 pub(crate) struct Arguments {
+    /// The account that pays
     payer: String,
+    /// The account that is paid. It is made if it does not exist
     payee: String,
     /// A positive whole number, in the currency's smallest unit
     #[arg(value_parser = amount)]
@@ -21,7 +23,7 @@ pub(crate) struct Arguments {
     /// Change nothing, and fail, if the payer would have less than this [default: no floor]
     #[arg(long, value_name = "N")]
     floor: Option<i64>,
-    /// What the statements say of it
+    /// A note for the statements of all its accounts
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     memo: String,
     /// An idempotency key. The payer pays once for each, however often the command is given

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    /// The node's id
     node: u32,
     /// Which of its disks, if it has had several
     #[arg(long, value_parser = |text: &str| u64::from_str_radix(text, 16))]

@@ -292,7 +292,7 @@ async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_n
 
 #[tokio::test]
 async fn the_manuals_recipe_archives_every_change_however_often_it_runs() {
-    let manual = include_str!("../../../../docs/feed.md");
+    let manual = include_str!("../../../../docs/operating/feed.md");
     let recipe = manual.split("```").find_map(|it| it.strip_prefix("sh\nset -e")).unwrap();
     let (cluster, mut times) = (Cluster::start(3).await, Vec::new());
     let archive = cluster.path("archive");

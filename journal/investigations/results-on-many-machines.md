@@ -1,10 +1,10 @@
-# Scale
+# Results on many machines
 
 **On separate machines Quillmark does not hold its 10 ms.** The virtual machines that were at hand mostly cannot hold it either: a program that does nothing but a write's
 packets and syncs missed it in 33 of the 42 runs on five machines. In the runs that count as undisturbed, on five machines and on sixty, the stressed node's worst window was 10.2 to 21 ms, and 54 on full groups.
 Throughput, failover and correctness did hold: sixty machines with 4.8 million groups served 400,000 writes a second, and no answer was wrong in any run.
 
-All figures were measured on version 0.2, built for release, unless they say otherwise. None has the fixes of [its bugs](../journal/bugs/README.md), and none has been repeated on this build.
+All figures were measured on version 0.2, built for release, unless they say otherwise. None has the fixes of [its bugs](../bugs/README.md), and none has been repeated on this build.
 
 | Aim | Measured | Verdict |
 |---|---|---|
@@ -22,13 +22,13 @@ All figures were measured on version 0.2, built for release, unless they say oth
 
 ## How it was measured
 
-The *storm* is the benchmark's [main scenario](benchmarks.md#the-storm). Each node leads 80,000 groups and 6,667 quiet writes a second.
+The *storm* is the benchmark's [main scenario](results-on-one-machine.md#the-storm). Each node leads 80,000 groups and 6,667 quiet writes a second.
 After a calm window, five groups on one node, the *stressed* node, are offered 150,000 writes a second, or 125,000 in version 0.2. Then a *wave* moves 2,000
-replicas off that node, which cleans them up. The *limit* is [a program](benchmarks.md#the-machines-limit) that makes a write's packets
+replicas off that node, which cleans them up. The *limit* is [a program](../../docs/reference/benchmark.md#the-machines-limit) that makes a write's packets
 and syncs at the same load, and does nothing else. A *pair* is a storm of about 30 s on a new cluster, and then 10 to 15 s of the limit.
 
 A pair is *disturbed* if the limit's p99 reached 10 ms, a light probe saw a machine stand still, or the host stole 5% of the CPU time of the stressed machine or its load machine.
-[That rule](../journal/checks/disturbed-runs.md) was written before the first run, and never looks at the node. It does not look at the other nodes' hosts either.
+[That rule](../checks/disturbed-runs.md) was written before the first run, and never looks at the node. It does not look at the other nodes' hosts either.
 
 The machines are virtual, on shared hosts, and their traffic goes through tunnels that use their own cores. A node had 8 cores, and
 each leader had a load machine of its own. The hosts were crowded, perhaps partly by these very runs: they stole up to half of a machine's time, in spells of minutes.
@@ -45,7 +45,7 @@ The stressed machines and their load machines were picked from among those that 
 ## Five machines
 
 Three sets of five ran side by side, and 39 of their 44 pairs were disturbed. Each cell is the stressed node's quiet p99 in ms: the median of the pairs, and then their range.
-The *distance* is the median, over the pairs, of the worst window less the limit. [Every pair](data/five-machines.csv) is in a data file.
+The *distance* is the median, over the pairs, of the worst window less the limit. [Every pair](../data/five-machines.csv) is in a data file.
 
 | Storm | Pairs, and those disturbed | Limit | Calm | Hot | Wave | Cleanup | Distance |
 |---|---|---|---|---|---|---|---|
@@ -69,14 +69,14 @@ The hosts change between a storm and its limit, so the distance is itself noisy.
 None of 121 million answers was wrong, and no election was needless. A calm write cost about 300 µs of CPU over all nodes, and 410 on full groups.
 
 - **Missed writes.** Seven storms missed quiet writes: 33 to 578 in six, and 1,818 in one whose light probe stopped for 0.4 s. In each, some node's host stole a quarter of its time or more.
-- **Hot groups** together got 3,000 to 62,000 writes a second. [The governor](../journal/20-governor.md) slows them most where the promise is only just within reach.
+- **Hot groups** together got 3,000 to 62,000 writes a second. [The governor](../20-governor.md) slows them most where the promise is only just within reach.
 - **Full groups.** A node held 3,000 replicas of 2 MiB, in 8 to 12 GiB of a disk with 24 free, with `--memory 1200MiB`. Those storms lasted 55 s. In the undisturbed one, the groups that stayed had a p99 of 12 to 18 ms.
   The 54 is of those that moved, some of them to a machine whose host stole a quarter of its time. In three storms some load began late, in one a load machine's record was lost, and two have no limit.
 - **Zones.** Five nodes make zones of two, two and one, and the lone node holds a replica of every group. With no delay added, a round trip between these machines takes 1 to 3 ms. The delay was added to the client's too.
 
 ### On quieter hosts
 
-The same kind of machine did better when its hosts were less crowded. The first row is a whole series. The others are the three storms [of a series of eight](data/five-machines-governor.csv) that no crowded host or load machine spoiled, and so are the best case.
+The same kind of machine did better when its hosts were less crowded. The first row is a whole series. The others are the three storms [of a series of eight](../data/five-machines-governor.csv) that no crowded host or load machine spoiled, and so are the best case.
 
 | Build | Pairs | Limit | Calm | Hot | Wave | Cleanup |
 |---|---|---|---|---|---|---|
@@ -84,19 +84,19 @@ The same kind of machine did better when its hosts were less crowded. The first 
 | 3e4c7d7 | 2 | 23, 6.6 | 7.6, 6.7 | 8.2, 8.1 | 9.2, 8.5 | 9.7, 9.7 |
 | The same, with the final governor | 1 | 6.5 | 7.8 | 8.2 | 8.7 | 7.8 |
 
-So the later node can hold 10 ms on such machines, but three storms do not show that it reliably does. [The journal](../journal/investigations/five-machines.md) says where the time goes, and what did not help.
-[Three hops](../journal/45-three-hops.md) in place of four were built, and did not hold 10 ms either.
+So the later node can hold 10 ms on such machines, but three storms do not show that it reliably does. [The journal](five-machines.md) says where the time goes, and what did not help.
+[Three hops](../45-three-hops.md) in place of four were built, and did not hold 10 ms either.
 
 ## Six machines, with full groups
 
 **Version 0.3 misses the 10 ms here too.** Six nodes in three zones each had 8 cores and a disk, under 40,000 quiet writes and 1,500 cold scans a second.
 One pair in five was undisturbed. Its limit was 6.0 ms, and the stressed node's p99 was 8.3 to 9.2 ms until the wave, and 15.5 in it. That wave served 99.3% of quiet writes, while another node's host starved it.
-None of 80 million answers was wrong. [The journal](../journal/investigations/six-machines.md) has every pair, the method and the builds.
+None of 80 million answers was wrong. [The journal](six-machines.md) has every pair, the method and the builds.
 
 ## Sixty machines
 
 Three storms each stressed another machine, and each served 400,000 quiet writes a second. The limit ran on the same machines in sets of five. By the rule none of the pairs was disturbed,
-but the median node lost 6 to 7% of its time to its host, and the worst lost half. Each cell is quiet p99 in ms on the stressed node, and then over the cluster. The [raw figures](data/sixty-machines.csv) have more.
+but the median node lost 6 to 7% of its time to its host, and the worst lost half. Each cell is quiet p99 in ms on the stressed node, and then over the cluster. The [raw figures](../data/sixty-machines.csv) have more.
 
 | Storm | Limit: stressed, median node, worst node | Calm | Hot | Wave | Cleanup | Quiet writes missed |
 |---|---|---|---|---|---|---|
@@ -108,7 +108,7 @@ Each storm had about 12 million quiet writes. In the third, the stressed node's 
 by three nodes whose hosts stole 20 to 53% of their time. A calm write cost about 280 µs of CPU, and no node held more than 1.13 GiB. An earlier build (1e0d959) gave 23, 24 and 60 ms on the stressed node, and 24, 29 and 39 over the cluster.
 
 **The power cut.** In the third storm all that the stressed machine sent was dropped, so that no peer got a reset, and 9 s later it lost its power. Its node was started again 11 s after it fell silent, and had loaded its replicas
-3.5 s later. [The run's windows](data/sixty-machines-power-cut.csv) were cut at these times afterwards. None of its groups' quiet writes was missed.
+3.5 s later. [The run's windows](../data/sixty-machines-power-cut.csv) were cut at these times afterwards. None of its groups' quiet writes was missed.
 
 | Window | Its groups' p99 | Their longest gap | All other groups' p99 |
 |---|---|---|---|
@@ -129,7 +129,7 @@ the machines also sent 4,500 quiet writes a second. `init` returned 4 s after th
 
 Ten machines were then cut off at once, lost their power, and were started again after 60 s. Meanwhile 3% of the writes were missed, about
 as many as should fall on groups that had lost two replicas. The cluster was healthy 21 s after their return, and none of 674,730 answers and
-273,700 accounts was wrong. The read-back is a sample of up to four accounts in every group. It began 6 s before the return, so some accounts were read from the survivors alone. This was [one run](data/hundred-small-machines.csv).
+273,700 accounts was wrong. The read-back is a sample of up to four accounts in every group. It began 6 s before the return, so some accounts were read from the survivors alone. This was [one run](../data/hundred-small-machines.csv).
 
 ## From outside
 
@@ -143,7 +143,7 @@ From inside, the stressed machine was 45 to 61% busy under the hot load on sixty
 
 ## Not measured
 
-- **A real network and dedicated cores.** That 10 ms would hold there is an extrapolation from the runs on quiet hosts, and from [one machine](benchmarks.md#the-storm).
+- **A real network and dedicated cores.** That 10 ms would hold there is an extrapolation from the runs on quiet hosts, and from [one machine](results-on-one-machine.md#the-storm).
 - **A full node.** On sixty machines the groups were nearly empty, but for the wave's 200. No node has held 470 GiB, and the five held half of what their disks could.
 - **Long storms.** These ended before cleanup did.
-- **1,000 machines.** Version 0.1 [ran on 640](../journal/investigations/first-runs-at-scale.md#640-small-machines).
+- **1,000 machines.** Version 0.1 [ran on 640](first-runs-at-scale.md#640-small-machines).
