@@ -30,6 +30,7 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Merge {
+        /// One file from each share
     /// Join the --json files of all the shares of a run into one report
     Merge {
         #[arg(required = true)]
@@ -112,7 +113,7 @@ struct System {
     cluster: Vec<String>,
     // Gains figures that include encryption. Off because nodes are plain by default. Turn it on to
     // size a cluster that uses TLS. Two undisturbed storms with it had a quiet p99 of 13.1 and 13.4
-    // ms (journal/investigations/results-on-many-machines.md): journal/investigations/five-machines.md.
+    // ms: journal/investigations/five-machines.md.
     /// Use mutual TLS. For a cluster that the benchmark starts, missing certificates are made
     #[arg(long, value_name = "CERTDIR", conflicts_with = "against")]
     tls: Option<PathBuf>,

@@ -19,14 +19,14 @@ enum Action {
     /// Let every account's changes up to a time go, for good. No key or value changes
     #[command(after_help = time::HELP)]
     Expire {
-        /// The last time that is to go
+        /// Changes up to and including this time expire
         #[arg(long, value_name = "T", value_parser = time::parse)]
         through: u64,
         /// Do not ask
         #[arg(long)]
         yes: bool,
     },
-    /// Print or set how long changes are kept that come before their account's first transaction
+    /// Print or set how long plain changes are kept: those before an account's first transaction
     Keep {
         /// Such as 6h or 30d
         #[arg(value_parser = crate::duration::parse)]

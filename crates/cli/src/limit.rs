@@ -54,6 +54,7 @@ enum Part {
     },
     /// Send writes to one node, and print their latency
     Ask {
+        /// The address at which that node serves
         #[arg(value_name = "HOST:PORT", value_parser = resolve)]
         leader: SocketAddr,
         /// Writes a second

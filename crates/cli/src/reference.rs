@@ -68,7 +68,8 @@ fn the_reference_of_commands_is_current() {
 #[test]
 fn the_reference_of_exit_codes_is_current() {
     let codes = exit::CODES.lines().skip(1).map(|line| line.trim().split_once(' ').unwrap());
-    let rows: String = codes.map(|(code, text)| format!("| {code} | {} |\n", text.trim())).collect();
+    let rows: String =
+        codes.map(|(code, text)| format!("| {code} | {} |\n", text.trim())).collect();
     let page = format!(
         "{GENERATED}\n\n# Exit codes\n\n| Code | Meaning |\n|---|---|\n{rows}\n\
          A script may repeat a write after code 1, but not after 4 or 6, so never write \
@@ -81,7 +82,9 @@ fn the_reference_of_exit_codes_is_current() {
 fn pages(path: &Path) -> String {
     match fs::read_dir(path) {
         Ok(entries) => entries.map(|it| pages(&it.unwrap().path())).collect(),
-        Err(_) if path.extension().is_some_and(|it| it == "md") => fs::read_to_string(path).unwrap(),
+        Err(_) if path.extension().is_some_and(|it| it == "md") => {
+            fs::read_to_string(path).unwrap()
+        }
         Err(_) => String::new(),
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{exit, target::Target, transact};
 use anyhow::{Context, Result};
-use quillmark_client::{Paid, Transfer};
+use quillmark_client::{Error, Paid, Transfer};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -48,7 +48,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let (legs, client) = (transfer.legs()?, target.connect().await?);
     let paid = match key {
         Some(key) => client.transfer(key, &transfer).await,
-        None => client.transact(legs.clone(), memo).await.map(|done| Paid::Now(done.time)),
+        None => client
+            .transact(legs.clone(), memo)
+            .await
+            .map(|done| Paid::Now(done.time))
+            .map_err(Error::of_debit),
     };
     match paid.map_err(|error| transact::explain(error, &legs))? {
         Paid::Now(time) => println!("{time}"),

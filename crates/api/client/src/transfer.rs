@@ -106,6 +106,16 @@ fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::Invalid(otherwise.into())) }
 }
 
+impl Error {
+    /// What this means if the operation that failed was a payer's debit: a floor that was not kept
+    /// becomes [`Error::InsufficientFunds`].
+    pub fn of_debit(self) -> Error {
+        let Error::Aborted { reason: Reason::BelowFloor, current, .. } = self else { return self };
+        let balance = current.and_then(|it| str::from_utf8(&it).ok()?.parse().ok());
+        Error::InsufficientFunds { balance: balance.unwrap_or(0) }
+    }
+}
+
 impl Client {
     /// Makes `transfer`, unless its payer has already made one with this idempotency `key`.
     ///
@@ -131,12 +141,7 @@ impl Client {
             Err(Error::Aborted { leg: 0, op: 0, current: Some(terms), .. }) => {
                 transfer.repeats(terms)
             }
-            Err(Error::Aborted { leg: 0, op, reason: Reason::BelowFloor, current, .. })
-                if op == debit =>
-            {
-                let balance = current.and_then(|it| str::from_utf8(&it).ok()?.parse().ok());
-                Err(Error::InsufficientFunds { balance: balance.unwrap_or(0) })
-            }
+            Err(error @ Error::Aborted { leg: 0, op, .. }) if op == debit => Err(error.of_debit()),
             // Of several legs that fail, any may be named. So this may be a repeat all the same.
             Err(error @ Error::Aborted { leg: 1.., .. }) => {
                 let terms = self.get(transfer.payer.clone(), key).await?;

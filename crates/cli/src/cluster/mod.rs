@@ -39,11 +39,20 @@ enum Action {
     /// List a new node in the file given by --cluster, and follow it as it takes its share
     Add(add::Arguments),
     /// Hand a node's leaderships to others, so that it can be stopped for maintenance
-    Drain { node: u32 },
+    Drain {
+        /// The node's id
+        node: u32,
+    },
     /// Undo a drain
-    Resume { node: u32 },
+    Resume {
+        /// The node's id
+        node: u32,
+    },
     /// Move every replica off a node, then refuse it for good
-    Retire { node: u32 },
+    Retire {
+        /// The node's id
+        node: u32,
+    },
     /// Start no more moves to even out the nodes
     PauseRebalancer,
     /// Undo pause-rebalancer
@@ -52,7 +61,7 @@ enum Action {
     ///
     /// Other zones still lead a group while these cannot.
     PreferLeaders {
-        /// They replace any that were named before
+        /// The preferred zones, which replace any that were named before
         #[arg(value_name = "ZONE", required_unless_present = "anywhere")]
         zones: Vec<String>,
         /// Prefer no zone, and even the leaders out again
@@ -101,6 +110,7 @@ enum Action {
     ///
     /// They may be the last with some right values, so look at them first: `quillmark export --shelved`.
     DiscardShelved {
+        /// The node's id
         node: u32,
         // Gains use from a script; there is nothing to measure. Off because a shelved copy may be
         // the only one with the right values. Turn it on only once a person has compared them:

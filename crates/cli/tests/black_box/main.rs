@@ -53,6 +53,7 @@ mod listening;
 mod listing;
 mod lost_metadata;
 mod malformed;
+mod manual;
 mod map_damage;
 mod membership;
 mod mend;

@@ -139,18 +139,6 @@ async fn the_guides_code_runs_and_its_recipes_survive_races_and_repeats() {
 }
 
 #[tokio::test]
-async fn the_readmes_first_payment_does_what_its_comments_say() {
-    let cluster = Cluster::start(3).await;
-    let mut blocks = include_str!("../../../../README.md").split("\n\n");
-    for line in blocks.find(|it| it.starts_with("    quillmark transfer")).unwrap().lines() {
-        let (command, comment) = line.split_once(" # ").unwrap_or((line, ""));
-        let output = cluster.shell(command.strip_prefix("    quillmark").unwrap()).await;
-        assert!(comment.parse::<i64>().is_err() || output.stdout().trim() == comment, "{line}");
-        output.exits_with(comment.starts_with("Exits 1").into(), "");
-    }
-}
-
-#[tokio::test]
 async fn the_readmes_code_runs() {
     check("guide", "readmes").await;
 }

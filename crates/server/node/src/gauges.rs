@@ -14,7 +14,9 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     watch("workers", "Threads that run consensus", |node| node.settings.workers as u64);
     watch("memory_limit_bytes", "What --memory allows", |node| node.settings.memory);
     watch("disk_bytes", "Size of the data's file system", |node| node.state.room().total_bytes);
-    watch("disk_free_bytes", "Free space on it", |node| node.state.room().free_bytes);
+    watch("disk_free_bytes", "Free space on the data's file system", |node| {
+        node.state.room().free_bytes
+    });
     watch("disk_spare_bytes", "Free space until writes are refused", |node| {
         node.state.room().spare_bytes()
     });
@@ -28,10 +30,14 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
         node.view.load().as_ref().map_or(0, |view| view.refused_accounts().len() as u64)
     });
     watch("spool_bytes", "Disk used for members that lag", |node| node.spool.disk_bytes());
-    watch("spool_limit_bytes", "The bound on that", |node| node.spool.limit_bytes());
-    watch("spool_lost_bytes_total", "Entries dropped that such a member lacked", |node| {
-        node.spool.lost_bytes()
+    watch("spool_limit_bytes", "The most disk that may be used for members that lag", |node| {
+        node.spool.limit_bytes()
     });
+    watch(
+        "spool_lost_bytes_total",
+        "Spooled entries dropped before a lagging member got them",
+        |node| node.spool.lost_bytes(),
+    );
     watch("cleanups_pending", "Removed replicas that await cleanup", |node| {
         node.state.cleanups_pending() as u64
     });

@@ -74,13 +74,22 @@ impl Metrics {
                 .counter("spool_sent_bytes_total", "Spooled entries sent to members that lag"),
             steps_sent: telemetry
                 .counter("steps_sent_total", "Steps of transactions sent to other nodes"),
-            step_bytes: telemetry.gauge("step_bytes", "Credits held by other nodes' steps"),
-            transactions_open: telemetry
-                .gauge("transactions_open", "Transactions and statements that this node sees to"),
+            step_bytes: telemetry.gauge(
+                "step_bytes",
+                "Bytes of other nodes' transaction steps that are not yet answered",
+            ),
+            transactions_open: telemetry.gauge(
+                "transactions_open",
+                "Transactions and statements that this node is coordinating",
+            ),
             stuck_groups: telemetry
                 .gauge("stuck_groups", "Groups with a transaction that stays undecided"),
-            first_stuck_group: telemetry.gauge("first_stuck_group", "The number of one of them"),
-            step_links: telemetry.gauge("step_links", "Connections for steps, in either direction"),
+            first_stuck_group: telemetry.gauge(
+                "first_stuck_group",
+                "The number of one group with a transaction that stays undecided",
+            ),
+            step_links: telemetry
+                .gauge("step_links", "Connections for transaction steps, in either direction"),
             telemetry,
         }
     }
@@ -104,7 +113,10 @@ impl ScrubMetrics {
     fn new(telemetry: &Telemetry) -> ScrubMetrics {
         let count = |name, help| telemetry.counter(name, help);
         ScrubMetrics {
-            proved: count("scrub_proved_total", "Copies of data groups that were added up here"),
+            proved: count(
+                "scrub_proved_total",
+                "Copies of data groups that were checked against their sums here",
+            ),
             mended: count("scrub_mended_total", "Copies here that borrowed records have mended"),
             bytes: count("scrub_read_bytes_total", "Keys and values that proofs have read here"),
         }

@@ -31,7 +31,10 @@ async fn add_a_node(reader: &mut Reader) {
 
 #[tokio::test]
 async fn the_readmes_first_payment_and_tour_do_what_their_comments_say() {
-    after_the_first_payment().await.follow("README.md", "A tour").await;
+    let mut reader = after_the_first_payment().await;
+    let overdraft = "quillmark transfer alice shop 70 --floor 0 2>&1";
+    reader.enter(&format!("{overdraft} | grep 'insufficient funds: the payer has 69'")).await;
+    reader.follow("README.md", "A tour").await;
 }
 
 #[tokio::test]
@@ -63,11 +66,17 @@ async fn a_running_cluster_is_secured_changed_and_upgraded() {
 }
 
 #[tokio::test]
-async fn a_disk_is_replaced_and_then_its_node_is_given_up() {
+async fn a_disk_is_replaced() {
     let mut reader = after_the_first_payment().await;
     reader.stop(4, SIGTERM).await;
     reader.enter("rm -r /var/lib/quillmark/node-4\nsystemctl start quillmark@4").await;
     reader.follow(CHANGE, "Replacing a disk").await;
+    reader.enter(BOOKS_ARE_RIGHT).await;
+}
+
+#[tokio::test]
+async fn a_dead_node_is_taken_out() {
+    let mut reader = after_the_first_payment().await;
     reader.stop(4, SIGKILL).await;
     reader.follow(TROUBLESHOOT, "A node is down").await;
     reader.enter(BOOKS_ARE_RIGHT).await;

@@ -57,7 +57,10 @@ pub(crate) async fn accept(
 ) {
     let telemetry = &shared.telemetry;
     let open = telemetry.gauge("client_connections", "Connections to the client port");
-    let refused = telemetry.counter("client_connections_refused_total", "Closed at the limit");
+    let refused = telemetry.counter(
+        "client_connections_refused_total",
+        "Connections refused at the limit on connections",
+    );
     let server = Server {
         routes,
         clock,
@@ -67,8 +70,10 @@ pub(crate) async fn accept(
         places: Arc::new(Places::new(options)),
         lobby: Lobby::default(),
         refused: refused.clone(),
-        evicted: telemetry
-            .counter("client_connections_evicted_total", "Closed for holding the most"),
+        evicted: telemetry.counter(
+            "client_connections_evicted_total",
+            "Connections closed for holding the most memory",
+        ),
         shared,
     };
     let (mut connections, lobby) = (JoinSet::new(), &server.lobby);

@@ -42,7 +42,11 @@ impl Shared {
             let admission = admission.clone();
             telemetry.gauge_with(name, help, move || read(&admission.lock()));
         };
-        gauge("admitted_bytes", "Credits held by unanswered requests", Admission::bytes);
+        gauge(
+            "admitted_bytes",
+            "Bytes of admitted requests that are not yet answered",
+            Admission::bytes,
+        );
         gauge(
             "admission_window",
             "Requests in flight at which shedding is full",

@@ -46,7 +46,8 @@ impl Feed {
             reporters: Arc::new(Semaphore::new(REPORTS_AT_ONCE)),
             errands: Semaphore::new(ERRANDS_AT_ONCE),
             streams: telemetry.gauge("feed_streams", "Consumers that follow the feed here"),
-            changes_sent: telemetry.counter("feed_changes_total", "Changes sent to them"),
+            changes_sent: telemetry
+                .counter("feed_changes_total", "Changes sent to consumers of the feed"),
             reads: telemetry.counter(
                 "feed_reads_total",
                 "Reads of stored history for any stream, in groups led here",
