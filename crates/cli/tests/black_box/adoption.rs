@@ -203,6 +203,15 @@ async fn a_node_that_was_given_up_on_shelves_its_unadopted_copies() {
 
 #[tokio::test]
 async fn a_retirement_that_has_begun_waits_for_a_shelved_copy() {
+    retire_a_node_with_a_shelved_copy(false).await;
+}
+
+#[tokio::test]
+async fn a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts() {
+    retire_a_node_with_a_shelved_copy(true).await;
+}
+
+async fn retire_a_node_with_a_shelved_copy(restarts: bool) {
     let mut cluster = start_late("disks-8-stopped", &[]).await;
     let nodes @ [leader, retiring, third] = nodes_of(&cluster, 7).await;
     await_all_alike(&cluster, &nodes, 7).await;
@@ -221,6 +230,12 @@ async fn a_retirement_that_has_begun_waits_for_a_shelved_copy() {
             copy.replica == 0 || copy.shelved > 0
         })
         .await;
+    }
+    if restarts {
+        cluster.restart(retiring).await;
+        cluster.client.put(account_in(7, "late"), "after", "the restart").await.unwrap();
+        await_all_alike(&cluster, &nodes, 7).await;
+        assert_eq!(cluster.copy(retiring, 7).await.shelved, 1);
     }
     assert!(holders(&cluster, 7).await.contains(&retiring));
     cluster.shell(&format!("cluster discard-shelved {retiring} --yes")).await.succeeds();

@@ -27,18 +27,25 @@ async fn while_busy(cluster: &Cluster, group: u64, work: impl Future<Output = ()
 }
 
 /// Demands that it succeeds, with another timeout than the harness gives.
-async fn back_up_within(cluster: &Cluster, directory: &Path, timeout: &str) {
-    run_within(cluster.command_within("backup", timeout).arg(directory), PACED_TIMEOUT)
-        .await
-        .succeeds();
+async fn back_up_within(cluster: &Cluster, directory: &Path, timeout: &str, limit: Duration) {
+    run_within(cluster.command_within("backup", timeout).arg(directory), limit).await.succeeds();
 }
 
-async fn assert_each_restores_100(mut cluster: Cluster, group: u64, directory: &Path) {
+async fn assert_each_restores_100(cluster: Cluster, group: u64, directory: &Path) {
+    assert_each_restores_100_within(cluster, group, directory, TIMEOUT).await;
+}
+
+async fn assert_each_restores_100_within(
+    mut cluster: Cluster,
+    group: u64,
+    directory: &Path,
+    limit: Duration,
+) {
     for entry in fs::read_dir(directory).unwrap() {
         let id = entry.unwrap().file_name().into_string().unwrap();
         cluster = replace(cluster, 3, GROUPS).await;
         let restore = format!("restore --no-wait {} --id {id}", directory.display());
-        run_within(&mut cluster.command(&restore), PACED_TIMEOUT).await.succeeds();
+        run_within(&mut cluster.command(&restore), limit).await.succeeds();
         let get = format!("get {} balance", account_in(group, "shop"));
         assert_eq!(cluster.shell(&get).await.succeeds().trim(), "100", "{id}");
     }
@@ -63,8 +70,9 @@ async fn a_large_busy_group_is_proved_though_the_timeout_is_short() {
     let (cluster, directory) = (start().await, scratch());
     let (group, _) = garble_balance(&cluster, |nodes| nodes[0]).await;
     Filling::write(&cluster, group, 96).await;
-    while_busy(&cluster, group, back_up_within(&cluster, directory.path(), "2s")).await;
-    assert_each_restores_100(cluster, group, directory.path()).await;
+    let backup = back_up_within(&cluster, directory.path(), "2s", PACED_TIMEOUT);
+    while_busy(&cluster, group, backup).await;
+    assert_each_restores_100_within(cluster, group, directory.path(), PACED_TIMEOUT).await;
 }
 
 #[tokio::test]
@@ -85,7 +93,7 @@ async fn sound_busy_groups_are_all_proved_while_a_node_is_paused_or_down() {
     cluster.pause(3).await;
     for _ in 0..2 {
         load.advance().await;
-        back_up_within(&cluster, directory.path(), "5s").await;
+        back_up_within(&cluster, directory.path(), "5s", TIMEOUT).await;
         verify(directory.path()).await;
         if cluster.nodes.running().contains(&3) {
             cluster.kill(3).await;

@@ -166,7 +166,16 @@ async fn a_group_with_no_data_gets_no_voter_on_a_full_disk() {
 
 #[tokio::test]
 async fn a_full_disk_refuses_new_data_until_some_is_deleted() {
-    let Some(cluster) = start(320).await else { return };
+    fill_and_delete(start(320).await).await;
+}
+
+#[tokio::test]
+async fn it_does_so_with_the_default_memory_too() {
+    fill_and_delete(start_with_flags(3, 320, &[]).await).await;
+}
+
+async fn fill_and_delete(cluster: Option<Cluster>) {
+    let Some(cluster) = cluster else { return };
     let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();
 
     let mut rounds = 0;
@@ -408,6 +417,13 @@ async fn data_that_was_set_aside_is_kept_while_it_has_the_last_sound_copy() {
     unmount(&cluster);
 }
 
+/// Whether the machine has lately had more work than cores.
+fn is_overloaded() -> bool {
+    let averages = fs::read_to_string("/proc/loadavg").unwrap();
+    let load: f64 = averages.split_once(' ').unwrap().0.parse().unwrap();
+    load > std::thread::available_parallelism().unwrap().get() as f64
+}
+
 /// Whether there was room.
 pub(crate) async fn put(cluster: &Cluster, account: &str, round: usize) -> bool {
     let mut value = vec![0; VALUE_BYTES];
@@ -424,6 +440,7 @@ pub(crate) async fn put(cluster: &Cluster, account: &str, round: usize) -> bool 
             Err(status) if status.code() == Code::Unknown && failovers < MAX_FAILOVERS => {
                 assert!(Instant::now() + DEADLINE_MARGIN < deadline, "it hung: {status}");
                 assert!(!cluster.status(3, &[]).await.disk_full, "on a full disk: {status}");
+                assert!(is_overloaded(), "on a machine with time to spare: {status}");
                 failovers += 1;
             }
             Err(status) if status.message().contains("the disk of node 3 is full") => {

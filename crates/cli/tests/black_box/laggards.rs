@@ -168,18 +168,18 @@ async fn a_member_that_caught_up_from_the_log_and_was_away_again_keeps_the_right
 
 #[tokio::test]
 async fn long_pauses_of_two_nodes_in_turn_leave_nothing_shelved() {
-    pause_in_turn(GROUPS, &[2, 3, 2, 3], || Duration::from_secs(4)).await;
+    pause_in_turn(&[2, 3, 2, 3], || Duration::from_secs(4)).await;
 }
 
 #[tokio::test]
 async fn short_pauses_of_all_nodes_in_turn_leave_nothing_shelved() {
     let length = || Duration::from_millis(rand::random_range(1000..3000));
-    pause_in_turn(150, &[2, 3, 1].repeat(4), length).await;
+    pause_in_turn(&[2, 3, 1].repeat(4), length).await;
 }
 
-async fn pause_in_turn(groups: u64, nodes: &[u32], length: impl Fn() -> Duration) {
+async fn pause_in_turn(nodes: &[u32], length: impl Fn() -> Duration) {
     let mut cluster = Cluster::launch(3, |options| {
-        (options.groups, options.node_arguments) = (groups, vec!["--spool-size=64KiB".into()]);
+        (options.groups, options.node_arguments) = (150, vec!["--spool-size=64KiB".into()]);
     })
     .await;
     let load = Load::heavy_everywhere(&cluster);

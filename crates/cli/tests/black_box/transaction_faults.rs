@@ -1,47 +1,13 @@
 //! Payments while nodes die, pause and are cut off.
 
 use crate::{
-    harness::{Cluster, GROUPS, account_in, until},
+    harness::{Cluster, GROUPS, Payments, account_in, until},
     transactions::{balances, post, result, transact},
 };
-use futures::future::join_all;
-use quillmark_proto::reply::Outcome;
-use std::cell::{Cell, RefCell};
 
-/// Makes payments among 16 accounts before, during and after `fault`. Each must have run once, or not at all.
+/// Makes payments before, during and after `fault`, of which nothing may be left open.
 async fn pay_through(mut cluster: Cluster, fault: impl AsyncFnOnce(&mut Cluster)) {
-    let accounts = Vec::from_iter((0..16).map(|place| account_in(place * GROUPS / 16, "account")));
-    let (client, is_over, paid) = (cluster.client.clone(), Cell::new(false), Cell::new(0));
-    let funds = Vec::from_iter(accounts.iter().map(|account| post(account, 100, None)));
-    result(client.request(transact(funds)).await);
-    let expected = RefCell::new(vec![100; 16]);
-    let pay = async |payer: usize| {
-        while !is_over.get() {
-            let (payee, price) =
-                ((payer + rand::random_range(1..15)) % 15, rand::random_range(1..40));
-            let fee = if paid.get() % 2 == 0 { 1 } else { -1 };
-            let posts = [(payer, -price - fee), (payee, price), (15, fee)];
-            let legs = posts.map(|(place, delta)| post(&accounts[place], delta, Some(0)));
-            match client.request(transact(legs)).await.outcome {
-                Some(Outcome::Done(_)) => {
-                    posts.iter().for_each(|&(place, delta)| expected.borrow_mut()[place] += delta);
-                    paid.set(paid.get() + 1);
-                }
-                other => assert!(matches!(other, Some(Outcome::Aborted(_))), "{other:?}"),
-            }
-        }
-    };
-    let advance = async || {
-        let before = paid.get();
-        until("payments go on", async || paid.get() > before + 100).await;
-    };
-    tokio::join!(join_all((0..15).map(pay)), async {
-        advance().await;
-        fault(&mut cluster).await;
-        advance().await;
-        is_over.set(true);
-    });
-    assert_eq!(balances(&cluster, &accounts).await, expected.into_inner());
+    Payments::around(&mut cluster, async |cluster, _| fault(cluster).await).await;
     for node in cluster.nodes.running() {
         for gauge in ["transactions_open", "step_bytes", "disk_reserved_bytes"] {
             until(gauge, async || cluster.count(node, gauge).await == 0).await;

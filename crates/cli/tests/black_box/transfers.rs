@@ -36,6 +36,30 @@ async fn a_key_pays_once_from_any_client_and_after_any_restart() {
 }
 
 #[tokio::test]
+async fn no_names_make_two_transfers_one_or_strand_any() {
+    let cluster = Cluster::start(3).await;
+    let client = &cluster.client;
+    let balance = async |account: &str| client.get(account.to_owned(), "balance").await.unwrap();
+    let (long_key, long_name) = ("t".repeat(248), "p".repeat(256));
+    let sound = [["eu/17", "acme"], ["17", "acme/eu"], [&long_key, "dave"], ["17", &long_name]];
+    for [key, payer] in sound {
+        client.put(payer.to_owned(), "balance", "100").await.unwrap();
+        let paid = client.transfer(key, &Transfer::new(payer.to_owned(), "bob", 30)).await;
+        assert!(matches!(paid, Ok(Paid::Now(_))), "{paid:?}");
+        assert_eq!(balance(payer).await.unwrap(), "70");
+    }
+
+    client.put("erin", "balance", "much").await.unwrap();
+    for payee in ["", "erin", "bob"] {
+        let paid = client.transfer("1", &Transfer::new("bob", payee, 10)).await;
+        assert!(matches!(paid, Err(Error::Invalid(_) | Error::Aborted { .. })), "{paid:?}");
+    }
+    assert_eq!(balance("bob").await.unwrap(), "120");
+    client.transfer("1", &Transfer::new("bob", "fay", 10)).await.unwrap();
+    assert_eq!([balance("bob").await.unwrap(), balance("fay").await.unwrap()], ["110", "10"]);
+}
+
+#[tokio::test]
 async fn a_statement_of_many_pages_covers_one_period_in_either_direction() {
     let cluster = Cluster::start(3).await;
     let client = &cluster.client;

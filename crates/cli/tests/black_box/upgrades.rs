@@ -1,6 +1,6 @@
 //! Rolling upgrades, with nodes that claim to run the next cluster version.
 
-use crate::harness::{Cluster, Load, TIMEOUT, until};
+use crate::harness::{Cluster, Load, Payments, TIMEOUT, until};
 use quillmark_model::Versions;
 use std::fs;
 
@@ -19,6 +19,14 @@ impl Cluster {
         assert!(self.nodes.terminate(node, TIMEOUT).await.unwrap().success());
         self.start_as(node, build).await;
         self.shell("cluster wait").await.succeeds();
+    }
+
+    async fn assert_old_build_refuses(&mut self, node: u32) {
+        self.start_as(node, &[]).await;
+        assert_eq!(self.nodes.await_exit(node, TIMEOUT).await.unwrap().code(), Some(1));
+        let reason =
+            format!("the cluster is at version {NEW}, and this build runs only version {OLD}");
+        assert!(self.says(node, &reason));
     }
 
     #[track_caller]
@@ -64,14 +72,37 @@ async fn an_upgrade_rolls_under_load_and_can_be_undone_until_the_version_is_rais
 }
 
 #[tokio::test]
+async fn payments_stay_right_while_every_node_rolls_forward_and_back_until_the_old_build_refuses() {
+    let mut cluster = Cluster::start(3).await;
+    Payments::around(&mut cluster, async |cluster, payments| {
+        for build in [NEW_BUILD, &[], NEW_BUILD] {
+            for node in 1..=3 {
+                cluster.roll(node, build).await;
+                payments.advance().await;
+                payments.assert_conserved(cluster).await;
+            }
+        }
+        let raised = cluster.shell("cluster upgrade").await.succeeds();
+        assert!(raised.contains(&format!("now at version {NEW}")), "{raised}");
+        payments.advance().await;
+
+        assert!(cluster.nodes.terminate(1, TIMEOUT).await.unwrap().success());
+        cluster.assert_old_build_refuses(1).await;
+        payments.advance().await;
+        cluster.start_as(1, NEW_BUILD).await;
+        cluster.shell("cluster wait").await.succeeds();
+        // So every later answer needs the disk that the old build met.
+        cluster.kill(2).await;
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_build_that_cannot_run_the_clusters_version_is_refused_and_harms_nothing() {
     let mut cluster = Cluster::start_with(3, NEW_BUILD).await;
     let load = Load::everywhere(&cluster);
     load.advance().await;
-    cluster.start_as(3, &[]).await;
-    assert_eq!(cluster.nodes.await_exit(3, TIMEOUT).await.unwrap().code(), Some(1));
-    let reason = format!("the cluster is at version {NEW}, and this build runs only version {OLD}");
-    assert!(cluster.says(3, &reason));
+    cluster.assert_old_build_refuses(3).await;
 
     // An empty disk cannot know better, so it is the others that refuse.
     cluster.nodes.restart_unmounted(3).await.unwrap();

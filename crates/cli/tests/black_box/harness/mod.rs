@@ -5,6 +5,7 @@ mod copies;
 mod firewall;
 mod fsync_fault;
 mod load;
+mod payments;
 mod probes;
 mod shell;
 mod wrong_clock;
@@ -13,6 +14,7 @@ pub(crate) use browser::Browser;
 pub(crate) use firewall::Firewall;
 pub(crate) use fsync_fault::FsyncFault;
 pub(crate) use load::{Filling, Load};
+pub(crate) use payments::Payments;
 pub(crate) use probes::{Move, http_get, pipeline};
 pub(crate) use shell::{Output, QUILLMARK, quillmark, run, run_within};
 

@@ -43,6 +43,10 @@ impl Data for Uncompacted {
 
     fn set_unreadable(&self, _: GroupId, _: bool) {}
 
+    fn note_malformed(&self, group: GroupId, what: &'static str) {
+        self.0.note_malformed(group, what);
+    }
+
     fn is_unreadable(&self, _: GroupId) -> bool {
         false
     }

@@ -193,7 +193,8 @@ fn a_strangers_files_in_a_store_are_never_moved_or_deleted() {
     let beside = ["lost+found/#12", ".hidden"];
     beside.iter().for_each(|file| plant(&directory, file));
     drop(Node::open(&directory));
-    let inside = ["log/app.log", "log/0/my.spare", "log/0/my.commits", "state/notes"];
+    let inside =
+        ["log/app.log", "log/0/my.spare", "log/0/my.raftlog", "log/0/my.commits", "state/notes"];
     for file in inside {
         plant(&directory, file);
         drop(Node::open(&directory));

@@ -149,3 +149,49 @@ fn checked(bytes: &[u8], signature: u32) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk()?;
     (crc32fast::hash(body) ^ signature == u32::from_le_bytes(*checksum)).then_some(body)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::Write;
+    use bytes::Bytes;
+    use proptest::prelude::*;
+
+    fn empty(id: u64) -> Lane {
+        Lane { id, files: Vec::new(), commits: BTreeMap::new() }
+    }
+
+    /// What lane `id` makes of `bytes`, if it finds them under `index`.
+    fn decode(bytes: &[u8], id: u64, index: u64) -> Option<(u64, Vec<Write>)> {
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(bytes, 0).unwrap();
+        let lane = Lane { id, files: vec![file], commits: [(index, (0, 0..bytes.len()))].into() };
+        lane.read(index).ok().map(|commit| (commit.synced, commit.writes))
+    }
+
+    proptest! {
+        #[test]
+        fn a_commit_decodes_only_in_its_own_place(
+            lane: u64,
+            index: u64,
+            name: String,
+            value: Option<Vec<u8>>,
+        ) {
+            let writes = vec![Write::Values(vec![(name, value.map(Bytes::from))])];
+            let label = empty(lane).label(index).to_vec();
+            let encoded = postcard::to_extend(&(LAYOUT, index, 0_u64, &writes), label).unwrap();
+            prop_assert_eq!(decode(&encoded, lane, index), Some((index, writes)));
+            prop_assert_eq!(decode(&encoded, lane ^ 1, index), None);
+            prop_assert_eq!(decode(&encoded, lane, index ^ 1), None);
+            prop_assert_eq!(decode(&encoded[..encoded.len() - 1], lane, index), None);
+        }
+
+        #[test]
+        fn a_commit_is_found_among_wreckage(lane: u64, index: u64, before: Vec<u8>, after: Vec<u8>) {
+            let lane = empty(lane);
+            prop_assert_eq!(lane.highest_label(&before), 0);
+            let wreckage = [&before[..], &lane.label(index), &after].concat();
+            prop_assert_eq!(lane.highest_label(&wreckage), index);
+        }
+    }
+}

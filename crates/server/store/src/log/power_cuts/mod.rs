@@ -217,6 +217,44 @@ fn damage_to_a_commit_is_reported_if_the_receipt_or_a_later_commit_knows_of_it()
     }
 }
 
+/// Lets `spoil` change the pages of a synced commit, given those of the one before it. Only the labels
+/// that follow then tell of that commit, and the log must not end there as if it had been torn.
+fn assert_later_labels_report(spoil: impl Fn(&mut [u8], &[u8], &mut StdRng)) {
+    let mut spoilt = 0;
+    for mut world in (0..500).map(World::new) {
+        world.live_and_die(3);
+        let index = world.commits[&world.told].heading.synced;
+        if index <= world.cut {
+            continue;
+        }
+        let [earlier, victim] = [index - 1, index].map(|index| {
+            let Begun { place, records, .. } = &world.commits[&index];
+            let start = place.offset as usize;
+            let bytes = (LABEL_BYTES + records.len()).next_multiple_of(PAGE_BYTES);
+            (file_name(place.file), start..start + bytes)
+        });
+        let earlier = world.image.contents(&earlier.0)[earlier.1].to_vec();
+        spoil(&mut world.image.contents(&victim.0)[victim.1], &earlier, &mut world.random);
+        world.image.contents(RECEIPT).clear();
+        let error = world.read(&SimulatedDisk::new(world.image.clone(), u64::MAX)).err();
+        assert!(matches!(error, Some(OpenError::Damaged(_))), "seed {}", world.seed);
+        spoilt += 1;
+    }
+    assert!(spoilt > 200, "only {spoilt} logs were long enough");
+}
+
+#[test]
+fn a_whole_commit_counts_only_in_its_own_place() {
+    assert_later_labels_report(|pages, earlier, _| {
+        pages.iter_mut().zip(earlier).for_each(|(byte, earlier)| *byte = *earlier);
+    });
+}
+
+#[test]
+fn a_later_commit_is_found_beyond_wreckage() {
+    assert_later_labels_report(|pages, _, random| random.fill(pages));
+}
+
 #[test]
 fn a_ring_keeps_no_more_spares_than_it_may() {
     for mut world in worlds().take(100) {
