@@ -1,6 +1,6 @@
 //! Fences that must come, and fences that must not.
 
-use super::SEEDS;
+use super::{SEEDS, side_by_side};
 use crate::{
     event_queue::{MILLISECOND, SECOND},
     lulls::{MARK_TIMEOUT, Stop},
@@ -228,7 +228,7 @@ fn a_member_of_the_metadata_group_that_missed_the_last_notice_asks_for_it() {
 
 #[test]
 fn a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever() {
-    for seed in (0..200).filter(|seed| seed % 8 >= 6) {
+    side_by_side((0..200).filter(|seed| seed % 8 >= 6), |seed| {
         let nodes = [9, 12][seed as usize % 2];
         let mut simulation = Simulation::calm_with(seed, nodes, 3 * u64::from(nodes), |it| {
             it.repair_after = 8 * SECOND;
@@ -248,7 +248,7 @@ fn a_node_that_few_can_reach_is_not_given_up_on_and_refilled_for_ever() {
         assert_eq!(simulation.latest_map().version(), version, "the map never comes to rest");
         simulation.recover_unaided();
         assert!(!simulation.record(hidden).given_up, "it stays empty once the cut is mended");
-    }
+    });
 }
 
 #[test]

@@ -49,6 +49,18 @@ use quillmark_replica::Limits;
 
 const SEEDS: u64 = 8;
 
+/// Gives each seed a thread, for a test that would otherwise outlast all the rest.
+fn side_by_side<T: Send>(
+    seeds: impl Iterator<Item = u64>,
+    run: impl Fn(u64) -> T + Sync,
+) -> Vec<T> {
+    let run = &run;
+    std::thread::scope(|scope| {
+        let runs = Vec::from_iter(seeds.map(|seed| scope.spawn(move || run(seed))));
+        runs.into_iter().map(|it| it.join().unwrap()).collect()
+    })
+}
+
 impl Simulation {
     /// Nodes that have bootstrapped a cluster, with no faults, clients or commands of their own.
     fn calm(seed: u64, nodes: NodeId, groups: u64) -> Simulation {

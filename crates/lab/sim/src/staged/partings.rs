@@ -1,6 +1,6 @@
 //! A node is stopped as another dies, and the disks are so slow that no fence comes in time.
 
-use super::SEEDS;
+use super::{SEEDS, side_by_side};
 use crate::{
     disk::{Disk, is_mark},
     event_queue::{MILLISECOND, Micros, SECOND},
@@ -88,8 +88,7 @@ fn a_witness_that_has_restarted_since_the_parting_says_nothing_of_it() {
 #[test]
 fn neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups() {
     for is_stopped in [false, true] {
-        let mut queues = 0;
-        for seed in 0..SEEDS {
+        let queues = side_by_side(0..SEEDS, |seed| {
             let mut simulation = Simulation::calm(seed, 7, 35);
             let is_shared = |&group: &GroupId| simulation.nodes_of(group).contains(&STOPPED);
             let groups = Vec::from_iter((0..35).filter(is_shared));
@@ -120,9 +119,11 @@ fn neither_a_mark_nor_a_parting_overtakes_the_writes_of_hot_groups() {
             let has_waited = is_queued(&simulation);
             let waiting = simulation.process(STOPPED).log.waiting.iter();
             let hot = waiting.filter(|job| job.owner().is_some() && job.urgency == Urgency::Hot);
-            queues += u64::from(has_waited && hot.count() > 1);
+            let has_queued = has_waited && hot.count() > 1;
             simulation.run_for(3 * SECOND);
-        }
+            u64::from(has_queued)
+        });
+        let queues: u64 = queues.into_iter().sum();
         assert!(queues >= SEEDS / 2, "only {queues} seeds had a queue");
     }
 }
