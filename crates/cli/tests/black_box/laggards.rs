@@ -3,7 +3,7 @@
 use crate::{
     full_disk::{start_with_flags, unmount},
     full_disk_snapshots::free_mib,
-    harness::{Cluster, Filling, Firewall, GROUPS, Load, Move, Output, account_in, find, until},
+    harness::{Cluster, Filling, Firewall, Load, Move, Output, account_in, find, until},
     scrub::{await_all_alike, hashes, holders, total},
 };
 use quillmark_proto::replica_status::Role;

@@ -1,7 +1,7 @@
 //! Payments whose every answer is checked, against the accounts' statements.
 
 use super::{Cluster, GROUPS, account_in, until};
-use crate::transactions::{balances, post, result, transact};
+use crate::transactions::{balances, post, transact};
 use bytes::Bytes;
 use futures::{TryStreamExt, future::join_all};
 use quillmark_client::{Client, Period};
@@ -37,10 +37,10 @@ impl Payments {
         payments.make(&Vec::from_iter((0..ACCOUNTS).map(|place| (place, FUNDS)))).await;
         let is_over = Cell::new(false);
         let pay = async |payer: usize| {
-            while !is_over.get() {
+            // The sign changes after an abort too, or an empty account of fees would stop them all.
+            for fee in [1, -1].into_iter().cycle().skip(payer).take_while(|_| !is_over.get()) {
                 let payee = (payer + rand::random_range(1..FEES)) % FEES;
                 let price = rand::random_range(1..40);
-                let fee = if payments.count().is_multiple_of(2) { 1 } else { -1 };
                 payments.make(&[(payer, -price - fee), (payee, price), (FEES, fee)]).await;
             }
         };

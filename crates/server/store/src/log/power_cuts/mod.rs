@@ -233,7 +233,7 @@ fn assert_later_labels_report(spoil: impl Fn(&mut [u8], &[u8], &mut StdRng)) {
         });
         let earlier = world.image.contents(&earlier.0)[earlier.1].to_vec();
         spoil(&mut world.image.contents(&victim.0)[victim.1], &earlier, &mut world.random);
-        world.image.contents(RECEIPT).clear();
+        world.image.contents(TIP).clear();
         let error = world.read(&SimulatedDisk::new(world.image.clone(), u64::MAX)).err();
         assert!(matches!(error, Some(OpenError::Damaged(_))), "seed {}", world.seed);
         spoilt += 1;
