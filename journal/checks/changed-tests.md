@@ -1758,4 +1758,50 @@ That reader then ran the whole suite, with 18 clusters at once where it allows i
 - **Chaos gave each proof 2 s,** which a hot group outgrows in a long run. A proof may now last until the end of the wait that asks for it. Someone who did not write that change read it: the wait keeps its limit, and each verdict is the same.
 - **The payment seeds damaged only about ten readings of cuts,** which is the least that their test demands. They now damage more, and the demand is unchanged. A second reader found that as strict.
 - **The retirement tests' two new waits** were read by someone who did not write them. They only add demands.
-- **`a_node_that_is_starved_of_cpu_gives_way_and_is_named` runs beside no other cluster.** It failed at load averages of 160 and more, where by the rule no node stands out. Its fault, limits and demands are the same. Nobody else has read this change.
+- **`a_node_that_is_starved_of_cpu_gives_way_and_is_named` runs beside no other cluster.** It failed at load averages of 160 and more, where by the rule no node stands out. Its fault, limits and demands are the same.
+
+## The last reading for version 0.3
+
+A reader who had written none of it compared every Rust test's body with that of 79fb89a9, by a script, and read the differences. Forty tests had gone or been renamed
+without being named above, and 77 more had changed. Six that were added later had gone too. Fixtures were read only where such a test led to them. The verdicts are model-labelled.
+
+**Restored.** Each passes, with no change to the node.
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `a_commit_decodes_only_in_its_own_place`, `a_commit_is_found_among_wreckage` | They went with the old log, though the migration still reads it. | Both are back, for that reader. The new log has `a_whole_commit_counts_only_in_its_own_place` and `a_later_commit_is_found_beyond_wreckage`. |
+| `no_names_make_two_transfers_one_or_strand_any` | It went with the two-step example. | It gives the same names to the client's `transfer`. No credit can be left owed any more. |
+| `a_strangers_files_in_a_store_are_never_moved_or_deleted` | A stranger's `.raftlog`, the kind of file that the migration deletes | Back |
+| `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | The promise came back for unadopted groups, and its test did not. | Back, on disks of format 8 |
+| `long_pauses_of_two_nodes_in_turn_leave_nothing_shelved` | 60 groups for 150 | 150 |
+| The tests of `backup_busy.rs` | All had the 330 s that one large group needs. | The others have 55 s. |
+| `a_full_disk_refuses_new_data_until_some_is_deleted` | The default memory | It runs with both sizes. |
+| `put`, in the tests of full disks | It passed over two unknown outcomes on any machine. | It passes over none, unless the load average exceeds the cores. |
+| The fixture `Uncompacted` | It ignored a malformed record. | It panics. |
+
+**Read, and left.**
+
+| Tests | Verdict |
+|---|---|
+| `a_node_that_is_starved_of_cpu_gives_way_and_is_named`, alone | As strict. It had demanded a name where the rule gives none. Its fault, waits and assertions are the same, and the load of other tests was never part of its staging. |
+| Those of torn and missing commits in lanes, of spares, of the buffer as an ordered map, and of the samples of marks and of a snapshot's opening | Renamed. The samples of stored marks are unchanged. |
+| Those of evidence, progress, digests, verdicts, caveats, landmarks, appointments and readings; of `keep-copy`'s warnings; of protocols 6 to 8 and earlier learners; of the two-step example; of hot jobs that bypass the poller | They went with their code. |
+| The 77 others | All but the strangers' files follow a signature or a format, add a demand, or have a verdict above under another name. `all_shares_at_once_fit_whatever_memory_is_accepted` counts only as many spans as the planner allows, and has a larger cluster. |
+
+**Still looser than it once was.**
+
+| Test | Why it stays so |
+|---|---|
+| `the_rules_hold_under_any_commands` lets a drained node take a seat. | That bug is open, and its expected failure holds the old rule. |
+| A sole voter's exempt steps, `check_cut` after two destroyed disks, the two tests of room that leave history out, and the ceilings of mail | The product's rule has changed. |
+| The scripted nodes of the gateway and the client, and `put`, after a stall or under overload | The old demand is wrong just then. |
+| No real node shows a voter overtaking queued moves. | Nothing holds moves up reliably any more. A unit test has the order. |
+| The oracle of deposits in seeds with payments; the Python client's window across replies; memory at a start, counted in the store and not in a node | Not attempted. |
+
+### Payments that all aborted
+
+The load of `transaction_faults.rs` chose its fee's sign by the number of payments made. So once the account of fees was empty at an odd count, every later payment was rightly aborted, for ever.
+The longer test of an upgrade met that in two runs of two. The second printed the state: 28,357 payments, and a balance of 0.
+
+The sign now changes with each attempt. The accounts, amounts, floors, faults and waits are the same. Each abort's reason is now checked too, and each statement must hold just the acknowledged payments, at their times.
+Its author is the reader above, and nobody else has read it yet.

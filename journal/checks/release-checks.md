@@ -180,3 +180,19 @@ On a machine at a load of 200 to 650, the sender read too much in 12 of 24 runs 
 
 - In two, at a load of 650, the receiver could write only 1 to 4 MB/s for most of the time, and the move was not acknowledged.
 - In two, the move ended, but node 4 did not lead within 55 s. The likely cause is [bug 274](../bugs/274-slow-beside-idle-peers.md), which is fixed. It may also be why `a_node_that_was_away_acknowledges_its_removal_only_on_return` once gave up a wait there.
+
+## Upgrades to version 0.3
+
+**From real builds,** once, on 803e8126. For each of 79fb89a9 and 7c70588, four nodes took over 9,000 guarded postings from the old Python client, with a full and an incremental backup on the way.
+All nodes were then stopped under load, by SIGKILL in one run and SIGTERM in another. In all four runs:
+
+- The new build had every acknowledged posting, nothing that had not been sent, and balances that counted the entries.
+- It made a payment, gave the right trial balance, and adopted every group.
+- The old build then refused the directory with exit code 1 and the format's number, and the new one found it unchanged.
+- The old backup was verified, and restored to exactly the old build's export of 5,280 keys.
+
+**The programs of 79fb89a9** worked against a new cluster: its README's tour, both Python snippets, `post_entry.py`, `transfer.py` with a crash, its client with a node down, and its own command.
+Of its commands and flags, only `cluster keep-copy` is gone, as the changelog says. Its Rust example was not built.
+
+**A rolling upgrade** is held by `payments_stay_right_while_every_node_rolls_forward_and_back_until_the_old_build_refuses`. Its newer build is this one with `--inject-next-version`,
+which claims the next cluster version and stores nothing new. So it tests the gate, and cannot show that a later release keeps its additions behind it.
