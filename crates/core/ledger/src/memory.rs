@@ -9,6 +9,7 @@ use crate::overlay::{Span, Visit, scan_through};
 use bytes::Bytes;
 use flaws::Flaws;
 use quillmark_model::{Applied, Change, CopyId, Cutoffs, Data, GroupId, PackedChanges};
+use rustc_hash::FxHasher;
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
@@ -23,6 +24,8 @@ type Contents = BTreeMap<Vec<u8>, Bytes>;
 pub struct MemoryData {
     current: RefCell<BTreeMap<GroupId, Applied>>,
     copies: RefCell<BTreeMap<(GroupId, CopyId), Contents>>,
+    /// Of the copies that have not changed since they were hashed.
+    digests: RefCell<BTreeMap<(GroupId, CopyId), u64>>,
     is_evicted: Cell<bool>,
     may_be_malformed: Cell<bool>,
     unreadable: RefCell<BTreeSet<GroupId>>,
@@ -41,15 +44,19 @@ impl MemoryData {
     /// Drops what has expired, as a merge would.
     pub fn merge(&self) {
         self.copies.borrow_mut().values_mut().for_each(drop_expired);
+        self.digests.take();
     }
 
-    /// Hashes the contents of a copy, past any flaw.
-    pub fn hash_contents(&self, group: GroupId, copy: CopyId, hasher: &mut impl Hasher) {
-        let (copies, mut cutoffs) = (self.copies.borrow(), Cutoffs::default());
-        let stored = copies.get(&(group, copy)).into_iter().flatten();
-        stored
-            .filter(|(key, value)| !cutoffs.has_expired(key, value))
-            .for_each(|it| it.hash(hasher));
+    /// A hash of the contents of a copy, past any flaw.
+    pub fn digest(&self, group: GroupId, copy: CopyId) -> u64 {
+        *self.digests.borrow_mut().entry((group, copy)).or_insert_with(|| {
+            let (copies, mut cutoffs) = (self.copies.borrow(), Cutoffs::default());
+            let (stored, mut hasher) = (copies.get(&(group, copy)), FxHasher::default());
+            (stored.into_iter().flatten())
+                .filter(|(key, value)| !cutoffs.has_expired(key, value))
+                .for_each(|it| it.hash(&mut hasher));
+            hasher.finish()
+        })
     }
 
     /// Has the group's current copy make `change` of a key, whenever `flaw` says.
@@ -60,6 +67,7 @@ impl MemoryData {
     /// Adds a copy that is not yet current, as receiving a snapshot does.
     pub fn stage(&self, group: GroupId, copy: CopyId, contents: Contents) {
         self.copies.borrow_mut().insert((group, copy), contents);
+        self.digests.borrow_mut().remove(&(group, copy));
     }
 
     /// Sets whether [`Data::get_cached`] finds anything.
@@ -93,6 +101,7 @@ impl MemoryData {
     /// Drops a copy.
     pub fn discard(&self, group: GroupId, copy: CopyId) {
         self.copies.borrow_mut().remove(&(group, copy));
+        self.digests.borrow_mut().remove(&(group, copy));
     }
 }
 
@@ -154,6 +163,7 @@ impl Data for MemoryData {
     }
 
     fn write_packed(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) {
+        self.digests.borrow_mut().remove(&(group, applied.copy));
         let mut copies = self.copies.borrow_mut();
         let contents = copies.entry((group, applied.copy)).or_default();
         let wrong = self.flaws.borrow_mut().in_write(group, changes);

@@ -2,6 +2,7 @@
 
 use crate::{Fitness, Symptom, TimeOfDay};
 use quillmark_model::{BootId, DiskId, NodeId, Presence};
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// What a node holds true of itself and of its neighbours.
@@ -25,7 +26,9 @@ pub struct Sighting {
     /// Whether it is present, and says that it still awaits another disk's answer after a restart.
     pub is_waiting: bool,
     /// The hashes of the accounts that its disk has no more room for. Empty unless it is present.
-    pub refused_accounts: Vec<u64>,
+    ///
+    /// Sightings are compared after every event, and `memcmp` is slow on an empty `Vec`'s dangling pointer.
+    pub refused_accounts: SmallVec<[u64; 2]>,
     /// Whom it reports as present. Empty unless it is present itself.
     pub sees: Arc<[(NodeId, BootId)]>,
 }

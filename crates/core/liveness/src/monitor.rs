@@ -341,7 +341,7 @@ impl Monitor {
             }),
             health: fitness.into(),
             is_waiting,
-            refused_accounts,
+            refused_accounts: refused_accounts.into(),
             sees,
         };
         let mut sightings: Vec<_> = self

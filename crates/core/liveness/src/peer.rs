@@ -247,7 +247,7 @@ impl Peer {
             is_waiting: self.present().is_some_and(|latest| latest.report.is_waiting),
             refused_accounts: self
                 .present()
-                .map(|it| it.report.refused_accounts.clone())
+                .map(|it| it.report.refused_accounts[..].into())
                 .unwrap_or_default(),
             sees: self.present().map(|latest| latest.report.sees.clone()).unwrap_or_default(),
         }

@@ -3,6 +3,9 @@
 use clap::Parser;
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// The first seed.

@@ -7,15 +7,15 @@ use quillmark_model::{
     ReplicaId,
 };
 use quillmark_proto::{Reply, Request};
-use rustc_hash::FxHasher;
-use std::{hash::Hasher, mem};
+use std::mem;
 
 pub(super) struct Reference {
     group: GroupId,
     pub(super) data: MemoryData,
     pub(super) applied: Applied,
     cache: Cache,
-    /// The head at each index from the bootstrap's on, with a digest of the contents.
+    /// The head at each index from the bootstrap's on, with a digest of the contents, so that the
+    /// ledger's own sums do not judge themselves.
     states: Vec<(Applied, u64)>,
     /// For the metadata group, whose answers nothing else can tell: each state.
     past: Vec<MemoryData>,
@@ -62,7 +62,7 @@ impl Reference {
     }
 
     fn note_state(&mut self) {
-        self.states.push((self.applied.clone(), digest(self.group, &self.applied, &self.data)));
+        self.states.push((self.applied.clone(), self.data.digest(self.group, self.applied.copy)));
         self.past.extend((self.group == METADATA_GROUP).then(|| self.data.clone()));
     }
 
@@ -71,7 +71,7 @@ impl Reference {
         let place = applied.position.index.checked_sub(Position::BOOTSTRAP.index);
         place.and_then(|it| self.states.get(it as usize)).is_some_and(|(right, contents)| {
             Applied { replica: right.replica, copy: right.copy, ..applied.clone() } == *right
-                && digest(self.group, applied, data) == *contents
+                && data.digest(self.group, applied.copy) == *contents
         })
     }
 
@@ -87,11 +87,4 @@ impl Reference {
 pub(super) fn read(group: GroupId, data: &MemoryData, request: &Request) -> Reply {
     let (applied, mut cache) = (data.applied(group).expect("it was stored"), Cache::default());
     Ledger::open(data, group, applied.copy, &applied.summary, &mut cache).read(request)
-}
-
-/// A full hash, so that the ledger's own sums do not judge themselves.
-fn digest(group: GroupId, applied: &Applied, data: &MemoryData) -> u64 {
-    let mut hasher = FxHasher::default();
-    data.hash_contents(group, applied.copy, &mut hasher);
-    hasher.finish()
 }
