@@ -1,4 +1,4 @@
-//! Runs a range of seeds, or replays one.
+//! Runs ranges of seeds, or replays one.
 
 use clap::Parser;
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
@@ -8,10 +8,10 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Parser)]
 struct Arguments {
-    /// The first seed.
-    #[arg(long, default_value_t = 0)]
-    first: u64,
-    /// How many seeds to run.
+    /// The first seed. Several, with commas between them, begin ranges that take turns.
+    #[arg(long, default_value = "0", value_delimiter = ',')]
+    first: Vec<u64>,
+    /// How many seeds to run of each range.
     #[arg(long, default_value_t = 3_000)]
     seeds: u64,
     /// How many to run at once. By default, one for each core.
@@ -29,7 +29,8 @@ fn main() -> ExitCode {
     }
     let threads = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let started = Instant::now();
-    let report = quillmark_sim::run_all(first..first + seeds, threads);
+    let all = (0..seeds).flat_map(|offset| first.iter().map(move |first| first + offset));
+    let (report, seeds) = (quillmark_sim::run_all(all, threads), seeds * first.len() as u64);
     print!("{}", report.counts);
     println!(
         "{} of {seeds} seeds failed; {:.1} seeds a second on {threads} threads",

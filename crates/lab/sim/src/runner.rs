@@ -5,12 +5,8 @@
 use crate::{Counts, simulation::Simulation};
 use std::{
     cell::Cell,
-    ops::Range,
     panic,
-    sync::{
-        Mutex, Once,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Mutex, Once},
     thread,
 };
 
@@ -47,12 +43,11 @@ pub fn replay(seed: u64) -> Result<Counts, Failure> {
 }
 
 /// Runs every seed in `seeds`, `threads` at a time.
-pub fn run_all(seeds: Range<u64>, threads: usize) -> Report {
-    let (next, report) = (AtomicU64::new(seeds.start), Mutex::new(Report::default()));
+pub fn run_all(seeds: impl Iterator<Item = u64> + Send, threads: usize) -> Report {
+    let (seeds, report) = (Mutex::new(seeds), Mutex::new(Report::default()));
+    let next = || seeds.lock().expect("no seed runs under the lock").next();
     let work = || {
-        while let seed = next.fetch_add(1, Relaxed)
-            && seed < seeds.end
-        {
+        while let Some(seed) = next() {
             let outcome = run(seed);
             let mut report = report.lock().expect("no seed runs under the lock");
             match outcome {
