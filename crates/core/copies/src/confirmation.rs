@@ -10,7 +10,7 @@ use crate::{
     adoption_in, has_failed,
     report::{demand_proofs, is_serving_voter, reach},
 };
-use quillmark_ledger::Sums;
+use quillmark_ledger::{Adoption, Sums};
 use quillmark_model::{GroupId, METADATA_GROUP, ReplicaId};
 
 /// Whether an unadopted copy may be sent.
@@ -18,12 +18,25 @@ use quillmark_model::{GroupId, METADATA_GROUP, ReplicaId};
 pub enum Confirmation {
     /// Yes: another voter's holds the same beyond its sums, which is this.
     Given(Sums),
-    /// Yes, since no copy is left that could ever be compared with it. It was read once itself, with this result if it has a receipt.
-    Impossible(Option<Sums>),
+    /// Yes, though no copy is left that could ever be compared with it: an operator has revived the group from it, or
+    /// its records have checksums. It was read once itself, with this result if it has a receipt.
+    Waived(Option<Sums>),
+    /// Not until an operator accepts it, since no copy is left that could ever be compared with it.
+    Impossible,
     /// Not until another voter answers, or has caught up.
     Awaited,
     /// No: another voter's differs.
     Denied,
+}
+
+/// The confirmation that an operator has given `own` by having its group take `accepted`. That may need a
+/// snapshot before it can be committed.
+pub fn by_operator(own: &CopyReport, accepted: Adoption) -> Option<Confirmation> {
+    let is_named = accepted.trusted == Some(ReplicaId(own.replica));
+    match accepted.after {
+        0 => Some(Confirmation::Given(accepted.surplus)),
+        _ => (is_named && !own.has_receipt).then_some(Confirmation::Waived(None)),
+    }
 }
 
 /// A voter that does not answer is waited for, unless its disk `is_destroyed`. The metadata group waits for
@@ -60,7 +73,12 @@ pub fn confirm(
     }
     let surplus = adoption_in(&own.adoption).map(|it| it.surplus);
     let Some(surplus) = surplus.filter(|_| !compared.is_empty()) else {
-        return Ok(Confirmation::Impossible(surplus));
+        let is_waived = group == METADATA_GROUP || own.voters == [own.replica];
+        return Ok(if is_waived {
+            Confirmation::Waived(surplus)
+        } else {
+            Confirmation::Impossible
+        });
     };
     let (alike, unlike): (Vec<_>, Vec<_>) =
         compared.into_iter().chain([own]).partition(|it| it.adoption == own.adoption);
@@ -103,17 +121,28 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_goes_unconfirmed_only_if_no_other_could_ever_be_compared() {
-        let (is_third, alone) = (|it| it == id(3), Ok(Impossible(Some(adoption(7).surplus))));
+    fn a_copy_awaits_an_operator_only_if_no_other_could_ever_be_compared() {
+        let (is_third, alone) = (|it| it == id(3), Ok(Impossible));
         assert_eq!(beside(&[laggard(2)]), Ok(Awaited));
         assert_eq!(beside(&[laggard(2), CopyReport { logged: 9, ..laggard(3) }]), Ok(Awaited));
         assert_eq!(beside(&[laggard(2), standing(Standing::Condemned, unadopted(3))]), alone);
         assert_eq!(confirm((7, id(2)), &original(1, 7), &[laggard(2)], is_third), alone);
         let astray = CopyReport { logged: 12, ..laggard(2) };
         assert_eq!(confirm((7, id(2)), &original(1, 7), &[astray], is_third), alone);
-        assert_eq!(
-            confirm((METADATA_GROUP, id(2)), &original(1, 7), &[laggard(2)], |_| false),
-            alone
-        );
+    }
+
+    #[test]
+    fn only_the_metadata_group_and_a_revived_one_go_unconfirmed() {
+        let (own, waived) = (original(1, 7), Ok(Waived(Some(adoption(7).surplus))));
+        assert_eq!(confirm((METADATA_GROUP, id(2)), &own, &[laggard(2)], |_| false), waived);
+        let revived = CopyReport { voters: vec![own.replica], ..own };
+        assert_eq!(confirm((7, id(4)), &revived, &[], |_| true), waived);
+    }
+
+    #[test]
+    fn the_acceptance_of_a_copy_that_cannot_be_measured_lets_only_that_one_go() {
+        let accepted = crate::mend::acceptance(&laggard(1), &laggard(1)).unwrap();
+        let all = [laggard(1), laggard(2), unadopted(1)].map(|it| by_operator(&it, accepted));
+        assert_eq!(all, [Some(Waived(None)), None, None]);
     }
 }

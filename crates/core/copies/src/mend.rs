@@ -122,11 +122,16 @@ pub enum Objection {
     Behind(NodeId),
 }
 
-/// What to propose for a copy that an operator accepts, given its proof. One that has no receipt cannot be measured
-/// yet. It gets an adoption that changes no sums, by which it stores its first entries alone.
-pub fn acceptance(own: &CopyReport) -> Adoption {
+/// What to propose for a copy that an operator accepts. No other copy checks its proof, so this is `None`
+/// unless the one `before` found the same.
+///
+/// One that has no receipt cannot be measured yet. It gets an adoption that changes no sums, by which it stores
+/// its first entries alone.
+pub fn acceptance(before: &CopyReport, own: &CopyReport) -> Option<Adoption> {
     let void = Adoption { after: u32::MAX, surplus: Sums::default(), trusted: None };
-    Adoption { trusted: Some(ReplicaId(own.replica)), ..adoption_in(&own.adoption).unwrap_or(void) }
+    let measured = adoption_in(&own.adoption).unwrap_or(void);
+    (before.adoption == own.adoption)
+        .then_some(Adoption { trusted: Some(ReplicaId(own.replica)), ..measured })
 }
 
 /// What speaks against making `own` its group's right copy.

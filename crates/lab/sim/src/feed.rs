@@ -7,10 +7,11 @@ use crate::{
 };
 use quillmark_feed::{Answer, Refused, Stream};
 use quillmark_ledger::{Errand, Expiry, Thresholds};
-use quillmark_model::{GroupId, NodeId, World};
+use quillmark_model::{GroupId, NodeId, ReplicaId, World};
 use quillmark_placement::Change;
-use quillmark_proto::{FollowRequest, follow_request::Start};
+use quillmark_proto::{FollowRequest, follow_request::Start, group_of_hash};
 use quillmark_wiring::feed::admit;
+use std::collections::BTreeSet;
 
 const RETRY: Micros = 300 * MILLISECOND;
 
@@ -190,10 +191,37 @@ impl Simulation {
         {
             processes().for_each(|other| other.budget.clock.hear(time(empty)));
         }
-        let (latest, began) = (processes().map(time).max().unwrap_or(0), self.event_queue.now());
-        if !self.run_until(3 * SECOND, |it| it.consumers.iter().all(|it| it.watermark > latest)) {
+        let latest_among = |nodes: &BTreeSet<NodeId>| {
+            nodes.iter().filter_map(|&node| self.running(node)).map(time).max().unwrap_or(0)
+        };
+        let latest = Vec::from_iter(self.nodes_linked_by_polls().iter().map(latest_among));
+        let have_passed = |it: &Simulation| {
+            it.consumers.iter().zip(&latest).all(|(it, &latest)| it.watermark > latest)
+        };
+        let began = self.event_queue.now();
+        if !self.run_until(3 * SECOND, have_passed) {
             return Err("a watermark stands still".into());
         }
         (self.last_activity < began).then_some(()).ok_or_else(|| "idle groups are woken".into())
+    }
+
+    /// For each consumer, the nodes whose ledger time must reach it. That is all that hold a group or run a
+    /// stream, unless two shares have no node in common.
+    fn nodes_linked_by_polls(&self) -> Vec<BTreeSet<NodeId>> {
+        let nodes_of = |consumer: &Consumer| {
+            let Some(Running { node, cursor, .. }) = &consumer.stream else {
+                return BTreeSet::from_iter(self.nodes());
+            };
+            let [first, last] = [cursor.hashes.start(), cursor.hashes.end()]
+                .map(|&it| group_of_hash(it, self.scenario.groups));
+            let members = (first..=last).flat_map(|group| self.members(group));
+            members.map(ReplicaId::node).chain([*node]).collect()
+        };
+        let shares = Vec::from_iter(self.consumers.iter().map(nodes_of));
+        let join = |linked: BTreeSet<_>, other: &BTreeSet<_>| {
+            if linked.is_disjoint(other) { linked } else { &linked | other }
+        };
+        let rounds = || shares.iter().cycle().take(shares.len().pow(2));
+        shares.iter().map(|own| rounds().fold(own.clone(), join)).collect()
     }
 }

@@ -2,10 +2,10 @@
 
 use crate::{event_queue::SECOND, oracle::Heritage, simulation::Simulation, world::Step};
 use quillmark_copies::{
-    Standing,
+    CopyReport,
     adoption::{Vote, is_adopted, is_outvoted, is_repair, vote},
     care,
-    confirmation::{Confirmation, confirm},
+    confirmation::{Confirmation, by_operator, confirm},
     mend::acceptance,
 };
 use quillmark_ledger::{Head, Sums};
@@ -61,7 +61,7 @@ impl Simulation {
     }
 
     /// `quillmark cluster mend --accept --node`, by an operator who has looked at the copies.
-    fn accept_sound_copy(&mut self, leader: NodeId, group: GroupId) {
+    pub(crate) fn accept_sound_copy(&mut self, leader: NodeId, group: GroupId) {
         self.counts.note("adoptions: disputed");
         // Where no stored copy is damaged before its adoption, a group must do without an operator.
         if !self.scenario.adopts_late {
@@ -72,9 +72,15 @@ impl Simulation {
         let proofs =
             Vec::from_iter(sound.iter().filter_map(|id| self.prove_copy(id.node(), group)));
         let Some(best) = proofs.iter().max_by_key(|it| it.logged) else { return };
-        let adoption = acceptance(best);
+        self.accept_copy(leader, group, best);
+    }
+
+    /// Accepts the copy that has had this `proof`, unless a second one differs.
+    fn accept_copy(&mut self, leader: NodeId, group: GroupId, proof: &CopyReport) {
+        let second = self.prove_copy(ReplicaId(proof.replica).node(), group);
+        let Some(adoption) = second.and_then(|it| acceptance(proof, &it)) else { return };
         trace!(self, "an operator has group {group} accept the copy of {:?}", adoption.trusted);
-        self.damages.accepted.insert(group, (adoption.after == 0).then_some(adoption.surplus));
+        self.damages.accepted.insert(group, adoption);
         self.wire(leader, |io| adopt(io, group, adoption));
     }
 
@@ -102,20 +108,22 @@ impl Simulation {
         if !is_repair(group, &applied.membership, to, wanted, is_gone) {
             return Err(());
         }
-        if let Some(&Some(surplus)) = self.damages.accepted.get(&group) {
-            return Ok(Some(surplus));
-        }
+        let accepted = self.damages.accepted.get(&group).copied();
         let is_destroyed = |id| view.map().disk_of(id).is_none_or(|it| view.is_destroyed(it));
-        let ruling = self
-            .rule_on(node, group, |own, others| confirm((group, to), own, others, is_destroyed));
+        let ruling = self.rule_on(node, group, |own, others| {
+            let given = accepted.and_then(|it| by_operator(own, it));
+            given.map_or_else(|| confirm((group, to), own, others, is_destroyed), Ok)
+        });
         trace!(self, "node {node} seeks to have its copy of group {group} confirmed: {ruling:?}");
         let (name, surplus) = match ruling.ok_or(())? {
             Confirmation::Given(surplus) => ("unadopted copies: confirmed", Ok(Some(surplus))),
-            Confirmation::Impossible(_) if self.is_last_and_damaged(group, applied.replica) => {
-                ("unadopted copies: the last, and damaged", Err(()))
-            }
-            Confirmation::Impossible(surplus) => {
-                ("unadopted copies: sent unconfirmed", Ok(surplus))
+            Confirmation::Waived(surplus) => ("unadopted copies: sent unconfirmed", Ok(surplus)),
+            Confirmation::Impossible => {
+                if self.is_sound(group, applied.replica) {
+                    let proof = self.prove_copy(node, group).expect("it was just described");
+                    self.accept_copy(node, group, &proof);
+                }
+                ("unadopted copies: held back as the last", Err(()))
             }
             Confirmation::Denied => {
                 self.accept_sound_copy(node, group);
@@ -131,18 +139,6 @@ impl Simulation {
         };
         self.counts.note(name);
         surplus
-    }
-
-    /// Whether damage has met a second fault, which is beyond what is promised. No oracle could follow what
-    /// came of sending such a copy, so its group is left without a sound one.
-    fn is_last_and_damaged(&self, group: GroupId, id: ReplicaId) -> bool {
-        let has_failed = |&other: &ReplicaId| {
-            let copy = self.describe_copy(other.node(), group);
-            other != id && copy.is_some_and(|it| it.standing() != Standing::Serving)
-        };
-        !self.is_sound(group, id)
-            && (self.rescue.blamed.iter().any(|&(of, _)| of == group)
-                || self.members(group).iter().any(has_failed))
     }
 
     fn declare_lost_members(&mut self, group: GroupId) {

@@ -165,7 +165,7 @@ impl<T> Member<T> {
     }
 
     /// Whether this copy and another keep differing, and only that one's node reaches the voter that
-    /// could tell which is right.
+    /// could tell which is right. A new leader first commits an entry, or only its own log could win.
     pub(super) fn is_in_way_of_third_copy(&self, turn: &Turn<'_, T>) -> bool {
         let (id, membership) = (self.id(), self.consensus.membership());
         let others = || membership.members().filter(|&it| it != id && membership.votes(it));
@@ -177,7 +177,9 @@ impl<T> Member<T> {
                 })
         };
         let redraft = self.lasting.agreement.as_ref().and_then(|it| it.redraft);
-        redraft.is_some_and(|it| it.count >= VAIN_REDRAFTS) && others().any(is_only_cut_off)
+        redraft.is_some_and(|it| it.count >= VAIN_REDRAFTS)
+            && self.consensus.has_committed_in_term()
+            && others().any(is_only_cut_off)
     }
 
     pub(super) fn resign(&mut self, turn: &mut Turn<'_, T>) {

@@ -306,11 +306,16 @@ impl Group {
         self.committed.push(entry.clone());
     }
 
-    /// Takes back the commits from `index` on, of which none of the `survivors` may hold the first.
-    pub(super) fn forget_from(&mut self, index: u64, survivors: &[ReplicaId]) {
+    /// One of the `survivors` that has synced the committed entry at `index`.
+    pub(super) fn holder(&self, index: u64, survivors: &[ReplicaId]) -> Option<ReplicaId> {
         let position = Position { index, term: self.entry(index).expect("it was committed").term };
         let holds = |id: &&ReplicaId| self.durable.get(id).is_some_and(|it| it.holds(position));
-        let holder = survivors.iter().find(holds);
+        survivors.iter().find(holds).copied()
+    }
+
+    /// Takes back the commits from `index` on, of which none of the `survivors` may hold the first.
+    pub(super) fn forget_from(&mut self, index: u64, survivors: &[ReplicaId]) {
+        let holder = self.holder(index, survivors);
         assert!(holder.is_none(), "group {} lost entry {index}, which {holder:?} held", self.id);
         self.committed.truncate((index - Position::BOOTSTRAP.index - 1) as usize);
         self.memberships.retain(|&(since, _)| since < index);

@@ -1,7 +1,7 @@
 //! A group's committed log, run on a copy that is never damaged.
 
 use super::Heritage;
-use quillmark_ledger::{Cache, Ledger, MemoryData, Stack, Write};
+use quillmark_ledger::{Cache, Head, Ledger, MemoryData, Stack, Write};
 use quillmark_model::{
     Applied, CopyId, Data, Entry, GroupId, METADATA_GROUP, Membership, PackedChanges, Position,
     ReplicaId,
@@ -73,6 +73,12 @@ impl Reference {
             Applied { replica: right.replica, copy: right.copy, ..applied.clone() } == *right
                 && data.digest(self.group, applied.copy) == *contents
         })
+    }
+
+    /// The entry that took the group's ledger time to `time` or beyond.
+    pub(super) fn first_to_reach(&self, time: u64) -> Option<u64> {
+        let mut heads = self.states.iter().map(|it| &it.0);
+        heads.find(|it| Head::of(it).is_some_and(|it| it.time >= time)).map(|it| it.position.index)
     }
 
     /// Whether the metadata group could ever have given this answer.

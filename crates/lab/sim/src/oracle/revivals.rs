@@ -39,6 +39,12 @@ impl Oracle {
         has_displaced
     }
 
+    /// Whether the group has reached `time` only by committed entries that none of the `survivors` holds.
+    pub(crate) fn is_beyond(&self, id: GroupId, survivors: &[ReplicaId], time: u64) -> bool {
+        let index = self.copies.references[&id].first_to_reach(time);
+        index.is_some_and(|index| self.groups[&id].holder(index, survivors).is_none())
+    }
+
     fn forget_from(&mut self, id: GroupId, index: u64, revived: ReplicaId) {
         let map = self.maps.latest().expect("replicas act only on a map");
         let listed = map.assignment(id).into_iter().flat_map(|it| it.replicas());

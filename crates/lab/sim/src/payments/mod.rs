@@ -142,9 +142,11 @@ impl Simulation {
         self.counts.note("payments: times for a cut");
         let view = self.process(asker).view.clone()?;
         let is_destroyed = |&id: &_| view.map().disk_of(id).is_some_and(|it| view.is_destroyed(it));
-        self.oracle.books.check_cut(time, |account| {
-            let assignment = view.assignment(group_of(account, self.scenario.groups));
-            assignment.is_some_and(|it| it.replicas().filter(is_destroyed).count() > 1)
+        self.oracle.books.check_cut(time, |account, at| {
+            let group = group_of(account, self.scenario.groups);
+            let replicas = view.assignment(group).into_iter().flat_map(|it| it.replicas());
+            let (lost, left): (Vec<_>, Vec<_>) = replicas.partition(is_destroyed);
+            lost.len() > 1 && self.oracle.is_beyond(group, &left, at)
         });
         Some(time)
     }

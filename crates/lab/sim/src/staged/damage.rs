@@ -11,22 +11,33 @@ use crate::{
 };
 use quillmark_copies::Standing;
 use quillmark_ledger::Flaw;
-use quillmark_model::{Data, NodeId, section};
+use quillmark_model::{Body, Data, NodeId, section};
 use quillmark_replica::{Limits, Task};
 use quillmark_revival::Recovery;
+use quillmark_wiring::snapshots::condemn;
 
 const FLAWS: [Option<Flaw>; 5] =
     [None, Some(Flaw::Filter), Some(Flaw::Cache), Some(Flaw::OneRead), Some(Flaw::OneWrite)];
 
 impl Simulation {
     /// Three nodes with one group, which every copy has stored some writes of.
-    fn vulnerable(seed: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
+    pub(super) fn vulnerable(seed: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
         let mut simulation = Simulation::calm_with(seed, 3, 1, |it| {
             it.damages = Damage::ALL.into();
             adjust(it);
         });
         simulation.scenario.scrubbing = 0;
         simulation.run_for(5 * SECOND);
+        simulation
+    }
+
+    /// The same, but the group has no sums yet, and has had no write since the upgrade.
+    pub(super) fn unadopted(seed: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
+        let mut simulation = Simulation::founded_with(seed, 3, 1, |it| {
+            (it.damages, it.has_heritage, it.adopts_late) = (Damage::ALL.into(), true, true);
+            adjust(it);
+        });
+        simulation.await_state("there is a map", |it| it.oracle.maps.latest().is_some());
         simulation
     }
 
@@ -44,7 +55,7 @@ impl Simulation {
         self.impose(node, 0, flaw, (key, value.map(Into::into)));
     }
 
-    fn restart_with_head(&mut self, node: NodeId, spoil: impl Fn(&mut [u8])) {
+    pub(super) fn restart_with_head(&mut self, node: NodeId, spoil: impl Fn(&mut [u8])) {
         let data = self.process(node).data.clone();
         let mut applied = data.applied(0).unwrap();
         let mut summary = applied.summary.to_vec();
@@ -168,14 +179,43 @@ fn a_damaged_leader_that_reaches_only_a_laggard_makes_way_for_one_that_can_suppl
     }
 }
 
+#[test]
+fn a_damaged_leader_makes_way_though_the_laggard_that_it_reaches_is_damaged_too() {
+    for mut simulation in (0..SEEDS).map(damaged_leader_that_reaches_only_a_laggard) {
+        let laggard = simulation.nodes_of(0)[2];
+        simulation.spoil(laggard, section::NUMBERS, None, Some("555"));
+        simulation.prove_own_copy(laggard, 0);
+        assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT), "the group does not serve");
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_sound_laggard_gets_an_entry_that_only_a_follower_with_a_bad_copy_still_has() {
+    for seed in 0..SEEDS {
+        let adjust = |it: &mut Scenario| (it.limits.group_log_bytes, it.spool_bytes) = (0, 0);
+        let mut simulation = Simulation::vulnerable(seed, adjust);
+        let [leader, follower, laggard] = simulation.nodes_of(0)[..] else { unreachable!() };
+        simulation.starve(0, laggard);
+        simulation.withhold(0, |it| matches!(it.body, Body::Notice { .. }));
+        assert!(simulation.takes_write(0, 0, SECOND));
+        simulation.run_for(5 * SECOND);
+        for node in [follower, leader] {
+            let applied = simulation.process(node).data.applied(0).unwrap();
+            simulation.process(node).data.condemn(0, applied.copy);
+            simulation.wire(node, |io| condemn(io, 0, applied.replica));
+        }
+        simulation.network.filters.clear();
+        assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT), "the group does not serve");
+        simulation.recover_unaided();
+    }
+}
+
 /// Its group has no sums yet, so no proof can tell which of the two is right.
 #[test]
 fn a_leader_that_differs_from_one_follower_and_is_cut_off_from_the_other_makes_way() {
     for seed in 0..SEEDS {
-        let mut simulation = Simulation::founded_with(seed, 3, 1, |it| {
-            (it.damages, it.has_heritage, it.adopts_late) = (Damage::ALL.into(), true, true);
-        });
-        simulation.await_state("there is a map", |it| it.oracle.maps.latest().is_some());
+        let mut simulation = Simulation::unadopted(seed, |_| {});
         assert!(simulation.takes_write(0, 0, 5 * SECOND));
         let [leader, _, third] = simulation.nodes_of(0)[..] else { unreachable!() };
         simulation.begin_absence(Absence::Cut(vec![(leader, third), (third, leader)]));

@@ -32,6 +32,7 @@ mod stops;
 mod surveys;
 mod trust;
 mod twins;
+mod unadopted;
 mod upgrades;
 mod zones;
 

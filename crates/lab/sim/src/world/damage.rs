@@ -1,7 +1,7 @@
 //! The kinds of damage that no read reports, and the record of what has been done.
 
 use crate::event_queue::Micros;
-use quillmark_ledger::{Flaw, Sums};
+use quillmark_ledger::{Adoption, Flaw};
 use quillmark_model::{GroupId, NodeId};
 use std::collections::BTreeMap;
 
@@ -70,8 +70,8 @@ impl Damage {
 pub(crate) struct Damages {
     /// The one node on which each key may be damaged in a way that another could repeat.
     pub(crate) owners: BTreeMap<(GroupId, Vec<u8>), NodeId>,
-    /// The groups of which an operator has accepted a copy, with its surplus if it had a receipt.
-    pub(crate) accepted: BTreeMap<GroupId, Option<Sums>>,
+    /// The groups of which an operator has accepted a copy.
+    pub(crate) accepted: BTreeMap<GroupId, Adoption>,
     /// Until when each node's cargo is in danger.
     pub(crate) in_transit: BTreeMap<(NodeId, Cargo), Micros>,
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use quillmark_coordinator::View;
 use quillmark_copies::{
     adoption::{Vote, is_adopted, is_repair},
-    confirmation::{Confirmation, confirm},
+    confirmation::{Confirmation, by_operator, confirm},
 };
 use quillmark_ledger::{Adoption, Head, Sums};
 use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId, World};
@@ -22,7 +22,8 @@ use tokio::time::{Instant, sleep};
 /// How long a snapshot waits for a new leader's first entry of the present format.
 const EARLY_TIMEOUT: Duration = Duration::from_secs(10);
 const EARLY_POLL: Duration = Duration::from_millis(200);
-const DISPUTED: &str = "its group's copies differ, and have no sums yet";
+const DISPUTED: &str =
+    "it has no sums yet, and no other copy is equal to it: see `quillmark cluster mend --help`";
 
 /// The surplus of each unadopted group that has had one confirmed in this boot.
 #[derive(Default)]
@@ -30,12 +31,12 @@ pub(super) struct Confirmed {
     /// For its last snapshot.
     stated: Mutex<BTreeMap<GroupId, Option<Sums>>>,
     /// By an operator. The group may need a snapshot before it can commit that.
-    accepted: Mutex<BTreeMap<GroupId, Sums>>,
+    accepted: Mutex<BTreeMap<GroupId, Adoption>>,
 }
 
 impl Confirmed {
     pub(super) fn accept(&self, group: GroupId, adoption: Adoption) {
-        self.accepted.lock().extend((adoption.after == 0).then_some((group, adoption.surplus)));
+        self.accepted.lock().insert(group, adoption);
     }
 }
 
@@ -86,18 +87,18 @@ async fn ask_others(
     group: GroupId,
     to: ReplicaId,
 ) -> Result<Option<Sums>, &'static str> {
-    if let Some(&surplus) = node.copies.confirmed.accepted.lock().get(&group) {
-        return Ok(Some(surplus));
-    }
+    let accepted = node.copies.confirmed.accepted.lock().get(&group).copied();
     let mut survey = Survey::take(node, group).await.ok_or("the sender has been removed")?;
-    if node.copies.adoptions.is_known_to_differ(&survey) {
+    let given = accepted.and_then(|it| by_operator(&survey.own, it));
+    if given.is_none() && node.copies.adoptions.is_known_to_differ(&survey) {
         return Err(DISPUTED);
     }
-    let rule =
-        |own: &_, others: &[_]| confirm((group, to), own, others, |id| is_destroyed(view, id));
+    let rule = |own: &_, others: &[_]| {
+        given.map_or_else(|| confirm((group, to), own, others, |id| is_destroyed(view, id)), Ok)
+    };
     match survey.decide(node, rule).await.unwrap_or(Confirmation::Awaited) {
         Confirmation::Given(surplus) => Ok(Some(surplus)),
-        Confirmation::Impossible(surplus) => {
+        Confirmation::Waived(surplus) => {
             tracing::warn!(
                 group,
                 "a copy without sums goes unchecked, as no other can be compared"
@@ -107,7 +108,7 @@ async fn ask_others(
         Confirmation::Awaited => {
             Err("it has no sums yet, and no second copy is here to confirm it")
         }
-        Confirmation::Denied => {
+        Confirmation::Denied | Confirmation::Impossible => {
             node.copies.adoptions.note_dispute(&survey);
             Err(DISPUTED)
         }

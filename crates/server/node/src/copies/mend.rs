@@ -19,7 +19,7 @@ use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId};
 use quillmark_proto::{MendReply, MendRequest, mend_request::Step};
 use quillmark_store::SnapshotReader;
 use quillmark_wiring::snapshots;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use tokio::{
     task::block_in_place,
     time::{Instant, sleep, timeout},
@@ -79,7 +79,7 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
         return Err(refusal(group, objection));
     }
     tracing::warn!(group, "an operator has this node's copy accepted as it is");
-    let has_taken = accept(node, group, survey.own.clone()).await;
+    let has_taken = accept(node, group, earlier.own, survey.own.clone()).await;
     let own = prove().await?;
     let is_accepted = has_taken && own.copy == survey.own.copy && own.finding() == Finding::Sound;
     survey::expose(node, group, survey.others.iter().map(|it| ReplicaId(it.replica)).collect());
@@ -94,17 +94,22 @@ fn awaited(node: &Node, group: GroupId, own: &CopyReport) -> Vec<ReplicaId> {
     members
 }
 
-/// Puts the copy that was proved as `own` in service, and has its group take its sums. Returns whether it did.
-async fn accept(node: &Node, group: GroupId, mut own: CopyReport) -> bool {
+/// Puts the copy that was proved `before`, and then as `own`, in service, and has its group take its sums.
+/// Returns whether it did.
+async fn accept(node: &Node, group: GroupId, mut before: CopyReport, mut own: CopyReport) -> bool {
     if matches!(own.standing(), Standing::Stopped | Standing::Condemned) {
         block_in_place(|| marks::resume(node, group, &own, has_failed(&own)));
     }
+    let prove = async || proof::prove(node, group, Pace::Awaited).await.unwrap_or_default();
     let (until, replica, copy) = (Instant::now() + PATIENCE, ReplicaId(own.replica), own.copy);
     while Instant::now() < until && own.copy == copy {
         if own.finding() == Finding::Sound {
             return true;
         }
-        let adoption = acceptance(&own);
+        let Some(adoption) = acceptance(&before, &own) else {
+            before = mem::replace(&mut own, prove().await);
+            continue;
+        };
         node.copies.confirmed.accept(group, adoption);
         let others = survey::members(node, group).into_iter().filter(|&id| id != replica);
         join_all(others.map(|id| timeout(RETRY, propose_at(node, group, id, adoption)))).await;
@@ -114,7 +119,7 @@ async fn accept(node: &Node, group: GroupId, mut own: CopyReport) -> bool {
         if !own.has_receipt
             && block_in_place(|| report::describe(node, group)).is_some_and(|it| it.has_receipt)
         {
-            own = proof::prove(node, group, Pace::Awaited).await.unwrap_or_default();
+            own = prove().await;
         }
     }
     false

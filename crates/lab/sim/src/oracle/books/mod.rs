@@ -126,14 +126,16 @@ impl Books {
         );
     }
 
-    /// A write may be gone if an account of it `is_lost`, with two of its group's disks.
-    pub(crate) fn check_cut(&self, time: u64, is_lost: impl Fn(&[u8]) -> bool) {
-        let is_later = |it: &&Order| {
-            it.request.writes() && matches!(it.outcome(), Some((Outcome::Done(_), at)) if at > time)
+    /// A write may be later only if its time `is_lost` to the group of one of its accounts.
+    pub(crate) fn check_cut(&self, time: u64, is_lost: impl Fn(&[u8], u64) -> bool) {
+        let is_missed = |it: &Order| match it.outcome() {
+            Some((Outcome::Done(_), at)) if it.request.writes() && at > time => {
+                !it.legs.iter().any(|leg| is_lost(&leg.account, at))
+            }
+            _ => false,
         };
-        let mut later = self.orders.iter().filter(is_later);
         assert!(
-            later.all(|it| it.legs.iter().any(|leg| is_lost(&leg.account))) || self.is_void,
+            !self.orders.iter().any(is_missed) || self.is_void,
             "the time for a cut is before a write that was answered"
         );
     }
