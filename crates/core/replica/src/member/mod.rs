@@ -276,7 +276,9 @@ impl<T> Member<T> {
         let is_shaken = self.consensus.is_leader() && !self.is_well_followed(turn);
         if is_shaken && self.must_resign(turn) {
             self.resign(turn);
-        } else if is_shaken && (self.must_make_way(turn) || self.is_in_way_of_third_copy(turn)) {
+        } else if is_shaken && (self.must_make_way(turn) || self.is_in_way_of_third_copy(turn))
+            || self.consensus.is_leader() && self.is_in_way_of_other_logs(turn)
+        {
             self.resign(turn);
             self.lasting.election.make_way(turn.now);
         }

@@ -153,15 +153,31 @@ impl<T> Member<T> {
     /// damaged, and they may reach the missing voter, whose copy is not.
     pub(super) fn must_make_way(&self, turn: &Turn<'_, T>) -> bool {
         let (id, membership) = (self.id(), self.consensus.membership());
-        // One that says it has nothing is damaged itself, and may resume with all its log.
-        let lags = |other| {
-            self.consensus.is_beyond_reach(other) && self.consensus.presumed_matched(other) > 0
-        };
-        let is_unsupplied = |other| self.lasting.followers.is_mute(other) && lags(other);
         let is_present = |other| other == id || turn.is_present(other);
-        !membership.has_quorum(|it| is_present(it) && !is_unsupplied(it))
+        !membership.has_quorum(|it| is_present(it) && !self.is_unsupplied(it))
             && membership.has_quorum(is_present)
             && membership.members().any(|it| membership.votes(it) && !is_present(it))
+    }
+
+    /// Whether a client waits, and no copy is in service but a laggard's, which this leader cannot supply.
+    /// Another member may still have the entries that it lacks.
+    pub(super) fn is_in_way_of_other_logs(&self, turn: &Turn<'_, T>) -> bool {
+        let (id, membership) = (self.id(), self.consensus.membership());
+        let is_at_hand = |&it: &ReplicaId| it != id && membership.votes(it) && turn.is_present(it);
+        let others = || membership.members().filter(is_at_hand);
+        let has_nothing = |other| self.consensus.presumed_matched(other) == 0;
+        self.lasting.is_condemned
+            && !self.requests.is_empty()
+            && others().any(has_nothing)
+            && others().any(|it| self.is_unsupplied(it))
+            && others().all(|it| has_nothing(it) || self.is_unsupplied(it))
+    }
+
+    /// One that says it has nothing is damaged itself, and may resume with all its log.
+    fn is_unsupplied(&self, member: ReplicaId) -> bool {
+        self.lasting.followers.is_mute(member)
+            && self.consensus.is_beyond_reach(member)
+            && self.consensus.presumed_matched(member) > 0
     }
 
     /// Whether this copy and another keep differing, and only that one's node reaches the voter that
