@@ -29,10 +29,10 @@ pub(crate) struct Arguments {
 }
 
 #[derive(clap::Subcommand)]
-enum Merge {
         /// One file from each share
     /// Join the --json files of all the shares of a run into one report
     Merge {
+        /// One file from each share
         #[arg(required = true)]
         files: Vec<PathBuf>,
         #[command(flatten)]
