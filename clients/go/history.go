@@ -1,0 +1,120 @@
+package quillmark
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	wire "example.com/quillmark/quillmarkv1"
+)
+
+// Time is a ledger time. It orders all writes, and is close to nanoseconds since 1970.
+type Time uint64
+
+const (
+	// Before every write. On the wire, 0 would leave the choice of a time to the node.
+	earliest    Time = 1
+	pageChanges      = 1000
+)
+
+// TimeOf is the ledger time of a date, or the nearest there is to one outside 1970 to 2554. It is never 0.
+func TimeOf(date time.Time) Time {
+	switch seconds := date.Unix(); {
+	case seconds < 0:
+		return earliest
+	case seconds >= math.MaxUint64/1_000_000_000:
+		return math.MaxUint64
+	default:
+		return (Time(seconds)*1e9 + Time(date.Nanosecond())).orEarliest()
+	}
+}
+
+// Date is the reverse of [TimeOf].
+func (t Time) Date() time.Time {
+	return time.Unix(int64(t/1e9), int64(t%1e9))
+}
+
+func (t Time) orEarliest() Time {
+	if t == 0 {
+		return earliest
+	}
+	return t
+}
+
+// Period is the times in (After, Through]. The zero Period is all that are kept, oldest first.
+type Period struct {
+	After   Time // If 0, from the oldest change that is kept.
+	Through Time // If 0, until the first page is asked for.
+	Reverse bool // The newest first.
+}
+
+// Change is what one write did to one account.
+type Change struct {
+	Account   string
+	Time      Time
+	RequestID string // With Time, it is the same in all the accounts of one transaction.
+	Accounts  int    // How many the write changed.
+	Memo      string
+	Keys      []KeyChange
+}
+
+// KeyChange is what one write did to one key.
+type KeyChange struct {
+	Key   string
+	Value Value  // What it held afterwards, such as the running balance.
+	Delta *int64 // What was added, if that was all that was done to it.
+}
+
+// Statement iterates over what each write in the period did to the account, and fetches a page at a time.
+// All pages cover one period, which is final. An error is the last item.
+func (c *Client) Statement(ctx context.Context, account string, period Period) func(yield func(Change, error) bool) {
+	return paged(period, func(rest *Period) ([]Change, bool, error) {
+		wanted := &wire.Statement{After: uint64(rest.After), Through: uint64(rest.Through), Reverse: rest.Reverse, Limit: pageChanges}
+		page, err := c.statementPage(ctx, account, wanted)
+		if len(page.GetChanges()) == 0 {
+			return nil, false, err
+		}
+		if last := Time(page.Changes[len(page.Changes)-1].Time); rest.Reverse {
+			rest.After, rest.Through = Time(page.After).orEarliest(), last-1
+		} else {
+			rest.After, rest.Through = last, Time(page.Through)
+		}
+		return each(page.Changes, changeOf), page.More, nil
+	})
+}
+
+// GetAt reads what a key held at a time. Any accounts that are read at one time show one cut.
+func (c *Client) GetAt(ctx context.Context, account, key string, at Time) (Value, error) {
+	wanted := &wire.Statement{Through: uint64(at.orEarliest()), Keys: [][]byte{[]byte(key)}}
+	page, err := c.statementPage(ctx, account, wanted)
+	if len(page.GetValues()) == 0 {
+		return Value{}, err
+	}
+	return Value{Data: string(page.Values[0].Value), Exists: true}, nil
+}
+
+func (c *Client) statementPage(ctx context.Context, account string, wanted *wire.Statement) (*wire.StatementResult, error) {
+	reply, err := c.send(ctx, account, Op{wire: &wire.Op{Kind: &wire.Op_Statement{Statement: wanted}}})
+	if err == nil {
+		return reply.GetDone().Results[0].Statement, nil
+	}
+	if now := uint64(TimeOf(time.Now())); errors.Is(err, ErrBusy) && (wanted.After > now || wanted.Through > now) {
+		return nil, ErrNotYet
+	}
+	return nil, err
+}
+
+func changeOf(it *wire.Change) Change {
+	key := func(it *wire.KeyChange) KeyChange {
+		return KeyChange{Key: string(it.Key), Value: valueOf(it.Value), Delta: it.Delta}
+	}
+	return Change{
+		Account:   string(it.Account),
+		Time:      Time(it.Time),
+		RequestID: string(it.RequestId),
+		Accounts:  int(it.Accounts),
+		Memo:      string(it.Memo),
+		Keys:      each(it.Keys, key),
+	}
+}

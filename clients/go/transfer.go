@@ -1,0 +1,138 @@
+package quillmark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sort"
+	"strconv"
+	"strings"
+)
+
+const (
+	// NoFloor is the [Transfer.Floor] that allows any overdraft.
+	NoFloor int64 = math.MinInt64
+
+	balanceKey = "balance"
+	// The payer keeps each idempotency key under this, with the terms of its transfer.
+	keyPrefix   = "payment/"
+	maxKeyBytes = 256 - len(keyPrefix)
+)
+
+// Transfer is a payment on the key "balance". The payer pays the amount and all fees.
+type Transfer struct {
+	Key          string // The idempotency key. A payer pays once for each.
+	Payer, Payee string
+	Amount       int64
+	Fees         []Fee
+	Floor        int64  // The least that the payer may be left with, or [NoFloor].
+	Memo         string // What the statements of all its accounts say of it, in at most 1 KiB.
+	Also         []Leg  // These are part of the same transaction, and run before the money moves.
+}
+
+// Fee pays a further account.
+type Fee struct {
+	Account string
+	Amount  int64
+}
+
+// Paid says that a transfer has been made, exactly once.
+type Paid struct {
+	Earlier bool // An earlier call with the same key made it.
+	Time    Time // Its ledger time, unless it was made earlier.
+}
+
+// Transfer moves money, unless the payer has already paid under this key.
+//
+// After any error, [ErrOutcomeUnknown] included, it is safe to call again with the same key, from any
+// process and at any later time. A transfer that fails does not use its key up.
+// It is declined with an [InsufficientFundsError], a [KeyReusedError] or an [AbortedError].
+func (c *Client) Transfer(ctx context.Context, t Transfer) (Paid, error) {
+	key, credits := keyPrefix+t.Key, t.credits()
+	terms := termsOf(credits)
+	legs, err := t.legs(credits, []Op{ExpectMissing(key), Put(key, terms)})
+	if err != nil {
+		return Paid{}, err
+	}
+	done, err := c.Transact(ctx, legs, t.Memo)
+	var aborted *AbortedError
+	if !errors.As(err, &aborted) {
+		return Paid{Time: done.Time}, err
+	}
+
+	var earlier Value
+	switch {
+	case aborted.Leg > 0:
+		// Of several legs that fail, any may be named. So this may be a repeat all the same.
+		if earlier, err = c.Get(ctx, t.Payer, key); err != nil {
+			return Paid{}, err
+		}
+	case aborted.Op == 0:
+		earlier = aborted.Current
+	case aborted.Op == len(legs[0].Ops)-1 && aborted.Reason == BelowFloor:
+		balance, _ := strconv.ParseInt(aborted.Current.Data, 10, 64) // A missing one is 0.
+		return Paid{}, &InsufficientFundsError{Balance: balance}
+	}
+	if !earlier.Exists {
+		return Paid{}, aborted
+	}
+	if earlier.Data != terms {
+		return Paid{}, &KeyReusedError{Terms: earlier.Data}
+	}
+	return Paid{Earlier: true}, nil
+}
+
+// credits are the payee's, and then the fees' in the order of their accounts.
+func (t Transfer) credits() []Fee {
+	credits := append([]Fee{{Account: t.Payee, Amount: t.Amount}}, t.Fees...)
+	fees := credits[1:]
+	sort.Slice(fees, func(a, b int) bool { return fees[a].Account < fees[b].Account })
+	return credits
+}
+
+// legs are the payer's, which begins with the guard, then those of the credits, and then any others.
+func (t Transfer) legs(credits []Fee, guard []Op) ([]Leg, error) {
+	if t.Key == "" || len(t.Key) > maxKeyBytes {
+		return nil, because(ErrInvalid, fmt.Sprintf("an idempotency key must be 1 to %d bytes", maxKeyBytes))
+	}
+	legs, places := []Leg{}, map[string]int{}
+	include := func(account string, ops ...Op) {
+		if _, isKnown := places[account]; !isKnown {
+			places[account], legs = len(legs), append(legs, Leg{Account: account})
+		}
+		leg := &legs[places[account]]
+		leg.Ops = append(leg.Ops, ops...)
+	}
+	include(t.Payer, guard...)
+	var total int64
+	for _, credit := range credits {
+		if credit.Amount <= 0 {
+			return nil, because(ErrInvalid, "an amount must be positive")
+		}
+		if credit.Amount > math.MaxInt64-total {
+			return nil, because(ErrInvalid, "the amounts must add up to less than 2^63")
+		}
+		total += credit.Amount
+		include(credit.Account)
+	}
+	if len(legs) <= len(credits) {
+		return nil, because(ErrInvalid, "the payer, the payee and each fee's account must differ")
+	}
+	for _, leg := range t.Also {
+		include(leg.Account, leg.Ops...)
+	}
+	include(t.Payer, AddWithFloor(balanceKey, -total, t.Floor))
+	for _, credit := range credits {
+		include(credit.Account, Add(balanceKey, credit.Amount))
+	}
+	return legs, nil
+}
+
+var escapes = strings.NewReplacer(`\`, `\\`, `,`, `\,`)
+
+// termsOf gives such as "30 to shop, 1 to fees". Every client of every release must write the same.
+func termsOf(credits []Fee) string {
+	term := func(it Fee) string { return strconv.FormatInt(it.Amount, 10) + " to " + escapes.Replace(it.Account) }
+	return strings.Join(each(credits, term), ", ")
+}

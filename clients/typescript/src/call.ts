@@ -1,0 +1,192 @@
+// One request, and the copies of it that are sent until one is answered.
+
+import { randomUUID } from "node:crypto";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import type { Cluster } from "./cluster.js";
+import * as errors from "./errors.js";
+import { ReplySchema, type Request, RequestSchema } from "./generated/quillmark_pb.js";
+import type { Node, Refusal } from "./node.js";
+import { aborted, buffer, type Done, writes } from "./requests.js";
+
+/** The deadline is this long before the call ends, so that a node's last word can still arrive. */
+const GRACE_MS = 250;
+/** A node that has replied to nothing for this long may be stopped, so the next is asked too. */
+const PATIENCE_MS = 1000;
+const MAX_BYTES = 256 << 10;
+const SHUN_MS = 5000;
+const FIRST_PAUSE_MS = 4;
+const LONGEST_PAUSE_MS = 250;
+
+/** Every other node would say the same. */
+const FINAL: Partial<Record<Refusal["reason"], typeof errors.QuillmarkError>> = {
+  INVALID: errors.Invalid,
+  DENIED: errors.Denied,
+  TOO_OLD: errors.TooOld,
+};
+
+/** All copies have one id and one deadline. So at most one runs, and any answer is that of all. */
+export class Call {
+  readonly #cluster: Cluster;
+  readonly #request: Request;
+  readonly #isWrite: boolean;
+  readonly #graceMs: number;
+  /** By `performance.now`. */
+  readonly #deadline: number;
+  readonly #settle: (outcome: Done | Error) => void;
+  /** The copies that await an answer, at most one at each node, and what cancels each. */
+  readonly #open = new Map<Node, () => void>();
+  #bytes: Buffer;
+  #timer?: NodeJS.Timeout;
+  #pauseMs = FIRST_PAUSE_MS;
+  #wasLost = false;
+  #isOver = false;
+  /** The one that best explains why there is no answer. */
+  #refusal?: Refusal;
+
+  constructor(
+    cluster: Cluster,
+    request: Request,
+    timeoutMs: number,
+    settle: (outcome: Done | Error) => void,
+  ) {
+    this.#cluster = cluster;
+    this.#request = request;
+    this.#settle = settle;
+    this.#isWrite = request.ops.some(writes);
+    this.#graceMs = Math.min(GRACE_MS, timeoutMs / 8);
+    const allowedMs = timeoutMs - this.#graceMs;
+    this.#deadline = performance.now() + allowedMs;
+    request.deadlineUnixMicros = BigInt(Math.round((Date.now() + allowedMs) * 1000));
+    if (this.#isWrite) request.requestId = Buffer.from(randomUUID().replaceAll("-", ""), "hex");
+    this.#bytes = encode(request);
+    if (this.#bytes.length > MAX_BYTES) throw new errors.Invalid("a request may take 256 KiB at most");
+  }
+
+  /** Sends a copy, and sees to it that more follow until the call has ended. */
+  send(): void {
+    if (this.#timeToSend() <= 0) {
+      this.#awaitLastWords();
+      return;
+    }
+    const node = this.#cluster.next((it) => !this.#open.has(it));
+    if (!node) {
+      this.#sendLater();
+      return;
+    }
+    const cancel = node.call("Ledger/Execute", this.#cluster.name, this.#bytes, (outcome) => {
+      if (this.#isOver) return;
+      this.#open.delete(node);
+      const read = "reason" in outcome ? outcome : readReply(outcome);
+      if (read instanceof Error || "results" in read) this.#end(read);
+      else this.#refused(node, read);
+    });
+    this.#open.set(node, cancel);
+    this.#after(PATIENCE_MS, () => this.#check(node));
+  }
+
+  /** The client has been closed. */
+  abandon(): void {
+    this.#fail(errors.Closed, "the client is closed");
+  }
+
+  /** While a node replies to others it is only slow, and further copies would make it slower. */
+  #check(node: Node): void {
+    const left = node.repliedAt + PATIENCE_MS - performance.now();
+    if (left > 0 && this.#timeToSend() > 0) {
+      this.#after(left, () => this.#check(node));
+      return;
+    }
+    if (left <= 0) node.shunnedUntil = performance.now() + SHUN_MS;
+    this.send();
+  }
+
+  /** A refusal speaks only for one copy. */
+  #refused(node: Node, refusal: Refusal): void {
+    const { reason, message, freshId } = refusal;
+    this.#wasLost ||= reason === "OUTCOME_UNKNOWN";
+    if (reason === "OUTCOME_UNKNOWN" || reason === "NOT_LEADER" || reason === "OTHER_CLUSTER") {
+      node.shunnedUntil = performance.now() + SHUN_MS;
+    }
+    const saysLittle = reason === "EXPIRED" || reason === "OTHER_CLUSTER";
+    if (!saysLittle || !this.#refusal) this.#refusal = refusal;
+
+    const final = FINAL[reason];
+    if (this.#mayHaveRun()) {
+      this.#sendLater();
+    } else if (final) {
+      this.#fail(final, message);
+    } else if (reason === "EXPIRED" && !freshId && this.#timeToSend() > 0) {
+      const advice = "check that this machine's clock is not behind the nodes' clocks";
+      this.#fail(errors.NotRun, `the cluster says that the deadline has passed: ${advice}`);
+    } else {
+      if (freshId) this.#bytes = encode({ ...this.#request, requestId: freshId });
+      this.#sendLater();
+    }
+  }
+
+  #sendLater(): void {
+    this.#after(this.#pauseMs * (0.5 + Math.random() / 2), () => this.send());
+    this.#pauseMs = Math.min(this.#pauseMs * 2, LONGEST_PAUSE_MS);
+  }
+
+  /** Or sooner, when the time for sending is over. */
+  #after(ms: number, then: () => void): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(then, Math.max(0, Math.min(ms, this.#timeToSend())));
+  }
+
+  /** A copy that left just before the deadline would only put the outcome in doubt. */
+  #timeToSend(): number {
+    return this.#deadline - this.#graceMs - performance.now();
+  }
+
+  #awaitLastWords(): void {
+    const left = this.#deadline + this.#graceMs - performance.now();
+    if (this.#open.size && left > 0) this.#timer = setTimeout(() => this.#giveUp(), left);
+    else this.#giveUp();
+  }
+
+  #giveUp(): void {
+    const { reason, message } = this.#refusal ?? {};
+    if (reason === "BUSY") {
+      this.#fail(errors.Busy, `the group or its node was too busy to answer in time: ${message}`);
+    } else if (reason === "OTHER_CLUSTER" && !this.#open.size) {
+      this.#fail(errors.OtherCluster, "only another cluster answers at this client's addresses");
+    } else {
+      const down = this.#cluster.nodes.filter((it) => !it.isConnected()).map((it) => it.address);
+      const clues = [message, down.length && `no connection to ${down.join(", ")}`];
+      this.#fail(errors.NotRun, ["no answer in time", ...clues.filter(Boolean)].join("; "));
+    }
+  }
+
+  #mayHaveRun(): boolean {
+    return this.#isWrite && (this.#wasLost || this.#open.size > 0);
+  }
+
+  #fail(kind: typeof errors.QuillmarkError, why: string): void {
+    if (this.#mayHaveRun()) this.#end(new errors.OutcomeUnknown(`the write may have run: ${why}`));
+    else this.#end(new kind(why));
+  }
+
+  #end(outcome: Done | Error): void {
+    this.#isOver = true;
+    clearTimeout(this.#timer);
+    for (const cancel of this.#open.values()) cancel();
+    this.#settle(outcome);
+  }
+}
+
+function encode(request: Request): Buffer {
+  return buffer(toBinary(RequestSchema, request));
+}
+
+function readReply(bytes: Buffer): Done | errors.Aborted | Refusal {
+  try {
+    const { outcome, time, version } = fromBinary(ReplySchema, bytes);
+    if (outcome.case === "done") return { time, version, results: outcome.value.results };
+    if (outcome.case === "aborted") return aborted(outcome.value);
+    return { reason: "OUTCOME_UNKNOWN", message: "a reply has no answer" };
+  } catch (error) {
+    return { reason: "OUTCOME_UNKNOWN", message: `a reply is malformed: ${error}` };
+  }
+}

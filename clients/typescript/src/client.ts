@@ -1,0 +1,160 @@
+// The handle that callers hold.
+
+import type { ChannelCredentials } from "@grpc/grpc-js";
+import type { Amount, Data, Time } from "./arguments.js";
+import * as check from "./arguments.js";
+import { Call } from "./call.js";
+import { Cluster } from "./cluster.js";
+import { Closed } from "./errors.js";
+import type { Op } from "./generated/quillmark_pb.js";
+import { type Change, changes, type Period, pastValue } from "./history.js";
+import { Node } from "./node.js";
+import * as ops from "./ops.js";
+import type { Committed, Entry, Leg, Send, Transacted } from "./requests.js";
+import { request, result, runOne, soleResult, transaction } from "./requests.js";
+import { type Paid, pay, type Transfer } from "./transfer.js";
+
+const PAGE_ENTRIES = 1000;
+
+export interface CallOptions {
+  /** How long a request may take, with all its retries. Anything over 55,000 counts as that. */
+  timeoutMs?: number;
+}
+
+export interface Options {
+  /** The time allowed to connect, and to a call that names none. By default it is 5,000. */
+  timeoutMs?: number;
+  /** What `credentials` has loaded, if the nodes have `--tls`. */
+  tls?: ChannelCredentials;
+}
+
+/** A connection to a cluster. Make one for each process, and share it. */
+export class Client {
+  readonly #cluster: Cluster;
+  readonly #timeoutMs: number;
+  readonly #calls = new Set<Call>();
+  #isClosed = false;
+
+  private constructor(cluster: Cluster, timeoutMs: number) {
+    this.#cluster = cluster;
+    this.#timeoutMs = timeoutMs;
+  }
+
+  /**
+   * Waits until any of `addresses`, each a `host:port`, answers. The client uses no others, and
+   * belongs for good to the cluster that it first reaches.
+   */
+  static async connect(addresses: readonly string[], options: Options = {}): Promise<Client> {
+    const { tls, timeoutMs = 5000 } = check.fields("options", options, ["timeoutMs", "tls"]);
+    const allowedMs = check.timeout(timeoutMs);
+    const nodes = check.addresses(addresses).map((address) => new Node(address, tls));
+    try {
+      return new Client(await Cluster.find(nodes, allowedMs), allowedMs);
+    } catch (error) {
+      for (const node of nodes) node.close();
+      throw error;
+    }
+  }
+
+  /** Calls that are still open end as `Closed`, or as `OutcomeUnknown` if they may have run. */
+  close(): void {
+    this.#isClosed = true;
+    for (const call of this.#calls) call.abandon();
+    for (const node of this.#cluster.nodes) node.close();
+  }
+
+  /**
+   * Moves money, unless the payer has already paid under this `key`.
+   *
+   * After any error, `OutcomeUnknown` included, it is safe to call again with the same key, from
+   * any process and at any later time. A transfer that fails does not use its key up.
+   */
+  async transfer(transfer: Transfer, options?: CallOptions): Promise<Paid> {
+    return pay(this.#sender(options), transfer);
+  }
+
+  /** Runs the operations atomically, and at most once however often they must be sent. */
+  async execute(
+    account: Data,
+    operations: readonly Op[],
+    options?: CallOptions,
+  ): Promise<Committed> {
+    const done = await this.#sender(options)(request(account, operations));
+    return { ...done, results: done.results.map(result) };
+  }
+
+  /**
+   * Runs up to 16 legs: all or nothing, and at most once.
+   *
+   * Put the least busy account first. The legs either write, with no get or scan, or only read.
+   */
+  async transact(
+    legs: readonly Leg[],
+    options: CallOptions & { memo?: Data } = {},
+  ): Promise<Transacted> {
+    const { memo = "", ...rest } = check.fields("options", options, ["memo", "timeoutMs"]);
+    const done = await this.#sender(rest)(transaction(legs, memo));
+    return { time: done.time, legs: soleResult(done).legs.map((it) => it.results.map(result)) };
+  }
+
+  async get(account: Data, key: Data, options?: CallOptions): Promise<Buffer | null> {
+    return (await runOne(this.#sender(options), account, ops.get(key))).value;
+  }
+
+  /** What the key held at that time. Any accounts that are read at one time show one cut. */
+  async getAt(account: Data, key: Data, time: Time, options?: CallOptions): Promise<Buffer | null> {
+    return pastValue(this.#sender(options), account, key, time);
+  }
+
+  async put(account: Data, key: Data, value: Data, options?: CallOptions): Promise<void> {
+    await this.execute(account, [ops.put(key, value)], options);
+  }
+
+  /** Returns the sum. */
+  async add(
+    account: Data,
+    key: Data,
+    delta: Amount,
+    options: CallOptions & { floor?: Amount | null } = {},
+  ): Promise<bigint> {
+    const { floor, ...rest } = check.fields("options", options, ["floor", "timeoutMs"]);
+    const { value } = await runOne(this.#sender(rest), account, ops.add(key, delta, { floor }));
+    return BigInt(String(value));
+  }
+
+  /** Every key in the range, fetched a page at a time. Each page shows a moment of its own. */
+  async *scan(account: Data, range: ops.Range = {}, options?: CallOptions): AsyncGenerator<Entry> {
+    const [send, name] = [this.#sender(options), check.data("account", account)];
+    const rest = { ...check.fields("a range", range, ["start", "end", "reverse"]) };
+    for (;;) {
+      const page = await runOne(send, name, ops.scan({ ...rest, limit: PAGE_ENTRIES }));
+      const last = page.entries.at(-1);
+      if (!last) return;
+      if (rest.reverse) rest.end = Buffer.from(last.key);
+      else rest.start = Buffer.concat([last.key, Buffer.of(0)]);
+      for (const entry of page.entries) yield entry;
+      if (!page.more) return;
+    }
+  }
+
+  /** What each write in the period did to the account, fetched a page at a time. It is final. */
+  statement(account: Data, period: Period = {}, options?: CallOptions): AsyncGenerator<Change> {
+    return changes(this.#sender(options), account, period);
+  }
+
+  #sender(options: CallOptions = {}): Send {
+    const { timeoutMs = this.#timeoutMs } = check.fields("options", options, ["timeoutMs"]);
+    const allowedMs = check.timeout(timeoutMs);
+    return (request) =>
+      new Promise((resolve, reject) => {
+        if (this.#isClosed) throw new Closed("the client is closed");
+        const call = new Call(this.#cluster, request, allowedMs, (outcome) => {
+          this.#calls.delete(call);
+          if (outcome instanceof Error) reject(outcome);
+          else resolve(outcome);
+        });
+        this.#calls.add(call);
+        call.send();
+      });
+  }
+}

@@ -1,0 +1,12 @@
+// A client for Quillmark that retries across nodes, and runs each write at most once.
+
+export { type Amount, type Data, ledgerTime, type Time } from "./arguments.js";
+export { type CallOptions, Client, type Options } from "./client.js";
+export * from "./errors.js";
+export type { Op } from "./generated/quillmark_pb.js";
+export type { Change, KeyChange, Period } from "./history.js";
+export type { Range } from "./ops.js";
+export * as ops from "./ops.js";
+export type { Committed, Entry, Leg, Result, Transacted } from "./requests.js";
+export { credentials } from "./tls.js";
+export type { Fee, Paid, Transfer } from "./transfer.js";

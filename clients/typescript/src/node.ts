@@ -1,0 +1,92 @@
+// Calls to one address.
+
+import * as grpc from "@grpc/grpc-js";
+import { SERVER_NAME } from "./tls.js";
+
+const CLUSTER_HEADER = "quillmark-cluster";
+const REFUSAL_TRAILER = "quillmark-refusal";
+const FRESH_ID_TRAILER = "quillmark-fresh-id-bin";
+/** The refusals after which a copy has had no effect. */
+const REASONS = ["BUSY", "EXPIRED", "NOT_LEADER", "INVALID", "DENIED", "TOO_OLD"] as const;
+
+const CHANNEL: grpc.ChannelOptions = {
+  // `http_proxy` and its like are meant for the web.
+  "grpc.enable_http_proxy": 0,
+  "grpc.enable_retries": 0,
+  "grpc.enable_channelz": 0,
+  "grpc.service_config_disable_resolution": 1,
+  // Otherwise a new channel would inherit an old one's back-off.
+  "grpc.use_local_subchannel_pool": 1,
+  "grpc.initial_reconnect_backoff_ms": 50,
+  "grpc.max_reconnect_backoff_ms": 500,
+  "grpc.dns_min_time_between_resolutions_ms": 1000,
+  "grpc.keepalive_time_ms": 10_000,
+  "grpc.keepalive_timeout_ms": 10_000,
+};
+
+/** A call that brought no reply. */
+export interface Refusal {
+  reason: (typeof REASONS)[number] | "OTHER_CLUSTER" | "OUTCOME_UNKNOWN";
+  message: string;
+  freshId?: Buffer;
+}
+
+export class Node {
+  readonly address: string;
+  /** When it last gave a reply, by `performance.now`. */
+  repliedAt = Number.NEGATIVE_INFINITY;
+  /** Until then it is asked only if no other can be. */
+  shunnedUntil = 0;
+  readonly #client: grpc.Client;
+
+  constructor(address: string, tls?: grpc.ChannelCredentials) {
+    this.address = address;
+    const options = tls ? { ...CHANNEL, "grpc.ssl_target_name_override": SERVER_NAME } : CHANNEL;
+    const credentials = tls ?? grpc.credentials.createInsecure();
+    this.#client = new grpc.Client(`dns:${address}`, credentials, options);
+  }
+
+  /** Whether it has a connection. If not, it begins to make one. */
+  isConnected(): boolean {
+    return this.#client.getChannel().getConnectivityState(true) === grpc.connectivityState.READY;
+  }
+
+  /**
+   * A node of another cluster than `cluster` refuses the call. An empty name suits any.
+   * Returns what cancels it.
+   */
+  call(
+    method: string,
+    cluster: string,
+    request: Buffer,
+    ended: (outcome: Buffer | Refusal) => void,
+  ): () => void {
+    const headers = new grpc.Metadata();
+    if (cluster) headers.set(CLUSTER_HEADER, cluster);
+    const finish = (error: grpc.ServiceError | null, reply?: Buffer) => {
+      if (!error) this.repliedAt = performance.now();
+      ended(error ? refusal(error) : (reply ?? Buffer.of()));
+    };
+    const path = `/quillmark.v1.${method}`;
+    const call = this.#client.makeUnaryRequest(path, same, same, request, headers, finish);
+    return () => call.cancel();
+  }
+
+  close(): void {
+    this.#client.close();
+  }
+}
+
+function same(bytes: Buffer): Buffer {
+  return bytes;
+}
+
+function refusal({ metadata, details: message }: grpc.ServiceError): Refusal {
+  const [name] = metadata.get(REFUSAL_TRAILER);
+  const reason = REASONS.find((it) => it === name) ?? "OUTCOME_UNKNOWN";
+  if (reason === "NOT_LEADER" && metadata.get(CLUSTER_HEADER).length) {
+    return { reason: "OTHER_CLUSTER", message };
+  }
+  const [freshId] = metadata.get(FRESH_ID_TRAILER) as Buffer[];
+  return { reason, message, freshId };
+}
