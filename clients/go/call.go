@@ -3,6 +3,7 @@ package quillmark
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	mathrand "math/rand"
 	"strings"
 	"time"
@@ -99,7 +100,7 @@ func (c *call) run(ctx context.Context, closed <-chan struct{}) (*wire.Reply, er
 		case <-ctx.Done():
 			return c.interrupt(ErrNotRun, ctx.Err())
 		case <-closed:
-			return c.interrupt(ErrClosed, ErrClosed)
+			return c.interrupt(ErrClosed, errors.New("Close was called"))
 		default:
 		}
 		left := time.Until(c.lastChance)
@@ -198,9 +199,6 @@ func (c *call) interrupt(kind, cause error) (*wire.Reply, error) {
 	}
 	if c.mayHaveRun() {
 		kind = ErrOutcomeUnknown
-	}
-	if kind == cause {
-		return nil, kind
 	}
 	return nil, interrupted{because(kind, cause.Error()), cause}
 }

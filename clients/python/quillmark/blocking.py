@@ -2,23 +2,36 @@
 
 import asyncio
 import concurrent.futures
+import functools
 import os
 import sys
 import threading
 import weakref
-from collections.abc import Coroutine, Iterable, Iterator, Sequence
-from typing import Any, Self, TypeVar
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import grpc
 
-from . import errors, loops, ops
+from . import errors, loops
 from .aio import AsyncClient
 from .feed import Batch
 from .history import Change, Pages, Time
-from .ops import Committed, Data, Leg, Op, Transacted
-from .transfers import Paid
+from .ops import Data
 
+P = ParamSpec("P")
 T = TypeVar("T")
+
+
+def _blocking(
+    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", P], T]:
+    """The same call, with its signature and its docstring, but it waits for the result."""
+
+    @functools.wraps(method)
+    def wait(self: "Client", /, *given: P.args, **named: P.kwargs) -> T:
+        return self._wait(method(self._inner, *given, **named))
+
+    return wait
 
 
 class Client:
@@ -68,36 +81,15 @@ class Client:
         if closing and not loops.is_current(self._loop) and not sys.is_finalizing():
             concurrent.futures.wait([closing, *calls])
 
-    def execute(
-        self, account: Data, operations: Iterable[Op], timeout: float | None = None
-    ) -> Committed:
-        """Runs the operations atomically, and at most once however often they must be sent."""
-        return self._wait(self._inner.execute(account, operations, timeout))
-
-    def transact(
-        self, legs: Iterable[Leg], memo: Data = b"", timeout: float | None = None
-    ) -> Transacted:
-        """Runs up to 16 legs, each `(account, operations)`, together: see `AsyncClient.transact`."""
-        return self._wait(self._inner.transact(legs, memo, timeout))
-
-    def transfer(
-        self,
-        payer: Data,
-        payee: Data,
-        amount: int,
-        *,
-        key: Data,
-        fees: Iterable[tuple[Data, int]] = (),
-        floor: int | None = 0,
-        memo: Data = b"",
-        also: Iterable[Leg] = (),
-        timeout: float | None = None,
-    ) -> Paid:
-        """Moves money, once for each of the payer's keys: see `AsyncClient.transfer`."""
-        paying = self._inner.transfer(
-            payer, payee, amount, key=key, fees=fees, floor=floor, memo=memo, also=also, timeout=timeout
-        )
-        return self._wait(paying)
+    execute = _blocking(AsyncClient.execute)
+    transact = _blocking(AsyncClient.transact)
+    transfer = _blocking(AsyncClient.transfer)
+    get = _blocking(AsyncClient.get)
+    get_at = _blocking(AsyncClient.get_at)
+    put = _blocking(AsyncClient.put)
+    add = _blocking(AsyncClient.add)
+    list_accounts = _blocking(AsyncClient.list_accounts)
+    now = _blocking(AsyncClient.now)
 
     def statement(
         self,
@@ -112,34 +104,12 @@ class Client:
         while pages.has_more:
             yield from self._wait(pages.next(self._inner._sender()))
 
-    def get_at(self, account: Data, key: Data, time: Time) -> bytes | None:
-        """What the key held at that time. Any accounts that are read at one time show one cut."""
-        return self._wait(self._inner.get_at(account, key, time))
-
-    def get(self, account: Data, key: Data) -> bytes | None:
-        return self.execute(account, [ops.get(key)]).results[0].value
-
-    def put(self, account: Data, key: Data, value: Data) -> None:
-        self.execute(account, [ops.put(key, value)])
-
-    def add(self, account: Data, key: Data, delta: int, floor: int | None = None) -> int:
-        """Returns the sum."""
-        return int(self.execute(account, [ops.add(key, delta, floor)]).results[0].value or 0)
-
     def accounts(self) -> Iterator[bytes]:
         """The name of each account that holds a key from the first page to the last, once."""
         token: bytes | None = b""
         while token is not None:
             names, token = self.list_accounts(token)
             yield from names
-
-    def list_accounts(self, token: bytes = b"") -> tuple[list[bytes], bytes | None]:
-        """One page of `accounts`, which may be empty, and the next one's token if there is one."""
-        return self._wait(self._inner.list_accounts(token))
-
-    def now(self) -> int:
-        """A ledger time for a cut, which holds every write that has been answered."""
-        return self._wait(self._inner.now())
 
     def follow(
         self, start: Time | bytes, *, through: Time | None = None, share: tuple[int, int] = (1, 1)

@@ -12,6 +12,7 @@ PROGRAM = """
 import pickle, sys, google.protobuf, quillmark
 with quillmark.Client(sys.argv[1:], timeout=30) as client:
     done = client.execute("alice", [pickle.loads(pickle.dumps(quillmark.ops.add("n", 1)))])
+    assert [*client.accounts()] == [b"alice"]
 print(done.results[0].value.decode(), google.protobuf.__version__[0], quillmark.__path__[0])
 """
 

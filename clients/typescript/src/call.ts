@@ -59,7 +59,8 @@ export class Call {
     request.deadlineUnixMicros = BigInt(Math.round((Date.now() + allowedMs) * 1000));
     if (this.#isWrite) request.requestId = Buffer.from(randomUUID().replaceAll("-", ""), "hex");
     this.#bytes = encode(request);
-    if (this.#bytes.length > MAX_BYTES) throw new errors.Invalid("a request may take 256 KiB at most");
+    if (this.#bytes.length > MAX_BYTES)
+      throw new errors.Invalid("a request may take 256 KiB at most");
   }
 
   /** Sends a copy, and sees to it that more follow until the call has ended. */

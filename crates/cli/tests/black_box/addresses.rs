@@ -63,7 +63,7 @@ pub(crate) fn start(file: &ClusterFile, id: u32, directory: &Path) -> Child {
 }
 
 /// Founds a cluster like this one, which has the client addresses of the nodes `taken`.
-async fn found_another(cluster: &Cluster, taken: &[u32]) -> (Vec<Child>, TempDir) {
+pub(crate) async fn found_another(cluster: &Cluster, taken: &[u32]) -> (Vec<Child>, TempDir) {
     let (directory, mut file) = (scratch(), cluster.nodes.file().clone());
     for node in &mut file.nodes {
         node.peer = node.peer.replace("127.0.0.1", "127.0.0.2");

@@ -7,6 +7,7 @@ mod post_entry;
 
 use crate::harness::{Cluster, Output, run};
 use crate::python::python;
+use tokio::process::Command;
 
 #[tokio::test]
 async fn the_python_example_posts_once_and_keeps_the_floor() {
@@ -17,6 +18,14 @@ async fn the_python_example_posts_once_and_keeps_the_floor() {
 #[tokio::test]
 async fn the_rust_example_posts_once_and_keeps_the_floor() {
     let example = async |arguments: [String; 4]| Output::of(post_entry::run(&arguments).await);
+    posts_once_and_keeps_the_floor(example).await;
+}
+
+#[tokio::test]
+async fn the_java_example_posts_once_and_keeps_the_floor() {
+    let build = concat!("@", env!("CARGO_MANIFEST_DIR"), "/../../clients/.build/java/arguments");
+    let example =
+        async |words| run(Command::new("java").args([build, "PostEntry"]).args(words)).await;
     posts_once_and_keeps_the_floor(example).await;
 }
 

@@ -24,6 +24,7 @@ mod changes;
 mod client_ports;
 mod clocks;
 mod commands;
+mod conformance;
 mod counts;
 mod custody;
 mod cuts;

@@ -135,10 +135,14 @@ impl ledger_server::Ledger for FakeNode {
     type PipelineStream = BoxStream<'static, Result<ReplyBatch, Status>>;
 
     async fn execute(&self, call: tonic::Request<Request>) -> Answer<Reply> {
-        let relay = FakeNode { id: RELAY + self.id, ..self.clone() };
-        match relay.answer(RequestBatch { requests: vec![call.into_inner()] })? {
-            Some(mut batch) => Ok(Response::new(batch.replies.remove(0))),
-            None => std::future::pending().await,
+        let is_relay = call.metadata().contains_key(RELAY_HEADER);
+        let node = FakeNode { id: self.id + if is_relay { RELAY } else { 0 }, ..self.clone() };
+        let batch = node.answer(RequestBatch { requests: vec![call.into_inner()] })?;
+        let Some(mut batch) = batch else { return std::future::pending().await };
+        let reply = batch.replies.remove(0);
+        match reply.refusal() {
+            Some(refusal) if !is_relay => Err(refusal.clone().into()),
+            _ => Ok(Response::new(reply)),
         }
     }
 

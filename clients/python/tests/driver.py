@@ -1,0 +1,127 @@
+"""Makes the calls of the conformance test: see crates/cli/tests/black_box/conformance/driver.rs."""
+
+import asyncio
+import json
+import sys
+
+import quillmark
+from quillmark import ops
+
+
+def data(it):
+    return bytes(it) if isinstance(it, list) else it
+
+
+def number(it):
+    return None if it is None else int(it)
+
+
+def op(kind, key, *rest):
+    return getattr(ops, kind)(data(key), *map(number if kind == "add" else data, rest))
+
+
+def leg(account, operations):
+    return data(account), [op(*it) for it in operations]
+
+
+def results(found):
+    return [[it.value, it.entries, it.more] for it in found]
+
+
+def text(number):
+    return None if number is None else str(number)
+
+
+class Calls:
+    client = None
+
+    async def connect(self, addresses, milliseconds, certs):
+        if self.client:
+            await self.client.close()
+        credentials = certs and quillmark.credentials(certs)
+        self.client = quillmark.AsyncClient(addresses, credentials, milliseconds / 1000)
+        await self.client.connect()
+
+    async def get(self, account, key):
+        return await self.client.get(data(account), data(key))
+
+    async def get_at(self, account, key, time):
+        return await self.client.get_at(data(account), data(key), int(time))
+
+    async def put(self, account, key, value):
+        await self.client.put(data(account), data(key), data(value))
+
+    async def add(self, account, key, delta):
+        return text(await self.client.add(data(account), data(key), int(delta)))
+
+    async def execute(self, *given):
+        return results((await self.client.execute(*leg(*given))).results)
+
+    async def transact(self, legs, memo):
+        return [*map(results, (await self.client.transact([leg(*it) for it in legs], memo)).legs)]
+
+    async def transfer(self, key, payer, payee, amount, more):
+        more["fees"] = [(data(account), int(fee)) for account, fee in more.get("fees", [])]
+        more["also"] = [leg(*it) for it in more.get("also", [])]
+        if "floor" in more:
+            more["floor"] = number(more["floor"])
+        accounts = data(payer), data(payee)
+        return text(
+            (await self.client.transfer(*accounts, int(amount), key=data(key), **more)).time
+        )
+
+    async def scan(self, account, start, end, reverse):
+        scan = ops.scan(data(start), data(end), 1000, reverse)
+        [page] = (await self.client.execute(data(account), [scan])).results
+        if not page.more:
+            return page.entries
+        last = page.entries[-1][0]
+        rest = (start, last) if reverse else (last + b"\0", end)
+        return page.entries + await self.scan(account, *rest, reverse)
+
+    async def statement(self, account, after, through, reverse):
+        period = {"after": number(after), "through": number(through), "reverse": reverse}
+        lines = []
+        async for change in self.client.statement(data(account), **period):
+            keys = [[key, it.value, text(it.delta)] for key, it in change.keys.items()]
+            lines.append([text(change.time), change.accounts, change.memo, keys])
+        return lines
+
+
+def details(error):
+    match error:
+        case quillmark.InsufficientFunds():
+            return [text(error.balance)]
+        case quillmark.KeyReused():
+            return [error.current]
+        case quillmark.Aborted():
+            return [error.reason, error.leg, error.op, error.current]
+    return []
+
+
+def plain(data):
+    try:
+        return data.decode()
+    except UnicodeDecodeError:
+        return [*data]
+
+
+async def obey(calls, id, is_brief, name, *given):
+    try:
+        ok = await getattr(calls, name)(*given)
+        outcome = {"ok": None if is_brief else ok}
+    except Exception as error:
+        outcome = {"error": [type(error).__name__, *details(error)], "message": str(error)}
+    print(json.dumps({"id": id, **outcome}, default=plain), flush=True)
+
+
+async def main():
+    calls, lines = Calls(), asyncio.StreamReader(limit=1 << 24)
+    protocol = asyncio.StreamReaderProtocol(lines)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
+    async with asyncio.TaskGroup() as tasks:
+        async for line in lines:
+            tasks.create_task(obey(calls, *json.loads(line)))
+
+
+asyncio.run(main())

@@ -1,0 +1,106 @@
+// Makes the calls of the conformance test: see crates/cli/tests/black_box/conformance/driver.rs.
+
+import { isUtf8 } from "node:buffer";
+import { createInterface } from "node:readline";
+import * as quillmark from "quillmark";
+
+// biome-ignore lint/suspicious/noExplicitAny: the test decides what it sends
+type Json = any;
+
+const { ops } = quillmark;
+let client: quillmark.Client;
+
+const data = (it: Json) => (Array.isArray(it) ? Uint8Array.from(it) : it);
+const number = (it: Json) => (it === null ? null : BigInt(it));
+const leg = ([account, list]: Json) => ({ account: data(account), ops: list.map(op) });
+const entry = (it: quillmark.Entry) => [it.key, it.value];
+const result = (it: quillmark.Result) => [it.value, it.entries.map(entry), it.more];
+
+function op([kind, key, second, third, reverse]: Json): quillmark.Op {
+  if (kind === "add") return ops.add(data(key), BigInt(second), { floor: number(third) });
+  if (kind === "scan")
+    return ops.scan({ start: data(key), end: data(second), limit: third, reverse });
+  return ops[kind as "put"](data(key), data(second));
+}
+
+async function collect<T>(items: AsyncIterable<T>): Promise<T[]> {
+  const all = [];
+  for await (const item of items) all.push(item);
+  return all;
+}
+
+const calls: Record<string, (...given: Json[]) => Promise<unknown>> = {
+  async connect(addresses, timeoutMs, certs) {
+    client?.close();
+    const tls = certs ? quillmark.credentials(certs) : undefined;
+    client = await quillmark.Client.connect(addresses, { timeoutMs, tls });
+  },
+  get: (account, key) => client.get(data(account), data(key)),
+  get_at: (account, key, time) => client.getAt(data(account), data(key), BigInt(time)),
+  put: (account, key, value) => client.put(data(account), data(key), data(value)),
+  add: (account, key, delta) => client.add(data(account), data(key), BigInt(delta)),
+  async execute(account, list) {
+    return (await client.execute(data(account), list.map(op))).results.map(result);
+  },
+  async transact(legs, memo) {
+    return (await client.transact(legs.map(leg), { memo })).legs.map((it) => it.map(result));
+  },
+  async transfer(key, payer, payee, amount, { fees = [], also = [], floor, memo }) {
+    const paid = await client.transfer({
+      key: data(key),
+      payer: data(payer),
+      payee: data(payee),
+      amount: BigInt(amount),
+      fees: fees.map(([account, amount]: Json) => ({
+        account: data(account),
+        amount: BigInt(amount),
+      })),
+      floor: floor && BigInt(floor),
+      memo,
+      also: also.map(leg),
+    });
+    return paid.time;
+  },
+  async scan(account, start, end, reverse) {
+    const range = { start: data(start), end: data(end), reverse };
+    return (await collect(client.scan(data(account), range))).map(entry);
+  },
+  async statement(account, after, through, reverse) {
+    const period = {
+      after: number(after) ?? undefined,
+      through: number(through) ?? undefined,
+      reverse,
+    };
+    const changes = await collect(client.statement(data(account), period));
+    const keys = (change: quillmark.Change) =>
+      change.keys.map((it) => [it.key, it.value, it.delta]);
+    return changes.map((it) => [it.time, it.accounts, it.memo, keys(it)]);
+  },
+};
+
+function failure(error: Json) {
+  const { name, message, balance, reason, leg, op, current } = error;
+  const kinds: Json = {
+    InsufficientFunds: [balance],
+    KeyReused: [current],
+    Aborted: [reason, leg, op, current],
+  };
+  return { error: [name, ...(kinds[name] ?? [])], message };
+}
+
+function plain(it: unknown): unknown {
+  if (Buffer.isBuffer(it)) return isUtf8(it) ? it.toString() : [...it];
+  if (Array.isArray(it)) return it.map(plain);
+  return typeof it === "bigint" ? String(it) : it;
+}
+
+createInterface({ input: process.stdin }).on("line", async (line) => {
+  const [id, isBrief, name, ...given] = JSON.parse(line);
+  try {
+    const ok = await calls[name]?.(...given);
+    console.log(JSON.stringify({ id, ok: isBrief ? null : plain(ok) }));
+  } catch (thrown) {
+    const { error, message } = failure(thrown);
+    console.log(JSON.stringify({ id, error: plain(error), message }));
+  }
+});
