@@ -178,6 +178,8 @@ class AsyncClient(Calls):
             if has_no_room and tries > 1:
                 backoff = max(backoff, self._links.busy_seconds(self._candidates(request)))
             await asyncio.sleep(min(max(backoff, refusal.retry_after_micros / 1e6), left))
+            if reply and not may_have_run and time.monotonic() > call.last_resend:
+                break
             tries = min(tries + 1, 10)
         if call.answer:
             if call.answer.HasField("aborted"):
@@ -192,7 +194,8 @@ class AsyncClient(Calls):
         if self._is_closed:
             raise errors.Closed("the client is closed")
         if was_busy or call.was_held:
-            raise errors.Busy(f"the group or its node was too busy to answer in {timeout} s")
+            why = f": {refusal.message}" if was_busy and refusal.message else ""
+            raise errors.Busy(f"the group or its node was too busy to answer in {timeout} s{why}")
         silent = ", ".join(self._links.unanswering(self._candidates(request)))
         why = f": nothing answers at {silent}" if silent else ""
         raise errors.NotRun(f"the group's leader was not reached in {timeout} s{why}")

@@ -22,6 +22,8 @@ class Call:
         self.end = time.monotonic() + timeout
         # A copy that left its queue after this would only put the outcome in doubt.
         self.last_chance = self.end - min(timeout / 4, ATTEMPT_SECONDS)
+        # The same for one that follows a refusal, and waits in no queue.
+        self.last_resend = self.end - min(timeout / 8, ATTEMPT_SECONDS / 2)
         # It doubles whenever a copy goes unanswered, since the leader may only be slow.
         self.patience = ATTEMPT_SECONDS
         self.was_held = False
