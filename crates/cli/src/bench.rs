@@ -29,7 +29,7 @@ pub(crate) struct Arguments {
 }
 
 #[derive(clap::Subcommand)]
-        /// One file from each share
+enum Merge {
     /// Join the --json files of all the shares of a run into one report
     Merge {
         /// One file from each share
