@@ -190,3 +190,33 @@ fn intents_may_move_only_so_much_to_history() {
         refusal::Reason::Busy
     );
 }
+
+#[test]
+fn large_transactions_that_would_all_get_one_time_can_still_be_read_and_restored() {
+    for (keys, key_bytes, value_bytes) in [(3, 8, 64 << 10), (256, 256, 24), (16, 256, 24)] {
+        let mut group = keeping();
+        let names = Vec::from_iter((0..8).map(|it| Bytes::from(format!("long{it}"))));
+        let long = |name: &Bytes| request([Op::put(name.clone(), vec![1; 64 << 10])]);
+        let before = group.apply(1, names.iter().map(long).collect())[6].time;
+        let put = |number| Op::put(format!("{number:0key_bytes$}"), vec![7; value_bytes]);
+        let leg = |id| Leg::new("shop", Vec::from_iter((id * keys..(id + 1) * keys).map(put)));
+        let votes = group.apply(1, (0..64).map(|id| prepare(id, leg(id))).collect());
+        let time = group.apply(1, vec![request(leg(64).ops)])[0].time;
+        let voted = (0..).zip(votes).filter(|it| it.1.refusal().is_none());
+        let ends = voted.map(|(id, it)| resolve(id, Some(Counted { time, vote: it.time })));
+        let tied = 1 + group.apply(1, ends.collect()).len();
+
+        let (mut after, mut times) = (before, Vec::new());
+        while after < time {
+            let asked =
+                Statement { after, limit: 1000, keys: names.clone(), ..Statement::default() };
+            times.extend(told(group.ask("shop", asked)).changes.iter().map(|it| it.time));
+            after = times[times.len() - 1];
+        }
+        assert!(tied > 1 && times[1..] == vec![time; tied]);
+        let records = group.data.contents(0, CopyId::BOOTSTRAP);
+        assert!(records.values().all(|it| it.len() < 200 << 10));
+        assert_eq!(group.prove(), Proof::Sound);
+        assert!(group.apply(1, vec![prepare(63, leg(63))])[0].refusal().is_none());
+    }
+}

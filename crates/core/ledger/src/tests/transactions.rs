@@ -37,6 +37,12 @@ impl Group {
 #[test]
 fn a_group_takes_only_so_many_intents_and_bytes_and_takes_more_once_one_ends() {
     let large = |born: u64| Op::put(born.to_string(), vec![0; 64 << 10]);
+    let prepare = |born: u64, ops: [Op; 1]| {
+        let mut work = work(born, ops);
+        work.transact.legs[0].account = format!("{born:04}").into();
+        let role = Role::Away { home: "payer".into(), place: 1 };
+        Step::Prepare(Prepare { work, role }, Vec::new())
+    };
     for (most, op) in [(8_192, (|_| Op::add("balance", 1, None)) as fn(u64) -> Op), (128, large)] {
         let mut group = Group::default();
         let votes = group.steps((1..=most).map(|born| prepare(born, [op(born)])));

@@ -1,18 +1,28 @@
 //! What the intents of a group have reserved of one key.
 //!
 //! Reads share a key, and so do posts. A lock holds only totals, so a hot account's costs no more than any other's.
+//!
+//! Writes that do not conflict can get the same time, and an account's changes of one time must fit one reply and one
+//! write of a restore. Only those that are pending together can tie. So large legs also share a budget of their account's.
 
 use super::{
     Books, Records, Tally, Work,
-    records::{Slot, lock_key},
+    records::{Slot, lock_key, locks_end},
 };
 use bytes::Bytes;
+use prost::Message;
 use quillmark_proto::{Add, Leg, op::Kind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The most different floors among the posts that are pending on one key.
 const MAX_FLOORS: usize = 32;
+/// A leg is large if its change may exceed this.
+const SMALL_CHANGE_BYTES: usize = 2 << 10;
+/// What the large legs that are pending in one account may come to, unless there is only one.
+const LARGE_CHANGES_BYTES: i128 = 64 << 10;
+/// What a change may say of a key beyond its operation: a running balance, and framing.
+const KEY_CHANGE_BYTES: usize = 24;
 
 /// What a leg does with a key.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,7 +42,7 @@ pub(super) struct Lock {
     holders: u32,
     /// The sum of their ranks.
     ranks: u128,
-    /// The sums of the negative posts, and of the positive ones.
+    /// The sums of the negative posts, and of the positive ones. In a budget, the credits are bytes.
     debits: i128,
     credits: i128,
     /// How many of them have each floor.
@@ -46,6 +56,8 @@ pub(super) struct Claim<'a> {
     pub(super) post: Option<&'a Add>,
     pub(super) lock: Option<Lock>,
     mode: Use,
+    /// What it wants of a budget. It is 0 for a key.
+    bytes: i128,
     slot: Slot,
 }
 
@@ -97,31 +109,43 @@ impl<'a> Claim<'a> {
     ) -> Vec<Claim<'a>> {
         let claim = |leg, account: &[u8], key: &'a [u8], (mode, post)| {
             let (slot, lock) = Slot::read(lock_key(account, key), tally.has_intents(), copy);
-            Claim { leg, key, post, lock, mode, slot }
+            Claim { leg, key, post, lock, mode, bytes: 0, slot }
         };
         let mut claims = Vec::new();
         claims.extend(is_home.then(|| claim(u32::MAX, &[], &work.attempt.id, (Use::Write, None))));
         for (place, leg) in work.legs() {
             claims
                 .extend(uses(leg).into_iter().map(|(key, it)| claim(place, &leg.account, key, it)));
+            let bytes =
+                leg.encoded_len() + KEY_CHANGE_BYTES * leg.ops.len() + work.transact.memo.len();
+            if bytes > SMALL_CHANGE_BYTES && leg.writes() {
+                let (slot, lock) = Slot::read(locks_end(&leg.account), tally.has_intents(), copy);
+                let (mode, bytes) = (Use::Read, bytes as i128);
+                claims.push(Claim { leg: place, key: &[], post: None, lock, mode, bytes, slot });
+            }
         }
         claims
     }
 
     /// The lock that is in its way, if any.
     pub(super) fn obstacle(&self) -> Option<&Lock> {
+        if self.bytes > 0 {
+            return self.lock.as_ref().filter(|it| it.credits > LARGE_CHANGES_BYTES - self.bytes);
+        }
         self.lock.as_ref().filter(|lock| lock.mode.conflicts_with(self.mode))
     }
 
     pub(super) fn take(self, rank: u128, books: &mut impl Books) {
         let mut lock = self.lock.unwrap_or(Lock { mode: self.mode, ..Lock::default() });
         lock.count(1, rank, self.post);
+        lock.credits = lock.credits.wrapping_add(self.bytes);
         self.slot.set(Some(&lock), books);
     }
 
     pub(super) fn release(self, rank: u128, books: &mut impl Books) {
         let Some(mut lock) = books.demand(self.lock) else { return };
         lock.count(-1, rank, self.post);
+        lock.credits = lock.credits.wrapping_sub(self.bytes);
         self.slot.set(Some(&lock).filter(|it| it.holders > 0), books);
     }
 }

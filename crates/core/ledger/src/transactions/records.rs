@@ -3,7 +3,7 @@
 //! | Key, after the section | Value |
 //! |---|---|
 //! | `a`, an attempt | Its intent, and then at home its decision |
-//! | `l`, an account, a key | The [lock](super::locks) on that key. With no account, on a request id. |
+//! | `l`, an account, a key | The [lock](super::locks) on that key. With no account, on a request id. With no key, the budget of large legs. |
 //! | `v`, and `d` | The [cohorts](super::cohorts) of the intents, and of the decisions |
 
 use super::{Attempt, Books, Prepare, Records, cohorts::Cohorts};
@@ -201,6 +201,7 @@ pub(super) fn lock_key(account: &[u8], key: &[u8]) -> Vec<u8> {
     [&[TRANSACTIONS, LOCKS][..], &length, account, &[0], key].concat()
 }
 
+/// The budget of its large legs is kept here.
 pub(super) fn locks_end(account: &[u8]) -> Vec<u8> {
     let mut end = lock_key(account, &[]);
     *end.last_mut().expect("it ends with a zero") = 1;
