@@ -52,7 +52,9 @@ async fn post(client: &Client, account: &str, entry: &str, amount: i64) -> Resul
             // even if the entry may have been posted: the next attempt will say.
             Err(Error::OutcomeUnknown) => failure = Error::OutcomeUnknown,
             Err(_) if failure == Error::OutcomeUnknown => {}
-            Err(error @ (Error::Busy | Error::Expired | Error::Unavailable)) => failure = error,
+            Err(
+                error @ (Error::Busy | Error::DiskFull(_) | Error::Expired | Error::Unavailable),
+            ) => failure = error,
             Err(error) => return Err(error),
         }
         tokio::time::sleep(Duration::from_millis(100 << attempt)).await;

@@ -76,6 +76,9 @@ pub enum Error {
     /// The group, its node or this client has more work than it accepts.
     #[error("busy: try again later")]
     Busy,
+    /// A disk of the group has no room for the write. It may be tried again.
+    #[error("busy: {0}")]
+    DiskFull(String),
     /// The deadline passed before the request could run, by the cluster's clock.
     #[error(
         "the deadline passed before the request could run; if that was sooner than the timeout, \
@@ -121,6 +124,7 @@ impl TryFrom<Reply> for Committed {
                 Err(Error::Aborted { reason, leg: leg as usize, op: op as usize, current, version })
             }
             Outcome::Refusal(refusal) => Err(match refusal.reason() {
+                Reason::Busy if refusal.is_disk_full() => Error::DiskFull(refusal.message),
                 Reason::Busy => Error::Busy,
                 Reason::Expired => Error::Expired,
                 Reason::NotLeader if refusal.message == OTHER_CLUSTER => Error::OtherCluster,

@@ -64,6 +64,8 @@ pub(crate) struct Call {
     pub(crate) hops: u8,
     /// Whether the latest refusal was BUSY.
     pub(crate) found_busy: bool,
+    /// That refusal, if a disk was full.
+    pub(crate) full_disk: Option<Box<Refusal>>,
     /// Whether a copy has been given up on, with its link still open.
     pub(crate) was_overdue: bool,
     /// How often that was though the node was not silent.
@@ -98,6 +100,7 @@ impl Call {
             is_held: false,
             hops: 0,
             found_busy: false,
+            full_disk: None,
             was_overdue: false,
             times_forgotten: 0,
             copies: 0,
@@ -181,9 +184,9 @@ impl Call {
     }
 
     /// Ends a call whose time has run out.
-    pub(crate) fn give_up(self) {
+    pub(crate) fn give_up(mut self) {
         let refusal = match self.found_busy {
-            true => Refusal::busy(0),
+            true => self.full_disk.take().map_or(Refusal::busy(0), |it| *it),
             false => Refusal::new(Reason::NotLeader, "no leader answered in time"),
         };
         self.refuse(refusal);

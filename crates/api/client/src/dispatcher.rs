@@ -130,6 +130,7 @@ impl Dispatcher {
 
     fn handle_refusal(&mut self, node: u32, id: u64, mut call: Call, why: Refusal, now: Instant) {
         call.found_busy = why.reason() == Reason::Busy;
+        call.full_disk = why.is_disk_full().then(|| why.clone().into());
         match why.reason() {
             Reason::NotLeader if call.flight.is_some_and(|flight| flight.is_relayed) => {
                 let pause = call.poll_interval(now);

@@ -9,6 +9,7 @@ pub const REFUSAL_TRAILER: &str = "quillmark-refusal";
 /// The trailer for [`Refusal::fresh_id`].
 const FRESH_ID_TRAILER: &str = "quillmark-fresh-id-bin";
 
+const FULL_DISK: &str = "the disk of node";
 const SUPERSEDED: &str = "its group has seen the restore epoch ";
 const HELD: &str = "it conflicts with a transaction that is not yet decided";
 const OUTRANKED: &str = "it gave way to a transaction with an earlier deadline";
@@ -67,16 +68,21 @@ impl Refusal {
     /// For a write that `node`, a member of its group, has no room for.
     pub fn disk_full(node: u32) -> Refusal {
         let message = format!(
-            "the disk of node {node} is full: writes resume when data is deleted, groups are moved \
+            "{FULL_DISK} {node} is full: writes resume when data is deleted, groups are moved \
              away, or the disk is enlarged"
         );
         Refusal { message, ..Refusal::busy(250_000) }
     }
 
+    /// Whether it is [`Refusal::disk_full`] or [`Refusal::account_too_large`].
+    pub fn is_disk_full(&self) -> bool {
+        self.reason() == Reason::Busy && self.message.starts_with(FULL_DISK)
+    }
+
     /// For a write to one of the largest accounts on `node`, which keeps its last room for the others.
     pub fn account_too_large(node: u32) -> Refusal {
         let message = format!(
-            "the disk of node {node} is full for its largest accounts, of which this is one: its \
+            "{FULL_DISK} {node} is full for its largest accounts, of which this is one: its \
              writes resume when data is deleted, a node is added, or the disk is enlarged"
         );
         Refusal { message, ..Refusal::busy(250_000) }

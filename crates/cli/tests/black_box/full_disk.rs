@@ -149,6 +149,38 @@ async fn the_cluster_is_not_well_while_a_full_disk_stops_its_writes() {
 }
 
 #[tokio::test]
+async fn a_command_that_a_full_disk_refuses_names_that_disk() {
+    let Some(cluster) = start_with(4, 320).await else { return };
+    let roles = join_all((0..GROUPS).map(|group| cluster.role(3, group))).await;
+    let [roomy, full] = [true, false].map(|is_absent| {
+        let group = roles.iter().position(|&role| (role == Role::Absent) == is_absent);
+        account_in(group.unwrap() as u64, "wallet")
+    });
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let free = cluster.status(3, &[]).await.disk_free_bytes as usize;
+    fs::write(cluster.path("node-3/.other-program"), vec![1; free - (60 << 20)]).unwrap();
+    for words in [
+        format!("add {full} n"),
+        format!("transfer {full} {roomy}"),
+        format!("transfer {roomy} {full}"),
+    ] {
+        until(&words, async || {
+            let mut command = tokio::process::Command::new(crate::harness::QUILLMARK);
+            command.args(words.split(' ')).args([
+                "1",
+                "--timeout=1s",
+                "--address",
+                &cluster.address(1),
+            ]);
+            let said = command.output().await.unwrap().stderr;
+            String::from_utf8_lossy(&said).contains("the disk of node 3 is full")
+        })
+        .await;
+    }
+    unmount(&cluster);
+}
+
+#[tokio::test]
 async fn a_group_with_no_data_gets_no_voter_on_a_full_disk() {
     let Some(cluster) = start_with(4, 320).await else { return };
     let free = cluster.status(3, &[]).await.disk_free_bytes as usize;

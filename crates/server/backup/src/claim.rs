@@ -108,8 +108,13 @@ impl<'a> Claim<'a> {
                 self.spent_epoch.fetch_max(lease.epoch, Relaxed);
             }
             match outcome {
-                Err(Error::Busy | Error::Expired | Error::Unavailable | Error::OutcomeUnknown)
-                    if self.reader.pause_to_retry(began).await => {}
+                Err(
+                    Error::Busy
+                    | Error::DiskFull(_)
+                    | Error::Expired
+                    | Error::Unavailable
+                    | Error::OutcomeUnknown,
+                ) if self.reader.pause_to_retry(began).await => {}
                 outcome => return Ok(outcome),
             }
         }

@@ -27,6 +27,8 @@ pub(crate) struct Coordination<T> {
     withheld: Option<Box<Prepare>>,
     /// Until the client is answered.
     ticket: Option<T>,
+    /// A group's refusal for want of room, which the client is told if the attempt is given up.
+    full_disk: Option<Box<Refusal>>,
 }
 
 struct Participant {
@@ -111,7 +113,15 @@ impl<T> Coordination<T> {
         };
         let participants = parts.into_iter().map(participant).collect();
         let (phase, is_first) = (Phase::Voting(None), ticket.is_some());
-        Coordination { attempt, participants, phase, is_first, withheld: None, ticket }
+        Coordination {
+            attempt,
+            participants,
+            phase,
+            is_first,
+            withheld: None,
+            ticket,
+            full_disk: None,
+        }
     }
 
     pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
@@ -132,7 +142,7 @@ impl<T> Coordination<T> {
         let have_voted = || self.participants[1..].iter().all(|it| it.vote.is_some());
         match self.withheld.as_ref().map(|_| &self.phase) {
             Some(Phase::Voting(None)) if !have_voted() => {}
-            Some(Phase::Voting(Some(Verdict::GiveUp))) => self.end_at_home(busy(), turn),
+            Some(Phase::Voting(Some(Verdict::GiveUp))) => self.end_at_home(self.excuse(), turn),
             Some(_) => return self.ask_home(),
             None => {}
         }
@@ -166,11 +176,19 @@ impl<T> Coordination<T> {
                 aborted.leg = from.part.legs[aborted.leg as usize] as u32;
                 Verdict::Fail(reply)
             }
+            Some(Outcome::Refusal(refusal)) if refusal.is_disk_full() => {
+                self.full_disk = Some(refusal.clone().into());
+                Verdict::GiveUp
+            }
             _ => Verdict::GiveUp,
         };
         if let Phase::Voting(objection) = &mut self.phase {
             objection.get_or_insert(verdict);
         }
+    }
+
+    fn excuse(&self) -> Reply {
+        self.full_disk.as_deref().cloned().map_or_else(busy, Reply::from)
     }
 
     fn decide(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
@@ -191,7 +209,7 @@ impl<T> Coordination<T> {
             }
             // A late copy of a Prepare may yet get its vote, and a successor commit before this is decided.
             Verdict::Fail(reply) => reply,
-            Verdict::GiveUp => busy(),
+            Verdict::GiveUp => self.excuse(),
         });
     }
 
