@@ -1,6 +1,6 @@
 //! `quillmark changes`
 
-use crate::{change, output, target::Target, time, torn_line};
+use crate::{change, delivery, output, target::Target, time, torn_line};
 use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
@@ -9,7 +9,6 @@ use quillmark_proto::{FollowRequest, follow_request::Start};
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::fd::AsFd,
     path::{Path, PathBuf},
 };
 
@@ -73,6 +72,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             output::line(Vec::from_iter(batch.changes.iter().map(change::line)).join("\n"))?;
         }
         if let Some(path) = cursor_file.as_ref().filter(|_| saved.as_ref() != Some(&batch.cursor)) {
+            if !delivery::is_delivered().await.context("cannot write the output")? {
+                return Ok(());
+            }
             save_cursor(path, &batch.cursor)
                 .with_context(|| format!("cannot write {}", path.display()))?;
             saved = Some(batch.cursor);
@@ -99,12 +101,8 @@ fn read_cursor(path: &Path) -> Result<Option<Bytes>> {
     Ok((!cursor.is_empty()).then(|| cursor.into()))
 }
 
-/// Not even a power cut leaves the file half written, or ahead of the output if that is a file too.
+/// Not even a power cut leaves the file half written.
 fn save_cursor(path: &Path, cursor: &[u8]) -> io::Result<()> {
-    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    if output.metadata()?.is_file() {
-        output.sync_data()?;
-    }
     let new = path.with_added_extension("new");
     let mut file = File::create(&new)?;
     writeln!(file, "{}", BASE64_STANDARD.encode(cursor))?;

@@ -18,6 +18,7 @@ mod cluster;
 mod confirm;
 mod cut;
 mod delete;
+mod delivery;
 mod execute;
 mod exit;
 mod export;

@@ -1,6 +1,7 @@
 //! The change feed, and expiry.
 
 use crate::harness::{Cluster, GROUPS, Load, QUILLMARK, TIMEOUT, account_in, find, run, until};
+use crate::python::python;
 use crate::transactions::post;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
@@ -15,9 +16,10 @@ use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    process::Stdio,
     time::Duration,
 };
-use tokio::{process::Command, time::timeout};
+use tokio::{io::AsyncReadExt, process::Command, time::timeout};
 use tonic::Code;
 
 /// Each account's changes, without repeats.
@@ -226,6 +228,56 @@ async fn the_command_goes_on_from_its_cursor_file_after_a_kill() {
     fs::write(&cursor, "AAAA\n").unwrap();
     cluster.shell(&follow).await.fails_with("the cursor is malformed");
     cluster.shell("changes --share 3/2").await.exits_with(2, "no share 3 of 2");
+}
+
+#[tokio::test]
+async fn the_cursor_passes_no_line_that_a_pipes_reader_has_not_taken() {
+    let cluster = Cluster::start(3).await;
+    trade(&cluster, 0).await;
+    let (through, cursor) = (now(&cluster).await, cluster.path("cursor"));
+    let follow = format!("changes --cursor-file {} --through {through}", cursor.display());
+    let mut first = cluster.command(&follow).stdout(Stdio::piped()).spawn().unwrap();
+    let mut pipe = first.stdout.take().unwrap();
+    pipe.read_u8().await.unwrap();
+    // By the end of another consumer, the first has had the time to print everything.
+    let all = cluster.shell(&format!("changes --through {through}")).await.succeeds();
+    drop(pipe);
+    assert!(timeout(TIMEOUT, first.wait()).await.unwrap().unwrap().success());
+    let second = cluster.shell(&follow).await.succeeds();
+    assert_eq!(BTreeSet::from_iter(second.lines()), all.lines().collect());
+    assert_eq!(cluster.shell(&follow).await.succeeds(), "");
+}
+
+#[tokio::test]
+async fn the_example_loads_sqlite_exactly_once_through_a_kill_and_repeats() {
+    let cluster = Cluster::start(3).await;
+    let database = cluster.path("changes.db");
+    let example = || {
+        let mut command = python("examples/load_sqlite.py");
+        command.arg(cluster.address(1)).arg(&database).kill_on_drop(true);
+        command
+    };
+    let sql = async |statement: &str| {
+        let script = "import sqlite3, sys; \
+                      print(*sqlite3.connect(sys.argv[1], isolation_level=None).execute(sys.argv[2]))";
+        let mut command = Command::new(example().as_std().get_program());
+        let output = command.args(["-c", script]).arg(&database).arg(statement).output().await;
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    let totals = "SELECT count(*), sum(delta) FROM complete";
+    let after = |rounds: u64| format!("({}, {})\n", 4 * rounds * GROUPS, rounds * GROUPS);
+    let mut first = example().spawn().unwrap();
+    trade(&cluster, 0).await;
+    until("it has loaded those", async || sql(totals).await == after(1)).await;
+    first.kill().await.unwrap();
+    trade(&cluster, 1).await;
+    let through = format!("--through={}", now(&cluster).await);
+    for _ in 0..2 {
+        run(example().arg(&through)).await.succeeds();
+        assert_eq!(sql(totals).await, after(2));
+        // Every change then comes again.
+        sql("DELETE FROM progress").await;
+    }
 }
 
 #[tokio::test]
