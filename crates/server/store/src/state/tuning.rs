@@ -12,8 +12,8 @@ use rocksdb::{
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const BLOCK_BYTES: usize = 8 * KIB;
-/// For each copy, in a filter that only a bypass consults.
-const COPY_BITS: f64 = 10.0;
+/// For each account, in a filter of history.
+const ACCOUNT_BITS: f64 = 10.0;
 /// It halves the time that LZ4 takes. A merge soon compresses those blocks anew.
 const FLUSH_ACCELERATION: i32 = 4;
 
@@ -87,12 +87,11 @@ pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Resul
 }
 
 /// For the files of a flush. Every posting probes them, so their filters are whole, which is quicker.
-/// History is only ever scanned, so its filters tell nothing `of_keys`.
+/// History is only ever scanned, so its filters name accounts, and tell nothing `of_keys`.
 pub(super) fn flush_options(of_keys: bool) -> Options {
     let (mut options, mut files) = (Options::default(), BlockBasedOptions::default());
     files.set_block_size(BLOCK_BYTES);
-    files.set_bloom_filter(if of_keys { BLOOM_BITS } else { COPY_BITS }, false);
-    files.set_whole_key_filtering(of_keys);
+    files.set_bloom_filter(if of_keys { BLOOM_BITS } else { ACCOUNT_BITS }, false);
     options.set_block_based_table_factory(&files);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_compression_options(0, -FLUSH_ACCELERATION, 0, 0);

@@ -43,11 +43,11 @@ fn a_filtered_scan_shows_just_what_was_written_through_flushes_and_merges() {
     for round in 2..20 {
         let change =
             |(_, key, value): (_, _, u32)| (key, (value > 200).then(|| value.to_string().into()));
-        let sections = [ENTRIES, NUMBERS].into_iter().cycle().take(20_000);
+        let sections = [ENTRIES, NUMBERS, HISTORY, PREIMAGES].into_iter().cycle().take(40_000);
         let changes = BTreeMap::from_iter(sections.map(&mut any_key).map(change));
         node.state.write(1, &applied(round), &Vec::from_iter(changes.clone()));
         model.extend(changes);
-        for section in [ENTRIES, NUMBERS].repeat(40) {
+        for section in [ENTRIES, NUMBERS, HISTORY, PREIMAGES].repeat(40) {
             let (account, start, width) = any_key(section);
             let end = all_of(section, account).end;
             let within = model.range(start.clone()..end.clone()).nth(width as usize % 40);
@@ -73,7 +73,9 @@ fn a_cold_scan_reads_only_the_runs_that_have_its_account() {
     let node = Node::open(&directory);
     for run in 0..RUNS {
         let own = (run..ACCOUNTS).step_by(RUNS as usize);
-        let entries = own.map(|it| (key(ENTRIES, it, b"entry"), Some(payload(it, 1_000))));
+        let entries = own.flat_map(|it| {
+            [ENTRIES, HISTORY].map(|section| (key(section, it, b"entry"), Some(payload(it, 1_000))))
+        });
         let balances = (0..ACCOUNTS).map(|it| (key(NUMBERS, it, BALANCE), Some("7".into())));
         node.state.write(1, &applied(2 + run), &Vec::from_iter(entries.chain(balances)));
         node.flush();
@@ -90,4 +92,7 @@ fn a_cold_scan_reads_only_the_runs_that_have_its_account() {
     };
     blocks_read(ENTRIES, 300);
     assert_eq!([blocks_read(ENTRIES, 1_500), blocks_read(NUMBERS, 1_500)], [1, 0]);
+    blocks_read(HISTORY, 300);
+    assert_eq!(blocks_read(HISTORY, 1_500), 1);
+    assert!(node.state.get(1, CopyId::BOOTSTRAP, &key(HISTORY, 7, b"entry")).is_some());
 }

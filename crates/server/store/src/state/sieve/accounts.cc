@@ -23,16 +23,15 @@ using NameOf = size_t (*)(const char*, size_t);
 
 class Builder : public FilterBitsBuilder {
  public:
-  Builder(FilterBitsBuilder* inner, NameOf name_of) : inner_(inner), name_of_(name_of) {}
+  Builder(FilterBitsBuilder* inner, NameOf name_of, char scanned_table)
+      : inner_(inner), name_of_(name_of), scanned_table_(scanned_table) {}
 
   void AddKey(const Slice& key) override {
-    AddAccountOf(key);
-    inner_->AddKey(key);
+    if (!IsNamed(key)) inner_->AddKey(EntryFor(key));
   }
 
   void AddKeyAndAlt(const Slice& key, const Slice& copy) override {
-    AddAccountOf(key);
-    inner_->AddKeyAndAlt(key, copy);
+    if (!IsNamed(key)) inner_->AddKeyAndAlt(EntryFor(key), copy);
   }
 
   Slice Finish(std::unique_ptr<const char[]>* bits) override { return Finish(bits, nullptr); }
@@ -52,25 +51,33 @@ class Builder : public FilterBitsBuilder {
   }
 
  private:
-  void AddAccountOf(const Slice& key) {
+  bool IsNamed(const Slice& key) const {
+    return key[0] == scanned_table_ && !account_.empty() && key.starts_with(account_);
+  }
+
+  // What stands for a key. If that is the key itself, this adds its account.
+  Slice EntryFor(const Slice& key) {
     const Slice account(key.data(), name_of_(key.data(), key.size()));
-    if (account.empty() || account == account_) return;
+    if (account.empty() || account == account_) return key;
     account_.assign(account.data(), account.size());
+    if (key[0] == scanned_table_) return account;
     inner_->AddKey(account);
+    return key;
   }
 
   const std::unique_ptr<FilterBitsBuilder> inner_;
   const NameOf name_of_;
+  const char scanned_table_;
   std::string account_;
 };
 
 class Policy : public BuiltinFilterPolicy {
  public:
-  Policy(std::shared_ptr<const FilterPolicy> inner, NameOf name_of)
-      : inner_(std::move(inner)), name_of_(name_of) {}
+  Policy(std::shared_ptr<const FilterPolicy> inner, NameOf name_of, char scanned_table)
+      : inner_(std::move(inner)), name_of_(name_of), scanned_table_(scanned_table) {}
 
   FilterBitsBuilder* GetBuilderWithContext(const FilterBuildingContext& context) const override {
-    return new Builder(inner_->GetBuilderWithContext(context), name_of_);
+    return new Builder(inner_->GetBuilderWithContext(context), name_of_, scanned_table_);
   }
 
   const char* Name() const override { return inner_->Name(); }
@@ -78,6 +85,7 @@ class Policy : public BuiltinFilterPolicy {
  private:
   const std::shared_ptr<const FilterPolicy> inner_;
   const NameOf name_of_;
+  const char scanned_table_;
 };
 
 // Gives each file a property that has no value.
@@ -120,9 +128,10 @@ bool MayHold(const VersionStorageInfo& storage, int level, const Slice& start, c
 }  // namespace
 
 // The C interface's types are structs whose first member is, or points to, RocksDB's own.
-extern "C" void quillmark_name_accounts(Options* options, NameOf name_of, const char* property) {
+extern "C" void quillmark_name_accounts(Options* options, NameOf name_of, uint8_t scanned_table,
+                                        const char* property) {
   auto& policy = options->table_factory->GetOptions<BlockBasedTableOptions>()->filter_policy;
-  policy = std::make_shared<Policy>(policy, name_of);
+  policy = std::make_shared<Policy>(policy, name_of, scanned_table);
   options->table_properties_collector_factories.push_back(std::make_shared<Marker>(property));
 }
 

@@ -1,6 +1,7 @@
 //! Filters also name the accounts that have keys in their file, so a scan of one account reads only the runs that have it.
 //!
 //! Nearly every account has a balance, and few have any other number. So a balance does not count, and a scan looks it up.
+//! History is only ever scanned, so its filters name nothing else.
 
 #![expect(unsafe_code, reason = "it calls, and is called by, accounts.cc")]
 
@@ -30,6 +31,7 @@ unsafe extern "C" {
     fn quillmark_name_accounts(
         options: *mut sys::rocksdb_options_t,
         name_of: unsafe extern "C" fn(*const u8, usize) -> usize,
+        scanned_table: u8,
         property: *const c_char,
     );
     fn quillmark_open_sifted(
@@ -49,7 +51,9 @@ impl<'a> Account<'a> {
     }
 
     fn of(key: &'a [u8]) -> Option<Account<'a>> {
-        [Table::Entries, Table::Numbers].iter().find(|&&table| table as u8 == key[0])?;
+        [Table::Entries, Table::Numbers, Table::History]
+            .iter()
+            .find(|&&table| table as u8 == key[0])?;
         let account = account_key::front(key.get(COPY_PREFIX_BYTES..)?)?;
         Some(Account(&key[..COPY_PREFIX_BYTES + account.len()]))
     }
@@ -72,8 +76,9 @@ unsafe extern "C" fn name_of(key: *const u8, bytes: usize) -> usize {
 
 /// The options must already have their kind of filter.
 pub(in crate::state) fn name_accounts(options: &mut Options) {
+    let (scanned, property) = (Table::History as u8, NAMES_ACCOUNTS.as_ptr());
     // SAFETY: the options are alive, nothing else is using them, and the name lives for ever.
-    unsafe { quillmark_name_accounts(options.as_raw_ptr(), name_of, NAMES_ACCOUNTS.as_ptr()) }
+    unsafe { quillmark_name_accounts(options.as_raw_ptr(), name_of, scanned, property) }
 }
 
 impl State {

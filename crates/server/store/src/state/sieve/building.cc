@@ -18,8 +18,7 @@ namespace {
 
 using namespace rocksdb;
 
-// This thread's filters are wrong for one key in two to this power. With 0 they are Bloom filters,
-// and below that as small as can be.
+// This thread's filters are wrong for one key in two to this power. With 0 they are Bloom filters.
 thread_local double strength = 0;
 
 class Policy : public BuiltinFilterPolicy {
@@ -34,7 +33,6 @@ class Policy : public BuiltinFilterPolicy {
   }
 
   FilterBitsBuilder* GetBuilderWithContext(const FilterBuildingContext& context) const override {
-    if (strength < 0) return least_->GetBuilderWithContext(context);
     if (strength == 0) return bloom_->GetBuilderWithContext(context);
     const auto distance = [](const auto& it) { return std::abs(it.first - strength); };
     return std::ranges::min_element(ribbons_, {}, distance)->second->GetBuilderWithContext(context);
@@ -44,7 +42,6 @@ class Policy : public BuiltinFilterPolicy {
 
  private:
   std::unique_ptr<const FilterPolicy> bloom_;
-  std::unique_ptr<const FilterPolicy> least_{NewBloomFilterPolicy(1)};
   std::vector<std::pair<double, std::unique_ptr<const FilterPolicy>>> ribbons_;
 };
 

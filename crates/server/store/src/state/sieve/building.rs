@@ -63,7 +63,7 @@ impl State {
     /// Chooses the filters of the files that this thread writes next, for the run that these `levels` become.
     pub(in crate::state) fn choose_filters(&self, table: u8, levels: RangeInclusive<i32>) {
         if table == Table::History as u8 {
-            return quillmark_set_strength(-1.0);
+            return quillmark_set_strength(*STRENGTHS.start());
         }
         let Some(tables) = self.0.sieve.tables() else { return };
         let runs = tables.get(usize::from(table)).into_iter().flatten();

@@ -4,7 +4,7 @@
 //! or deleted. Counts of keys could not tell that: a deletion of twenty bytes may hide a value of a megabyte.
 
 use super::{Run, Sieve, Slot, Verdicts, bounds::Probe, building::samples_in, sift};
-use crate::state::{State, compaction::File};
+use crate::state::{State, compaction::File, keys::Table};
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,7 +70,9 @@ fn is_weedy(slot: &Slot, beneath: &[Run]) -> bool {
 impl Sieve {
     /// `None` if the file has gone.
     pub(in crate::state) fn beneath(&self, file: &File) -> Option<Beneath> {
-        let (tables, number) = (self.tables()?, file.number());
+        // History's filters say nothing of keys.
+        let tables = self.tables().filter(|_| file.first[0] != Table::History as u8)?;
+        let number = file.number();
         let runs = &tables[usize::from(file.first[0])];
         runs.iter().flat_map(|run| &run.slots).find(|slot| slot.number == number)?;
         let runs = runs.iter().filter(|run| run.level > file.level).cloned().collect();

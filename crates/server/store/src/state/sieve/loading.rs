@@ -51,6 +51,8 @@ impl State {
         // Every run is asked as often, so the smallest spare the most reads for their memory.
         let mut runs: Vec<&Run> = probed(tables).collect();
         runs.sort_by_key(|run| run.keys);
+        // No posting waits for these, so they get only the memory that is left.
+        runs.extend(&tables[Table::History as usize]);
         let (mut bytes, mut has_evicted) = (0, false);
         for slot in runs.iter().flat_map(|run| &run.slots) {
             let properties = slot.properties.get_or_init(|| self.properties_of(slot));
