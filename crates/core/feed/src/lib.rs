@@ -11,9 +11,11 @@
 //! nodes have closed a time. The two are a majority, so any later leader has a vote from one of them. Votes carry
 //! ledger time, and so do changes of membership. So no write will ever get that time or an earlier one.
 //!
-//! Changes that the news lacks are read from the group's history, by ordinary reads. A group that no closing covers
+//! Changes that the news lacks are read from two copies of the group's history, many groups at a time. Where those
+//! differ, the leader is asked by an ordinary read. A group that no closing covers
 //! is given an entry, which makes a time final as a `Statement` does. No clock bears on safety.
 
+mod bulk;
 mod bulletin;
 mod coverage;
 mod cursor;
@@ -27,6 +29,7 @@ mod strides;
 #[cfg(test)]
 mod tests;
 
+pub use bulk::read_in_bulk;
 pub use bulletin::Bulletin;
 pub use cursor::{Cursor, Refused};
 pub use cut::is_closed;

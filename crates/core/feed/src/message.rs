@@ -1,7 +1,7 @@
 //! What a stream asks of nodes, and what they answer.
 
 use bytes::Bytes;
-use quillmark_ledger::{Errand, News};
+use quillmark_ledger::{Errand, Excerpt, News, Stretch};
 use quillmark_model::{BootId, GroupId, NodeId, ReplicaId};
 use quillmark_proto::{Reply, refusal::Reason, reply::Outcome};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -24,6 +24,11 @@ pub enum Question {
         groups: Vec<GroupId>,
         heard: u64,
     },
+    /// Asks for what the node's own copies have stored. A witness gives a hash in place of each one's changes.
+    Read {
+        stretches: Vec<(GroupId, Stretch)>,
+        is_witness: bool,
+    },
 }
 
 /// What comes of one.
@@ -37,6 +42,8 @@ pub enum Answer {
     TooOld,
     /// It is to be asked again, and of this node unless that is 0.
     Again(NodeId),
+    /// To the first stretches of a read. `None` for one that its copy cannot give.
+    Excerpts(Vec<Option<Excerpt>>),
 }
 
 /// Asks a node what has happened to some groups.

@@ -22,7 +22,7 @@ pub struct Batch {
 }
 
 pub(crate) struct Outlet {
-    hashes: RangeInclusive<u64>,
+    pub(crate) hashes: RangeInclusive<u64>,
     batches: VecDeque<Batch>,
     /// That of the last batch.
     watermark: u64,

@@ -1,7 +1,7 @@
-//! The groups whose history a stream is reading, each from whichever node leads it.
+//! The groups whose history a stream is reading, each from whichever node leads it, since that cannot be done in bulk.
 
 use crate::Answer;
-use quillmark_ledger::{Errand, Excerpt, Place, Stretch};
+use quillmark_ledger::{Errand, Excerpt, Stretch};
 use quillmark_model::{GroupId, Moment, NodeId};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -31,14 +31,18 @@ impl Readings {
         self.0.len() < AT_ONCE
     }
 
-    /// Begins to read the changes in `(after, through]`, unless the group is being read already.
+    pub(crate) fn has(&self, group: GroupId) -> bool {
+        self.0.contains_key(&group)
+    }
+
+    /// It does nothing if the group is being read already.
     pub(crate) fn begin(
         &mut self,
         (group, node): (GroupId, NodeId),
-        (after, through): (u64, u64),
+        stretch: Stretch,
         needs_entry: bool,
     ) {
-        let (stretch, due) = (Stretch { after, through, from: Place::default() }, Some(Moment(0)));
+        let due = Some(Moment(0));
         self.0.entry(group).or_insert(Reading {
             needs_entry,
             stretch,
@@ -86,7 +90,7 @@ impl Readings {
         };
         excerpt.quiet_through = excerpt.quiet_through.min(reading.quiet_through);
         if let Some(from) = excerpt.rest.clone() {
-            reading.stretch = Stretch { through: excerpt.through, from, ..reading.stretch };
+            (reading.stretch.through, reading.stretch.from) = (excerpt.through, from);
             (reading.quiet_through, reading.failures) = (excerpt.quiet_through, 0);
             (reading.node, reading.due) = (node, Some(now));
         } else {

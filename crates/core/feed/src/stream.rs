@@ -1,10 +1,12 @@
 //! One call of `Follow`.
 
+mod catching_up;
+
 use crate::{
-    Answer, Batch, Question, Refused, Report, bulletin::bytes_of, coverage::Coverage,
+    Answer, Batch, Question, Refused, Report, bulk::Bulk, bulletin::bytes_of, coverage::Coverage,
     outlet::Outlet, readings::Readings, sources::Sources, strides::Strides,
 };
-use quillmark_ledger::{Excerpt, News};
+use quillmark_ledger::News;
 use quillmark_model::{GroupId, MapVersion, Moment, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,10 +31,13 @@ pub struct Stream {
     coverage: Coverage,
     outlet: Outlet,
     strides: Strides,
+    bulk: Bulk,
     readings: Readings,
-    /// Groups that may have to be read.
-    behind: BTreeSet<GroupId>,
-    /// Those that may not, by the node whose further news will tell.
+    /// Groups that may have to be read, each after its rank.
+    behind: BTreeSet<(u64, GroupId)>,
+    /// Those that only their leaders can give.
+    left_to_leaders: BTreeSet<GroupId>,
+    /// Those that may not have to be, by the node whose further news will tell.
     undecided: BTreeMap<NodeId, BTreeSet<GroupId>>,
     /// Groups that no closing has taken past `overdue`.
     stalled: Vec<GroupId>,
@@ -69,13 +74,23 @@ pub struct Call {
 pub struct Token {
     /// Who is asked.
     pub node: NodeId,
-    group: Option<GroupId>,
+    subject: Subject,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Subject {
+    Poll,
+    Lot(u64),
+    Group(GroupId),
 }
 
 impl Stream {
     /// Roughly the most memory that one takes for these `groups`.
     pub fn memory_for(groups: &Range<GroupId>) -> usize {
-        groups.clone().count() * Coverage::GROUP_BYTES + max_early_bytes(groups) + BUFFER_BYTES
+        groups.clone().count() * Coverage::GROUP_BYTES
+            + max_early_bytes(groups)
+            + BUFFER_BYTES
+            + Bulk::BYTES
     }
 
     /// For the changes in `(after, through]` of the accounts with these `hashes`, which lie in `groups`.
@@ -92,7 +107,9 @@ impl Stream {
             outlet: Outlet::new(hashes, after),
             strides: Strides::default(),
             readings: Readings::default(),
+            bulk: Bulk::default(),
             behind: BTreeSet::new(),
+            left_to_leaders: BTreeSet::new(),
             undecided: BTreeMap::new(),
             stalled: Vec::new(),
             overdue: 0,
@@ -125,13 +142,23 @@ impl Stream {
         while let Some((node, poll)) =
             self.sources.next_poll(self.coverage.groups.clone(), heard, now)
         {
-            calls.push(Call { token: Token { node, group: None }, question: Question::Poll(poll) });
+            calls.push(Call {
+                token: Token { node, subject: Subject::Poll },
+                question: Question::Poll(poll),
+            });
+        }
+        self.begin_in_bulk(outside);
+        while let Some((number, questions)) = self.bulk.next_questions() {
+            let subject = Subject::Lot(number);
+            calls.extend(
+                questions.map(|(node, question)| Call { token: Token { node, subject }, question }),
+            );
         }
         self.begin_readings(now);
         while let Some((group, hint, errand)) = self.readings.next_errand(now) {
             let node = if hint == 0 { self.guess(group, outside) } else { hint };
             let question = Question::Errand { group, errand, heard };
-            calls.push(Call { token: Token { node, group: Some(group) }, question });
+            calls.push(Call { token: Token { node, subject: Subject::Group(group) }, question });
         }
         let entry =
             Some(self.next_entry).filter(|_| !self.stalled.is_empty() && self.readings.has_room());
@@ -143,17 +170,29 @@ impl Stream {
     /// Takes the answer to a call.
     pub fn hear(
         &mut self,
-        Token { node, group }: Token,
+        Token { node, subject }: Token,
         answer: Answer,
         now: Moment,
     ) -> Result<(), Refused> {
-        match (group, answer) {
-            (None, Answer::Report(report)) => self.take_report(node, report, now),
-            (None, _) if self.sources.note_failure(node, now) => {
+        match (subject, answer) {
+            (Subject::Poll, Answer::Report(report)) => self.take_report(node, report, now),
+            (Subject::Poll, _) if self.sources.note_failure(node, now) => {
                 self.coverage.forget(node, &self.sources)
             }
-            (None, _) => {}
-            (Some(group), Answer::TooOld) => {
+            (Subject::Poll, _) => {}
+            (Subject::Lot(number), answer) => {
+                for (group, page) in self.bulk.hear(number, node, answer) {
+                    match page {
+                        Some(page) => {
+                            if !self.take_excerpt(group, page) {
+                                self.bulk.end(group);
+                            }
+                        }
+                        None => _ = self.left_to_leaders.insert(group),
+                    }
+                }
+            }
+            (Subject::Group(group), Answer::TooOld) => {
                 let sent = self.coverage.sent(group);
                 if self.readings.end(group) == Some(sent) {
                     return Err(Refused::Expired(sent));
@@ -161,9 +200,11 @@ impl Stream {
                 // The news has overtaken it.
                 self.consider(group);
             }
-            (Some(group), answer) => {
+            (Subject::Group(group), answer) => {
                 let excerpt = self.readings.hear((group, node), &answer, now);
-                excerpt.into_iter().for_each(|excerpt| self.take_excerpt(group, excerpt));
+                if excerpt.is_some_and(|excerpt| !self.take_excerpt(group, excerpt)) {
+                    self.readings.end(group);
+                }
             }
         }
         if self.coverage.advance(self.through, &self.sources) {
@@ -226,52 +267,8 @@ impl Stream {
         }
     }
 
-    fn take_excerpt(&mut self, group: GroupId, excerpt: Excerpt) {
-        let (Excerpt { changes, through, quiet_through, last_change, rest }, sent) =
-            (excerpt, self.coverage.sent(group));
-        let Some(count) = self.outlet.add(changes, (sent, self.through)) else {
-            self.readings.end(group);
-            return;
-        };
-        self.strides.changes_read += count;
-        if rest.is_none() {
-            self.coverage.edit(group, |progress| {
-                progress.sent = progress.sent.max(quiet_through);
-                progress.last_change = progress.last_change.max(last_change);
-            });
-            self.take_early_news(group);
-        } else if through <= sent {
-            // The news has overtaken it.
-            self.readings.end(group);
-        }
-        // A group that has lost changes to a recovery would be read without a pause.
-        if self.coverage.sent(group) > sent || last_change > sent {
-            self.consider(group);
-        }
-    }
-
-    /// Has a group read, if the present stride needs that.
-    fn consider(&mut self, group: GroupId) {
-        let leader = self.coverage.of(group).leader;
-        match self.needs_reading(group) {
-            true if self.sources.has_more_news(leader) => {
-                _ = self.undecided.entry(leader).or_default().insert(group)
-            }
-            true => _ = self.behind.insert(group),
-            false => {}
-        }
-    }
-
-    fn needs_reading(&self, group: GroupId) -> bool {
-        self.coverage.is_behind(group) && self.coverage.sent(group) < self.goal()
-    }
-
     fn is_stalled(&self, group: GroupId) -> bool {
         !self.coverage.is_behind(group) && self.coverage.bound(group, &self.sources) < self.overdue
-    }
-
-    fn goal(&self) -> u64 {
-        self.strides.goal.min(self.through)
     }
 
     /// Follows the map, and looks for the groups that hold the watermark up with nothing being done about it.
@@ -292,38 +289,6 @@ impl Stream {
                     self.coverage.groups.clone().filter(|&it| self.is_stalled(it)).collect();
             }
         }
-    }
-
-    fn begin_readings(&mut self, now: Moment) {
-        while self.readings.has_room() {
-            let stalled = self.stalled.pop_if(|_| self.behind.is_empty() && self.next_entry <= now);
-            let Some(group) = stalled.or_else(|| self.behind.pop_first()) else { return };
-            let through = match stalled {
-                Some(_) if self.is_stalled(group) => {
-                    self.next_entry = now + ENTRY_PAUSE;
-                    // It only finds out how far the group has got.
-                    self.coverage.sent(group)
-                }
-                None if self.needs_reading(group) => {
-                    self.strides.groups_read += 1;
-                    self.goal()
-                }
-                _ => continue,
-            };
-            let leader =
-                Some(self.coverage.of(group).leader).filter(|&it| self.sources.answers(it));
-            let times = (self.coverage.sent(group), through);
-            self.readings.begin((group, leader.unwrap_or(0)), times, stalled.is_some());
-        }
-    }
-
-    fn guess(&mut self, group: GroupId, outside: &Surroundings<'_>) -> NodeId {
-        let mut holders = Vec::from_iter((outside.holders)(group..group + 1));
-        if holders.iter().any(|&it| self.sources.answers(it)) {
-            holders.retain(|&it| self.sources.answers(it));
-        }
-        self.guesses += 1;
-        holders[self.guesses % holders.len()]
     }
 }
 

@@ -34,6 +34,7 @@ struct Below<'a> {
     drafts: &'a [Draft],
     is_careful: bool,
     may_wait: bool,
+    is_aside: bool,
     has_missed: Cell<bool>,
     prompt_bytes: Cell<usize>,
     scanned: Memo,
@@ -57,6 +58,7 @@ impl<'a> Overlay<'a> {
             drafts,
             is_careful,
             may_wait,
+            is_aside: false,
             has_missed,
             prompt_bytes,
             scanned,
@@ -71,6 +73,11 @@ impl<'a> Overlay<'a> {
     /// From now on a scan, or a read that would wait, finds nothing and is a *miss*.
     pub(crate) fn stay_in_memory(&mut self) {
         self.below.may_wait = false;
+    }
+
+    /// From now on the copy may be written meanwhile. Scans must ascend, and no number may be read.
+    pub(crate) fn step_aside(&mut self) {
+        self.below.is_aside = true;
     }
 
     /// Whether it has shown less than there is. Nothing may come of it then.
@@ -169,6 +176,9 @@ impl Below<'_> {
             }
         }
         let stored = |Span { start, end, reverse }: Span<'_>, visit: Visit<'_>| match reverse {
+            false if self.is_aside => {
+                self.data.scan_aside(self.group, self.copy, start..end, visit)
+            }
             _ if !self.is_careful => {
                 self.data.scan_filtered(self.group, self.copy, start..end, reverse, visit);
             }

@@ -142,6 +142,17 @@ pub trait Data {
         }
     }
 
+    /// An ascending scan that may overlap writes of the copy, and then shows any of their changes or none.
+    fn scan_aside(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        range: std::ops::Range<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        self.scan(group, copy, range.start, range.end, visit);
+    }
+
     /// Whether a read of the group's current copy has failed.
     fn is_unreadable(&self, group: GroupId) -> bool;
 

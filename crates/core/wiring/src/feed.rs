@@ -5,8 +5,10 @@ use quillmark_coordinator::{View, ceiling_value};
 use quillmark_feed::{
     Call, Cursor, Lead, Poll, Question, Refused, Report, Seat, Stance, Stream, Surroundings,
 };
-use quillmark_ledger::{Errand, Head, Thresholds};
-use quillmark_model::{Applied, GroupId, LogSummary, Moment, Position, ReplicaId, Urgency, World};
+use quillmark_ledger::{Errand, Excerpt, Head, Stretch, Thresholds};
+use quillmark_model::{
+    Applied, Data, GroupId, LogSummary, Moment, Position, ReplicaId, Urgency, World,
+};
 use quillmark_proto::{FollowRequest, group_of_hash};
 use quillmark_replica::{Replica, Role};
 use std::{ops::Range, time::Duration};
@@ -79,7 +81,7 @@ pub fn closing(io: &impl Io, heard: u64) -> Option<u64> {
     }))
 }
 
-/// Answers any question but an errand, unless this node may have forgotten a time. The
+/// Answers a question that asks for a report, unless this node may have forgotten a time. The
 /// [`loading`](crate::loading) must be over.
 ///
 /// `glimpse` must wait for a turn that is under way. `head_of` reads the state store.
@@ -150,6 +152,12 @@ fn stance(
         lead.followers = others.next().zip(others.next()).map(Into::into);
     }
     (Stance::Leading(lead), is_stored)
+}
+
+/// Reads what this node has stored of a group's history, without a turn. May block.
+pub fn read(view: &View, data: &dyn Data, group: GroupId, stretch: &Stretch) -> Option<Excerpt> {
+    let replica = (group < view.map().groups()).then(|| view.own_replica(group))??;
+    stretch.read_stored(data, group, replica)
 }
 
 /// Submits an errand here, once the node's ledger time has risen to `heard`.

@@ -23,7 +23,7 @@ pub(super) struct Cutoff {
 }
 
 impl Cutoff {
-    /// It is scanned for, since history's files have hardly any filters.
+    /// It is scanned for, since history's filters name only accounts.
     pub(super) fn of(account: Account<'_>, overlay: &Overlay<'_>) -> Cutoff {
         let ([start, end], mut found) =
             ([&[][..], &[0]].map(|it| account.key_in(HISTORY, it)), None);

@@ -42,7 +42,7 @@ impl Expiry {
         let mut bare = self.bare_through.unwrap_or(Thresholds { all: last, plain: last });
         let (mut raised, mut bytes) = (Vec::<(Vec<u8>, Cutoff, Cutoff)>::new(), 0);
         let mut scratch = Vec::new();
-        let next = walk(group.overlay, (&self.from, 0), &mut |met| {
+        let next = walk(group.overlay, (&self.from, 0), &mut |_, _| (), &mut |met| {
             let Met { account, cutoff: old, last_time, key, value } = met;
             if bytes >= STEP_BYTES {
                 return Some(Next::Stop(Place {

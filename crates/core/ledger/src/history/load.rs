@@ -119,7 +119,7 @@ impl<'a> Load<'a> {
             return Ok(missing);
         }
         let (keys, mut is_alike) = (Vec::from_iter(missing.keys().cloned()), true);
-        // They are scanned for, since history's files have hardly any filters.
+        // They are scanned for, since history's filters name only accounts.
         for keys in keys.chunk_by(|one, next| one[0] == next[0]) {
             let end = [&keys[keys.len() - 1][..], &[0]].concat();
             group.overlay.scan(Span::ascending(&keys[0], &end), &mut |key, value| {

@@ -15,6 +15,8 @@ use std::slice;
 /// With these, an account's preimages sort as its keys do. So a cut can read both side by side.
 const ESCAPED_ZERO: &[u8] = &[0, 0xff];
 const KEY_END: &[u8] = &[0, 0];
+/// So many fill about a block, which a seek would read in every run.
+const MAX_PASSED: usize = 256;
 
 /// Of several changes at one time, only the first leaves a preimage.
 ///
@@ -64,6 +66,42 @@ pub(super) fn first_after(
         false
     });
     found
+}
+
+/// Whether each of these keys has one [after](first_after) its time. It seeks only across long distances.
+pub(super) fn exist_after<'a>(
+    keys: impl Iterator<Item = (Account<'a>, &'a [u8], u64)>,
+    overlay: &Overlay<'_>,
+) -> Vec<bool> {
+    let mut starts = Vec::from_iter(keys.enumerate().map(|(place, (account, key, time))| {
+        let mut start = Vec::new();
+        write_key(account, key, time.saturating_add(1), &mut start);
+        (start, place)
+    }));
+    starts.sort_unstable();
+    let (mut exist, mut rest) = (vec![false; starts.len()], &starts[..]);
+    while let Some(((first, _), (last, _))) = rest.first().zip(rest.last()) {
+        let (end, mut passed) = ([timeless(last), &u64::MAX.to_be_bytes()].concat(), 0);
+        let left = rest.len();
+        overlay.scan_once(Span::ascending(first, &end), &mut |key, _| {
+            passed += 1;
+            while let Some(((start, place), later)) = rest.split_first()
+                && start[..] <= *key
+            {
+                (exist[*place], rest, passed) = (timeless(key) == timeless(start), later, 0);
+            }
+            !rest.is_empty() && passed < MAX_PASSED
+        });
+        // A damaged key could lead backwards, and round for ever.
+        if passed < MAX_PASSED || rest.len() == left {
+            break;
+        }
+    }
+    exist
+}
+
+fn timeless(key: &[u8]) -> &[u8] {
+    &key[..key.len().saturating_sub(size_of::<u64>())]
 }
 
 /// What a preimage with this value says that its key held.

@@ -25,7 +25,7 @@ const MAX_CHANGES: u32 = 1000;
 pub(super) const CHANGES_BYTES: usize = 128 << 10;
 
 /// A change, and the places of its keys whose values are still to be found.
-type Sketch = (Change, Vec<usize>);
+pub(super) type Sketch = (Change, Vec<usize>);
 
 /// One that cannot be final yet is [held](Refusal::held), with the group's time.
 pub(crate) fn answer(
@@ -52,9 +52,16 @@ pub(crate) fn answer(
     };
     let entry = |key: &Bytes| Some(Entry { key: key.clone(), value: past.value_at(key, through)? });
     let values = asked.keys.iter().filter_map(entry).collect();
-    let result = StatementResult { after, through, changes, more, values };
-    if result.encoded_len() > RESULT_BYTES {
-        return Refusal::new(Reason::Invalid, "the changes of one time would exceed 1 MiB").into();
+    let mut result = StatementResult { after, through, changes, more, values };
+    while result.encoded_len() > RESULT_BYTES {
+        let last = result.changes.last().map(|it| it.time);
+        let Some(end) = result.changes.iter().rposition(|it| Some(it.time) != last) else {
+            let message =
+                "these keys and the changes of one time would exceed 1 MiB: ask for them apart";
+            return Refusal::new(Reason::Invalid, message).into();
+        };
+        result.changes.truncate(end + 1);
+        result.more = true;
     }
     Reply::done(OpResult { statement: Some(result.into()), ..OpResult::default() }, through)
 }
@@ -80,9 +87,9 @@ fn span(
 }
 
 /// One account's settled history.
-pub(super) struct Past<'a, 'b> {
-    pub(super) account: Account<'a>,
-    pub(super) group: Group<'a, 'b>,
+struct Past<'a, 'b> {
+    account: Account<'a>,
+    group: Group<'a, 'b>,
 }
 
 impl Past<'_, '_> {
@@ -117,7 +124,7 @@ impl Past<'_, '_> {
     }
 
     /// Finds the long values of a change.
-    pub(super) fn complete(&mut self, (mut change, long): Sketch) -> Change {
+    fn complete(&mut self, (mut change, long): Sketch) -> Change {
         for place in long {
             change.keys[place].value = self.unpaged_value_at(&change.keys[place].key, change.time);
         }

@@ -52,10 +52,12 @@ struct Current {
 }
 
 /// Shows `visit` each account's pages that end after a time, beginning `from` a place. It returns `None`
-/// for one that is malformed. Returns where to go on, unless it has come to the end.
+/// for one that is malformed. `note_cutoff` is shown those of accounts with no page left too.
+/// Returns where to go on, unless it has come to the end.
 pub(super) fn walk(
     overlay: &Overlay<'_>,
     (from, after): (&Place, u64),
+    note_cutoff: &mut dyn FnMut(Account<'_>, Cutoff),
     visit: &mut dyn FnMut(Met<'_>) -> Option<Next>,
 ) -> Option<Place> {
     let mut start = Some(match &from.account[..] {
@@ -81,6 +83,7 @@ pub(super) fn walk(
             if rest.is_empty() {
                 current.cutoff = Cutoff::decode(value)?;
                 current.after = current.after.max(current.cutoff.time);
+                note_cutoff(Account { name, hash: current.hash }, current.cutoff);
                 return Some(true);
             }
             let (account, last_time) = (Account { name, hash: current.hash }, time_of(rest)?);

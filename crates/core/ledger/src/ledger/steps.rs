@@ -63,7 +63,8 @@ impl Records for Ledger<'_> {
     }
 
     fn read_changes(&mut self, stretch: &Stretch) -> Reply {
-        let excerpt = stretch.read(&self.summary, &mut self.overlay);
+        let times = (self.summary.final_through(), self.summary.extent.last_change);
+        let excerpt = stretch.read(times, &self.overlay);
         excerpt.map_or_else(Reply::from, |it| Errand::reply(&it, self.summary.time))
     }
 

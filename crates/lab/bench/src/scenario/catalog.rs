@@ -22,7 +22,7 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "rolling-restart", "repair",
     "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
     "payments", "payments-peak", "payments-kill", "storm-transfers",
-    "storm-feed", "idle-feed", "feed-behind",
+    "storm-feed", "idle-feed", "feed-behind", "feed-kill",
     "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",
 ];
 

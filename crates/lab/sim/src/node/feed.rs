@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
     world::{CallId, Caller, Packet, Running, Step, Ticket, Waiter},
 };
-use quillmark_feed::{Answer, Call, Question, Refused, Report};
+use quillmark_feed::{Answer, Call, Question, Refused, Report, read_in_bulk};
 use quillmark_ledger::Errand;
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_wiring::feed::{self as wiring, Glimpse};
@@ -20,6 +20,15 @@ impl Simulation {
     ) {
         if let Question::Errand { group, errand, heard } = question {
             return self.run_errand(node, (group, errand, heard), Caller::Stream(from, call));
+        }
+        if let Question::Read { stretches, is_witness } = question {
+            let process = self.process(node);
+            let (excerpts, _) = read_in_bulk(&stretches, is_witness, |group, stretch| {
+                wiring::read(process.view.as_ref()?, &process.data, group, stretch)
+            });
+            self.counts.add("feed: reads of history", excerpts.len() as u64);
+            self.counts.add("feed: reads in bulk", excerpts.iter().flatten().count() as u64);
+            return self.carry(node, from, Packet::Answer(call, Answer::Excerpts(excerpts).into()));
         }
         let report = self.report_on_groups(node, &question);
         trace!(self, "node {node} reports to node {from}: {report:?}");

@@ -2,8 +2,8 @@
 
 use super::{cuts::await_closing, decode, encode};
 use crate::{Node, path::Waiter};
-use quillmark_feed::{Answer, Question, Report};
-use quillmark_ledger::Errand;
+use quillmark_feed::{Answer, Question, Report, read_in_bulk};
+use quillmark_ledger::{Errand, Stretch};
 use quillmark_model::{Data, GroupId};
 use quillmark_proto::FeedMessage;
 use quillmark_wiring::feed::{self as wiring, Glimpse};
@@ -14,6 +14,8 @@ use tonic::Status;
 
 /// What one counts as in pacing, beside its result.
 const ERRAND_BYTES: usize = 8 << 10;
+/// The same for a group that is read in bulk, and so shares blocks with its neighbours.
+const GROUP_BYTES: usize = 2 << 10;
 
 /// `Admin.AskFeed`.
 pub(crate) async fn answer_peer(
@@ -35,6 +37,7 @@ pub(super) async fn answer(node: &Arc<Node>, question: Question) -> Answer {
             await_closing(node, heard).await;
             report(node.clone(), question).await
         }
+        Question::Read { stretches, is_witness } => read(node, stretches, is_witness).await,
         Question::Errand { group, .. } if group >= node.settings.cluster.groups => None,
         Question::Errand { group, errand, heard } => run_errand(node, group, errand, heard).await,
     };
@@ -54,6 +57,23 @@ async fn report(node: Arc<Node>, question: Question) -> Option<Answer> {
 pub(super) fn report_now(node: &Node, question: &Question) -> Option<Report> {
     let glimpse = |group| node.replicas.inspect(group, Glimpse::of)?;
     wiring::report(node, question, glimpse, |group| node.state.applied(group))
+}
+
+async fn read(
+    node: &Arc<Node>,
+    stretches: Vec<(GroupId, Stretch)>,
+    is_witness: bool,
+) -> Option<Answer> {
+    let (place, shared) = (node.feed.readers.clone().acquire_owned().await, node.clone());
+    let reading = node.snapshots.runtime().spawn_blocking(move || {
+        let view = shared.view.load_full();
+        let read = |group, stretch: &_| wiring::read(view.as_ref()?, &shared.state, group, stretch);
+        (read_in_bulk(&stretches, is_witness, read), place)
+    });
+    let ((excerpts, bytes), _place) = reading.await.ok()?;
+    node.feed.reads.add(excerpts.len() as u64);
+    node.snapshots.pace_archiving(GROUP_BYTES * excerpts.len() + bytes).await;
+    Some(Answer::Excerpts(excerpts))
 }
 
 async fn run_errand(node: &Node, group: GroupId, errand: Errand, heard: u64) -> Option<Answer> {

@@ -19,6 +19,8 @@ use tokio::{runtime::Handle, sync::Semaphore};
 /// However little memory a node has, a few consumers can share a small cluster's feed.
 const MIN_STREAM_BYTES: usize = 32 << 20;
 const REPORTS_AT_ONCE: usize = 4;
+/// Each keeps one read of the disk under way.
+const READERS: usize = 4;
 /// Each may hold an excerpt.
 const ERRANDS_AT_ONCE: usize = 32;
 
@@ -28,6 +30,7 @@ pub(crate) struct Feed {
     stream_memory: Arc<Semaphore>,
     stream_bytes: usize,
     reporters: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
     errands: Semaphore,
     streams: Gauge,
     changes_sent: Counter,
@@ -44,12 +47,13 @@ impl Feed {
             stream_memory: Arc::new(Semaphore::new(stream_bytes >> 10)),
             stream_bytes,
             reporters: Arc::new(Semaphore::new(REPORTS_AT_ONCE)),
+            readers: Arc::new(Semaphore::new(READERS)),
             errands: Semaphore::new(ERRANDS_AT_ONCE),
             streams: telemetry.gauge("feed_streams", "Consumers that follow the feed here"),
             changes_sent: telemetry.counter("feed_changes_total", "Changes sent to them"),
             reads: telemetry.counter(
                 "feed_reads_total",
-                "Reads of stored history for any stream, in groups led here",
+                "Reads of a group's stored history here, for any stream",
             ),
             entries: telemetry
                 .counter("feed_entries_total", "Entries for groups that held a watermark up"),

@@ -71,6 +71,13 @@ impl Data for State {
         if self.0.faults.hides(group, copy, key) {
             return false;
         }
+        if Table::of(key) == Table::History {
+            // Its filters say nothing of keys.
+            return self
+                .get_uncached(group, copy, key)
+                .inspect(|it| out.extend_from_slice(it))
+                .is_some();
+        }
         let options = || self.0.caching.options(Table::of(key));
         let found = self.look_up_into(group, &encode_key(group, copy, key), options, out);
         self.check_read(group, found) == Some(true)
@@ -104,7 +111,12 @@ impl Data for State {
         if self.0.faults.hides(group, copy, key) {
             return Some(false);
         }
-        let found = self.look_up_cached(group, &encode_key(group, copy, key), out);
+        let key = encode_key(group, copy, key);
+        let found = if key[0] == Table::History as u8 {
+            None
+        } else {
+            self.look_up_cached(group, &key, out)
+        };
         if found.is_none() {
             self.0.lookups.uncached.add(1);
         }
@@ -143,6 +155,16 @@ impl Data for State {
     ) {
         let direction = if reverse { Direction::Descending } else { Direction::Ascending };
         self.scan_copy(group, copy, range, (direction, Trust::Memory), visit);
+    }
+
+    fn scan_aside(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        range: Range<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        self.scan_copy(group, copy, range, (Direction::Ascending, Trust::Aside), visit);
     }
 
     fn is_unreadable(&self, group: GroupId) -> bool {

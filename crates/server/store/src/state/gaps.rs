@@ -75,11 +75,11 @@ impl Gaps {
     }
 
     /// Has `scan` show `visit` what `rest` holds outside the gaps of the copy of this `number`. Like `scan`, it
-    /// returns whether it came to the end.
+    /// returns whether it came to the end. It `may_note` new gaps only if no put can overlap it.
     pub(super) fn scan(
         &self,
         (number, mut rest): (u64, Range<Vec<u8>>),
-        direction: Direction,
+        (direction, may_note): (Direction, bool),
         scan: impl Fn(Range<&[u8]>, Visit) -> bool,
         visit: Visit,
     ) -> bool {
@@ -90,7 +90,7 @@ impl Gaps {
         let (mut ahead, mut passed) = (rest.clone(), deletions_passed());
         let mut reach = |key: Option<&[u8]>| {
             let before = std::mem::replace(&mut passed, deletions_passed());
-            if passed.saturating_sub(before) >= MIN_DELETIONS {
+            if may_note && passed.saturating_sub(before) >= MIN_DELETIONS {
                 let (mut gap, mut shard) = (ahead.clone(), shard.lock());
                 key.inspect(|key| narrow(&mut gap, key, !is_ascending));
                 if self.epoch.load(SeqCst) == epoch {

@@ -17,6 +17,8 @@ const SCAN_PAGE: usize = 128;
 pub(super) enum Trust {
     Files,
     Memory,
+    /// As `Files`, but puts may overlap it, so what it finds empty is no gap.
+    Aside,
 }
 
 impl State {
@@ -30,7 +32,7 @@ impl State {
     ) {
         let wanted = Table::of(range.start)..=Table::of(range.end);
         let visit = &mut |key: &[u8], value: &[u8]| visit(&key[COPY_PREFIX_BYTES..], value);
-        let mut tables = Table::DATA;
+        let (mut tables, may_note) = (Table::DATA, !matches!(trust, Trust::Aside));
         if let Direction::Descending = direction {
             tables.reverse();
         }
@@ -40,7 +42,7 @@ impl State {
             let scan = |part: Range<&[u8]>, visit: Visit| {
                 self.scan_pages(group, part, (direction, trust), visit)
             };
-            if !self.0.gaps.scan((number, range), direction, scan, visit) {
+            if !self.0.gaps.scan((number, range), (direction, may_note), scan, visit) {
                 return;
             }
         }
@@ -60,7 +62,9 @@ impl State {
             let page = take_page(&mut rest, &changes, direction);
             let page = &page.start.bytes[..]..&page.end.bytes[..];
             let scanned = match trust {
-                Trust::Files => self.walk(Default::default(), page, direction, &changes, visit),
+                Trust::Files | Trust::Aside => {
+                    self.walk(Default::default(), page, direction, &changes, visit)
+                }
                 Trust::Memory => self.walk_sifted(group, page, direction, changes, visit),
             };
             if self.check_read(group, scanned) != Some(true) {

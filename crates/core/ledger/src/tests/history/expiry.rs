@@ -3,7 +3,8 @@
 use super::*;
 use crate::{Errand, Excerpt, Expiry, Extent, Head, Place, Stretch, Thresholds};
 use prost::Message;
-use quillmark_proto::{Change, ChangeBatch};
+use quillmark_proto::{Change, ChangeBatch, account_hash};
+use std::ops::RangeInclusive;
 
 impl Group {
     /// Returns how many entries it took.
@@ -21,9 +22,19 @@ impl Group {
 
     /// The changes of a span, and how far there are no others. `None` if it is too old.
     pub(super) fn changes(&mut self, after: u64, through: u64) -> Option<(Vec<Change>, u64)> {
+        self.changes_of(&(0..=u64::MAX), after, through)
+    }
+
+    fn changes_of(
+        &mut self,
+        hashes: &RangeInclusive<u64>,
+        after: u64,
+        through: u64,
+    ) -> Option<(Vec<Change>, u64)> {
         let (mut changes, mut quiet, mut next) = (Vec::new(), u64::MAX, Some(Place::default()));
         while let Some(from) = next {
-            let request = Errand::Read(Stretch { after, through, from }).into_request();
+            let request = Errand::Read(Stretch { after, through, hashes: hashes.clone(), from })
+                .into_request();
             let reply =
                 Ledger::open(&self.data, 0, CopyId::BOOTSTRAP, &self.summary, &mut self.cache)
                     .read(&request);
@@ -156,4 +167,29 @@ fn on_a_short_disk_a_large_value_is_freed_at_once_unless_a_transaction_may_keep_
         }
         assert!(group.data.contents(0, CopyId::BOOTSTRAP).values().all(|it| it.len() < 100));
     }
+}
+
+#[test]
+fn the_feed_is_refused_only_for_what_its_own_accounts_have_lost() {
+    let mut group = keeping();
+    let vote = group.post(7, 10);
+    group.apply(1, vec![resolve(7, Some(Counted { time: vote, vote }))]);
+    group.credit("bank");
+    group.expire(0, 500);
+    let [shop, bank] = [b"shop", b"bank"].map(|it| account_hash(it)).map(|it| it..=it);
+    assert_eq!(group.changes_of(&shop, 0, 500).unwrap().0[0].time, vote);
+    assert!(group.changes_of(&bank, 0, 500).is_none());
+}
+
+#[test]
+fn the_feed_finds_replaced_values_that_lie_far_apart() {
+    let mut group = keeping();
+    let write = |byte| request(["a", "m", "z"].map(|key| Op::put(key, vec![byte; 30])));
+    let first = group.apply(1, vec![write(1)])[0].time;
+    for number in 0..600 {
+        group.run([Op::put(format!("b{number}"), ""), Op::put(format!("n{number}"), "")]);
+    }
+    group.apply(1, vec![write(2)]);
+    let keys = group.changes(0, first).unwrap().0.remove(0).keys;
+    assert_eq!(Vec::from_iter(keys.iter().map(|it| it.value.as_ref().unwrap()[0])), [1; 3]);
 }

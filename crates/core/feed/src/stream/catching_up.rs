@@ -1,0 +1,123 @@
+//! Which groups a stream reads the history of, and from which nodes.
+
+use super::{ENTRY_PAUSE, Stream, Surroundings};
+use crate::bulk::GROUPS;
+use quillmark_ledger::{Excerpt, Place, Stretch};
+use quillmark_model::{GroupId, Moment, NodeId};
+
+impl Stream {
+    /// Returns whether further pages are of any use.
+    pub(super) fn take_excerpt(&mut self, group: GroupId, excerpt: Excerpt) -> bool {
+        let (Excerpt { changes, through, quiet_through, last_change, rest }, sent) =
+            (excerpt, self.coverage.sent(group));
+        let Some(count) = self.outlet.add(changes, (sent, self.through)) else {
+            return false;
+        };
+        self.strides.changes_read += count;
+        if rest.is_none() {
+            self.coverage.edit(group, |progress| {
+                progress.sent = progress.sent.max(quiet_through);
+                progress.last_change = progress.last_change.max(last_change);
+            });
+            self.take_early_news(group);
+        }
+        // A group that has lost changes to a recovery would be read without a pause.
+        if self.coverage.sent(group) > sent || last_change > sent {
+            self.consider(group);
+        }
+        // The news may have overtaken it.
+        through > sent
+    }
+
+    /// Has a group read, if the present stride needs that.
+    pub(super) fn consider(&mut self, group: GroupId) {
+        let leader = self.coverage.of(group).leader;
+        match self.needs_reading(group) {
+            true if self.sources.has_more_news(leader) => {
+                _ = self.undecided.entry(leader).or_default().insert(group)
+            }
+            true => _ = self.behind.insert((rank(group), group)),
+            false => {}
+        }
+    }
+
+    fn needs_reading(&self, group: GroupId) -> bool {
+        self.coverage.is_behind(group) && self.coverage.sent(group) < self.goal()
+    }
+
+    fn goal(&self) -> u64 {
+        self.strides.goal.min(self.through)
+    }
+
+    pub(super) fn begin_in_bulk(&mut self, outside: &Surroundings<'_>) {
+        while self.bulk.has_room()
+            && let Some((_, group)) = self.behind.pop_first()
+        {
+            let is_begun = self.bulk.has(group)
+                || self.left_to_leaders.contains(&group)
+                || self.readings.has(group);
+            if is_begun || !self.needs_reading(group) {
+                continue;
+            }
+            self.strides.groups_read += 1;
+            let holders = self.holders(group, outside);
+            let pair = [0, 1].map(|it| holders[((group / GROUPS) as usize + it) % holders.len()]);
+            if pair[0] == pair[1] {
+                self.left_to_leaders.insert(group);
+            } else {
+                // Both copies have got that far, though they may differ in what came since.
+                let through = self.goal().min(self.coverage.of(group).last_change);
+                self.bulk.begin(pair, group, self.stretch(group, through));
+            }
+        }
+    }
+
+    pub(super) fn begin_readings(&mut self, now: Moment) {
+        while self.readings.has_room() {
+            let stalled =
+                self.stalled.pop_if(|_| self.left_to_leaders.is_empty() && self.next_entry <= now);
+            let Some(group) = stalled.or_else(|| self.left_to_leaders.pop_first()) else { return };
+            let through = match stalled {
+                Some(_) if self.is_stalled(group) => {
+                    self.next_entry = now + ENTRY_PAUSE;
+                    // It only finds out how far the group has got.
+                    self.coverage.sent(group)
+                }
+                None if self.needs_reading(group) => self.goal(),
+                _ => continue,
+            };
+            let leader =
+                Some(self.coverage.of(group).leader).filter(|&it| self.sources.answers(it));
+            self.readings.begin(
+                (group, leader.unwrap_or(0)),
+                self.stretch(group, through),
+                stalled.is_some(),
+            );
+        }
+    }
+
+    pub(super) fn guess(&mut self, group: GroupId, outside: &Surroundings<'_>) -> NodeId {
+        let holders = self.holders(group, outside);
+        self.guesses += 1;
+        holders[self.guesses % holders.len()]
+    }
+
+    fn stretch(&self, group: GroupId, through: u64) -> Stretch {
+        let (after, hashes) = (self.coverage.sent(group), self.outlet.hashes.clone());
+        Stretch { after, through, hashes, from: Place::default() }
+    }
+
+    /// Those that answer, if any does.
+    fn holders(&self, group: GroupId, outside: &Surroundings<'_>) -> Vec<NodeId> {
+        let mut holders = Vec::from_iter((outside.holders)(group..group + 1));
+        if holders.iter().any(|&it| self.sources.answers(it)) {
+            holders.retain(|&it| self.sources.answers(it));
+        }
+        holders
+    }
+}
+
+/// Neighbours share blocks and nodes. So they are read together, and then groups that are far from them.
+fn rank(group: GroupId) -> u64 {
+    (group / GROUPS).reverse_bits()
+}
