@@ -10,6 +10,7 @@ import type { Op } from "./generated/quillmark_pb.js";
 import { type Change, changes, type Period, pastValue } from "./history.js";
 import { Node } from "./node.js";
 import * as ops from "./ops.js";
+import { Pacer } from "./pacer.js";
 import type { Committed, Entry, Leg, Send, Transacted } from "./requests.js";
 import { request, result, runOne, soleResult, transaction } from "./requests.js";
 import { type Paid, pay, type Transfer } from "./transfer.js";
@@ -33,6 +34,7 @@ export class Client {
   readonly #cluster: Cluster;
   readonly #timeoutMs: number;
   readonly #calls = new Set<Call>();
+  readonly #pacer = new Pacer();
   #isClosed = false;
 
   private constructor(cluster: Cluster, timeoutMs: number) {
@@ -154,7 +156,7 @@ export class Client {
           else resolve(outcome);
         });
         this.#calls.add(call);
-        call.send();
+        this.#pacer.run(() => this.#calls.has(call) && call.send());
       });
   }
 }

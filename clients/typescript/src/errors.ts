@@ -45,7 +45,7 @@ export class KeyReused extends Aborted {
 /** The time ran out, and the request has had no effect and never will. It may be made again. */
 export class NotRun extends QuillmarkError {}
 
-/** It was not run because its group, its node or this client is overloaded. */
+/** It was not run because its group or its node is overloaded. */
 export class Busy extends NotRun {}
 
 /** A statement, or a past value, was asked for a time that has not come. */

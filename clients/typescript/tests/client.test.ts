@@ -84,3 +84,11 @@ test("closing ends open calls, and says which may have run", async (context) => 
   client.close();
   await Promise.all([write, read, assert.rejects(client.transfer(PAYMENT), Closed)]);
 });
+
+test("a burst of calls is not all sent in one turn", async (context) => {
+  const { client } = await connect(context);
+  const calls = Array.from({ length: 1000 }, () => client.put("alice", "k", "v").catch((it) => it));
+  client.close();
+  const errors = await Promise.all(calls);
+  assert.ok(errors[0] instanceof OutcomeUnknown && errors.at(-1) instanceof Closed);
+});

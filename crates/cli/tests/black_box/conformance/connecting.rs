@@ -2,7 +2,8 @@
 
 use super::{clients, connected, driver::Driver, drivers};
 use crate::addresses::found_another;
-use crate::harness::{Cluster, TIMEOUT, until};
+use crate::harness::{Cluster, TIMEOUT, run, until};
+use crate::python::python;
 use futures::future::join_all;
 use quillmark_tls::{Authority, Role};
 use serde_json::json;
@@ -42,6 +43,10 @@ async fn certificates_are_judged_on_both_sides() {
 
     let reader = issue("reader");
     quillmark_tls::revoke(&reader, &certs.join("node-1.crt")).unwrap();
+    none_connects(&drivers, &first, Some(&reader)).await;
+    let aliases =
+        run(python("clients/python/tests/aliases.py").arg(certs.join("node-1.crt"))).await;
+    fs::write(reader.join("revoked"), aliases.succeeds()).unwrap();
     none_connects(&drivers, &first, Some(&reader)).await;
     for it in &drivers {
         it.connect(&cluster.nodes.client_addresses(), TIMEOUT, Some(&reader)).await.unwrap();
