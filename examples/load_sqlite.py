@@ -3,8 +3,8 @@
     pip install clients/python
     python examples/load_sqlite.py 127.0.0.1:7101 changes.db
 
-The feed gives a change at least once. The primary key drops the repeats, and each batch is committed
-together with its cursor. In a cluster that has expired anything, begin `--after` an export's time.
+The feed gives a change at least once. The primary key drops the repeats, and each batch is
+committed together with its cursor. Once anything has expired, begin `--after` an export's time.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 # Cold scans, and filters that name accounts
 
-**Status:** in use.
+**Status:** in use, and now [for history too](125-history-on-disk.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Backups as cuts
 
-**Status:** in use, for `backup`, `export`, `trial-balance` and `audit`. Closings now spare idle groups the entry that is described here.
+**Status:** in use, for `backup`, `export`, `trial-balance` and `audit`. Closings now spare idle groups the entry that is described here, which [a later entry](125-history-on-disk.md) times. [Another](124-ties.md) bounds a page.
 
 ## The problem
 

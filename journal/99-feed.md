@@ -1,6 +1,6 @@
 # The feed, and closings
 
-**Status:** in every node, for `Follow` and for cuts. The crate `feed` opens with the argument for safety.
+**Status:** a backlog is now [read in bulk](123-catching-up.md). The rest is in every node, for `Follow` and for cuts. The crate `feed` opens with the argument for safety.
 
 ## The problem
 

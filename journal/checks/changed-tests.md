@@ -1805,3 +1805,8 @@ The longer test of an upgrade met that in two runs of two. The second printed th
 
 The sign now changes with each attempt. The accounts, amounts, floors, faults and waits are the same. Each abort's reason is now checked too, and each statement must hold just the acknowledged payments, at their times.
 Its author is the reader above, and nobody else has read it yet.
+
+### The bound on a group's intents
+
+`a_group_takes_only_so_many_intents_and_bytes_and_takes_more_once_one_ends` put all its intents in one account, which [no longer takes so many large ones](../124-ties.md). Each now has an account of its own, with a name of the same length.
+Its counts and demands are the same. It injects no fault, and has had no second reader.
