@@ -31,3 +31,4 @@ Two bugs were planted in the TypeScript client, once: a new id for each copy, an
 
 `cargo install --locked --git` was run once. The repository has no `.cargo/config.toml` or toolchain file any more, the profile is in the workspace's manifest, and no build script reads a setting of ours.
 All 48 options that the allocator prints were equal in that program and in a checkout's.
+It ran the storm at a twentieth of its size, with 273,621 answers checked and none wrong. The machine was too crowded to judge its latency.
