@@ -115,6 +115,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 106. [What grows with the cluster](106-rolls.md). Notes bring only unread boots, and the map has a bound that does not follow the groups.
 107. [Many clients](107-many-clients.md). Connections follow memory. The excess is busy, and operators keep their places.
 108. [Deployment](108-deployment.md). A plain port for probes, a chart that restarts nothing by itself, and the whole cluster on one page.
+121. [Tiers of tests](121-tiers-of-tests.md). The simulator runs in the time that real clusters leave over.
 
 ## Checks
 
