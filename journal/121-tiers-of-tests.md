@@ -34,3 +34,6 @@ The gains are calculated from that table, and were not timed one by one.
 
 ## Results
 
+`scripts/test core` passed in 72 s after its build, at a load average of 50, and with 8 threads for each program. Its longest program took 61 s of that, and now begins first.
+
+By calculation the tests now take about 10 minutes, and `.ci/run` about 17.
