@@ -117,6 +117,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 108. [Deployment](108-deployment.md). A plain port for probes, a chart that restarts nothing by itself, and the whole cluster on one page.
 119. [Small clients](119-small-clients.md). TypeScript and Go call `Execute`, and ask a second node only when the first is silent. One test drives all four clients.
 120. [The speed of clients](120-speed-of-clients.md). Each beside Rust's, and a burst that made TypeScript's send its calls again.
+121. [Tiers of tests](121-tiers-of-tests.md). The simulator runs in the time that real clusters leave over.
 
 ## Checks
 
