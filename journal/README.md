@@ -118,6 +118,9 @@ Older entries name files and flags as they were then, and `inf` in a table means
 119. [Small clients](119-small-clients.md). TypeScript and Go call `Execute`, and ask a second node only when the first is silent. One test drives all four clients.
 120. [The speed of clients](120-speed-of-clients.md). Each beside Rust's, and a burst that made TypeScript's send its calls again.
 121. [Tiers of tests](121-tiers-of-tests.md). The simulator runs in the time that real clusters leave over.
+123. [A consumer that is behind](123-catching-up.md). Two live copies are read, many groups at a time. A dead node costs the watermark seconds.
+124. [Changes of equal time](124-ties.md). Large legs share a budget, so that an account's ties fit a statement and a restore.
+125. [History over time](125-history-on-disk.md). Filters that name only accounts, half an hour on a level disk, and cuts of 400,000 groups.
 
 ## Checks
 
