@@ -2,7 +2,7 @@
 
 Each numbered file is one decision, the most important first. It gives the status, the problem, the options with their
 numbers, the choice, and what went wrong on the way. Figures are as measured at the commits named, and are not kept
-up to date: [docs/benchmarks.md](investigations/results-on-one-machine.md) has those of version 0.2. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
+up to date: [docs/performance.md](../docs/performance.md) has the present ones. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
 Older entries name files and flags as they were then, and `inf` in a table means that over 1% of the writes were refused or late.
 
 [Bugs](bugs/README.md) has a file for each bug that was found after version 0.2, and [one check](checks/cost-of-the-fixes.md) times their fixes together.
@@ -115,6 +115,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 106. [What grows with the cluster](106-rolls.md). Notes bring only unread boots, and the map has a bound that does not follow the groups.
 107. [Many clients](107-many-clients.md). Connections follow memory. The excess is busy, and operators keep their places.
 108. [Deployment](108-deployment.md). A plain port for probes, a chart that restarts nothing by itself, and the whole cluster on one page.
+115. [The manual](115-the-manual.md). Guides for tasks, tables for look-up, and tests that run its commands.
 119. [Small clients](119-small-clients.md). TypeScript and Go call `Execute`, and ask a second node only when the first is silent. One test drives all four clients.
 120. [The speed of clients](120-speed-of-clients.md). Each beside Rust's, and a burst that made TypeScript's send its calls again.
 121. [Tiers of tests](121-tiers-of-tests.md). The simulator runs in the time that real clusters leave over.

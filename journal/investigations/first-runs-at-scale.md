@@ -1,6 +1,6 @@
 # Version 0.1 on many machines
 
-**Status:** superseded by [docs/scale.md](results-on-many-machines.md). These runs used an easier workload, with one account in each group, and commands that have since changed.
+**Status:** superseded by [the results on many machines](results-on-many-machines.md). These runs used an easier workload, with one account in each group, and commands that have since changed.
 
 | Aim | Measured | |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Where the time goes on five machines
 
 **Status:** understood, and mostly not ours to cure. On these machines the hosts decide the p99. What the node adds is about 1 ms in the calm, 1 ms for hot groups at their
-whole share, and 1 to 2 ms in the wave. [The governor](../20-governor.md) now takes back most of the second. [docs/scale.md](results-on-many-machines.md) has the final figures. Those ran on more crowded hosts, and the undisturbed plain and TLS storms were 4 to 5 ms above the limit.
+whole share, and 1 to 2 ms in the wave. [The governor](../20-governor.md) now takes back most of the second. [the results on many machines](results-on-many-machines.md) has the final figures. Those ran on more crowded hosts, and the undisturbed plain and TLS storms were 4 to 5 ms above the limit.
 
 ## The hosts decide
 

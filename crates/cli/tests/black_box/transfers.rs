@@ -91,7 +91,11 @@ async fn the_commands_pay_and_show_what_was_paid() {
     let paid = shell(tea).await;
     assert_eq!(shell(tea).await, "");
     for (line, code, words) in [
-        ("transfer alice shop 69 --fee fees 1 --floor 0", 1, "account `alice`: aborted"),
+        (
+            "transfer alice shop 69 --fee fees 1 --floor 0",
+            1,
+            "insufficient funds: the payer has 69",
+        ),
         ("transfer alice shop 70 --floor 0 --key 18", 1, "the payer has 69"),
         ("transfer alice alice 1", 1, "must differ"),
         ("transfer alice shop 0", 2, "positive"),

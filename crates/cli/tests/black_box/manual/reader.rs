@@ -34,6 +34,11 @@ pub(super) fn blocks(page: &str, heading: &str, language: &str) -> Vec<String> {
     blocks
 }
 
+/// Each node has its own configuration, so that installing one cannot disturb another's start.
+fn on_machine(node: u32, text: &str) -> String {
+    text.replace("/etc/quillmark", &format!("/etc/quillmark-{node}"))
+}
+
 pub(super) struct Reader {
     nodes: BTreeMap<u32, Child>,
     /// What stands for the manual's `10.0.0.`.
@@ -69,7 +74,8 @@ impl Reader {
     }
 
     pub(super) async fn install(&mut self, node: u32) {
-        let steps = Reader::installing("sh")[1].replace("node-1", &format!("node-{node}"));
+        let steps = on_machine(node, &Reader::installing("sh")[1])
+            .replace("node-1", &format!("node-{node}"));
         self.enter(&steps.replace("@1", &format!("@{node}")).replace("-o quillmark", "")).await;
     }
 
@@ -116,7 +122,7 @@ impl Reader {
     /// Runs the unit file's own command line.
     fn start(&mut self, node: u32) {
         let unit = fs::read_to_string(self.path("etc/systemd/system/quillmark@.service")).unwrap();
-        let unit = unit.replace("\\\n", "").replace("%i", &node.to_string());
+        let unit = on_machine(node, &unit).replace("\\\n", "").replace("%i", &node.to_string());
         let line = unit.lines().find_map(|it| it.strip_prefix("ExecStart=")).unwrap();
         let log = File::create(self.path(&format!("node-{node}.log"))).unwrap();
         let process = self.shell(&format!("exec {line}")).stderr(log).kill_on_drop(true).spawn();
