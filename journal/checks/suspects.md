@@ -58,6 +58,7 @@ This is what became of each.
 | A full node that lagged did not surrender its copy within 55 s of the deletes. | Not settled. It was seen in one of the first 14 stagings in `surrender.rs`, on a crowded machine, with nothing in the logs. That build still [widened merges](../bugs/132-merge-frees-nothing.md) with almost no room left, which by reading can make every merge pass over its steps, and in time stop flushes and snapshots. That is now ruled out, but was not shown to be the cause. It did not recur in 30 more stagings of that build, nor in over 30 of the next. Twelve more stagings, at a load of about 200, took 16 to 31 s from the deletes. Most of that is the leader's three retries before it tries a snapshot, which begin again whenever the disk has room for a moment. So one or two tries that come to nothing on a starved machine would explain it, but that was not seen. |
 | A snapshot that does not fit is begun a second time. | Real: [bug 251](../bugs/251-snapshot-slips-past-its-exclusion.md). |
 | A large snapshot crawls on a starved machine. | It does, by design, and no hang was found. At a load of about 200 on 32 cores, `a_node_that_missed_more_than_is_kept_catches_up_from_a_snapshot` failed in 5 of 9 runs, and in 3 of 8 with 0b2396f. The threads that compare, send and store a copy get a sixth of a core that they share, and queue for it again after each 128 KiB of I/O. On two cores beside 14 busy loops, the same catch-up advanced steadily and took 55 s, which is the test's limit. The sender's threads ran for 0.8 s of that, and waited 41 s for a core. Beside it, with the hints to the scheduler disabled, it took 13 s. Those hints protect quiet writes, so they stay, and the test is unchanged. It later passed 7 times of 7 at a like load, in 44 to 63 s in all. A change of leader, which starvation can cause, begins the comparison again. [Bug 271](../bugs/271-snapshot-rereads-the-copy.md) was found later, and may have had a part in those failures. |
+| `the_promises_hold_when_disks_go_away_and_return` failed once, with 101 groups still moving a minute after two failed mounts were mended. | Not established. The load average reached 267 on 32 cores, and over half of all attempts were refused as busy. The nodes were away for 18 s, which is past their repair time, where a quiet run takes 5. Removals were still being acknowledged in the last second. No answer was wrong, and every group then took a write. The test is unchanged. |
 | After a large move on a saturated disk, the new member did not lead within 55 s. | Likely [bug 274](../bugs/274-slow-beside-idle-peers.md). |
 | With syncs of 300 ms on a crowded machine, `Execute` without an id gets `OUTCOME_UNKNOWN` long before its deadline. | True, and no promise is broken. At a load of 180 on 32 cores, 14 of 951 such writes got it within 0.5 s, while 12 groups held 29 elections. A leader that is deposed, or misses its majority, answers so for what it has proposed (`replica/member/requests.rs`), since that may yet commit. Without an id the node must not send it again. With one it does, until the deadline. |
 | A restarted node that waits for its vote floors is sent the same snapshots again and again. | Real: [bug 173](../bugs/173-snapshots-for-a-silent-replica.md). |
