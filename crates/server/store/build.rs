@@ -1,13 +1,13 @@
 //! Compiles the little that must be said to RocksDB in C++.
 
 const SOURCES: &[&str] = &[
-    "src/state/compaction/steering.cc",
-    "src/state/compaction/weeding.cc",
-    "src/state/sieve/accounts.cc",
-    "src/state/sieve/building.cc",
-    "src/state/sieve/filter.cc",
-    "src/state/tables.cc",
-    "src/state/version.cc",
+    "src/state/caches/sieve/accounts.cc",
+    "src/state/caches/sieve/building.cc",
+    "src/state/caches/sieve/filter.cc",
+    "src/state/database/version.cc",
+    "src/state/readers.cc",
+    "src/state/tables/compaction/steering.cc",
+    "src/state/tables/compaction/weeding.cc",
 ];
 
 fn main() {
@@ -23,5 +23,5 @@ fn main() {
     }
     build.files(SOURCES).compile("extensions");
     SOURCES.iter().for_each(|source| println!("cargo:rerun-if-changed={source}"));
-    println!("cargo:rerun-if-changed=src/state/tables.h");
+    println!("cargo:rerun-if-changed=src/state/readers.h");
 }

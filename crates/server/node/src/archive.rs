@@ -17,9 +17,9 @@ impl Source for Node {
     }
 
     fn freeze_shelved(&self, group: u64, place: usize) -> Option<SnapshotReader> {
-        let shelved = self.state.shelved(group).into_iter().nth(place)?;
+        let shelved = self.state.legacy().shelved(group).into_iter().nth(place)?;
         (group < self.settings.cluster.groups)
-            .then(|| self.state.snapshot_shelved(group, shelved.applied.copy))?
+            .then(|| self.state.legacy().snapshot_shelved(group, shelved.applied.copy))?
     }
 
     fn is_independent(&self, group: u64, copy: &SnapshotReader) -> bool {
@@ -40,7 +40,7 @@ impl Source for Node {
     }
 
     fn has_head_in_memory(&self, group: u64) -> bool {
-        self.state.has_head_in_memory(group)
+        self.state.engine().has_head_in_memory(group)
     }
 
     fn prove_soon(&self, group: u64) {
@@ -49,7 +49,7 @@ impl Source for Node {
 
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {
         let is_shelved =
-            || self.state.shelved(group).iter().any(|it| it.applied == *copy.applied());
+            || self.state.legacy().shelved(group).iter().any(|it| it.applied == *copy.applied());
         let may_show_current =
             || self.state.applied(group).is_some_and(|it| self.may_show(group, &it).is_ok());
         self.may_show(group, copy.applied()).is_ok() || is_shelved() && may_show_current()

@@ -33,7 +33,7 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
         node.spool.lost_bytes()
     });
     watch("cleanups_pending", "Removed replicas that await cleanup", |node| {
-        node.state.cleanups_pending() as u64
+        node.state.cleanup().cleanups_pending() as u64
     });
     watch("unadopted_copies", "Copies from version 0.2 that have no sums yet", |node| {
         node.copies.adoptions.count() as u64

@@ -72,7 +72,7 @@ pub(crate) async fn read_here(
         return None;
     }
     // It is not worth waiting for the disk, since a group whose head is only there is seldom past the time.
-    let stored = (through > 0 && node.state.has_head_in_memory(group))
+    let stored = (through > 0 && node.state.engine().has_head_in_memory(group))
         .then(|| node.state.applied(group))
         .flatten();
     let deadline = node.agreed_unix_micros() + TIMEOUT.as_micros() as u64;

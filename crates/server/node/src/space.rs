@@ -24,21 +24,22 @@ impl SpaceGauge {
         let (view, now) = (node.view.load_full()?, node.clock.now());
         if !view.refused_accounts().is_empty() && now >= self.next_flush {
             self.next_flush = now + FLUSH_INTERVAL;
-            node.state.after_flush(FLUSH_INTERVAL, || ());
+            node.state.engine().after_flush(FLUSH_INTERVAL, || ());
         }
         Some(measure(node, &view))
     }
 }
 
 fn measure(node: &Node, view: &View) -> Space {
-    let (usage, room) = (node.state.usage(), node.state.room());
+    let (usage, room) = (node.state.tables().usage(), node.state.room());
     let space = Space {
         data_bytes: usage.bytes,
         free_bytes: room.free_bytes,
         reserve_bytes: room.reserve_bytes,
         is_full: room.is_full,
         replicas: view.map().settled_replicas(node.settings.id),
-        removed: (node.state.cleanups_pending() + node.state.lingering_copies()) as u64,
+        removed: (node.state.cleanup().cleanups_pending() + node.state.cleanup().lingering_copies())
+            as u64,
         accounts: Vec::new(),
     };
     space.with_accounts(accounts(&usage).map(|(_, size)| size))
@@ -46,7 +47,7 @@ fn measure(node: &Node, view: &View) -> Space {
 
 /// What an operator should know of a disk that is filling up, until it is full.
 pub(crate) fn notices(node: &Node, view: &View) -> Vec<String> {
-    let (space, usage) = (measure(node, view), node.state.usage());
+    let (space, usage) = (measure(node, view), node.state.tables().usage());
     let refused = accounts(&usage).filter(|(_, it)| view.refused_accounts().contains(&it.hash));
     let refusals = refused.map(|(name, AccountSize { bytes, .. })| {
         format!(

@@ -174,7 +174,7 @@ fn assemble(
     let feed = Feed::new(feed_runtime, settings.shares().streams(), &telemetry);
     let snapshots = Snapshots::new(bulk_runtime.clone());
     let expected_groups = settings.replicas() as usize;
-    let is_inherited = store.state().is_inherited();
+    let is_inherited = store.state().legacy().is_inherited();
     let inherited = groups.iter().filter(|_| is_inherited);
     let copies = Copies::new(Adoptions::new(&store.state(), inherited, unproved));
     let node = Arc::new_cyclic(|this| Node {

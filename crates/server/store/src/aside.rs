@@ -5,7 +5,7 @@ use crate::{
     anchor::with_names,
     files::{names, remove_slowly, sync_directory},
     ownership::{CONTENTS, IDENTITY, STATE, find_foreign, lock, read_identity},
-    room::size_of_tree,
+    space::capacity::size_of_tree,
 };
 use std::{fs, io, path::Path};
 

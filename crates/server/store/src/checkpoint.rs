@@ -1,14 +1,13 @@
 //! Folds the log into the state store, so that the log can be cut.
 
 mod apart;
-mod backlog;
 
-pub(crate) use backlog::Backlog;
+pub(crate) use crate::log::backlog::Backlog;
 
 use crate::{
     OpenError, Options, Write,
     log::{Outline, Record, Stream, Synced},
-    state::{Key, State, setting},
+    state::{Key, State, record::setting},
 };
 use apart::Apart;
 use bytes::Bytes;
@@ -100,7 +99,7 @@ impl Checkpointer {
         for commit in backlog.take(limit)? {
             self.fold(&commit).expect("a commit decodes as it was encoded");
         }
-        self.state.note_logged(mem::take(&mut self.new_bytes));
+        self.state.engine().note_logged(mem::take(&mut self.new_bytes));
         if self.bytes >= self.interval {
             self.save(Arc::clone(stream));
         } else if self.revisits_due() > revisits_before {
@@ -169,7 +168,7 @@ impl Checkpointer {
     /// Whether pruning would leave it no entries.
     fn is_applied(&self, outline: &Outline) -> bool {
         outline.entry_count == 0
-            || self.state.progress(outline.group).is_some_and(|(replica, _, applied)| {
+            || self.state.engine().progress(outline.group).is_some_and(|(replica, _, applied)| {
                 replica == outline.replica
                     && outline.first_index + outline.entry_count <= applied + 1
             })
@@ -224,13 +223,13 @@ impl Checkpointer {
         let (state, through) = (&self.state, self.index);
         for (name, value) in mem::take(&mut self.values) {
             match value {
-                Some(value) => state.set(Key::Value(&name), &value),
-                None => state.delete(Key::Value(&name)),
+                Some(value) => state.engine().set(Key::Value(&name), &value),
+                None => state.engine().delete(Key::Value(&name)),
             }
         }
-        state.set(Key::Checkpoint, &through);
+        state.engine().set(Key::Checkpoint, &through);
         self.bytes = 0;
-        state.after_flush(FLUSH_TIMEOUT, move || stream.ring.cut_before(through));
+        state.engine().after_flush(FLUSH_TIMEOUT, move || stream.ring.cut_before(through));
     }
 
     /// Saves a record that has been taken out of `groups`, and puts it back unless it is settled.
@@ -243,7 +242,7 @@ impl Checkpointer {
         if ballot.is_none() || ballot != before {
             let (record, mut changes) = folded.apart.split(group, &folded.record);
             changes.push(setting(Key::Record(group), &Saved { through: self.index, record }));
-            self.state.set_together(group, changes);
+            self.state.engine().set_together(group, changes);
             match folded.apart.is_empty() {
                 true => self.large.remove(&group),
                 false => self.large.insert(group),
@@ -267,7 +266,7 @@ impl Folded {
     fn prune(&mut self, group: GroupId, state: &State) {
         self.growth = 0;
         if !is_settled(&self.record)
-            && let Some((replica, copy, applied)) = state.progress(group)
+            && let Some((replica, copy, applied)) = state.engine().progress(group)
         {
             self.record.prune_through(replica, copy, applied);
         }

@@ -16,8 +16,8 @@ use crate::{
     files::{names, sync_directory},
     first_start,
     ownership::{
-        IDENTITY, LOG, LOST_AND_FOUND, MARKER, NEW_IDENTITY, SPOOL, STATE, find_foreign, lock,
-        read_identity,
+        IDENTITY, LOG, LOST_AND_FOUND, MARKER, NEW_IDENTITY, SPOOL, STATE, StoreId, find_foreign,
+        lock, read_identity,
     },
 };
 use quillmark_model::NodeId;
@@ -40,9 +40,6 @@ const EARLIEST_FORMAT: u32 = 5;
 /// Of the log, in this format.
 const LANES: u64 = 1;
 const CHECKSUM: &str = "checksum ";
-
-/// Drawn at random for each store, and written into its log and its state store.
-pub(crate) type StoreId = u64;
 
 /// A locked data directory.
 pub(crate) struct Directory {

@@ -3,9 +3,10 @@
 
 use crate::{
     OpenError,
-    directory::StoreId,
     files::{names, sync_directory},
-    ownership::{LOG, LOST_AND_FOUND, MARKER, STATE, is_lane_file, is_number, is_state_file},
+    ownership::{
+        LOG, LOST_AND_FOUND, MARKER, STATE, StoreId, is_lane_file, is_number, is_state_file,
+    },
 };
 use std::{
     fs, io,

@@ -24,8 +24,8 @@ mod log;
 mod options;
 mod ownership;
 mod recovery;
-mod room;
 mod signal;
+mod space;
 mod spool;
 mod state;
 mod store;
@@ -36,12 +36,12 @@ pub use descriptors::Descriptors;
 pub use directory::AUDIT_LOG;
 pub use error::{BadChunk, FATAL_EXIT_CODE, OpenError, Unreadable, exit_at_once};
 pub use log::{Health, Job, Log, Sink, Write};
-pub use options::Options;
+pub use options::{Options, Shelving};
 pub use recovery::Recovered;
-pub use room::Room;
+pub use space::Room;
 pub use spool::Spool;
 pub use state::{
-    ChunkBuilder, Fault, Mark, Origin, Shelved, Shelving, SnapshotReader, Staging, State, Usage,
-    decode_chunk, deletions_passed,
+    Arrivals, ChunkBuilder, Cleanup, Engine, Fault, Legacy, Mark, Marks, Origin, Shelved,
+    SnapshotReader, Staging, State, Tables, Usage, Warming, decode_chunk, deletions_passed,
 };
 pub use store::Store;

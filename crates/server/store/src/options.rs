@@ -1,7 +1,7 @@
 //! What can be chosen about a store.
 
-use crate::{Shelving, room};
-use quillmark_model::NodeId;
+use crate::space::capacity::capacity;
+use quillmark_model::{Applied, NodeId};
 use std::{path::Path, time::Duration};
 
 const MIB: u64 = 1 << 20;
@@ -49,7 +49,7 @@ impl Options {
 
     /// Sizes for `memory_bytes`, and for the disk that holds `directory`.
     pub fn fitting(node: NodeId, memory_bytes: u64, directory: &Path) -> Options {
-        Options::sized(node, memory_bytes, room::capacity(directory).unwrap_or(u64::MAX))
+        Options::sized(node, memory_bytes, capacity(directory).unwrap_or(u64::MAX))
     }
 
     fn sized(node: NodeId, memory_bytes: u64, disk_bytes: u64) -> Options {
@@ -82,3 +82,7 @@ impl Options {
         }
     }
 }
+
+/// Whether a replica's old copy is shelved, given its head, the new one's unless it is removed, and whether the old
+/// one is [condemned](Mark::Condemned).
+pub type Shelving = fn(&Applied, Option<&Applied>, bool) -> bool;

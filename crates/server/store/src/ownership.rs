@@ -1,6 +1,6 @@
 //! Tells a store's own files from anyone else's, which are never changed, moved or deleted.
 
-use crate::{files::names, spool::SEGMENT_EXTENSION};
+use crate::files::names;
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub(crate) const SEGMENT_EXTENSION: &str = ".entries";
 pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const NEW_IDENTITY: &str = "identity.new";
 pub(crate) const LOG: &str = "log";
@@ -118,3 +119,6 @@ pub(crate) fn lock(path: &Path) -> io::Result<Option<File>> {
         Err(TryLockError::Error(error)) => Err(error),
     }
 }
+
+/// Drawn at random for each store, and written into its log and its state store.
+pub(crate) type StoreId = u64;

@@ -5,7 +5,7 @@ use crate::{
     checkpoint::{Checkpointer, Saved},
     directory::Directory,
     log::{EarlierLog, Record, Stream, Synced},
-    state::{Current, Key, Records, State},
+    state::{Key, Records, State, record::Current},
 };
 use bytes::Bytes;
 use quillmark_model::{CopyId, Data, GroupId, LogRecord, Stored};
@@ -56,17 +56,19 @@ pub(crate) fn recover(
     if log.last.index < recovery.synced {
         return Err(OpenError::damaged("the log is older than the state store"));
     }
-    if state.flushed() < log.last.flushed {
+    if state.engine().flushed() < log.last.flushed {
         return Err(OpenError::damaged("the state store is older than the log"));
     }
-    state.note_synced(log.last.index);
+    state.engine().note_synced(log.last.index);
     let mut found = recovery.finish(state, checkpointer)?;
 
-    state.resume_legacy(&mut found.values)?;
-    found.unproved = state.unproved()?;
-    state.resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
+    state.legacy().resume_legacy(&mut found.values)?;
+    found.unproved = state.legacy().unproved()?;
+    state
+        .catalogue()
+        .resume_cleanup(|group, copy| awaits_install(found.groups.get(&group), copy))?;
     destroy_tombstoned(state, &mut found);
-    state.resume_marks(&mut found.groups)?;
+    state.marks().resume_marks(&mut found.groups)?;
     Ok((Stream::open(directory, options, log)?, found))
 }
 
@@ -76,17 +78,17 @@ impl Recovery {
         state: &State,
         checkpointer: &mut Checkpointer,
     ) -> Result<(), OpenError> {
-        self.checkpoint = state.read(Key::Checkpoint)?.unwrap_or(1);
-        self.synced = self.checkpoint.max(state.synced_at_last_flush()?);
-        state.read_all(Records::Current, |key, current: Current| {
+        self.checkpoint = state.engine().read(Key::Checkpoint)?.unwrap_or(1);
+        self.synced = self.checkpoint.max(state.engine().synced_at_last_flush()?);
+        state.engine().read_all(Records::Current, |key, current: Current| {
             self.synced = self.synced.max(current.synced);
             self.found.groups.entry(Key::group(key)).or_default().applied = Some(current.applied);
         })?;
         let (mut apart, mut outcome) = (FxHashMap::<_, Vec<_>>::default(), Ok(()));
-        state.read_all(Records::Entries, |key, entry| {
+        state.engine().read_all(Records::Entries, |key, entry| {
             apart.entry(Key::group(key)).or_default().push((Key::index(key), entry));
         })?;
-        state.read_all(Records::Logs, |key, Saved { through, mut record }| {
+        state.engine().read_all(Records::Logs, |key, Saved { through, mut record }| {
             let group = Key::group(key);
             self.synced = self.synced.max(through);
             if through > self.checkpoint {
@@ -99,7 +101,7 @@ impl Recovery {
             self.found.groups.entry(group).or_default().record = Some(record);
         })?;
         outcome?;
-        state.read_all(Records::Values, |key, value| {
+        state.engine().read_all(Records::Values, |key, value| {
             self.found.values.insert(Key::name(key), value);
         })
     }
@@ -143,7 +145,7 @@ impl Recovery {
             let stored = self.found.groups.entry(group).or_default();
             if let Some(applied) = &stored.applied {
                 record.prune(applied);
-                state.drop_lapsed_repair(group, record, applied)?;
+                state.catalogue().drop_lapsed_repair(group, record, applied)?;
                 stored.is_condemned = state.is_condemned(group, applied.copy);
             }
             stored.record = Some(record.clone());

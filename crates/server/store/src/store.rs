@@ -64,7 +64,7 @@ impl Store {
         let outcome = recover(&directory, &options, &state, &mut checkpointer);
         if directory.is_earlier {
             match outcome {
-                Ok(_) => state.note_inherited(),
+                Ok(_) => state.legacy().note_inherited(),
                 Err(_) => EarlierLog::remove_copy(&directory)?,
             }
         }
@@ -74,7 +74,6 @@ impl Store {
         EarlierLog::remove(&directory)?;
 
         let (rebuild_bytes, room) = (aside::rebuild_bytes(directory.path())?, state.room());
-        let left_bytes = room.spare_bytes().saturating_sub(rebuild_bytes.unwrap_or(0));
         let watched = state.clone();
         let spool = Spool::open(&directory.path().join(SPOOL), &options, move || watched.room())?;
 
@@ -82,7 +81,7 @@ impl Store {
         let mut threads = state.start()?;
         let copies = recovered.groups.iter();
         let copies = copies.filter_map(|(&group, it)| Some((group, it.applied.as_ref()?.copy)));
-        threads.push(state.start_warming(copies));
+        threads.push(state.warming().start_warming(copies));
         threads.extend(spool.start_threads());
         let (commits, cut, tended) = (Arc::clone(&backlog), stream.clone(), stream.clone());
         threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&commits, &cut)));
@@ -99,7 +98,7 @@ impl Store {
             writer: Mutex::new(Some(writer)),
             close_log: Mutex::default(),
             keeps_set_aside: rebuild_bytes.is_some().into(),
-            will_be_short: left_bytes < room.reserve_bytes,
+            will_be_short: room.is_short_after(rebuild_bytes.unwrap_or(0)),
             deleting: Arc::default(),
             threads: Mutex::new(threads),
             directory,

@@ -36,6 +36,6 @@ fn fill_and_empty(around: impl Fn(&Node, &dyn Fn())) {
     around(&node, &|| {
         (1..=groups).for_each(|group| node.state.destroy(group));
         eventually(|| !node.state.room().is_full);
-        eventually(|| node.state.cleanups_pending() == 0);
+        eventually(|| node.state.cleanup().cleanups_pending() == 0);
     });
 }

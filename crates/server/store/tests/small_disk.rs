@@ -25,7 +25,7 @@ fn a_merge_gives_up_its_step_when_the_room_for_that_has_gone() {
     mount(Some("tmpfs"), directory.path(), Some("tmpfs"), MsFlags::empty(), Some("size=256m"))
         .unwrap();
     let node = Node::open_with(&directory, Options { reserve_bytes: 64 << 20, ..small() }).unwrap();
-    node.state.set_compaction_share(0.01, false);
+    node.state.tables().set_compaction_share(0.01, false);
     let tables = || files(directory.path().join("state"), ".sst");
     node.fill(1, 200_000);
     node.flush();
@@ -43,7 +43,7 @@ fn a_merge_gives_up_its_step_when_the_room_for_that_has_gone() {
     let free_bytes = (disk.blocks_available() * disk.fragment_size()) as usize;
     std::fs::write(&ballast, vec![1; free_bytes - (6 << 20)]).unwrap();
     eventually(|| node.state.room().free_bytes < 20 << 20);
-    node.state.set_compaction_share(1.0, false);
+    node.state.tables().set_compaction_share(1.0, false);
     eventually(|| written.iter().any(|it| !it.exists()));
     assert!(node.contents(1, CopyId::BOOTSTRAP) == expected);
 
@@ -53,7 +53,8 @@ fn a_merge_gives_up_its_step_when_the_room_for_that_has_gone() {
     node.flush();
     eventually(|| size(directory.path().join("state"), ".sst") < 200_000);
     assert!(
-        node.contents(1, CopyId::BOOTSTRAP) == expected[..100] && node.state.damaged_files() == 0
+        node.contents(1, CopyId::BOOTSTRAP) == expected[..100]
+            && node.state.tables().damaged_files() == 0
     );
     drop(node);
     umount2(directory.path(), MntFlags::MNT_DETACH).unwrap();

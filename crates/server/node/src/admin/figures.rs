@@ -27,7 +27,8 @@ impl LastBackup {
 }
 
 pub(crate) fn figures(node: &Node) -> Figures {
-    let (room, usage, view) = (node.state.room(), node.state.usage(), node.view.load_full());
+    let (room, usage, view) =
+        (node.state.room(), node.state.tables().usage(), node.view.load_full());
     let largest = space::accounts(&usage)
         .map(|(name, size)| LargeAccount { account: name.to_vec().into(), bytes: size.bytes });
     Figures {

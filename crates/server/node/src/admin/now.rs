@@ -12,7 +12,7 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
     request.hold_after.inspect(|&after| node.budget.holds.renew(after, node.now()));
     let is_bad = |group| node.state.applied(group).is_some_and(|it| Head::of(&it).is_none());
     let has_read_heads =
-        node.loaded.load(SeqCst) && !node.state.troubled_groups().into_iter().any(is_bad);
+        node.loaded.load(SeqCst) && !node.state.marks().troubled_groups().into_iter().any(is_bad);
     let (disk, Horizon { time, map_version, kept_after }) =
         transactions::horizon(node, request.heard)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });

@@ -18,7 +18,7 @@ pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Su
     let list = || revival::survivors(node, request, |it| log_of(node, it));
     let mut page = node.loaded.load(Relaxed).then(list)??;
     for survivor in &mut page.survivors {
-        survivor.is_condemned = node.state.holds_condemned(survivor.group);
+        survivor.is_condemned = node.state.marks().holds_condemned(survivor.group);
         room = room.map(|room| add_intents(node, survivor, room));
     }
     Some(page)
@@ -46,7 +46,7 @@ pub(crate) fn revive(node: &Node, mut order: ReviveRequest) -> Result<(), Status
     if order.survivors.iter().any(|survivor| survivor.term > Revival::MAX_TERM) {
         return Err(Status::invalid_argument("a term may be at most 2^60"));
     }
-    order.without_metadata &= node.state.holds_condemned(METADATA_GROUP);
+    order.without_metadata &= node.state.marks().holds_condemned(METADATA_GROUP);
     if node.loaded.load(Relaxed) {
         revival::revive(node, order, |group| log_of(node, group));
     }

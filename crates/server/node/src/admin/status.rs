@@ -27,7 +27,7 @@ pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
         leaders: node.metrics.leaders.get(),
         elections: node.metrics.elections.get(),
         handovers: node.metrics.handovers.get(),
-        cleanups_pending: node.state.cleanups_pending() as u64,
+        cleanups_pending: node.state.cleanup().cleanups_pending() as u64,
         described: groups.iter().map(|&group| describe(node, group)).collect(),
         map_version: view.as_ref().map_or(0, |view| view.map().version()),
         enforced_map_version: view.as_ref().map_or(0, |view| view.enforced_map_version()),
@@ -72,7 +72,7 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
         _ => {
             let condition =
                 node.replicas.inspect(group, |it| it.condition(group, &*view, stopping, now))?;
-            let is_bad = node.state.holds_condemned(group);
+            let is_bad = node.state.marks().holds_condemned(group);
             Some(if is_bad { condition.with_bad_copy() } else { condition })
         }
     };
@@ -82,7 +82,8 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
     census.notices.extend(view.symptom().map(|it| it.complaint().into()));
     census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::copies::notices(node));
-    let damaged = [node.state.groups_marked(Mark::Damaged), node.copies.adoptions.disputed()];
+    let damaged =
+        [node.state.marks().groups_marked(Mark::Damaged), node.copies.adoptions.disputed()];
     let damaged = quillmark_health::set_of(damaged.concat());
     Census { waiting, groups_moving, is_strained, damaged, ..census }
 }

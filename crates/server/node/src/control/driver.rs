@@ -99,7 +99,8 @@ impl Driver {
             oldest_unsynced: health.oldest_unsynced,
             recent_sync: health.recent_sync,
             is_full: room.is_full,
-            is_catching_up: self.node.snapshots.was_catching_up() || self.node.state.is_warming(),
+            is_catching_up: self.node.snapshots.was_catching_up()
+                || self.node.state.warming().is_warming(),
             is_store_strained,
         };
         self.node.budget.set_disk_headroom(headroom_bytes);
@@ -122,9 +123,9 @@ impl Driver {
     fn gauge_store(&mut self) -> Strain {
         let Node { state, budget, clock, .. } = &*self.node;
         let report = StoreReport {
-            awaited_flush: state.awaited_flush(),
+            awaited_flush: state.engine().awaited_flush(),
             is_buffer_full: !state.has_buffer_room(),
-            is_overrun: state.is_overrun(),
+            is_overrun: state.tables().is_overrun(),
         };
         let strain = self.gauge.observe(report, clock.now());
         budget.set_strain(strain);

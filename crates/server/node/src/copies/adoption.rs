@@ -69,7 +69,7 @@ impl Adoptions {
     pub(crate) fn note(&self, state: &State, group: GroupId) {
         let mut pending = self.pending.lock();
         if pending.insert(group) {
-            state.set_unproved(group, true);
+            state.legacy().set_unproved(group, true);
         }
     }
 
@@ -92,7 +92,7 @@ impl Adoptions {
         self.disputes.lock().remove(&group);
         let mut pending = self.pending.lock();
         if pending.remove(&group) {
-            state.set_unproved(group, false);
+            state.legacy().set_unproved(group, false);
         }
     }
 

@@ -135,7 +135,7 @@ async fn take(node: &Node, group: GroupId, own: &CopyReport, loans: &[Loan]) -> 
     let (state, copy) = (&node.state, CopyId(own.copy));
     block_in_place(|| {
         // So that nothing is written to it meanwhile, and no draft outlasts this.
-        state.amend_mark(group, copy, |mark| mark.max(Some(Mark::Stopped)));
+        state.marks().amend_mark(group, copy, |mark| mark.max(Some(Mark::Stopped)));
         let is_current = state.applied(group).is_some_and(|it| it.copy == copy);
         if is_current && loans.iter().all(|it| state.get_uncached(group, copy, &it.key) == it.own) {
             state.patch(group, copy, loans.iter().map(|it| (&it.key[..], it.lent.as_deref())));

@@ -91,11 +91,11 @@ fn review(
     cases: &mut BTreeMap<GroupId, Case>,
     busy: &BTreeSet<GroupId>,
 ) -> VecDeque<GroupId> {
-    let (now, troubled) = (Instant::now(), node.state.troubled_groups());
+    let (now, troubled) = (Instant::now(), node.state.marks().troubled_groups());
     let mut suspects =
         Vec::from_iter(node.copies.suspects.lock().extract_if(.., |it| !busy.contains(it)));
     // A damaged file stays on the disk for as long as a copy that cannot be read from it is wanted.
-    let in_the_way = node.state.copies_in_the_way().into_iter().map(|it| it.0);
+    let in_the_way = node.state.cleanup().copies_in_the_way().into_iter().map(|it| it.0);
     suspects.extend(in_the_way.filter(|it| !busy.contains(it) && !troubled.contains(it)));
     for group in suspects {
         cases.entry(group).or_insert_with(|| Case::new(now)).is_suspect = true;
@@ -127,7 +127,7 @@ impl Case {
     }
 
     fn observe(&mut self, node: &Node, group: GroupId, now: Instant) {
-        let (view, is_stopped) = (node.view.load(), node.state.holds_condemned(group));
+        let (view, is_stopped) = (node.view.load(), node.state.marks().holds_condemned(group));
         let mut present = members(node, group);
         present.retain(|&id| view.as_ref().is_some_and(|view| view.presence(id).is_some()));
         if !is_stopped || !self.circumstances.0 || node.snapshots.is_receiving(group) {

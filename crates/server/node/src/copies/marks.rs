@@ -13,7 +13,7 @@ use tonic::Status;
 
 /// It never waits.
 pub(crate) fn standing(node: &Node, group: GroupId, copy: CopyId) -> Standing {
-    match node.state.mark(group, copy) {
+    match node.state.marks().mark(group, copy) {
         Some(Mark::Surrendered) => Standing::Surrendered,
         Some(Mark::Condemned) => Standing::Condemned,
         _ if node.state.is_condemned(group, copy) => Standing::Stopped,
@@ -24,10 +24,10 @@ pub(crate) fn standing(node: &Node, group: GroupId, copy: CopyId) -> Standing {
 
 /// Marks a copy that is in service as damaged. May block.
 pub(crate) fn note_damage(node: &Node, group: GroupId, copy: CopyId) {
-    if node.state.amend_mark(group, copy, |mark| mark.or(Some(Mark::Damaged))) {
+    if node.state.marks().amend_mark(group, copy, |mark| mark.or(Some(Mark::Damaged))) {
         tracing::error!(group, "this node's copy fails its proof: check the memory and the disk");
         // Or a crash would leave it to the scrubber to find that again.
-        node.state.after_vouching(|| ());
+        node.state.engine().after_vouching(|| ());
     }
 }
 
@@ -36,15 +36,16 @@ pub(super) fn note_proof(node: &Node, group: GroupId, report: &mut CopyReport) {
     let copy = CopyId(report.copy);
     if has_failed(report) {
         note_damage(node, group, copy);
-    } else if node.state.mark(group, copy) == Some(Mark::Damaged) {
-        node.state.amend_mark(group, copy, |mark| mark.filter(|&it| it != Mark::Damaged));
+    } else if node.state.marks().mark(group, copy) == Some(Mark::Damaged) {
+        node.state.marks().amend_mark(group, copy, |mark| mark.filter(|&it| it != Mark::Damaged));
     }
     report.set_standing(standing(node, group, copy));
 }
 
 /// Has the copy replaced. May block.
 pub(super) fn stop(node: &Node, group: GroupId, own: &CopyReport) {
-    if node.state.amend_mark(group, CopyId(own.copy), |mark| mark.max(Some(Mark::Stopped))) {
+    if node.state.marks().amend_mark(group, CopyId(own.copy), |mark| mark.max(Some(Mark::Stopped)))
+    {
         tracing::error!(group, "this node's copy is damaged, and is being replaced");
         snapshots::condemn(node, group, ReplicaId(own.replica));
     }
@@ -53,7 +54,7 @@ pub(super) fn stop(node: &Node, group: GroupId, own: &CopyReport) {
 /// Has the copy's replica start afresh from what the store holds, whatever has stopped it. May block.
 pub(super) fn resume(node: &Node, group: GroupId, own: &CopyReport, is_damaged: bool) {
     let (replica, copy) = (ReplicaId(own.replica), CopyId(own.copy));
-    node.state.amend_mark(group, copy, |_| is_damaged.then_some(Mark::Damaged));
+    node.state.marks().amend_mark(group, copy, |_| is_damaged.then_some(Mark::Damaged));
     if node.state.applied(group).is_some_and(|it| it.copy == copy) {
         tracing::warn!(group, is_damaged, "this node's copy goes back in service");
         // The replica may not know that it was out of service.
@@ -65,7 +66,7 @@ pub(super) fn resume(node: &Node, group: GroupId, own: &CopyReport, is_damaged: 
 /// Waits until a restart would find all that has been written to the store by now.
 pub(super) async fn await_stored(node: &Node) -> Result<(), Status> {
     let (stored, is_stored) = oneshot::channel();
-    node.state.after_vouching(|| _ = stored.send(()));
+    node.state.engine().after_vouching(|| _ = stored.send(()));
     is_stored.await.map_err(|_| Status::unavailable("the node is stopping"))
 }
 
@@ -82,7 +83,7 @@ pub(crate) async fn condemn(node: &Arc<Node>, request: CondemnRequest) -> Result
         let node = &*shared;
         if step == Step::DiscardShelved {
             tracing::warn!("an operator has this node's shelved copies deleted");
-            block_in_place(|| node.state.discard_shelved());
+            block_in_place(|| node.state.legacy().discard_shelved());
             return await_stored(node).await;
         } else if node.view.load().is_none() {
             return Err(Status::unavailable("it has no map yet"));

@@ -65,13 +65,17 @@ pub(crate) fn start(node: &Arc<Node>) {
 /// What an operator should know of this node's copies.
 pub(crate) fn notices(node: &Node) -> Vec<String> {
     const MAX_NAMED: usize = 8;
-    let damaged = node.state.groups_marked(quillmark_store::Mark::Damaged);
-    let condemned = node.state.groups_marked(quillmark_store::Mark::Condemned);
+    let damaged = node.state.marks().groups_marked(quillmark_store::Mark::Damaged);
+    let condemned = node.state.marks().groups_marked(quillmark_store::Mark::Condemned);
     let lists = [
         (damaged, "its copies of these groups are damaged, and none has replaced them", "mend"),
         (condemned, "version 0.2 has condemned its copies of these groups", "mend"),
         (node.copies.adoptions.disputed(), "the copies of these groups differ", "mend"),
-        (node.state.shelved_groups(), "it has shelved copies of these groups", "discard-shelved"),
+        (
+            node.state.legacy().shelved_groups(),
+            "it has shelved copies of these groups",
+            "discard-shelved",
+        ),
     ];
     let say = |(groups, trouble, command): (Vec<GroupId>, &str, &str)| {
         let name = |&group: &GroupId| match group {

@@ -128,13 +128,13 @@ pub(crate) fn describe_copy(node: &Node, group: GroupId, applied: &Applied) -> O
         standing: standing.into(),
         is_yielding,
         leads: role == Some(Role::Leader),
-        shelved: node.state.shelved(group).len() as u32,
+        shelved: node.state.legacy().shelved(group).len() as u32,
         ..quillmark_copies::describe(applied)
     };
     if !report.is_adopted {
-        let agreed = node.state.agreed_copies(group).into_iter();
+        let agreed = node.state.legacy().agreed_copies(group).into_iter();
         report.agreed = agreed.map(|it| CopyName { replica: it.0.0, copy: it.1.0 }).collect();
-        report.bears_caveat = node.state.bears_caveat(group, applied.copy);
+        report.bears_caveat = node.state.legacy().bears_caveat(group, applied.copy);
     }
     Some(report)
 }

@@ -25,7 +25,7 @@ pub(super) async fn run(node: Arc<Node>, period: Duration) {
         if is_here || group % 1024 == 0 {
             sleep_until(due).await;
         }
-        if is_here && !node.state.holds_condemned(group) {
+        if is_here && !node.state.marks().holds_condemned(group) {
             prove(&node, group, Pace::Scrubbing { until: Instant::now() + period }).await;
         }
     }

@@ -51,7 +51,7 @@ pub(crate) async fn surrender(
     };
     let Some(own) = block_in_place(|| current.filter(is_spare)) else { return false };
     let (stored, is_stored) = oneshot::channel();
-    if block_in_place(|| node.state.surrender(group, &own, || _ = stored.send(()))) {
+    if block_in_place(|| node.state.marks().surrender(group, &own, || _ = stored.send(()))) {
         tracing::warn!(group, "this node's copy lags, and is deleted to make room for a snapshot");
     }
     snapshots::condemn(node, group, own.replica);

@@ -80,7 +80,7 @@ fn pressed_through(node: &Node, last: &Round, rested: Duration, newest: u64) -> 
         return (rested >= FULL_RELIEF).then_some(newest);
     }
     let most = room.spare_bytes() / if is_refusing { 4 } else { 1 };
-    let is_due = node.state.usage().history_bytes > most && rested >= RELIEF;
+    let is_due = node.state.tables().usage().history_bytes > most && rested >= RELIEF;
     is_due.then(|| last.oldest_plain.map_or(0, |oldest| oldest.midpoint(newest)))
 }
 
@@ -107,7 +107,7 @@ async fn go_round(
         round.is_partial |= outcomes.contains(&None);
         if outcomes.contains(&Some(())) {
             // Nothing is freed until the cutoffs are flushed.
-            node.state.after_flush(RELIEF / 3, || ());
+            node.state.engine().after_flush(RELIEF / 3, || ());
         }
         sleep(STEP_PAUSE).await;
     }

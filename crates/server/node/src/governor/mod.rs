@@ -91,11 +91,11 @@ impl Governor {
         if !node.budget.has_hot_work(now) {
             self.controller.note_unused(self.transfers.usual(), now);
         }
-        let Shares { hot, moving, copying, merging } = self.shares(node.state.is_behind());
+        let Shares { hot, moving, copying, merging } = self.shares(node.state.tables().is_behind());
         node.budget.set_hot_share(hot);
-        node.budget.set_bulk_rate(node.state.bulk_bytes_per_second());
+        node.budget.set_bulk_rate(node.state.tables().bulk_bytes_per_second());
         node.snapshots.set_shares(moving, copying);
-        node.state.set_compaction_share(merging, node.budget.is_bulk_waiting(now));
+        node.state.tables().set_compaction_share(merging, node.budget.is_bulk_waiting(now));
         metrics.heavy_share.set((hot.min(1.0) * 100.0) as u64);
         metrics.hot_bandwidth.set((hot * node.settings.usual_hot_bytes_per_second() as f64) as u64);
         metrics.tolerated_latency.set(self.controller.tolerated(target).as_micros() as u64);
@@ -106,7 +106,7 @@ impl Governor {
         let booked =
             (node.budget.hot_time() - self.hot_time).div_duration_f64(now - self.looked_at);
         let may_have_more = self.controller.share() >= AMPLE_SHARE
-            && !node.state.is_behind()
+            && !node.state.tables().is_behind()
             && !self.transfers.are_held_back();
         match may_have_more && booked >= SATURATED {
             false => Demand::Met,

@@ -135,7 +135,7 @@ impl Snapshots {
     /// Gives up a received copy, without making the caller wait for the store.
     pub(crate) fn discard(&self, state: &State, group: GroupId, copy: CopyId) {
         let state = state.clone();
-        self.runtime.spawn(async move { block_in_place(|| state.discard(group, copy)) });
+        self.runtime.spawn(async move { block_in_place(|| state.cleanup().discard(group, copy)) });
     }
 }
 
@@ -147,5 +147,5 @@ fn blocking_if<R>(may_wait: bool, work: impl FnOnce() -> R) -> R {
 
 /// The same for work that reads no more than the group's head.
 pub(crate) fn reading_head<R>(state: &State, group: GroupId, work: impl FnOnce() -> R) -> R {
-    blocking_if(!state.has_head_in_memory(group), work)
+    blocking_if(!state.engine().has_head_in_memory(group), work)
 }

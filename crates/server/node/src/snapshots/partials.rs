@@ -25,7 +25,7 @@ pub(super) struct Claim {
 /// Takes up the copies that the last boot left unfinished.
 pub(crate) fn await_resumption(node: &Arc<Node>) {
     let _runtime = node.snapshots.runtime.enter();
-    for staging in node.state.take_unfinished_copies() {
+    for staging in node.state.arrivals().take_unfinished_copies() {
         let (group, staging) = (staging.group(), Arc::new(Mutex::new(Some(staging))));
         node.snapshots.partials.lock().insert(group, Partial { term: 0, staging: staging.clone() });
         drop(Claim { node: node.clone(), group, staging });

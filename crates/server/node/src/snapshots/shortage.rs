@@ -63,7 +63,9 @@ impl Shortage {
     /// Whether the disk still holds part of such a snapshot of the group. May block.
     pub(super) fn has_remains(&self, state: &State, group: GroupId) -> bool {
         let copy = self.remains.lock().get(&group).copied();
-        copy.is_some_and(|copy| tokio::task::block_in_place(|| state.is_listed(group, copy)))
+        copy.is_some_and(|copy| {
+            tokio::task::block_in_place(|| state.cleanup().is_listed(group, copy))
+        })
     }
 
     pub(super) fn is_excluded(&self, group: GroupId, spare_bytes: u64) -> bool {

@@ -108,10 +108,14 @@ fn apply(state: &State, batches: &Receiver<Batch>) -> [Histogram<u64>; 2] {
 fn remove(state: &State, doomed: std::ops::Range<u64>, limit: Duration) {
     let started = Instant::now();
     doomed.for_each(|group| state.destroy(group));
-    while state.cleanups_pending() > 0 && started.elapsed() < limit {
+    while state.cleanup().cleanups_pending() > 0 && started.elapsed() < limit {
         thread::sleep(Duration::from_millis(100));
     }
-    println!("{} cleanups pending after {:.1?}", state.cleanups_pending(), started.elapsed());
+    println!(
+        "{} cleanups pending after {:.1?}",
+        state.cleanup().cleanups_pending(),
+        started.elapsed()
+    );
 }
 
 pub(crate) fn report(name: &str, micros: Histogram<u64>) {

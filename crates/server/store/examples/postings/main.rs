@@ -124,7 +124,7 @@ fn main() {
 
 fn flush(state: &State) {
     let (flushed, wait) = mpsc::channel();
-    state.after_flush(Duration::ZERO, move || _ = flushed.send(()));
+    state.engine().after_flush(Duration::ZERO, move || _ = flushed.send(()));
     wait.recv().expect("the store is open");
 }
 

@@ -13,7 +13,7 @@ const KEYS: u32 = 1_000_000;
 
 pub(crate) fn miss(state: &State, groups: u64) {
     let started = Instant::now();
-    while state.is_warming() {
+    while state.warming().is_warming() {
         thread::sleep(Duration::from_millis(100));
     }
     println!("warm after {:.1?}", started.elapsed());

@@ -27,7 +27,8 @@ pub(crate) fn send(state: &State, groups: u64) {
 pub(crate) fn remove(state: &State, groups: u64, arguments: &Arguments) {
     let (started, before, full) = (Instant::now(), Usage::now(), size(&arguments.directory));
     (0..groups).step_by(arguments.one_in).for_each(|group| state.destroy(group));
-    while state.cleanups_pending() > 0 && started.elapsed().as_secs() < arguments.seconds {
+    while state.cleanup().cleanups_pending() > 0 && started.elapsed().as_secs() < arguments.seconds
+    {
         thread::sleep(Duration::from_millis(250));
     }
     let freed = ByteSize(full.saturating_sub(size(&arguments.directory)));

@@ -47,7 +47,8 @@ pub(crate) fn run(state: &State, groups: &[GroupId], arguments: &Arguments) {
             for tally in &tallies {
                 window.add(&std::mem::replace(&mut *tally.lock(), Tally::new()));
             }
-            let (mib, lingering) = (state.usage().bytes >> 20, state.lingering_copies());
+            let (mib, lingering) =
+                (state.tables().usage().bytes >> 20, state.cleanup().lingering_copies());
             println!(
                 "{second},{},{mib},{lingering}",
                 window.describe(now.since(before), arguments.window)

@@ -7,7 +7,10 @@
 
 use crate::{
     OpenError,
-    state::{Key, Setting, deletion, setting},
+    state::{
+        Key,
+        record::{Setting, deletion, setting},
+    },
 };
 use quillmark_model::{Entry, GroupId, LogRecord, Tail};
 use std::ops::Range;

@@ -5,7 +5,7 @@ use super::{
     block::{Block, PAGE_BYTES},
     records,
 };
-use crate::{OpenError, directory::StoreId};
+use crate::{OpenError, ownership::StoreId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U64};
 

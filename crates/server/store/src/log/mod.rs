@@ -1,5 +1,6 @@
 //! One log for all groups: a queue, threads that sync it, and the files underneath.
 
+pub(crate) mod backlog;
 mod batch;
 mod block;
 mod commit;

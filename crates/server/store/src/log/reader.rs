@@ -16,10 +16,9 @@ use super::{
 };
 use crate::{
     OpenError,
-    directory::StoreId,
     error::OrFatal,
     files::REQUEST_BYTES,
-    ownership::{COMMITS, is_log_file},
+    ownership::{COMMITS, StoreId, is_log_file},
 };
 use std::{io, ops::RangeInclusive};
 

@@ -9,8 +9,9 @@ use super::{
 };
 use crate::{
     OpenError, Options,
-    directory::{Directory, StoreId},
+    directory::Directory,
     error::{OrFatal, fatal},
+    ownership::StoreId,
 };
 use std::{
     io,

@@ -5,7 +5,10 @@
 //! the process, and a power cut can only leave it behind the truth.
 
 use super::disk::{Access, Disk, DiskFile};
-use crate::{directory::StoreId, error::OrFatal, ownership::TIP};
+use crate::{
+    error::OrFatal,
+    ownership::{StoreId, TIP},
+};
 use std::io;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

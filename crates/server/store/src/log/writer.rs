@@ -5,12 +5,12 @@
 
 use super::{
     Log, Shared, Sink, Stream, Synced,
+    backlog::Backlog,
     batch::Batch,
     commit::Heading,
     queue::{Next, Queue, Syncer},
 };
 use crate::{
-    checkpoint::Backlog,
     signal::{self, Signal},
     state::State,
 };
@@ -53,7 +53,7 @@ impl Writer {
         telemetry: Arc<Telemetry>,
         threads: usize,
     ) -> Writer {
-        let index = state.synced();
+        let index = state.engine().synced();
         stream.tip.note(index);
         let finished = Signal::new(Finished { index, ..Finished::default() });
         Writer { stream, state, backlog, telemetry, threads, placed: Signal::new(index), finished }
@@ -64,14 +64,14 @@ impl Writer {
         sink: impl Sink<T>,
     ) -> (Log<T>, Vec<JoinHandle<()>>) {
         let shared = Arc::new(Shared {
-            queue: Mutex::new(Queue::new(self.state.synced())),
+            queue: Mutex::new(Queue::new(self.state.engine().synced())),
             bells: (0..self.threads).map(|_| Condvar::new()).collect(),
             faults: Arc::clone(&self.stream.faults),
             queued_bytes: 0.into(),
             recent_sync_micros: 0.into(),
         });
         let log = Arc::downgrade(&shared);
-        self.state.vouch_with(move |then| {
+        self.state.engine().vouch_with(move |then| {
             if let Some(log) = log.upgrade() {
                 log.change(|queue| queue.call_after_sync(then));
             }
@@ -98,7 +98,7 @@ impl Writer {
             let mut placed = self.placed.wait(|placed| placed + 1 == index)?;
             let place = self.stream.ring.place(index, batch.commit.bytes());
             // In turn, so that no commit vouches for less than the one before it.
-            let (synced, flushed) = (self.state.synced(), self.state.flushed());
+            let (synced, flushed) = (self.state.engine().synced(), self.state.engine().flushed());
             *placed = index;
             drop(placed);
             self.placed.notify();
@@ -152,7 +152,7 @@ impl Writer {
         sink: &impl Sink<T>,
     ) -> Instant {
         self.stream.tip.note(index);
-        self.state.note_synced(index);
+        self.state.engine().note_synced(index);
         shared.queued_bytes.fetch_sub(batch.bytes, Relaxed);
         shared.queue.lock().end_sync();
         let now = Instant::now();

@@ -4,7 +4,7 @@
 //! entries at its limit or when the disk runs short. A member that needs those gets a snapshot.
 
 mod chains;
-mod record;
+pub(crate) mod record;
 mod segments;
 #[cfg(test)]
 mod tests;
@@ -25,8 +25,6 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
-
-pub(crate) use segments::EXTENSION as SEGMENT_EXTENSION;
 
 /// Entries that arrive while this many buffers' worth wait for the disk are lost.
 const MAX_WAITING_BUFFERS: usize = 4;

@@ -9,11 +9,11 @@ pub(super) const HEADER_BYTES: usize = 30;
 const CHECKSUM_BYTES: usize = 4;
 
 /// Segments are numbered in the order they are written.
-pub(super) type SegmentId = u32;
+pub(crate) type SegmentId = u32;
 
 /// Where a record is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, serde::Deserialize)]
-pub(super) struct Place {
+pub(crate) struct Place {
     pub(super) segment: SegmentId,
     pub(super) offset: u32,
     pub(super) length: u32,

@@ -1,7 +1,10 @@
 //! The spool's files. They are written at the newest end, deleted from the oldest, and never synced.
 
 use super::record::{Place, SegmentId};
-use crate::files::{forbid_read_ahead, names};
+use crate::{
+    files::{forbid_read_ahead, names},
+    ownership::SEGMENT_EXTENSION,
+};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -10,8 +13,6 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-
-pub(crate) const EXTENSION: &str = ".entries";
 
 pub(super) struct Segments {
     directory: PathBuf,
@@ -27,7 +28,7 @@ impl Segments {
     pub(super) fn open(directory: &Path) -> io::Result<Segments> {
         let mut doomed = BTreeMap::new();
         for name in if directory.try_exists()? { names(directory)? } else { Vec::new() } {
-            if let Some(id) = name.strip_suffix(EXTENSION).and_then(|id| id.parse().ok()) {
+            if let Some(id) = name.strip_suffix(SEGMENT_EXTENSION).and_then(|id| id.parse().ok()) {
                 doomed.insert(id, directory.join(name).metadata()?.len() as u32);
             }
         }
@@ -101,6 +102,6 @@ impl Segments {
     }
 
     fn path(&self, id: SegmentId) -> PathBuf {
-        self.directory.join(format!("{id}{EXTENSION}"))
+        self.directory.join(format!("{id}{SEGMENT_EXTENSION}"))
     }
 }

@@ -101,7 +101,7 @@ impl Spool {
         // Gentleness can wait if the files come faster than they go, or the disk is running short.
         let is_hurried = || {
             let room = (self.0.room)();
-            room.spare_bytes() < room.reserve_bytes
+            room.is_short()
                 || self.disk_bytes() > self.0.limit_bytes + self.0.limit_bytes / MIN_SEGMENTS
         };
         let mut deleted = remove_slowly(&path, &|| segments.is_closed() || is_hurried());

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 /// An encoded key. Its first bytes are repeated in line, and settle most comparisons.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SortKey {
+pub(crate) struct SortKey {
     head: u128,
     pub(super) bytes: Box<[u8]>,
 }

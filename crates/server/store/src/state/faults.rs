@@ -1,7 +1,7 @@
 //! For testing: what bad memory might do to a copy. It all happens beneath the ledger, so no sum
 //! is ever updated.
 
-use super::{Current, Key, State, decode, encode};
+use super::{Key, State, decode, encode, record::Current};
 use parking_lot::Mutex;
 use quillmark_model::{ChangeRef, CopyId, Data, GroupId, PackedChanges, section};
 use std::{
@@ -92,7 +92,7 @@ impl State {
                 self.miscache(Key::Data(group, copy, &key), &value)
             }
         }
-        self.after_flush(Duration::ZERO, || ());
+        self.engine().after_flush(Duration::ZERO, || ());
     }
 
     /// The rest of `changes`, packed, if one of them is to be lost. May block.
@@ -121,9 +121,9 @@ impl State {
     fn miscache(&self, key: Key, value: &[u8]) {
         let number: i64 = String::from_utf8_lossy(value).parse().unwrap_or(0);
         let (state, key, (done, wait)) = (self.clone(), key.encode(), mpsc::channel());
-        self.after_flush(Duration::ZERO, move || {
-            let wrong = state.0.balances.get(&key).unwrap_or(number).wrapping_add(1);
-            state.0.balances.set(&key, Some(wrong.to_string().as_bytes()));
+        self.engine().after_flush(Duration::ZERO, move || {
+            let wrong = state.tables().caches.balances.get(&key).unwrap_or(number).wrapping_add(1);
+            state.tables().caches.balances.set(&key, Some(wrong.to_string().as_bytes()));
             _ = done.send(());
         });
         _ = wait.recv_timeout(FLUSH_TIMEOUT);
@@ -131,14 +131,14 @@ impl State {
 
     fn behead(&self, group: GroupId) {
         let key = Key::Current(group);
-        let Ok(Some(stored)) = self.read::<Current>(key) else { return };
-        self.write_buffer(group, |stripe| {
+        let Ok(Some(stored)) = self.engine().read::<Current>(key) else { return };
+        self.engine().write_buffer(group, |stripe| {
             let newer = stripe.get(group, &key.encode()).flatten().and_then(|it| decode(it).ok());
             let mut current: Current = newer.unwrap_or(stored);
             let mut summary = current.applied.summary.to_vec();
             summary.last_mut().into_iter().for_each(|byte| *byte ^= 1);
             current.applied.summary = summary.into();
-            self.change(stripe, group, &key.encode(), Some(&encode(&current)));
+            self.engine().change(stripe, group, &key.encode(), Some(&encode(&current)));
         });
     }
 

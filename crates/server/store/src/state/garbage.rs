@@ -1,11 +1,11 @@
 //! The record that lists a copy which is not, or is no longer, its group's current one.
 
-use super::{Shelved, keys::number_of};
-use quillmark_model::{BootId, CopyId, GroupId, Position, ReplicaId};
+use super::keys::number_of;
+use quillmark_model::{Applied, BootId, CopyId, GroupId, Position, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Reason {
+pub(crate) enum Reason {
     /// Its replica was removed.
     Removed,
     /// It was never installed, or a snapshot has replaced it.
@@ -22,7 +22,7 @@ pub(super) enum Reason {
 
 /// What a lingering copy had on the disk when its purge was put off.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Leftover {
+pub(crate) struct Leftover {
     /// When that was, in seconds of Unix time.
     pub(super) since: u64,
     /// No file with a higher number holds a value of it.
@@ -31,7 +31,7 @@ pub(super) struct Leftover {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Garbage {
+pub(crate) struct Garbage {
     pub(super) group: GroupId,
     pub(super) copy: CopyId,
     pub(super) reason: Reason,
@@ -56,9 +56,20 @@ pub struct Origin {
 
 /// How much of a snapshot the disk is sure to hold. It may hold more.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Progress {
+pub(crate) struct Progress {
     pub(super) origin: Origin,
     pub(super) last_key: Vec<u8>,
     /// The receiver's own, of the records up to that key.
     pub(super) tally: Vec<u8>,
 }
+
+/// A copy that is kept though it has been replaced or removed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shelved {
+    /// How far it had got.
+    pub applied: Applied,
+    pub(crate) caveats: Vec<Caveat>,
+}
+
+/// That release's note of a snapshot that went unchecked. Only its presence counts now.
+pub(crate) type Caveat = (u64, ReplicaId, ReplicaId, Vec<(Position, u128)>, u64);

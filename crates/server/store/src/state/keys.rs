@@ -4,7 +4,6 @@
 //! by its copy, and within that by the hash of its account. A group only points to a copy, so two
 //! groups could one day point to different ranges of the same one.
 
-use super::Mark;
 use quillmark_model::{CopyId, Cutoffs, GroupId, section};
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -12,7 +11,7 @@ use std::ops::Range;
 pub(super) const TABLES: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Table {
+pub(crate) enum Table {
     Meta,
     Garbage,
     Entries,
@@ -239,4 +238,26 @@ pub(super) fn cutoff_for(key: &[u8]) -> Option<Range<Vec<u8>>> {
 /// Whether an encoded key is in [`Table::Numbers`].
 pub(super) fn is_number(key: &[u8]) -> bool {
     key[0] == Table::Numbers as u8
+}
+
+/// From the least to the worst. Each but the first takes the copy out of service.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// It has failed its proof.
+    Damaged,
+    /// It waits to be replaced.
+    Stopped,
+    /// The same, by the verdict of an earlier release.
+    Condemned,
+    /// Its keys are being deleted.
+    Surrendered,
+}
+
+impl Mark {
+    pub(crate) const ALL: [Mark; 4] =
+        [Mark::Damaged, Mark::Stopped, Mark::Condemned, Mark::Surrendered];
+
+    pub(crate) fn stops(self) -> bool {
+        self > Mark::Damaged
+    }
 }

@@ -1,16 +1,8 @@
 //! The state store's gauges.
 
 use super::{Mark, State};
-use quillmark_telemetry::{Counter, Telemetry};
+use quillmark_telemetry::Telemetry;
 use std::sync::{Arc, atomic::Ordering};
-
-/// The keys that were looked up in RocksDB.
-#[derive(Default)]
-pub(super) struct Lookups {
-    pub(super) all: Counter,
-    /// Those that a worker gave up, since they needed the disk.
-    pub(super) uncached: Counter,
-}
 
 impl State {
     pub(crate) fn report_to(&self, telemetry: &Telemetry) {
@@ -20,45 +12,45 @@ impl State {
                 .gauge_with(name, help, move || inner.upgrade().map_or(0, |it| read(&State(it))));
         };
         gauge("state_file_bytes", "Size of the state store's files.", |state| {
-            state.property("rocksdb.live-sst-files-size")
+            state.tables().database.property("rocksdb.live-sst-files-size")
         });
         gauge("state_buffer_bytes", "Memory held by writes that wait for a flush.", |state| {
-            state.0.buffer.bytes() as u64
+            state.engine().buffer.bytes() as u64
         });
         gauge("state_cache_bytes", "Memory in the state store's block cache.", |state| {
-            state.property("rocksdb.block-cache-usage")
+            state.tables().database.property("rocksdb.block-cache-usage")
         });
         gauge("state_filter_bytes", "Memory in the filters of the state store's files.", |state| {
-            state.0.sieve.bytes() as u64
+            state.tables().caches.sieve.bytes() as u64
         });
         gauge("state_lookups_total", "Keys looked up in RocksDB.", |state| {
-            state.0.lookups.all.get()
+            state.engine().lookups.all.get()
         });
         let help = "Lookups that sent a waiting request to the apply pool, to read the disk.";
-        gauge("state_uncached_lookups_total", help, |state| state.0.lookups.uncached.get());
+        gauge("state_uncached_lookups_total", help, |state| state.engine().lookups.uncached.get());
         gauge("state_read_errors_total", "Reads that met a bad block.", |state| {
-            state.0.damage.read_errors.load(Ordering::Relaxed)
+            state.tables().database.damage.read_errors.load(Ordering::Relaxed)
         });
         gauge("state_damaged_files", "Files found damaged since the start.", |state| {
-            state.damaged_files() as u64
+            state.tables().database.damaged_files() as u64
         });
         gauge("scrub_damaged_total", "Copies here that have been found damaged.", |state| {
-            state.0.marks.found.load(Ordering::Relaxed)
+            state.marks().found.load(Ordering::Relaxed)
         });
         gauge("damaged_copies", "Copies here that fail their proofs, and still serve.", |state| {
-            state.groups_marked(Mark::Damaged).len() as u64
+            state.marks().groups_marked(Mark::Damaged).len() as u64
         });
         gauge("state_shelved_copies", "Replaced copies that wait for an operator.", |state| {
-            state.shelved_groups().len() as u64
+            state.legacy().shelved_groups().len() as u64
         });
         let help = "Removed replicas whose bytes may still lie among other data.";
-        gauge("state_lingering_copies", help, |state| state.lingering_copies() as u64);
+        gauge("state_lingering_copies", help, |state| state.cleanup().lingering_copies() as u64);
         gauge("state_inherited", "Whether version 0.2 has used this store.", |state| {
-            state.is_inherited().into()
+            state.legacy().is_inherited().into()
         });
         let help = "Sorted runs in the state store. They pile up when compaction is behind.";
-        gauge("state_sorted_runs", help, |state| state.0.compaction.runs().into());
+        gauge("state_sorted_runs", help, |state| state.tables().compaction.runs().into());
         let help = "Sorted runs beyond those usual for the store's size. They slow large writes.";
-        gauge("state_compaction_debt", help, |state| state.0.compaction.debt().into());
+        gauge("state_compaction_debt", help, |state| state.tables().compaction.debt().into());
     }
 }

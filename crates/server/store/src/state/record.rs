@@ -2,8 +2,10 @@
 //!
 //! Values within a copy are the ledger's, and the first byte of their keys names their layout.
 
+use super::keys::Key;
 use crate::OpenError;
-use serde::{Serialize, de::DeserializeOwned};
+use quillmark_model::Applied;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const VERSION: u8 = 1;
 
@@ -30,6 +32,25 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, OpenError> 
         Some((&found, _)) => Err(OpenError::UnknownFormat { found: found.into() }),
         None => Err(OpenError::damaged("a record is empty")),
     }
+}
+
+/// A group's current copy.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Current<A = Applied> {
+    /// How far the log had been synced when this was written.
+    pub(crate) synced: u64,
+    pub(crate) applied: A,
+}
+
+/// An encoded key, and its new value unless it is deleted.
+pub(crate) type Setting = (Vec<u8>, Option<Vec<u8>>);
+
+pub(crate) fn setting(key: Key, value: &impl Serialize) -> Setting {
+    (key.encode(), Some(encode(value)))
+}
+
+pub(crate) fn deletion(key: Key) -> Setting {
+    (key.encode(), None)
 }
 
 #[cfg(test)]

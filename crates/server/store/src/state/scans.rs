@@ -6,8 +6,9 @@ use super::{
     keys::{COPY_PREFIX_BYTES, Table, number_of},
     merge::{Direction, Visit},
 };
-use quillmark_model::{CopyId, GroupId};
-use std::{mem, ops::Range};
+use crate::anchor::with_names;
+use quillmark_model::{CopyId, GroupId, section};
+use std::{mem, ops::Range, sync::atomic::Ordering::Relaxed};
 
 /// How many buffered changes a scan copies at a time. It may want only the first few.
 const SCAN_PAGE: usize = 128;
@@ -56,18 +57,63 @@ impl State {
     ) -> bool {
         let mut rest = SortKey::from(range.start.to_vec())..SortKey::from(range.end.to_vec());
         while !rest.is_empty() {
-            let changes = self.0.buffer.stripe(group).copy(group, &rest, direction, SCAN_PAGE + 1);
+            let changes =
+                self.engine().buffer.stripe(group).copy(group, &rest, direction, SCAN_PAGE + 1);
             let page = take_page(&mut rest, &changes, direction);
             let page = &page.start.bytes[..]..&page.end.bytes[..];
             let scanned = match trust {
-                Trust::Files => self.walk(Default::default(), page, direction, &changes, visit),
-                Trust::Memory => self.walk_sifted(group, page, direction, changes, visit),
+                Trust::Files => self.tables().database.walk(
+                    Default::default(),
+                    page,
+                    direction,
+                    &changes,
+                    visit,
+                ),
+                Trust::Memory => self.engine().walk_sifted(group, page, direction, changes, visit),
             };
             if self.check_read(group, scanned) != Some(true) {
                 return false;
             }
         }
         true
+    }
+
+    /// The outcome of a read of the group's current copy, or `None` if that is now unreadable.
+    pub(super) fn check_read<T>(
+        &self,
+        group: GroupId,
+        read: Result<T, rocksdb::Error>,
+    ) -> Option<T> {
+        let note = |error| {
+            self.tables().database.damage.read_errors.fetch_add(1, Relaxed);
+            if self.marks().note_unreadable(group) {
+                let error = with_names(error);
+                tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
+            }
+        };
+        read.map_err(note).ok()
+    }
+
+    /// Marks a new copy at once if it cannot be scanned, so that it never passes for a sound one. This
+    /// disk has failed a read before, and may have spoilt these files too.
+    pub(super) fn check_new_copy(&self, group: GroupId, copy: CopyId) {
+        if self.tables().database.damage.read_errors.load(Relaxed) == 0
+            && self.tables().database.damaged_files() == 0
+        {
+            return;
+        }
+        let bounds: [&[u8]; 4] = [&[], &[section::NUMBERS], &[section::OUTCOMES], &[u8::MAX]];
+        for table in bounds.windows(2) {
+            for direction in [Direction::Ascending, Direction::Descending] {
+                self.scan_copy(
+                    group,
+                    copy,
+                    table[0]..table[1],
+                    (direction, Trust::Files),
+                    &mut |_, _| false,
+                );
+            }
+        }
     }
 }
 

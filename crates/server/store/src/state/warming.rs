@@ -3,8 +3,8 @@
 //! Most accounts are written so seldom that use alone would take hours. The `sieve` loads the filters.
 
 use super::{
-    State,
-    caching::uncached,
+    caches::uncached,
+    engine::Engine,
     keys::{Table, number_in, number_of},
 };
 use crate::{
@@ -18,7 +18,10 @@ use std::{
     collections::BTreeMap,
     mem,
     ops::ControlFlow,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::{self, JoinHandle},
 };
 
@@ -36,14 +39,19 @@ const ARRIVAL_PART: usize = 16;
 /// Their groups, by the copies' numbers.
 type Copies = BTreeMap<u64, GroupId>;
 
-#[derive(Default)]
-pub(super) struct Warming {
+/// The copies whose numbers have yet to be read.
+pub struct Warming {
+    engine: Arc<Engine>,
     arrived: Signal<Copies>,
     /// Whether all that the start found has been read.
     is_warm: AtomicBool,
 }
 
 impl Warming {
+    pub(super) fn new(engine: Arc<Engine>) -> Warming {
+        Warming { engine, arrived: Signal::default(), is_warm: false.into() }
+    }
+
     pub(super) fn close(&self) {
         self.arrived.close();
     }
@@ -54,32 +62,30 @@ impl Warming {
             self.arrived.notify();
         }
     }
-}
 
-impl State {
     /// Whether filters and numbers are still being read in after the start. It never waits.
     pub fn is_warming(&self) -> bool {
-        !self.0.warming.is_warm.load(Relaxed) || !self.0.sieve.is_loaded()
+        !self.is_warm.load(Relaxed) || !self.engine.tables.caches.sieve.is_loaded()
     }
 
     pub(crate) fn start_warming(
-        &self,
+        self: &Arc<Self>,
         copies: impl Iterator<Item = (GroupId, CopyId)>,
     ) -> JoinHandle<()> {
         let copies = Copies::from_iter(copies.map(|(group, it)| (number_of(group, it), group)));
-        let state = self.clone();
+        let warming = self.clone();
         signal::spawn("warming", move || {
-            let capacity = state.0.balances.capacity();
-            state.load_side_by_side(&copies, capacity);
+            let capacity = warming.engine.tables.caches.balances.capacity();
+            warming.load_side_by_side(&copies, capacity);
             drop(copies);
             // Some filters may have to make room.
-            state.list_files();
-            state.0.warming.is_warm.store(true, Relaxed);
-            while let Some(mut arrived) = state.0.warming.arrived.wait(|it| !it.is_empty()) {
+            warming.engine.tables.list_files();
+            warming.is_warm.store(true, Relaxed);
+            while let Some(mut arrived) = warming.arrived.wait(|it| !it.is_empty()) {
                 let copies = mem::take(&mut *arrived);
                 drop(arrived);
                 let most = capacity.min(copies.len() * (capacity / ARRIVAL_PART));
-                state.load_numbers(copies, &Mutex::new(most));
+                warming.load_numbers(copies, &Mutex::new(most));
             }
         })
     }
@@ -100,7 +106,7 @@ impl State {
         let start_of = |copy: u64| Table::Numbers.key(copy, &[]);
         let first_from = |copy| copies.range(copy..).next().map(|it| start_of(*it.0));
         let mut next = first_from(0);
-        while let Some(from) = next.filter(|_| !self.0.warming.arrived.is_closed()) {
+        while let Some(from) = next.filter(|_| !self.arrived.is_closed()) {
             let before = *room.lock();
             if before == 0 {
                 return;
@@ -110,7 +116,7 @@ impl State {
                 ControlFlow::Continue(key) => Some(key),
                 ControlFlow::Break(copy) => first_from(copy + 1),
             };
-            self.fit_blocks();
+            self.engine.tables.caches.fit_blocks();
             let mut room = room.lock();
             *room = room.saturating_sub(before - left);
         }
@@ -124,13 +130,13 @@ impl State {
         room: &mut usize,
     ) -> ControlFlow<u64, Vec<u8>> {
         let copy_of = |key: &[u8]| number_in(key).expect("it is within a copy");
-        let (buffer, last) = (&self.0.buffer, copies.last_key_value().map_or(0, |it| *it.0));
+        let (buffer, last) = (&self.engine.buffer, copies.last_key_value().map_or(0, |it| *it.0));
         let (mut options, mut copy, mut passed) = (uncached(), copy_of(&from), 0);
         options.set_iterate_upper_bound(Table::Numbers.key(last + 1, &[]));
         options.set_readahead_size(if copies.len() > MANY_COPIES { REQUEST_BYTES } else { 0 });
         // Whatever is newer than the iterator stays in the buffer until this count rises.
         let releases = buffer.releases();
-        let mut cursor = self.0.database.raw_iterator_opt(options);
+        let mut cursor = self.engine.tables.database.db.raw_iterator_opt(options);
         cursor.seek(from);
         for read in 0.. {
             let Some((key, value)) = cursor.item() else { break };
@@ -141,7 +147,7 @@ impl State {
                     return ControlFlow::Continue(key.to_vec());
                 }
                 if stripe.get(group, key).is_none() {
-                    self.0.balances.offer(key, value);
+                    self.engine.tables.caches.balances.offer(key, value);
                 }
                 (*room, passed) = (*room - 1, 0);
             } else if passed == MAX_PASSED {

@@ -80,7 +80,7 @@ fn a_cold_scan_reads_only_the_runs_that_have_its_account() {
     }
     drop(node);
     let node = Node::open(&directory);
-    eventually(|| !node.state.is_warming());
+    eventually(|| !node.state.warming().is_warming());
 
     let blocks_read = |section, account| {
         let calls = || thread_io("syscr");

@@ -45,7 +45,7 @@ fn salvage(seed: u64) {
         }
     }
     // A merge may have left the table behind, and not every byte matters.
-    eventually(|| node.state.cleanups_pending() == 0 && (is_spared || !table.exists()));
+    eventually(|| node.state.cleanup().cleanups_pending() == 0 && (is_spared || !table.exists()));
     drop(node);
     let node = Node::open_with(&directory, options()).unwrap();
     for (&group, contents) in &expected {
@@ -80,7 +80,9 @@ fn trial(seed: u64) {
             write_run(&node, &mut expected, random);
             // Some files can never be rewritten.
             let began = Instant::now();
-            eventually(|| node.state.cleanups_pending() == 0 || began.elapsed().as_secs() > 2);
+            eventually(|| {
+                node.state.cleanup().cleanups_pending() == 0 || began.elapsed().as_secs() > 2
+            });
         }
         for (&group, contents) in &expected {
             is_read_rightly(&node, group, contents, random, seed);

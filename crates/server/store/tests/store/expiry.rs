@@ -57,6 +57,6 @@ fn expired_history_leaves_the_disk_unasked_but_stays_for_a_copy_that_was_frozen_
     node.flush();
     let stored = |group| node.contents(group, CopyId::BOOTSTRAP).len() as u64;
     eventually(|| [2, 3].map(stored) == [1, 1]);
-    eventually(|| node.state.usage().bytes < 9_000_000);
+    eventually(|| node.state.tables().usage().bytes < 9_000_000);
     assert_eq!((count_from(&mut frozen, &[]), stored(4)), (PAGES, PAGES));
 }

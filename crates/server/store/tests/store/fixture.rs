@@ -111,7 +111,7 @@ impl Node {
     /// Makes the state store durable.
     pub(crate) fn flush(&self) {
         let (sender, flushed) = mpsc::channel();
-        self.state.after_flush(Duration::ZERO, move || sender.send(()).unwrap());
+        self.state.engine().after_flush(Duration::ZERO, move || sender.send(()).unwrap());
         flushed.recv_timeout(TIMEOUT).unwrap();
     }
 

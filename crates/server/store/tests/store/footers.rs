@@ -54,14 +54,14 @@ fn a_bad_footer_costs_neither_the_log_nor_other_copies_and_goes_with_its_own() {
     flip_byte(&table, table.metadata().unwrap().len() as usize - 3);
 
     let node = Node::open(&directory);
-    assert_eq!(node.state.damaged_files(), 1);
+    assert_eq!(node.state.tables().damaged_files(), 1);
     assert_eq!(node.recovered_tail(1).entries, tail(3, 100).entries);
     node.state.destroy(2);
     eventually(|| !table.exists());
     assert_eq!(node.contents(1, CopyId::BOOTSTRAP), contents);
     let copy = node.stage(1, 3);
     node.state.install(3, &copy);
-    assert!(node.contents(3, copy.copy) == contents && !node.state.holds_condemned(3));
+    assert!(node.contents(3, copy.copy) == contents && !node.state.marks().holds_condemned(3));
 }
 
 type Contents = Vec<(Vec<u8>, Vec<u8>)>;
@@ -98,7 +98,7 @@ fn assert_holds(node: &Node, group: GroupId, copy: CopyId, contents: &Contents) 
         true
     });
     assert!(read.unwrap() && frozen == *contents && backwards == *contents, "group {group}");
-    assert!(node.contents(group, copy) == *contents && !node.state.holds_condemned(group));
+    assert!(node.contents(group, copy) == *contents && !node.state.marks().holds_condemned(group));
 }
 
 #[test]
@@ -106,7 +106,8 @@ fn a_bad_footer_costs_only_the_copies_in_its_range_and_each_of_them_once() {
     let (directory, table, contents) = store_with_two_runs();
     flip_byte(&table, table.metadata().unwrap().len() as usize - 3);
     let node = Node::open(&directory);
-    let in_the_way = || Vec::from_iter(node.state.copies_in_the_way().iter().map(|it| it.0));
+    let in_the_way =
+        || Vec::from_iter(node.state.cleanup().copies_in_the_way().iter().map(|it| it.0));
     assert_holds(&node, 1, CopyId::BOOTSTRAP, &contents[0]);
     assert_holds(&node, 5, CopyId::BOOTSTRAP, &contents[4]);
     // What the file hides must not show.
@@ -122,7 +123,7 @@ fn a_bad_footer_costs_only_the_copies_in_its_range_and_each_of_them_once() {
         node.state.install(group, &copy);
         assert_holds(&node, group, copy.copy, &contents[0]);
     }
-    eventually(|| node.state.cleanups_pending() == 0 && !table.exists());
+    eventually(|| node.state.cleanup().cleanups_pending() == 0 && !table.exists());
     assert_eq!(in_the_way(), [0; 0]);
     assert_holds(&node, 5, CopyId::BOOTSTRAP, &contents[4]);
 }
@@ -134,13 +135,13 @@ fn a_file_that_could_not_be_opened_for_a_while_loses_nothing() {
     flip();
     let mut node = Node::open(&directory);
     node.state.destroy(3);
-    eventually(|| node.state.copies_in_the_way().len() == 2);
+    eventually(|| node.state.cleanup().copies_in_the_way().len() == 2);
     flip();
     for step in 0..3 {
         for group in [1, 2, 4, 5] {
             assert_holds(&node, group, CopyId::BOOTSTRAP, &contents[group as usize - 1]);
         }
-        eventually(|| node.state.cleanups_pending() == 0 && !table.exists());
+        eventually(|| node.state.cleanup().cleanups_pending() == 0 && !table.exists());
         if step == 1 {
             drop(node);
             node = Node::open(&directory);
@@ -165,7 +166,7 @@ fn a_new_copy_that_cannot_be_scanned_does_not_pass_for_sound() {
     let node = Node::open(&directory);
     node.contents(2, CopyId::BOOTSTRAP);
     node.state.install(6, &new);
-    let is_marked = node.state.holds_condemned(6);
+    let is_marked = node.state.marks().holds_condemned(6);
     node.contents(6, new.copy);
     assert!(node.state.is_unreadable(6), "the block was not read");
     assert!(is_marked);

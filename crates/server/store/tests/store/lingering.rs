@@ -29,17 +29,19 @@ fn after_a_sparse_wave() -> (TempDir, Node) {
     node.flush();
     let before = large_files(&directory);
     removed().for_each(|group| node.state.destroy(group));
-    eventually(|| node.state.cleanups_pending() == 0);
+    eventually(|| node.state.cleanup().cleanups_pending() == 0);
     assert_eq!(large_files(&directory), before);
-    assert_eq!(node.state.lingering_copies(), removed().count());
+    assert_eq!(node.state.cleanup().lingering_copies(), removed().count());
     (directory, node)
 }
 
 fn await_purge(node: &Node, gone: impl Fn(GroupId) -> bool) {
-    eventually(|| node.state.lingering_copies() == 0 && node.state.cleanups_pending() == 0);
+    eventually(|| {
+        node.state.cleanup().lingering_copies() == 0 && node.state.cleanup().cleanups_pending() == 0
+    });
     for group in 0..GROUPS {
         assert_eq!(on_disk(node, group), if gone(group) { 0 } else { KEYS as usize });
-        assert!(!node.state.is_listed(group, CopyId::BOOTSTRAP));
+        assert!(!node.state.cleanup().is_listed(group, CopyId::BOOTSTRAP));
     }
 }
 
@@ -48,7 +50,10 @@ fn a_sparse_wave_rewrites_nothing_until_its_time_is_up_however_often_the_store_r
     let (directory, node) = after_a_sparse_wave();
     drop(node);
     let node = Node::open(&directory);
-    assert_eq!((node.state.lingering_copies(), node.state.cleanups_pending()), (20, 0));
+    assert_eq!(
+        (node.state.cleanup().lingering_copies(), node.state.cleanup().cleanups_pending()),
+        (20, 0)
+    );
     drop(node);
 
     let options = Options { max_lingering: Duration::from_secs(1), ..small() };
@@ -81,5 +86,5 @@ fn merges_drop_lingering_copies_after_a_restart_too() {
     }
     node.flush();
     eventually(|| removed().all(|group| on_disk(&node, group) == 0));
-    eventually(|| node.state.lingering_copies() == 0);
+    eventually(|| node.state.cleanup().lingering_copies() == 0);
 }

@@ -147,8 +147,8 @@ fn a_state_store_from_before_a_verdict_is_reported() {
     node.append(1, 3, 10);
     copy_running_state(&directory, &before);
     let (sender, stored) = mpsc::channel();
-    node.state.amend_mark(1, CopyId::BOOTSTRAP, |_| Some(Mark::Stopped));
-    node.state.after_vouching(move || sender.send(()).unwrap());
+    node.state.marks().amend_mark(1, CopyId::BOOTSTRAP, |_| Some(Mark::Stopped));
+    node.state.engine().after_vouching(move || sender.send(()).unwrap());
     stored.recv_timeout(TIMEOUT).unwrap();
     drop(node);
     assert!(Node::open(copy_of(&directory).path()).recovered.groups[&1].is_condemned);

@@ -8,7 +8,7 @@ use tempfile::tempdir;
 fn runs_of_unlike_sizes_do_not_leave_a_store_behind_with_nothing_to_merge() {
     let directory = tempdir().unwrap();
     let node = Node::open(&directory);
-    let full_rate = node.state.bulk_bytes_per_second();
+    let full_rate = node.state.tables().bulk_bytes_per_second();
     for run in 0..18 {
         let bytes = match run {
             0 => 2_000_000,
@@ -20,8 +20,8 @@ fn runs_of_unlike_sizes_do_not_leave_a_store_behind_with_nothing_to_merge() {
         node.state.write(1, &applied(2), &changes);
         node.flush();
     }
-    eventually(|| !node.state.is_behind());
-    eventually(|| node.state.bulk_bytes_per_second() == full_rate);
+    eventually(|| !node.state.tables().is_behind());
+    eventually(|| node.state.tables().bulk_bytes_per_second() == full_rate);
 }
 
 #[test]
@@ -29,7 +29,7 @@ fn slow_merges_of_some_tables_do_not_let_the_runs_of_another_pile_up() {
     let directory = tempdir().unwrap();
     let node = Node::open(&directory);
     // As while a wave of moves is held back. Each of the two merges would take minutes.
-    node.state.set_compaction_share(0.01, false);
+    node.state.tables().set_compaction_share(0.01, false);
     for _ in 0..3 {
         for section in [section::NUMBERS, section::OUTCOMES] {
             let value = || Some((0..64_000).map(|_| rand::random::<u8>()).collect());
@@ -41,6 +41,6 @@ fn slow_merges_of_some_tables_do_not_let_the_runs_of_another_pile_up() {
     for index in 3..40 {
         node.state.write(1, &applied(index), &[]);
         node.flush();
-        assert!(!node.state.is_overrun(), "after {index} flushes");
+        assert!(!node.state.tables().is_overrun(), "after {index} flushes");
     }
 }

@@ -51,7 +51,7 @@ fn every_read_is_right_and_a_crash_keeps_a_prefix_of_the_writes() {
     }
     let node = Node::open_with(&directory, tiny()).unwrap();
     (0..GROUPS).for_each(|group| node.state.destroy(group));
-    eventually(|| node.state.cleanups_pending() == 0);
+    eventually(|| node.state.cleanup().cleanups_pending() == 0);
     eventually(|| size(directory.path().join("state"), ".sst") < 512 << 10);
 }
 

@@ -157,11 +157,11 @@ fn once_it_has_warmed_up_a_store_tells_that_a_key_is_new_without_reading_the_dis
     node.flush();
     // Some get files of their own. Cleanup rewrites the file of the others, with its filter in parts.
     (1..=8).for_each(|group| node.state.install(group, &node.stage(group, group)));
-    eventually(|| node.state.cleanups_pending() == 0);
+    eventually(|| node.state.cleanup().cleanups_pending() == 0);
     drop(node);
 
     let node = Node::open(&directory);
-    eventually(|| !node.state.is_warming());
+    eventually(|| !node.state.warming().is_warming());
     let is_known = |&group: &GroupId| {
         let copy = node.state.applied(group).unwrap().copy;
         node.state.get_cached(group, copy, &key(4_001)) == Some(None)
@@ -182,7 +182,7 @@ fn writes_that_overwrite_each_other_are_not_all_left_for_a_start_to_apply() {
         if index == 70 {
             // This only watches for a flush.
             let sender = sender.clone();
-            node.state.after_flush(100 * TIMEOUT, move || _ = sender.send(()));
+            node.state.engine().after_flush(100 * TIMEOUT, move || _ = sender.send(()));
         }
     }
     flushed.recv_timeout(TIMEOUT).expect("the log's growth brings a flush");

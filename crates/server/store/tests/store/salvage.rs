@@ -44,7 +44,7 @@ fn store_with_deletions() -> (TempDir, PathBuf, [Contents; 3]) {
     node.fill(5, 1);
     node.flush();
     node.state.destroy(5);
-    eventually(|| node.state.cleanups_pending() == 0);
+    eventually(|| node.state.cleanup().cleanups_pending() == 0);
     let contents = wanted_contents(&node);
     drop(node);
     let table = largest(tables(&directory).into_iter().filter(|it| !older.contains(it)));
@@ -69,7 +69,10 @@ fn damage_for_a_while(sound: &TempDir, table: &Path, place: usize, contents: &[C
     flip_byte(&table, place);
     let node = Node::open(&directory);
     node.state.destroy(1);
-    eventually(|| node.state.cleanups_pending() == 0 || !node.state.copies_in_the_way().is_empty());
+    eventually(|| {
+        node.state.cleanup().cleanups_pending() == 0
+            || !node.state.cleanup().copies_in_the_way().is_empty()
+    });
     for ((group, found), wanted) in WANTED.into_iter().zip(wanted_contents(&node)).zip(contents) {
         assert!(node.state.is_unreadable(group) || found == *wanted, "group {group}, at {place}");
     }

@@ -17,7 +17,7 @@ fn a_snapshot_is_of_one_moment() {
     node.state.destroy(1);
     // The purge of another copy shows that this one's turn has come and gone.
     node.state.destroy(2);
-    eventually(|| node.state.cleanups_pending() == 1);
+    eventually(|| node.state.cleanup().cleanups_pending() == 1);
 
     let mut staging = node.state.stage(1);
     while let Some(chunk) = reader.next_chunk(4096).unwrap() {
@@ -32,8 +32,8 @@ fn a_snapshot_is_of_one_moment() {
     assert_eq!(node.contents(1, copy), expected);
 
     drop(reader);
-    node.state.discard(1, copy);
-    eventually(|| node.state.cleanups_pending() == 0);
+    node.state.cleanup().discard(1, copy);
+    eventually(|| node.state.cleanup().cleanups_pending() == 0);
     assert!([copy, CopyId::BOOTSTRAP].iter().all(|&copy| node.contents(1, copy).is_empty()));
 }
 
@@ -76,16 +76,19 @@ fn a_restart_keeps_only_the_staged_copy_that_the_log_names() {
 
     let node = Node::open(&directory);
     assert_eq!(node.recovered_tail(2), &restore);
-    eventually(|| node.state.cleanups_pending() == 0);
+    eventually(|| node.state.cleanup().cleanups_pending() == 0);
     assert!(node.contents(2, unnamed.copy).is_empty());
     node.state.install(2, &named);
-    node.state.discard(2, named.copy);
+    node.state.cleanup().discard(2, named.copy);
     node.flush();
-    eventually(|| node.state.cleanups_pending() == 0);
+    eventually(|| node.state.cleanup().cleanups_pending() == 0);
     drop(node);
 
     let node = Node::open(&directory);
-    assert_eq!((&node.recovered_tail(2).restore, node.state.cleanups_pending()), (&None, 0));
+    assert_eq!(
+        (&node.recovered_tail(2).restore, node.state.cleanup().cleanups_pending()),
+        (&None, 0)
+    );
     assert_eq!(node.contents(2, named.copy), expected);
     assert!(node.contents(2, CopyId::BOOTSTRAP).is_empty());
 }
@@ -115,10 +118,10 @@ fn a_mark_outlives_a_restart_but_not_its_copy() {
     let mut node = Node::open(&directory);
     (1..=3).for_each(|group| node.fill(group, 10));
     for group in 1..=3 {
-        assert!(node.state.amend_mark(group, CopyId::BOOTSTRAP, |_| Some(Mark::Stopped)));
+        assert!(node.state.marks().amend_mark(group, CopyId::BOOTSTRAP, |_| Some(Mark::Stopped)));
     }
     node.state.install(2, &node.stage(1, 2));
-    node.state.amend_mark(3, CopyId::BOOTSTRAP, |_| Some(Mark::Damaged));
+    node.state.marks().amend_mark(3, CopyId::BOOTSTRAP, |_| Some(Mark::Damaged));
     assert!(node.state.is_condemned(3, CopyId::BOOTSTRAP));
     node.flush();
     drop(node);
@@ -127,7 +130,7 @@ fn a_mark_outlives_a_restart_but_not_its_copy() {
     let found = [1, 2, 3].map(|group| node.recovered.groups[&group].is_condemned);
     assert_eq!(found, [true, false, false]);
     assert!(node.state.is_condemned(1, CopyId::BOOTSTRAP));
-    let marks = [1, 2, 3].map(|group| node.state.mark(group, CopyId::BOOTSTRAP));
+    let marks = [1, 2, 3].map(|group| node.state.marks().mark(group, CopyId::BOOTSTRAP));
     assert_eq!(marks, [Some(Mark::Stopped), None, Some(Mark::Damaged)]);
 }
 
@@ -173,10 +176,12 @@ fn interrupt(directory: &TempDir, origin: Origin, give_up: bool) -> Node {
 fn a_copy_goes_on_after_a_restart_unless_it_was_given_up() {
     let origin = Origin { to: applied(2).replica, boot: BootId(7), position: applied(2).position };
     let directory = tempdir().unwrap();
-    assert!(interrupt(&directory, origin, true).state.take_unfinished_copies().is_empty());
+    assert!(
+        interrupt(&directory, origin, true).state.arrivals().take_unfinished_copies().is_empty()
+    );
 
     let node = interrupt(&directory, origin, false);
-    let mut staging = node.state.take_unfinished_copies().pop().unwrap();
+    let mut staging = node.state.arrivals().take_unfinished_copies().pop().unwrap();
     assert_eq!((staging.group(), staging.origin()), (2, Some(origin)));
     let mut reader = node.state.snapshot(1).unwrap();
     reader.seek(&[staging.last_key().unwrap(), &[0]].concat());

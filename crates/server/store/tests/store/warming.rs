@@ -29,7 +29,7 @@ fn once_it_has_warmed_up_a_store_knows_every_balance_without_reading_the_disk() 
     drop(node);
 
     let node = Node::open(&directory);
-    eventually(|| !node.state.is_warming());
+    eventually(|| !node.state.warming().is_warming());
     assert_eq!(groups.map(|group| in_memory(&node, group, 2_000, "7")).sum::<u32>(), 80_000);
 }
 
@@ -42,7 +42,7 @@ fn many_small_accounts_may_take_half_of_the_cache_for_their_balances() {
     drop(node);
 
     let node = Node::open_with(&directory, Options { cache_bytes: 16 << 20, ..small() }).unwrap();
-    eventually(|| !node.state.is_warming());
+    eventually(|| !node.state.warming().is_warming());
     assert!(groups.map(|group| in_memory(&node, group, 10_000, "7")).sum::<u32>() > 399_000);
 }
 
@@ -73,7 +73,7 @@ fn loading_brings_back_no_balance_that_is_deleted_meanwhile() {
             node.flush();
         }
     }
-    eventually(|| !node.state.is_warming());
+    eventually(|| !node.state.warming().is_warming());
     for group in 1..=8 {
         assert!(doomed().all(|it| node.state.get(group, CopyId::BOOTSTRAP, &it).is_none()));
     }
@@ -118,7 +118,7 @@ fn unknown_after_a_start(cache_bytes: usize) -> usize {
     }
     drop(node);
     let node = Node::open_with(&directory, Options { cache_bytes, ..small() }).unwrap();
-    eventually(|| !node.state.is_warming());
+    eventually(|| !node.state.warming().is_warming());
     let missing = (1..800_000).step_by(16);
     let unknown = missing.filter(|&it| node.state.get_cached(1, copy, &entry(it)) != Some(None));
     let unknown = unknown.count();

@@ -15,7 +15,7 @@ use std::{mem, num::NonZeroU64, ops::Range, sync::Arc};
 
 /// What a small write needs comes first, beside the lock.
 #[repr(C)]
-pub(in crate::state) struct Stripe {
+pub(crate) struct Stripe {
     /// How many times it has been frozen.
     freezes: u64,
     groups: Groups,

@@ -1,0 +1,84 @@
+//! Reads the filters of new files into memory, as many as fit.
+
+use super::{
+    Estimator, Properties, Run, RunsByTable, Slot,
+    accounts::NAMES_ACCOUNTS,
+    building::{SAMPLE, samples_in},
+    filter::{Filter, describe},
+    probed,
+};
+use crate::state::{caches::Caches, file::File, keys::Table};
+use rocksdb::DB;
+use std::{
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+const READER_POLL: Duration = Duration::from_micros(200);
+
+impl Caches {
+    /// Waits for the files to change, and catches up with them. Also returns whether some filters must make room.
+    /// `None` once closed.
+    pub(crate) fn follow_files(&self, db: &DB) -> Option<(Estimator, bool)> {
+        let sieve = &self.sieve;
+        let outdated = mem::take(&mut *sieve.outdated.wait(|it| !it.is_empty())?);
+        for tables in outdated {
+            while Arc::strong_count(&tables) > 1 {
+                sieve.outdated.pause(READER_POLL)?;
+            }
+        }
+        let tables = sieve.tables()?;
+        let has_evicted = self.load_filters(db, &tables)?;
+        sieve.is_loaded.store(true, Relaxed);
+        Some((Estimator::of(&tables[Table::Entries as usize]), has_evicted))
+    }
+
+    /// Returns whether some filters must make room. `None` once closed.
+    fn load_filters(&self, db: &DB, tables: &RunsByTable) -> Option<bool> {
+        let sieve = &self.sieve;
+        // Every run is asked as often, so the smallest spare the most reads for their memory.
+        let mut runs: Vec<&Run> = probed(tables).collect();
+        runs.sort_by_key(|run| run.keys);
+        let (mut bytes, mut has_evicted) = (0, false);
+        for slot in runs.iter().flat_map(|run| &run.slots) {
+            let properties = slot.properties.get_or_init(|| properties_of(db, slot));
+            // With a margin, or the last would be read again after every flush.
+            if slot.filter.get().is_none()
+                && bytes + properties.filter_bytes <= self.share_of_filters() / 64 * 63
+            {
+                (!sieve.outdated.is_closed()).then_some(())?;
+                sieve.bytes.fetch_add(properties.filter_bytes, Relaxed);
+                self.fit_blocks();
+                slot.filter.get_or_init(|| Filter::read(db, slot.number));
+            }
+            let own = slot.filter().map_or(0, Filter::bytes);
+            if bytes + own > self.share_of_filters() {
+                slot.evict();
+                has_evicted = true;
+            } else {
+                bytes += own;
+            }
+        }
+        sieve.bytes.store(bytes, Relaxed);
+        self.fit_blocks();
+        Some(has_evicted)
+    }
+}
+
+pub(super) fn properties_of(db: &DB, slot: &Slot) -> Properties {
+    let (mut sample, mut names_accounts) = (Vec::new(), false);
+    let filter_bytes = describe(db, slot.number, &mut |name, value| {
+        names_accounts |= name == NAMES_ACCOUNTS.to_bytes();
+        if name == SAMPLE.to_bytes() {
+            sample = value.into();
+        }
+    });
+    Properties { filter_bytes: filter_bytes.unwrap_or(0), sample, names_accounts }
+}
+
+/// Some keys of a file, each drawn with a chance in proportion to the size of its record.
+pub(in crate::state) fn sample_of(db: &DB, file: &File) -> Vec<Vec<u8>> {
+    let properties = properties_of(db, &Slot { number: file.number(), ..Slot::default() });
+    samples_in(&properties.sample).map(|sample| sample.key.to_vec()).collect()
+}

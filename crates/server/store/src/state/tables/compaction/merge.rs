@@ -1,0 +1,103 @@
+//! Carries out one merge, a step at a time.
+
+use super::{
+    BOTTOM, FILES_PER_STEP, File, RETRY_INTERVAL, Speed, Table,
+    plan::{Levels, Stack},
+    step::{self, Step, next_step},
+};
+use crate::state::tables::Tables;
+use std::sync::Arc;
+
+const MAX_WIDENING_DEBT: u32 = 18;
+
+impl Tables {
+    /// Merges `levels`, which must have been claimed, and gives up the claim. `None` once closed.
+    pub(super) fn merge(&self, table: Table, levels: Levels) -> Option<()> {
+        let mut claim = Some(*levels.end());
+        self.take_steps(table, &mut claim)?;
+        let is_own = |it: &Levels| Some(*it.end()) == claim;
+        self.compaction.change(|shared| shared.claimed[table as usize].retain(|it| !is_own(it)));
+        Some(())
+    }
+
+    /// The levels for the next step of the merge whose `claim` ends at that level. On a full disk it
+    /// may be widened, or be given to the merge into the bottom, and then there are none.
+    fn renew_claim(&self, table: Table, claim: &mut Option<i32>) -> Option<Levels> {
+        let (compaction, room, end) = (&self.compaction, self.room(), (*claim)?);
+        let mut shared = compaction.shared.lock();
+        let files = Arc::clone(&shared.files[table as usize]);
+        // Wide steps need more room, and put off the narrow merges that flushes may wait for.
+        let may_widen = room.calls_for_wide_merges()
+            && !shared.has_skipped[table as usize]
+            && compaction.debt() < MAX_WIDENING_DEBT;
+        let claimed = &mut shared.claimed[table as usize];
+        let own = claimed.iter().find(|it| *it.end() == end).expect("it has a claim").clone();
+        let is_other = |it: &Levels| ![end, BOTTOM].contains(it.end());
+        let widen = || {
+            let damaged = self.damaged_levels(&files).map(|level| level..=level);
+            let barred =
+                Vec::from_iter(claimed.iter().filter(|it| is_other(it)).cloned().chain(damaged));
+            Stack::of(&files).widen(&own, &barred)
+        };
+        let Some(wider) = may_widen.then(widen).flatten() else { return Some(own) };
+        let is_given = end != BOTTOM && claimed.iter().any(|it| *it.end() == BOTTOM);
+        claimed.retain(is_other);
+        claimed.push(wider.clone());
+        *claim = (!is_given).then_some(BOTTOM);
+        claim.map(|_| wider)
+    }
+
+    fn take_steps(&self, table: Table, claim: &mut Option<i32>) -> Option<()> {
+        let compaction = &self.compaction;
+        let (mut done, mut has_skipped) = (Vec::new(), false);
+        while let Some(levels) = &self.renew_claim(table, claim) {
+            let (files, speed) = (compaction.files(table), Speed::Table(table as usize));
+            // Trying again would fail for ever, and the runs above would wait for this merge.
+            if self.damaged_levels(&files).any(|level| levels.contains(&level)) {
+                return Some(());
+            }
+            let promised_bytes = compaction.shared.lock().running_bytes;
+            let rewrite_bytes = self.room().rewrite_bytes(promised_bytes);
+            let max_bytes = (compaction.file_bytes * FILES_PER_STEP)
+                .min(self.room().step_bytes(promised_bytes));
+            let next = next_step(&files, levels, &done, max_bytes);
+            if next.is_none() {
+                compaction.shared.lock().has_skipped[table as usize] = has_skipped;
+            }
+            match next {
+                None if has_skipped => return compaction.shared.pause(10 * RETRY_INTERVAL),
+                None => return Some(()),
+                // Splitting takes room too, and another step may be about to give some back.
+                Some(Step::Split(file)) if file.bytes > rewrite_bytes => {
+                    return compaction.shared.pause(10 * RETRY_INTERVAL);
+                }
+                Some(Step::Split(file)) => self.split(table, file, speed)?,
+                Some(Step::Merge { files, through }) => {
+                    let is_skipped = step::bytes(&files) > rewrite_bytes;
+                    has_skipped |= is_skipped;
+                    if is_skipped
+                        || self.compact(&files, *levels.end(), compaction.file_bytes, speed)?
+                    {
+                        done = through.to_vec();
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Cuts a file into eighths, or else into its blocks, or else into its keys. A few deletions
+    /// in a single block may cover a whole disk of large values.
+    fn split(&self, table: Table, file: &File, speed: Speed) -> Option<()> {
+        let is_same =
+            |it: &&File| (it.level, &it.first, &it.last) == (file.level, &file.first, &file.last);
+        for piece_bytes in [file.bytes / 8, 1, 0] {
+            let files = self.compaction.files(table);
+            let Some(whole) = files.iter().find(is_same) else { break };
+            if !self.compact(&[whole], file.level, piece_bytes, speed)? {
+                break;
+            }
+        }
+        Some(())
+    }
+}

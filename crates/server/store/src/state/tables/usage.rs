@@ -1,0 +1,54 @@
+//! What the copies take of the disk, and which accounts take most. The list of files tells both, so
+//! nothing is read, and no write pays for it.
+
+use super::Tables;
+use crate::state::{
+    file::File,
+    keys::{COPY_PREFIX_BYTES, Table},
+};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+/// Where the hash of its account ends in a key of data, which begins with its copy and its section.
+const ACCOUNT_END: usize = COPY_PREFIX_BYTES + 1 + size_of::<u64>();
+const MAX_ACCOUNTS: usize = 32;
+
+/// The state store's files, as last listed.
+#[derive(Debug, Default)]
+pub struct Usage {
+    /// Of them all.
+    pub bytes: u64,
+    /// Of those that hold history.
+    pub history_bytes: u64,
+    /// The accounts that have most in files of their own: a key of each within its copy, and the size
+    /// of those files. That falls short by the files that it shares, which are two in each run at most.
+    pub accounts: Vec<(Vec<u8>, u64)>,
+}
+
+impl Usage {
+    pub(super) fn of(tables: &[Vec<File>]) -> Usage {
+        fn account(key: &[u8]) -> Option<&[u8]> {
+            key.get(..ACCOUNT_END)
+        }
+        let mut by_hash: BTreeMap<&[u8], (&File, u64)> = BTreeMap::new();
+        for file in [Table::Entries, Table::Numbers].iter().flat_map(|&it| &tables[it as usize]) {
+            if let Some(own) = account(&file.first).filter(|&it| Some(it) == account(&file.last)) {
+                by_hash.entry(&own[COPY_PREFIX_BYTES + 1..]).or_insert((file, 0)).1 += file.bytes;
+            }
+        }
+        let mut largest: Vec<_> = by_hash.into_values().collect();
+        largest.sort_by_key(|&(_, bytes)| Reverse(bytes));
+        let named = |(file, bytes): (&File, u64)| (file.first[COPY_PREFIX_BYTES..].to_vec(), bytes);
+        Usage {
+            bytes: tables.iter().flatten().map(|file| file.bytes).sum(),
+            history_bytes: tables[Table::History as usize].iter().map(|file| file.bytes).sum(),
+            accounts: largest.into_iter().take(MAX_ACCOUNTS).map(named).collect(),
+        }
+    }
+}
+
+impl Tables {
+    /// What the files take. It never waits for the disk.
+    pub fn usage(&self) -> Arc<Usage> {
+        self.compaction.usage.lock().clone()
+    }
+}
