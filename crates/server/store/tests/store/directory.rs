@@ -41,7 +41,7 @@ fn no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format()
         "core/coordinator/src/codec.rs",
         "server/store/src/log/commit.rs",
         "server/store/src/state/record.rs",
-        "server/store/src/state/history.rs",
+        "server/store/src/state/engine/vouching.rs",
     ];
     let rows = [(6, [2, 2, 1, 1, 2]), (9, [3, 2, 1, 1, 2]), (10, [3, 2, 2, 1, 2])];
 
