@@ -68,6 +68,13 @@ impl Data for State {
         if self.0.faults.hides(group, copy, key) {
             return false;
         }
+        if Table::of(key) == Table::History {
+            // Its filters say nothing of keys.
+            return self
+                .get_uncached(group, copy, key)
+                .inspect(|it| out.extend_from_slice(it))
+                .is_some();
+        }
         let options = || self.tables().caches.blocks.options(Table::of(key));
         let found = self.engine().look_up_into(group, &encode_key(group, copy, key), options, out);
         self.check_read(group, found) == Some(true)
@@ -101,7 +108,12 @@ impl Data for State {
         if self.0.faults.hides(group, copy, key) {
             return Some(false);
         }
-        let found = self.engine().look_up_cached(group, &encode_key(group, copy, key), out);
+        let key = encode_key(group, copy, key);
+        let found = if key[0] == Table::History as u8 {
+            None
+        } else {
+            self.engine().look_up_cached(group, &key, out)
+        };
         if found.is_none() {
             self.engine().lookups.uncached.add(1);
         }
@@ -140,6 +152,16 @@ impl Data for State {
     ) {
         let direction = if reverse { Direction::Descending } else { Direction::Ascending };
         self.scan_copy(group, copy, range, (direction, Trust::Memory), visit);
+    }
+
+    fn scan_aside(
+        &self,
+        group: GroupId,
+        copy: CopyId,
+        range: Range<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        self.scan_copy(group, copy, range, (Direction::Ascending, Trust::Aside), visit);
     }
 
     fn is_unreadable(&self, group: GroupId) -> bool {
