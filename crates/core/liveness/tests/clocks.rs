@@ -253,7 +253,7 @@ fn a_node_that_starts_takes_up_a_clock_that_stepped_but_is_still_near_the_others
     assert_eq!(nodes.error_of(0), 0);
 }
 
-/// Bug 261. Node 0 starts only once that clock has been alone for so many seconds.
+/// Node 0 starts only once that clock has been alone for so many seconds.
 #[test]
 fn a_clock_that_left_the_others_is_not_taken_up_however_long_it_was_alone() {
     for (second, seconds) in [(1_100, 130), (1_800, 1_000)] {

@@ -84,5 +84,5 @@ impl Options {
 }
 
 /// Whether a replica's old copy is shelved, given its head, the new one's unless it is removed, and whether the old
-/// one is [condemned](Mark::Condemned).
+/// one is [condemned](crate::Mark::Condemned).
 pub type Shelving = fn(&Applied, Option<&Applied>, bool) -> bool;

@@ -20,7 +20,7 @@ pub struct Recovered {
     pub groups: FxHashMap<GroupId, Stored>,
     /// The node's own values.
     pub values: BTreeMap<String, Bytes>,
-    /// The groups that [`State::set_unproved`] has listed.
+    /// The groups that [`crate::Legacy::set_unproved`] has listed.
     pub unproved: Vec<GroupId>,
 }
 

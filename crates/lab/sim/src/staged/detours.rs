@@ -155,7 +155,7 @@ fn a_command_is_not_judged_on_a_detour_while_its_direct_copy_may_yet_arrive() {
     }
 }
 
-/// Bug 225. The first copy is held back, as on a cut link, and a second is refused.
+/// The first copy is held back, as on a cut link, and a second is refused.
 #[test]
 fn a_command_that_was_refused_is_not_carried_out_by_a_late_copy() {
     let (mut simulation, group, nodes) = Simulation::away_from_the_leader(0);

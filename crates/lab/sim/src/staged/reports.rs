@@ -152,7 +152,7 @@ fn two_members_serve_at_the_end_of_longer_chains_and_of_those_with_dead_ends() {
     }
 }
 
-/// Bug 262. The map crosses that link too, in time, and would bring the fence.
+/// The map crosses that link too, in time, and would bring the fence.
 #[test]
 fn two_members_serve_though_their_only_way_out_is_a_link_without_heartbeats() {
     for seed in 0..SEEDS {

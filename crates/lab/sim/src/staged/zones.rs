@@ -15,7 +15,7 @@ fn a_node_that_is_stopped_as_a_zone_fails_leaves_with_its_marks() {
     restart_a_node_as_a_zone_fails(200 * MILLISECOND);
 }
 
-/// What is left of bug 80: the node may be one that the metadata group needs for its majority.
+/// The node may be one that the metadata group needs for its majority.
 #[test]
 #[should_panic(expected = "was owed a mark, and waits all the same")]
 fn it_does_so_even_if_every_sync_takes_half_a_second() {

@@ -252,7 +252,7 @@ impl Staging {
         self.last_key.as_deref()
     }
 
-    /// Adds the next chunk from a [`SnapshotReader`](super::SnapshotReader). It may wait for the disk.
+    /// Adds the next chunk from a [`SnapshotReader`](crate::SnapshotReader). It may wait for the disk.
     pub fn write_chunk(&mut self, chunk: &[u8]) -> Result<(), BadChunk> {
         self.write_and_count(chunk, |_, _| Vec::new())
     }
