@@ -9,13 +9,17 @@ use std::collections::VecDeque;
 /// transfers have as many again, so that they never wait for another kind to end.
 const CHANNELS: usize = 3;
 
+/// An order for no more entries than this is a quiet group's, or the end of a hot one's.
+const FEW_ENTRIES: u64 = 64;
+
 type Key = (GroupId, ReplicaId);
 
-/// Catching up never waits behind snapshots.
+/// Catching up never waits behind snapshots, nor that of quiet groups behind that of hot ones.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Kind {
     Snapshots,
-    Entries,
+    ManyEntries,
+    FewEntries,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +39,10 @@ impl Order {
     pub(super) fn outbox(self) -> (NodeId, Kind) {
         let kind = match self {
             Order::Snapshot(_) => Kind::Snapshots,
-            Order::Entries(_) => Kind::Entries,
+            Order::Entries(it) if it.is_probe || it.committed <= it.after + FEW_ENTRIES => {
+                Kind::FewEntries
+            }
+            Order::Entries(_) => Kind::ManyEntries,
         };
         (self.to().node(), kind)
     }
@@ -104,8 +111,18 @@ impl Outbox {
         needs_channel
     }
 
-    /// The caller must [`Outbox::finish`] it.
+    /// The caller must [`Outbox::finish`] it. If there is none, its channel has ended.
     pub(super) fn next(&mut self, is_urgent: bool) -> Option<(GroupId, Order)> {
+        self.another(is_urgent).or_else(|| {
+            self.channels[usize::from(is_urgent)] -= 1;
+            self.queues.iter_mut().filter(|it| it.is_empty()).for_each(VecDeque::shrink_to_fit);
+            self.waiting.shrink_to_fit();
+            None
+        })
+    }
+
+    /// The same for a channel that has an order already, and so goes on.
+    pub(super) fn another(&mut self, is_urgent: bool) -> Option<(GroupId, Order)> {
         while let rank = self.next_rank(is_urgent)
             && let Some((_, key)) = self.queues[rank as usize].pop_front()
         {
@@ -116,9 +133,6 @@ impl Outbox {
                 return self.waiting.remove(&key).map(|order| (key.0, order));
             }
         }
-        self.channels[usize::from(is_urgent)] -= 1;
-        self.queues.iter_mut().filter(|it| it.is_empty()).for_each(VecDeque::shrink_to_fit);
-        self.waiting.shrink_to_fit();
         None
     }
 
@@ -172,6 +186,21 @@ mod tests {
             Vec::from_iter(std::iter::from_fn(|| outbox.next(is_urgent)).map(|(group, _)| group))
         };
         assert_eq!([drain(true), drain(false)], [vec![3], vec![0, 1, 2, 4]]);
+    }
+
+    #[test]
+    fn probes_and_short_transfers_of_entries_do_not_queue_with_long_ones() {
+        let Order::Snapshot(SnapshotOrder { from, to, term, is_urgent, .. }) = order(false) else {
+            unreachable!()
+        };
+        let outbox = |is_probe, committed| {
+            let (after, settled) = (1_000, 0);
+            let order =
+                EntriesOrder { from, to, term, is_urgent, after, is_probe, committed, settled };
+            Order::Entries(order).outbox()
+        };
+        assert!(outbox(true, 9_000) == outbox(false, 1_003));
+        assert!(outbox(false, 9_000) != outbox(false, 1_003));
     }
 
     fn a_move() -> Order {

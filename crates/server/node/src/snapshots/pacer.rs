@@ -29,6 +29,11 @@ impl Pacers {
         }
     }
 
+    /// A group with a member that lags is one failure from stopping too.
+    pub(super) fn for_entries(&self, is_urgent: bool) -> &Pacer {
+        if is_urgent { &self.urgent } else { &self.repairs }
+    }
+
     pub(super) fn of(&self, node: &Node, group: GroupId, is_urgent: bool) -> &Pacer {
         match &*node.view.load() {
             _ if is_urgent => &self.urgent,

@@ -13,7 +13,7 @@ use quillmark_wiring::{
     snapshots::{self, INSTALL_ALLOWANCE},
     spool,
 };
-use std::{sync::Arc, time::Duration};
+use std::{iter, sync::Arc, time::Duration};
 
 /// Queues a transfer. Whatever becomes of it, the replica is told when it has ended.
 pub(crate) fn send(node: &Node, group: GroupId, order: Order) {
@@ -27,23 +27,34 @@ pub(crate) fn send(node: &Node, group: GroupId, order: Order) {
 async fn run(node: Arc<Node>, outbox: (NodeId, Kind), is_urgent: bool) {
     let (outboxes, mut channel) = (&node.snapshots.outboxes, Channel::new(outbox.0));
     let next_order = || outboxes.lock().get_mut(&outbox)?.next(is_urgent);
+    let another = || outboxes.lock().get_mut(&outbox)?.another(is_urgent);
     while let Some((group, order)) = next_order() {
-        let mut ending = Ending::Final;
-        let sent = match order {
-            Order::Snapshot(order) => {
-                send_snapshot(&node, group, order, &mut channel, &mut ending).await
-            }
-            Order::Entries(order) => entries::send(&node, group, order, &mut channel).await,
-        };
-        let delivery = sent.unwrap_or_else(|error| {
-            tracing::debug!(group, peer = channel.peer, %error, "a transfer failed");
-            Delivery::Failed
-        });
-        let next = outboxes.lock().get_mut(&outbox).and_then(|it| it.finish(group, order.to()));
-        match next.filter(|next| delivery == Delivery::Failed || next.term() != order.term()) {
-            Some(next) => send(&node, group, next),
-            None => report(&node, group, order, delivery, ending),
+        if let Order::Snapshot(snapshot) = order {
+            let mut ending = Ending::Final;
+            let sent = send_snapshot(&node, group, snapshot, &mut channel, &mut ending).await;
+            let delivery = sent.unwrap_or_else(|error| {
+                tracing::debug!(group, peer = channel.peer, %error, "a transfer failed");
+                Delivery::Failed
+            });
+            finish(&node, group, order, delivery, ending);
+            continue;
         }
+        let orders = iter::once((group, order)).chain(iter::from_fn(another)).map(|it| match it {
+            (group, Order::Entries(order)) => (group, order),
+            (_, Order::Snapshot(_)) => unreachable!("an outbox holds one kind"),
+        });
+        for (group, order, delivery) in entries::send(&node, orders, &mut channel).await {
+            finish(&node, group, Order::Entries(order), delivery, Ending::Final);
+        }
+    }
+}
+
+fn finish(node: &Arc<Node>, group: GroupId, order: Order, delivery: Delivery, ending: Ending) {
+    let outboxes = &node.snapshots.outboxes;
+    let next = outboxes.lock().get_mut(&order.outbox()).and_then(|it| it.finish(group, order.to()));
+    match next.filter(|next| delivery == Delivery::Failed || next.term() != order.term()) {
+        Some(next) => send(node, group, next),
+        None => report(node, group, order, delivery, ending),
     }
 }
 
