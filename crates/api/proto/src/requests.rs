@@ -11,6 +11,8 @@ pub mod step_class {
     pub const BEGINS: u8 = 1;
     /// It helps to end work, so a full disk does not stop it.
     pub const ENDS: u8 = 2;
+    /// It begins work too, for a transaction whose home is another group.
+    pub const JOINS: u8 = 3;
 }
 
 impl Request {
@@ -36,8 +38,17 @@ impl Request {
 
     /// Whether it is a step that frees what a transaction holds.
     pub fn ends_work(&self) -> bool {
-        let first = self.ops.first().and_then(|op| op.kind.as_ref());
-        matches!(first, Some(Kind::Step(step)) if step.first() == Some(&step_class::ENDS))
+        self.step_class() == Some(step_class::ENDS)
+    }
+
+    /// Whether it is a step that writes only because some other step has begun a transaction.
+    pub fn follows_work(&self) -> bool {
+        matches!(self.step_class(), Some(step_class::JOINS | step_class::ENDS))
+    }
+
+    fn step_class(&self) -> Option<u8> {
+        let Kind::Step(step) = self.ops.first()?.kind.as_ref()? else { return None };
+        step.first().copied()
     }
 }
 
@@ -74,7 +85,9 @@ impl Op {
         match &self.kind {
             Some(Kind::Put(_) | Kind::Add(_) | Kind::Load(_)) => true,
             Some(Kind::Transact(it)) => it.legs.iter().flat_map(|leg| &leg.ops).any(Op::adds_data),
-            Some(Kind::Step(step)) => step.first() == Some(&step_class::BEGINS),
+            Some(Kind::Step(step)) => {
+                matches!(step[..], [step_class::BEGINS | step_class::JOINS, ..])
+            }
             _ => false,
         }
     }

@@ -351,6 +351,11 @@ impl Budget {
         end
     }
 
+    /// The part of the time for `bytes` of hot work that is due to a lowered share, in bytes.
+    pub(crate) fn surcharge(&self, bytes: usize) -> usize {
+        bytes * self.hot_withheld.load(Relaxed).max(0) as usize / 1000
+    }
+
     /// What the intents in this node's copies may yet come to store.
     pub fn reserved_disk_bytes(&self) -> u64 {
         self.disk.reserved_bytes()

@@ -176,6 +176,9 @@ impl Step {
     /// A request without a deadline, for the group of `account`.
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
+            Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
+                (step_class::JOINS, work.room())
+            }
             _ if let Some(work) = self.work() => (step_class::BEGINS, work.room()),
             Step::Look { .. } | Step::Release(_) | Step::Search { .. } => (step_class::READS, 0),
             Step::Errand(Errand::Read(_)) => (step_class::READS, 0),

@@ -66,8 +66,14 @@ impl Pace {
 
     /// Counts work just started here. If the group is hot, its next work waits for that.
     pub(super) fn spend<T>(&mut self, bytes: usize, turn: &Turn<'_, T>) {
+        self.spend_sparing(bytes, 0, turn);
+    }
+
+    /// The same, but `spared` of those bytes keep the usual pace when hot groups' share is lowered.
+    pub(super) fn spend_sparing<T>(&mut self, bytes: usize, spared: usize, turn: &Turn<'_, T>) {
         if self.urgency(turn.now) == Urgency::Hot {
-            self.resume_at = self.resume_at.max(turn.budget.book(turn.group, bytes, turn.now));
+            let booked = bytes - turn.budget.surcharge(spared);
+            self.resume_at = self.resume_at.max(turn.budget.book(turn.group, booked, turn.now));
         }
         self.note(bytes, turn.now);
     }

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{Turn, Visit, consensus::Consensus};
 use quillmark_ledger::{Batch, Command, Heading};
-use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position};
+use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -20,6 +20,10 @@ use std::{collections::VecDeque, mem, time::Duration};
 const QUANTUM_BYTES: usize = 64 << 10;
 /// Entries and rounds of reads in flight. More requests wait, and then share an entry.
 const IN_FLIGHT: usize = 8;
+/// An entry costs its three nodes as much as fifty requests in it do. So with this many in flight, a hot group
+/// starts another only for [`WORTH_AN_ENTRY`] requests.
+const SPARSE_IN_FLIGHT: usize = 2;
+const WORTH_AN_ENTRY: usize = 48;
 /// The longest gap between looks at deadlines, since the wall clock may jump.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(200);
 /// Entries that may be drafted and not yet stored.
@@ -109,6 +113,10 @@ impl<T> Requests<T> {
         if consensus.last_index() - consensus.agreed() >= UNSTORED {
             return None;
         }
+        let is_hot = pace.urgency(turn.now) == Urgency::Hot;
+        if is_hot && uncommitted >= SPARSE_IN_FLIGHT && self.is_sparse() {
+            return None;
+        }
         if let Some(until) = pace.held_until(turn.now).or_else(|| self.await_bulk_slot(turn)) {
             return Some(until);
         }
@@ -145,6 +153,8 @@ impl<T> Requests<T> {
             (bytes, weight) = (bytes + waiting.cost, weight + waiting.weight());
             writes.push(waiting);
         }
+        let legs = writes.iter().filter(|it| it.is_paced_at_home());
+        let spared = if is_hot { legs.map(|it| it.cost).sum() } else { 0 };
         if !writes.is_empty() {
             let is_short = intake::is_short(&writes, consensus, turn);
             let times =
@@ -157,9 +167,15 @@ impl<T> Requests<T> {
         if !reads.is_empty() {
             self.rounds.begin(reads, (is_revived, pace.urgency(turn.now)), asking, turn);
         }
-        pace.spend(bytes, turn);
+        pace.spend_sparing(bytes, spared, turn);
         (weight >= quantum && !self.queue.is_empty())
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
+    }
+
+    /// Whether the queue holds only a few small writes.
+    fn is_sparse(&self) -> bool {
+        self.queue.len() < WORTH_AN_ENTRY
+            && self.queue.iter().all(|it| it.is_small() && it.request.writes())
     }
 
     /// One disk is no majority. The writes leave the queue, so that they hold up no read.

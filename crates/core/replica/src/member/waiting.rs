@@ -70,6 +70,11 @@ impl<T> Waiting<T> {
         self.known_bytes() - self.seeking <= MAX_SMALL_BYTES
     }
 
+    /// Whether it is a small part of a payment, most of whose work falls to its home and is paced there.
+    pub(super) fn is_paced_at_home(&self) -> bool {
+        self.request.follows_work() && self.is_small()
+    }
+
     pub(super) fn is_bulk(&self) -> bool {
         self.known_bytes() >= MIN_BULK_BYTES && self.adds_data()
     }
