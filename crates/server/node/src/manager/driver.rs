@@ -1,7 +1,10 @@
 //! Gives the manager its turns, and carries the steps that it sends and is sent.
 
 use super::{Mail, frames::Asked, links::Links, outbox::Outbox};
-use crate::{Node, path::Waiter};
+use crate::{
+    Node,
+    path::{Waiter, poller::read_sockets},
+};
 use prost::Message;
 use quillmark_coordinator::{Health, View};
 use quillmark_model::{GroupId, Moment, NodeId, World};
@@ -12,7 +15,12 @@ use quillmark_wiring::{
     submit,
     transactions::{ManagerIo, take_turn},
 };
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 use tokio::{task::yield_now, time::sleep};
 
 /// The credits for other nodes' steps. Those that end work may take as much again.
@@ -22,6 +30,9 @@ const STEP_CHARGE: usize = 512;
 const READ_CHARGE: usize = 16 << 10;
 /// How long this node looks for a leader on another's behalf.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
+/// With so many tasks, the manager begins at most one turn in each [`BEAT`], so that steps share packets and wake-ups.
+const BUSY_TASKS: usize = 24;
+const BEAT: Duration = Duration::from_micros(400);
 
 /// Must be the main future of a runtime that has no other thread.
 pub(crate) async fn run(node: Arc<Node>) -> ! {
@@ -36,11 +47,17 @@ pub(crate) async fn run(node: Arc<Node>) -> ! {
             () = &mut alarm, if rings_at.is_some() => rings_at = None,
             () = node.manager.has_mail.notified() => {}
         }
+        let began = Instant::now();
         if let Some(at) = driver.turn().filter(|&at| rings_at.is_none_or(|set| at < set)) {
             alarm.as_mut().reset(node.clock.instant(at).into());
             rings_at = Some(at);
         }
         yield_now().await;
+        if driver.manager.tasks() >= BUSY_TASKS {
+            // Asleep and not polling, it costs those who send it packets or mail no wake-up.
+            thread::sleep(BEAT.saturating_sub(began.elapsed()));
+            read_sockets().await;
+        }
     }
 }
 

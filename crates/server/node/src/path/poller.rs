@@ -48,7 +48,7 @@ pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
 }
 
 /// The first yield has the runtime look for sockets that are ready, and the second runs their tasks.
-async fn read_sockets() {
+pub(crate) async fn read_sockets() {
     yield_now().await;
     yield_now().await;
 }
