@@ -1,12 +1,12 @@
 //! The tasks that a manager has under way, and their bounds.
 
-use crate::{tasks::Task, windows::crowded};
+use crate::{interface::Turn, tasks::Task, windows::crowded};
 use quillmark_ledger::Attempt;
-use quillmark_model::GroupId;
+use quillmark_model::{GroupId, Moment};
 use quillmark_proto::Refusal;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use std::collections::hash_map::Entry;
+use std::{collections::hash_map::Entry, time::Duration};
 
 /// Roughly what a task takes beside its request.
 const TASK_BYTES: usize = 1 << 10;
@@ -14,6 +14,8 @@ const TASK_BYTES: usize = 1 << 10;
 const MAX_BYTES: usize = 16 << 20;
 /// Or once those with a leg in one of their groups do. So a group that is slow or dead leaves room for the others.
 const MAX_GROUP_BYTES: usize = MAX_BYTES / 4;
+/// How often the tasks are searched for clients whose deadlines have passed. Nearly all end far sooner.
+const INSPECTION_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Jobs<T> {
     by_owner: FxHashMap<u64, Job<T>>,
@@ -21,6 +23,7 @@ pub(crate) struct Jobs<T> {
     in_hand: FxHashSet<(GroupId, Attempt)>,
     bytes: usize,
     group_bytes: FxHashMap<GroupId, usize>,
+    pub(crate) inspect_at: Option<Moment>,
 }
 
 pub(crate) struct Job<T> {
@@ -34,13 +37,14 @@ pub(crate) struct Job<T> {
 #[derive(Default)]
 pub(crate) struct Weight {
     pub(crate) request_bytes: usize,
+    pub(crate) deadline: u64,
     pub(crate) groups: SmallVec<[GroupId; 3]>,
 }
 
 impl<T> Default for Jobs<T> {
     fn default() -> Self {
-        let (by_owner, in_hand, bytes, group_bytes) = Default::default();
-        Jobs { by_owner, in_hand, bytes, group_bytes }
+        let (by_owner, in_hand, bytes, group_bytes, inspect_at) = Default::default();
+        Jobs { by_owner, in_hand, bytes, group_bytes, inspect_at }
     }
 }
 
@@ -74,6 +78,17 @@ impl<T> Jobs<T> {
         job.weight.groups.iter().for_each(|&it| *self.group_bytes.entry(it).or_default() += bytes);
         self.in_hand.insert((job.group, job.attempt));
         self.by_owner.insert(owner, job);
+    }
+
+    /// Answers the clients whose deadlines have passed. Their tasks go on, since they hold locks.
+    pub(crate) fn ring(&mut self, turn: &mut Turn<'_, T>) {
+        let (now, unix_micros) = (turn.outside.now, turn.outside.unix_micros);
+        if self.inspect_at.take_if(|at| *at <= now).is_some() {
+            let overdue = self.by_owner.values_mut().filter(|it| it.weight.deadline <= unix_micros);
+            overdue.for_each(|it| it.task.answer_overdue(turn));
+        }
+        let next = self.inspect_at.unwrap_or(now + INSPECTION_INTERVAL);
+        self.inspect_at = (!self.by_owner.is_empty()).then_some(next);
     }
 
     pub(crate) fn get_mut(&mut self, owner: u64) -> Option<&mut Job<T>> {

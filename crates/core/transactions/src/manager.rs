@@ -63,8 +63,9 @@ impl<T> Manager<T> {
         }
         desk.watches.ring(turn);
         desk.windows.ring(turn);
+        desk.jobs.ring(turn);
         let timers = [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers];
-        timers.into_iter().filter_map(|it| it.next()).min()
+        timers.into_iter().filter_map(|it| it.next()).chain(desk.jobs.inspect_at).min()
     }
 
     /// How many transactions, statements and leftovers it is seeing to.

@@ -1,19 +1,29 @@
 use crate::{Action, Clock, Event, Manager, Surroundings, Thrift, time_for_cut};
+use quillmark_ledger::{Answer, Step};
 use quillmark_model::{Assignment, Horizon, Moment, ReplicaId};
 use quillmark_proto::{Leg, Op, Refusal, Request, Transact, op::Kind, refusal::Reason};
 
 const CANCELLED: u32 = u32::MAX;
+const DEADLINE: u64 = 2_000_000;
 
 fn turn(manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>> {
     turn_at(Moment(0), manager, events)
 }
 
 fn turn_at(now: Moment, manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>> {
+    turn_on((now, 0), manager, events)
+}
+
+fn turn_on(
+    (now, unix_micros): (Moment, u64),
+    manager: &mut Manager<u32>,
+    events: Vec<Event<u32>>,
+) -> Vec<Action<u32>> {
     let (clock, mut actions) = (&Clock::default(), Vec::new());
     let is_withdrawn = |&ticket: &u32| ticket == CANCELLED;
     let outside = Surroundings {
         now,
-        unix_micros: 0,
+        unix_micros,
         steady_unix_micros: 0,
         groups: 1 << 20,
         clock,
@@ -32,7 +42,7 @@ fn payment_to(payee: String, bytes: usize, ticket: u32) -> Event<u32> {
         .map(|account| Leg::new(account, [Op::put("key", vec![0; bytes])]));
     let ops = vec![Kind::Transact(Transact { legs: legs.into(), memo: "".into() }).into()];
     let request_id = ticket.to_be_bytes().repeat(4).into();
-    let request = Request { ops, request_id, deadline_unix_micros: 1, ..Request::default() };
+    let request = Request { ops, request_id, deadline_unix_micros: DEADLINE, ..Request::default() };
     Event::Request { group: 0, request, ticket }
 }
 
@@ -86,6 +96,49 @@ fn payments_beyond_a_groups_window_wait_unbegun_until_one_ends_or_their_time_is_
     let refused = turn_at(Moment(1_000_000), manager, Vec::new());
     let is_busy = |it: &Action<u32>| matches!(it, Action::Reply(65.., it) if it.refusal().unwrap().reason() == Reason::Busy);
     assert!(refused.len() == 35 && refused.iter().all(is_busy), "{refused:?}");
+}
+
+/// The tickets that are refused, and why. Nothing else may happen.
+fn refusals(actions: Vec<Action<u32>>) -> Vec<(u32, Reason)> {
+    let refusal = |action| match action {
+        Action::Reply(ticket, reply) => (ticket, reply.refusal().unwrap().reason()),
+        other => panic!("{other:?}"),
+    };
+    actions.into_iter().map(refusal).collect()
+}
+
+#[test]
+fn a_payment_whose_groups_are_silent_is_answered_at_its_deadline_and_only_once() {
+    let thrifty = Thrift { tasks: 0, sharers: 0 };
+    for (thrift, reason) in
+        [(Thrift::default(), Reason::OutcomeUnknown), (thrifty, Reason::Expired)]
+    {
+        let manager = &mut Manager::new(1, thrift);
+        let Action::Call { token, .. } = turn(manager, vec![payment(7)])[0] else { panic!() };
+        assert_eq!(refusals(turn_on((Moment(100_000), 0), manager, Vec::new())), []);
+        assert_eq!(
+            refusals(turn_on((Moment(200_000), DEADLINE), manager, Vec::new())),
+            [(7, reason)]
+        );
+        let vote = Event::Reply { token, reply: Answer::Vote(5).at(5) };
+        let late = turn_on((Moment(300_000), DEADLINE), manager, vec![vote]);
+        let steps = late.iter().map(|action| match action {
+            Action::Call { request, .. } => Step::of(request).unwrap(),
+            other => panic!("{other:?}"),
+        });
+        let is_undone = matches!(Vec::from_iter(steps)[..], [Step::Resolve(_, None)]);
+        assert_eq!(is_undone, reason == Reason::Expired);
+    }
+}
+
+#[test]
+fn a_payment_that_waits_for_a_window_is_busy_once_it_could_not_end_in_time() {
+    let manager = &mut Manager::new(1, Thrift::default());
+    turn(manager, (0..65).map(|ticket| payment_to("slow".into(), 1, ticket)).collect());
+    let mut with_left =
+        |now, left| refusals(turn_on((Moment(now), DEADLINE - left), manager, Vec::new()));
+    assert_eq!(with_left(50_000, 900_000), []);
+    assert_eq!(with_left(100_000, 100_000), [(64, Reason::Busy)]);
 }
 
 #[test]

@@ -93,15 +93,16 @@ impl<T> Windows<T> {
         next
     }
 
-    /// Refuses those that have waited too long.
+    /// Refuses those that have waited too long, or could not end in time: a full window takes an [`INTERVAL`].
     pub(crate) fn ring(&mut self, turn: &mut Turn<'_, T>) {
         let now = turn.outside.now;
+        let too_late = turn.outside.unix_micros + INTERVAL.as_micros() as u64;
         while let Some(group) = self.timers.take_due(now) {
             let Some(Window { waiting, .. }) = self.groups.get_mut(&group) else { continue };
             for (request, arrived) in std::mem::take(waiting) {
                 if request.1.deadline_unix_micros <= turn.outside.unix_micros {
                     turn.reply(Some(request.2), Refusal::new(Reason::Expired, ""));
-                } else if now - arrived >= PATIENCE {
+                } else if now - arrived >= PATIENCE || request.1.deadline_unix_micros < too_late {
                     turn.reply(Some(request.2), crowded(group));
                 } else {
                     waiting.push_back((request, arrived));

@@ -52,7 +52,7 @@ impl<T> Desk<T> {
             return self.windows.hold(full.group, (group, request, ticket), arrived, turn);
         }
         let groups = parts.iter().map(|it| it.group).collect();
-        let weight = Weight { request_bytes: request.encoded_len(), groups };
+        let weight = Weight { request_bytes: request.encoded_len(), deadline, groups };
         if let Some(refusal) = self.jobs.objection(&weight) {
             return turn.reply(Some(ticket), refusal);
         }

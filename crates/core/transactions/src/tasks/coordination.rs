@@ -148,6 +148,15 @@ impl<T> Coordination<T> {
         }
     }
 
+    /// A home that has not been asked by the deadline will never vote.
+    pub(crate) fn answer_overdue(&mut self, turn: &mut Turn<'_, T>) {
+        if self.withheld.is_some() {
+            return self.end_at_home(Refusal::new(Reason::Expired, "").into(), turn);
+        }
+        let why = "the transaction was not decided by its deadline";
+        turn.reply(self.ticket.take(), Refusal::new(Reason::OutcomeUnknown, why));
+    }
+
     /// The home has not voted. It is asked once at most, so unless it may yet, the attempt can never commit.
     fn end_at_home(&mut self, reply: Reply, turn: &mut Turn<'_, T>) {
         self.withheld = None;

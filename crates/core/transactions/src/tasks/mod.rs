@@ -34,6 +34,15 @@ pub(crate) enum Standing {
 }
 
 impl<T> Task<T> {
+    /// Answers its client, if that still waits. A statement's own requests end at its deadline.
+    pub(crate) fn answer_overdue(&mut self, turn: &mut Turn<'_, T>) {
+        match self {
+            Task::Coordination(it) => it.answer_overdue(turn),
+            Task::Reading(it) => it.answer_overdue(turn),
+            Task::Inquiry(_) | Task::Stating(_) => {}
+        }
+    }
+
     pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
         match self {
             Task::Coordination(it) => it.hear(token, reply, turn),

@@ -75,6 +75,11 @@ impl<T> Reading<T> {
         if self.awaited == 0 { Standing::Over } else { Standing::Waiting }
     }
 
+    /// Any gates that it has shut open by themselves.
+    pub(crate) fn answer_overdue(&mut self, turn: &mut Turn<'_, T>) {
+        turn.reply(self.ticket.take(), Refusal::new(Reason::Expired, ""));
+    }
+
     fn begin_pass(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
         self.earlier = mem::replace(&mut self.present, vec![Reply::default(); self.parts.len()]);
         let reader = self.holds_writes.then_some(self.name);
