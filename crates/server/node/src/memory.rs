@@ -50,7 +50,10 @@ impl Shares {
             (spare / 8).min(64 * MIB + spare / 16),
             part.min(port.call_bytes),
             part.min(port.unsent_bytes),
-            part.max(spare / 16).min(port.connections as u64 * CONNECTION_BYTES),
+            // A fifth of a small node's connections are kept for newcomers, operators and other nodes.
+            (part + (part / 3).min(10 * MIB))
+                .max(spare / 16)
+                .min(port.connections as u64 * CONNECTION_BYTES),
             (part / 2).min(port.frozen_bytes),
             (part / 2).min(port.group_reads as u64 * GROUP_READ_BYTES),
             (spare / 32).min(port.credits.node_bytes),
