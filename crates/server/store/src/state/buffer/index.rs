@@ -57,9 +57,13 @@ impl Index {
         let key = move |number: &u32| arena.change(self.latest[*number as usize]).0;
         let older = self.runs.chunks(RUN_KEYS).map(move |run| {
             let rest = &run[run.partition_point(|it| span.begins_after(key(it)))..];
-            Either::Left(
-                rest[..rest.partition_point(|it| span.ends_after(key(it)))].iter().copied(),
-            )
+            let is_within = |it: &u32| span.ends_after(key(it));
+            // Keys that are ordered by time leave most runs with none in a span.
+            let count = rest
+                .first()
+                .filter(|it| is_within(it))
+                .map_or(0, |_| rest.partition_point(is_within));
+            Either::Left(rest[..count].iter().copied())
         });
         let newest = self.sorted(self.unsorted().filter(|it| span.contains(key(it))), arena);
         let all = older.chain([Either::Right(newest.into_iter())]);
