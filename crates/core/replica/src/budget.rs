@@ -311,9 +311,10 @@ impl Budget {
     }
 
     /// Whether to take spooled entries from other nodes. They must leave room for new ones.
-    pub fn has_room_for_catch_up(&self) -> bool {
+    /// A small transfer has twice as much, so that those of hot groups cannot keep it waiting.
+    pub fn has_room_for_catch_up(&self, is_small: bool) -> bool {
         let bytes = self.backlog_bytes() + self.arriving_bytes.load(Relaxed);
-        bytes <= (self.room_for_applying() / 4).min(4 << 20)
+        bytes <= (self.room_for_applying() / 4).min(4 << 20) * (1 + usize::from(is_small))
     }
 
     fn backlog_bytes(&self) -> usize {

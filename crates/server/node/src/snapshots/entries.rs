@@ -20,7 +20,7 @@ const MAX_GROUPS: usize = 128;
 const SMALL_BYTES: usize = 32 << 10;
 /// A node that leads next to nothing catches up so many times as fast. Hardly a client waits for it, and
 /// until it is done, a second failure would stop its groups.
-const UNBURDENED_PACE: usize = 5;
+const UNBURDENED_PACE: usize = 10;
 const ROOM_POLL: Duration = Duration::from_millis(2);
 
 /// Carries out as many of `orders` as fill one transfer, and says what became of each that it took.
@@ -59,7 +59,7 @@ async fn transfer(node: &Node, parts: &mut [Part], channel: &mut Channel) -> io:
     // Only now, so that it names every boot that was known when these entries were committed.
     stream.feed(frame::encode(&Opening::Entries { stamp: node.stamp(), is_urgent })).await?;
     let first_batches = parts.iter().map(|it| it.batch.bytes).sum();
-    node.snapshots.sending.for_entries(is_urgent).spend(first_batches).await;
+    node.snapshots.sending.urgent.spend(first_batches).await;
     for part in parts {
         if !part.batch.appends.is_empty() {
             part.delivery = part.feed(node, &mut stream).await?;
@@ -106,7 +106,7 @@ impl Part {
                 return Ok(Delivery::Through(through));
             }
             self.batch = block_in_place(|| Batch::read(&mut self.rest));
-            node.snapshots.sending.for_entries(order.is_urgent).spend(self.batch.bytes).await;
+            node.snapshots.sending.urgent.spend(self.batch.bytes).await;
         }
     }
 }
@@ -158,7 +158,7 @@ pub(super) async fn receive(
                     node.snapshots.catching_up.spend(bytes, total < SMALL_BYTES).await
                 }
             }
-            while !node.budget.has_room_for_catch_up() || node.is_log_full() {
+            while !node.budget.has_room_for_catch_up(total < SMALL_BYTES) || node.is_log_full() {
                 tokio::time::sleep(ROOM_POLL).await;
             }
             node.snapshots.has_taken_entries.store(true, Relaxed);
@@ -171,7 +171,7 @@ pub(super) async fn receive(
     Ok(())
 }
 
-/// Less than a tenth of its share, which is a third of its groups.
-fn leads_few(node: &Node) -> bool {
+/// Whether it leads less than a tenth of its share, which is a third of its groups.
+pub(crate) fn leads_few(node: &Node) -> bool {
     node.metrics.leaders.get() * 30 < node.metrics.replicas.get()
 }

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 /// Makes a flood of tiny snapshots count for the work that installing each one causes.
 const BYTES_PER_SNAPSHOT: usize = 96_000;
 /// A group is down until its urgent snapshot arrives, so those have a larger allowance of their own.
+/// All spooled entries are sent on it too, since their receiver sets their pace.
 const URGENT_BYTES_PER_SECOND: f64 = 200_000_000.0;
 
 pub(super) struct Pacers {
@@ -27,11 +28,6 @@ impl Pacers {
             repairs: Pacer::new(bytes_per_second, BYTES_PER_SNAPSHOT),
             urgent: Pacer::new(URGENT_BYTES_PER_SECOND, BYTES_PER_SNAPSHOT / 4),
         }
-    }
-
-    /// A group with a member that lags is one failure from stopping too.
-    pub(super) fn for_entries(&self, is_urgent: bool) -> &Pacer {
-        if is_urgent { &self.urgent } else { &self.repairs }
     }
 
     pub(super) fn of(&self, node: &Node, group: GroupId, is_urgent: bool) -> &Pacer {
