@@ -34,8 +34,6 @@ pub struct DiskReport {
     pub is_full: bool,
     /// Whether it has taken entries that it had missed since the last report, or has yet to read its filters.
     pub is_catching_up: bool,
-    /// Whether it leads next to nothing. It then catches up as fast as its disk allows.
-    pub leads_few: bool,
     /// Whether the state store does not keep up. The log may be sound, so the node still votes.
     pub is_store_strained: bool,
 }
@@ -121,8 +119,7 @@ impl Condition {
         if disk.is_store_strained {
             self.slow_until = self.slow_until.max(now + RELIEVED_FOR);
         }
-        let is_excused = disk.leads_few && now < self.settling_until;
-        let lagging = !is_excused && peers.is_some_and(|median| lags(disk.recent_sync, median));
+        let lagging = peers.is_some_and(|median| lags(disk.recent_sync, median));
         self.lagging_since = lagging.then(|| self.lagging_since.unwrap_or(now));
         if self.lagging_since.is_some_and(|since| now - since >= SLOW_FOR || self.stall() > STALL) {
             self.slow_until = now + GOOD_FOR;

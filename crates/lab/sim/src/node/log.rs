@@ -92,7 +92,6 @@ impl Simulation {
         DiskReport {
             is_full: self.space_of(node).is_full,
             is_catching_up,
-            leads_few: false,
             is_store_strained: false,
             oldest_unsynced: Duration::from_micros(now - oldest),
             recent_sync: Duration::from_micros(*recent.select_nth_unstable(RECENT_SYNCS / 2).1),

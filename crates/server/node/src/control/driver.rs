@@ -100,7 +100,6 @@ impl Driver {
             recent_sync: health.recent_sync,
             is_full: room.is_full,
             is_catching_up: self.node.snapshots.was_catching_up() || self.node.state.is_warming(),
-            leads_few: crate::snapshots::leads_few(&self.node),
             is_store_strained,
         };
         self.node.budget.set_disk_headroom(headroom_bytes);

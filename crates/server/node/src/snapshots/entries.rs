@@ -158,7 +158,7 @@ pub(super) async fn receive(
                     node.snapshots.catching_up.spend(bytes, total < SMALL_BYTES).await
                 }
             }
-            while !node.budget.has_room_for_catch_up(total < SMALL_BYTES) || node.is_log_full() {
+            while !has_room(node, total < SMALL_BYTES) {
                 tokio::time::sleep(ROOM_POLL).await;
             }
             node.snapshots.has_taken_entries.store(true, Relaxed);
@@ -171,7 +171,15 @@ pub(super) async fn receive(
     Ok(())
 }
 
+/// The first checkpoint after an absence saves most groups, and takes seconds. If hot groups' entries filled
+/// its backlog meanwhile, the log would stall, and the node count as absent again.
+fn has_room(node: &Node, is_small: bool) -> bool {
+    node.budget.has_room_for_catch_up(is_small)
+        && !node.is_log_full()
+        && (is_small || !node.log.is_checkpointer_behind())
+}
+
 /// Whether it leads less than a tenth of its share, which is a third of its groups.
-pub(crate) fn leads_few(node: &Node) -> bool {
+fn leads_few(node: &Node) -> bool {
     node.metrics.leaders.get() * 30 < node.metrics.replicas.get()
 }

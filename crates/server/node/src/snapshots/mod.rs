@@ -15,7 +15,6 @@ mod senders;
 mod shortage;
 mod surrender;
 
-pub(crate) use entries::leads_few;
 pub(crate) use outbox::Order;
 pub(crate) use partials::await_resumption;
 pub(crate) use receive::receive;

@@ -52,6 +52,11 @@ impl Backlog {
         Some(())
     }
 
+    /// Whether half of what may wait does.
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.commits.lock().bytes > self.max_bytes / 2
+    }
+
     /// Waits for enough to be worth waking for, but no longer than any `limit`, and lets it ripen.
     pub(super) fn take(&self, limit: Option<Duration>) -> Option<Vec<Commit>> {
         self.await_bytes(WAKE_BYTES, limit)?;

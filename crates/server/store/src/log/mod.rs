@@ -24,6 +24,7 @@ pub(crate) use records::{Outline, Record};
 pub(crate) use stream::Stream;
 pub(crate) use writer::Writer;
 
+use crate::checkpoint::Backlog;
 use parking_lot::{Condvar, Mutex};
 use queue::{Queue, Syncer};
 use std::{
@@ -60,6 +61,7 @@ struct Shared<T> {
     /// Each thread sleeps on its own.
     bells: Vec<Condvar>,
     faults: Arc<Faults>,
+    backlog: Arc<Backlog>,
     queued_bytes: AtomicUsize,
     recent_sync_micros: AtomicU64,
 }
@@ -110,6 +112,11 @@ impl<T> Log<T> {
     /// Roughly the size of the jobs that are not yet durable.
     pub fn queued_bytes(&self) -> usize {
         self.shared.queued_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether so much waits for the checkpointer that large writes would soon make the log wait too.
+    pub fn is_checkpointer_behind(&self) -> bool {
+        self.shared.backlog.is_half_full()
     }
 
     /// How well the disk is doing.

@@ -67,6 +67,7 @@ impl Writer {
             queue: Mutex::new(Queue::new(self.state.synced())),
             bells: (0..self.threads).map(|_| Condvar::new()).collect(),
             faults: Arc::clone(&self.stream.faults),
+            backlog: Arc::clone(&self.backlog),
             queued_bytes: 0.into(),
             recent_sync_micros: 0.into(),
         });
