@@ -1,6 +1,6 @@
 # A second failure, while the first node catches up
 
-**Status:** in use. **The target has not been shown:** no run had a quiet machine, and none at full size ended.
+**Status:** in use. **The target has not been shown:** no run had a quiet machine, and none at full size ended. [Catching up in bulk](133-catching-up-in-bulk.md) has later changes and runs.
 
 ## The problem
 

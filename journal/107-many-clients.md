@@ -53,3 +53,14 @@ The client now waits for the stream's headers, as the Rust one does, and all 173
 
 **What is left.** Once a process's event loop lags by a second, its 500 clients take every node for silent, and their new connections keep it lagging. A slow fetch of the map is now followed by a rest four times as long.
 Links that fail are still dialed again after 100 ms, since a longer pause would slow the end of every partition.
+
+## With enough cores
+
+On a quiet machine, all 24,989 writes of 5,000 Python clients were served, with nothing changed. Each of their six processes took 0.44 to 0.48 of a core once connected, and each node 0.6. So the two runs that served none most likely lacked cores.
+
+A node of 256 MiB was itself to blame. The places that it keeps came out of its applications' share, and now come on top of it. These are single runs, of which the last column's were on a crowded machine.
+
+| Clients | Before places were kept, with 332 | With 280 | Now, with 353 |
+|---|---|---|---|
+| 600 | 100% | 89.7% | 100% |
+| 1,200 | 61% | 54.6% | 63.2%, and the rest busy |

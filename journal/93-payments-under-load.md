@@ -1,6 +1,6 @@
 # Payments under load
 
-**Status:** in use. Two of the four targets are missed, and the other two are met only narrowly.
+**Status:** in use. Two of the four targets are missed, and the other two are met only narrowly. [What a payment costs](132-cost-of-a-payment.md) has later changes and figures.
 
 Every figure is one run on an otherwise idle machine with 32 virtual cores: five nodes, 1 ms added to each sync, and a build with thin link-time optimisation. A calm posting cost 219 µs there. No run had a wrong answer.
 The code as it stands has neither of the two changes that lost, and is thrifty from 96 tasks and not from 24. It was not timed again.

@@ -117,6 +117,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 108. [Deployment](108-deployment.md). A plain port for probes, a chart that restarts nothing by itself, and the whole cluster on one page.
 119. [Small clients](119-small-clients.md). TypeScript and Go call `Execute`, and ask a second node only when the first is silent. One test drives all four clients.
 120. [The speed of clients](120-speed-of-clients.md). Each beside Rust's, and a burst that made TypeScript's send its calls again.
+132. [What a payment costs](132-cost-of-a-payment.md). A payment is paced at its home and answered by its deadline. Its latency still misses.
+133. [Catching up in bulk](133-catching-up-in-bulk.md). Many groups share a transfer, and a node that leads nothing hurries.
 
 ## Checks
 
