@@ -36,7 +36,7 @@ In the first, every miss was at the second kill. The node had needed 6.8 s to st
 
 In the first run the node then led nothing for 20 s more. I took that for syncs that looked slow, and excused those. The second run showed it *limping* instead, and in both later runs its log wrote nothing for 2 to 7 s after the first 195 MB.
 The log waits once the checkpointer's backlog is full. The first checkpoint after an absence saves most groups, and the faster pace would fill that backlog meanwhile. A stalled node counts as absent, and twice absent as flapping.
-That chain is inferred from the code. The excuse is gone, and hot groups' entries now wait while the backlog is half full. **That was not timed on a quiet machine.**
+That chain is inferred from the code. The excuse is gone, and hot groups' entries now wait while the backlog is half full. **That was not timed on a quiet machine.** At a load average of 100 a full run missed a sixth of its quiet writes before any fault, served almost none once the first node was back, and was stopped.
 
 ## What is left
 
