@@ -50,7 +50,8 @@ impl Feed {
             readers: Arc::new(Semaphore::new(READERS)),
             errands: Semaphore::new(ERRANDS_AT_ONCE),
             streams: telemetry.gauge("feed_streams", "Consumers that follow the feed here"),
-            changes_sent: telemetry.counter("feed_changes_total", "Changes sent to them"),
+            changes_sent: telemetry
+                .counter("feed_changes_total", "Changes sent to consumers of the feed"),
             reads: telemetry.counter(
                 "feed_reads_total",
                 "Reads of a group's stored history here, for any stream",
