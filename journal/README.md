@@ -122,6 +122,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 123. [A consumer that is behind](123-catching-up.md). Two live copies are read, many groups at a time. A dead node costs the watermark seconds.
 124. [Changes of equal time](124-ties.md). Large legs share a budget, so that an account's ties fit a statement and a restore.
 125. [History over time](125-history-on-disk.md). Filters that name only accounts, half an hour on a level disk, and cuts of 400,000 groups.
+132. [What a payment costs](132-cost-of-a-payment.md). A payment is paced at its home and answered by its deadline. Its latency still misses.
+133. [Catching up in bulk](133-catching-up-in-bulk.md). Many groups share a transfer, and a node that leads nothing hurries.
 
 ## Checks
 

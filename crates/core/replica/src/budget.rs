@@ -311,9 +311,10 @@ impl Budget {
     }
 
     /// Whether to take spooled entries from other nodes. They must leave room for new ones.
-    pub fn has_room_for_catch_up(&self) -> bool {
+    /// A small transfer has twice as much, so that those of hot groups cannot keep it waiting.
+    pub fn has_room_for_catch_up(&self, is_small: bool) -> bool {
         let bytes = self.backlog_bytes() + self.arriving_bytes.load(Relaxed);
-        bytes <= (self.room_for_applying() / 4).min(4 << 20)
+        bytes <= (self.room_for_applying() / 4).min(4 << 20) * (1 + usize::from(is_small))
     }
 
     fn backlog_bytes(&self) -> usize {
@@ -349,6 +350,11 @@ impl Budget {
             self.hot_work.booked_until.fetch_min(latest.0, Relaxed);
         }
         end
+    }
+
+    /// The part of the time for `bytes` of hot work that is due to a lowered share, in bytes.
+    pub(crate) fn surcharge(&self, bytes: usize) -> usize {
+        bytes * self.hot_withheld.load(Relaxed).max(0) as usize / 1000
     }
 
     /// What the intents in this node's copies may yet come to store.
