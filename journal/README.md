@@ -2,7 +2,7 @@
 
 Each numbered file is one decision, the most important first. It gives the status, the problem, the options with their
 numbers, the choice, and what went wrong on the way. Figures are as measured at the commits named, and are not kept
-up to date: [docs/benchmarks.md](../docs/benchmarks.md) has those of version 0.2. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
+up to date: [docs/benchmarks.md](investigations/results-on-one-machine.md) has those of version 0.2. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
 Older entries name files and flags as they were then, and `inf` in a table means that over 1% of the writes were refused or late.
 
 [Bugs](bugs/README.md) has a file for each bug that was found after version 0.2, and [one check](checks/cost-of-the-fixes.md) times their fixes together.
@@ -115,9 +115,15 @@ Older entries name files and flags as they were then, and `inf` in a table means
 106. [What grows with the cluster](106-rolls.md). Notes bring only unread boots, and the map has a bound that does not follow the groups.
 107. [Many clients](107-many-clients.md). Connections follow memory. The excess is busy, and operators keep their places.
 108. [Deployment](108-deployment.md). A plain port for probes, a chart that restarts nothing by itself, and the whole cluster on one page.
+116. [Layers of the state store](116-layers-of-the-state-store.md). Five layers that own only what lies beneath them, and one meaning for each word.
 119. [Small clients](119-small-clients.md). TypeScript and Go call `Execute`, and ask a second node only when the first is silent. One test drives all four clients.
 120. [The speed of clients](120-speed-of-clients.md). Each beside Rust's, and a burst that made TypeScript's send its calls again.
 121. [Tiers of tests](121-tiers-of-tests.md). The simulator runs in the time that real clusters leave over.
+123. [A consumer that is behind](123-catching-up.md). Two live copies are read, many groups at a time. A dead node costs the watermark seconds.
+124. [Changes of equal time](124-ties.md). Large legs share a budget, so that an account's ties fit a statement and a restore.
+125. [History over time](125-history-on-disk.md). Filters that name only accounts, half an hour on a level disk, and cuts of 400,000 groups.
+132. [What a payment costs](132-cost-of-a-payment.md). A payment is paced at its home and answered by its deadline. Its latency still misses.
+133. [Catching up in bulk](133-catching-up-in-bulk.md). Many groups share a transfer, and a node that leads nothing hurries.
 
 ## Checks
 
@@ -153,6 +159,7 @@ How the promises were checked, and what each check found.
 
 Measurements and hunts for a cause.
 
+- [Results on one machine](investigations/results-on-one-machine.md) and [on many](investigations/results-on-many-machines.md). What earlier builds measured. The raw runs are in [data/](data).
 - [Three failures](investigations/three-failures.md). Naive designs that drain, delete and tick, run against ours.
 - [Against etcd](investigations/against-etcd.md). The same load on etcd, and what makes that fair.
 - [Baseline](investigations/baseline.md). The first version that ran the storm, against later ones.

@@ -2,7 +2,7 @@
 
 use crate::{exit, target::Target, transact};
 use anyhow::{Context, Result};
-use quillmark_client::{Paid, Transfer};
+use quillmark_client::{Error, Paid, Transfer};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -10,7 +10,9 @@ use quillmark_client::{Paid, Transfer};
     its ledger time. For example:
   quillmark transfer alice shop 30 --fee fees 1 --floor 0 --memo tea --key order-17")]
 pub(crate) struct Arguments {
+    /// The account that pays
     payer: String,
+    /// The account that is paid. It is made if it does not exist
     payee: String,
     /// A positive whole number, in the currency's smallest unit
     #[arg(value_parser = amount)]
@@ -21,7 +23,7 @@ pub(crate) struct Arguments {
     /// Change nothing, and fail, if the payer would have less than this [default: no floor]
     #[arg(long, value_name = "N")]
     floor: Option<i64>,
-    /// What the statements say of it
+    /// A note for the statements of all its accounts
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     memo: String,
     /// An idempotency key. The payer pays once for each, however often the command is given
@@ -46,7 +48,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let (legs, client) = (transfer.legs()?, target.connect().await?);
     let paid = match key {
         Some(key) => client.transfer(key, &transfer).await,
-        None => client.transact(legs.clone(), memo).await.map(|done| Paid::Now(done.time)),
+        None => client
+            .transact(legs.clone(), memo)
+            .await
+            .map(|done| Paid::Now(done.time))
+            .map_err(Error::of_debit),
     };
     match paid.map_err(|error| transact::explain(error, &legs))? {
         Paid::Now(time) => println!("{time}"),
