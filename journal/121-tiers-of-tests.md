@@ -36,4 +36,6 @@ The gains are calculated from that table, and were not timed one by one.
 
 `scripts/test core` passed in 72 s after its build, at a load average of 50, and with 8 threads for each program. Its longest program took 61 s of that, and now begins first.
 
-By calculation the tests now take about 10 minutes, and `.ci/run` about 17.
+The other three tiers passed side by side in 657 s, at load averages of 60 to 80, and with seven black-box tests at a time. Those took 579 s, and the seeds 613.
+
+By calculation `.ci/run` now takes about 17 minutes from a fresh clone. That has not been timed on a quiet machine.

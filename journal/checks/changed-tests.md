@@ -1810,3 +1810,6 @@ Its author is the reader above, and nobody else has read it yet.
 
 `a_group_takes_only_so_many_intents_and_bytes_and_takes_more_once_one_ends` put all its intents in one account, which [no longer takes so many large ones](../124-ties.md). Each now has an account of its own, with a name of the same length.
 Its counts and demands are the same. It injects no fault, and has had no second reader.
+
+The same reader read the change that has the oracle of trust look at what a node hears when the word arrives, and not when it is sent. The old oracle was wrong, since the rule goes by the arrival.
+The new one is as strict: a disk that is heard then is not excused, and neither is any disk by a stale word.
