@@ -69,7 +69,7 @@ impl Options {
             max_lingering: Duration::from_secs(3 * 24 * 3600),
             // A full node flushes about as often anyway.
             deletion_timeout: Duration::from_secs(30),
-            overlapping_syncs: 4,
+            overlapping_syncs: 3,
             log_file_bytes: checkpoint_bytes / 8,
             checkpoint_bytes,
             cache_bytes: memory_bytes.saturating_sub(buffer_bytes).max(16 * MIB) as usize,

@@ -24,10 +24,8 @@ const STEP_UP: f64 = 0.04;
 const STEP_DOWN: f64 = 3.0 * STEP_UP;
 /// The level may rise so far above the greatest share, so that a lone stall costs nothing.
 const HEADROOM: f64 = 1.0 + STEP_DOWN;
-/// How far the promise lies above the target.
+/// A p99 so far above the target may still keep the promise.
 const MARGIN: Duration = Duration::from_millis(3);
-/// Hot groups get more than a whole share only while quiet requests have this much to spare.
-const SPARE: Duration = Duration::from_micros(1_250);
 const TOLERATED_OVER_CALM: f64 = 1.15;
 const CALM_READINGS: usize = 8;
 /// So that measuring takes little from the least share.
@@ -70,12 +68,11 @@ impl Controller {
     }
 
     /// Notes that no group is hot, and the usual p99. A share that nobody has used is not known to be
-    /// harmless, so on a host that has lately missed its target, the next hot spot starts low.
+    /// harmless, so the next hot spot starts at about a whole one, or lower on a host that has lately missed its target.
     pub(super) fn note_unused(&mut self, usual: Option<Duration>, now: Moment) {
         self.unloaded = usual.map(|p99| (p99, now));
-        if self.calm.is_some() {
-            self.level = self.level.min(MIN_BACKGROUND_SHARE);
-        }
+        let first = if self.calm.is_some() { MIN_BACKGROUND_SHARE } else { HEADROOM };
+        self.level = self.level.min(first);
     }
 
     /// The usual p99 when there was last no hot group.
@@ -111,8 +108,7 @@ impl Controller {
             calm.better_readings = if is_better { calm.better_readings + 1 } else { 0 };
             now - calm.measured_at >= CALM_LIFETIME || calm.better_readings == 2 * CALM_READINGS
         });
-        let spare = if self.level > HEADROOM { SPARE } else { Duration::ZERO };
-        let step = if p99 + spare > self.tolerated(target) { -STEP_DOWN } else { STEP_UP };
+        let step = if p99 > self.tolerated(target) { -STEP_DOWN } else { STEP_UP };
         let step = step * self.share().max(1.0);
         let is_fresh = |calm: &Calm| now - calm.measured_at < MEASURING_INTERVAL;
         if self.level + step < MIN_SHARE && !self.calm.as_ref().is_some_and(is_fresh) {
@@ -163,13 +159,15 @@ mod tests {
     }
 
     #[test]
-    fn more_than_a_whole_share_is_not_bought_with_the_last_of_the_target() {
+    fn more_than_a_whole_share_is_had_only_once_it_has_proved_harmless() {
         let share_at = |millis| {
             let mut host = Host { controller: Controller::new(2.0), ..Host::new() };
+            host.controller.note_unused(None, host.now);
+            assert_eq!(host.controller.share(), HEADROOM);
             host.run(60, |share| if share > HEADROOM { millis } else { 4.0 })
         };
         assert!(share_at(4.0) > 1.9);
-        assert!((1.0..1.3).contains(&share_at(6.2)));
+        assert!((1.0..1.3).contains(&share_at(7.5)));
     }
 
     #[test]

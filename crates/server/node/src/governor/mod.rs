@@ -21,8 +21,9 @@ use transfers::Transfers;
 
 const INTERVAL: Duration = Duration::from_millis(90);
 /// The p99 to keep a quiet request under, with its way from the client and back. The rest of the
-/// promised 10 ms is for the client's own queues, and for the control to act in.
-const TARGET: Duration = Duration::from_millis(7);
+/// promised 10 ms is for the control to act in, and for the waits in sockets and in the client, which
+/// a node cannot see. Those reach 2 ms when cores are short.
+const TARGET: Duration = Duration::from_millis(6);
 /// Clients further away than this cannot have 10 ms, whatever heavy work gives up.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(4);
 /// A wave of moves ends, and merges can wait for that. The store overrules this once it is in debt.
