@@ -1,5 +1,6 @@
 //! The coordinator's thread, and the other threads' handle on it.
 
+mod backlog;
 mod client_ports;
 mod driver;
 mod handle;
