@@ -172,11 +172,6 @@ impl Coordinator {
         self.monitor.frame_filter().clone()
     }
 
-    /// Whether this node exchanges heartbeats with `node`.
-    pub fn watches(&self, node: NodeId) -> bool {
-        self.monitor.watches(node)
-    }
-
     /// The disk that this node runs on.
     pub fn disk(&self) -> Disk {
         self.disk

@@ -3,7 +3,6 @@
 //! Heartbeats come from here, so nothing on it may wait for the disk or for the workers.
 
 use super::{
-    backlog::Backlog,
     handle::{Answer, Mail, Mailbox, Report},
     set_aside::SetAside,
 };
@@ -28,7 +27,6 @@ pub(crate) struct Driver {
     node: Arc<Node>,
     store: Arc<Store>,
     coordinator: Coordinator,
-    backlog: Backlog,
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     governor: Governor,
@@ -46,7 +44,6 @@ impl Driver {
             node,
             store,
             coordinator,
-            backlog: Backlog::default(),
             answers: FxHashMap::default(),
             commands: 0,
             set_aside: SetAside::default(),
@@ -65,12 +62,7 @@ impl Driver {
                 }
             }
             let wake = node.clock.instant(self.coordinator.next_wake());
-            if mailbox.0.is_empty()
-                && Instant::now() < wake
-                && let Some(note) = self.backlog.pop()
-            {
-                self.handle(note);
-            } else if await_mail(&mailbox.0, wake, |mail| self.open(mail)) {
+            if await_mail(&mailbox.0, wake, |mail| self.open(mail)) {
                 self.tick(mailbox);
             }
         }
@@ -79,11 +71,10 @@ impl Driver {
     fn open(&mut self, mail: Mail) {
         match mail {
             Mail::Event(event) => {
-                if let Some(event) = self.backlog.sort(event, |it| self.coordinator.watches(it)) {
-                    self.handle(event);
-                } else if let Some(bytes) = self.backlog.shed() {
-                    self.node.control.release_note(&bytes);
+                if let Event::ControlMessage { bytes, .. } = &event {
+                    self.node.control.release_note(bytes);
                 }
+                self.handle(event);
             }
             Mail::Command(command, answer) => {
                 self.commands += 1;
@@ -141,9 +132,6 @@ impl Driver {
     }
 
     fn handle(&mut self, event: Event) {
-        if let Event::ControlMessage { bytes, .. } = &event {
-            self.node.control.release_note(bytes);
-        }
         self.coordinator.handle(event, self.node.clock.now(), unix_micros());
     }
 }

@@ -1,6 +1,5 @@
 //! The coordinator's thread, and the other threads' handle on it.
 
-mod backlog;
 mod client_ports;
 mod driver;
 mod handle;
