@@ -167,6 +167,9 @@ Measurements and hunts for a cause.
 - [The CPU of a write](investigations/cpu-of-a-write.md). A cheaper write buffer, reused Raft state, and why `peak` is still missed.
 - [Hidden stalls](investigations/hidden-stalls.md). Three stalls that were taken for a slow disk.
 - [Memory and disk](investigations/memory-and-disk.md). Page tables, and the stall that comes from freeing space.
+- [Power cuts under payments](investigations/power-cuts-under-payments.md). 58 cuts, some during migrations, lost nothing.
+- [A thousand nodes](investigations/thousand-nodes.md). They form in seconds, and a returning zone stalls the metadata group's members.
+- [Twelve machines](investigations/twelve-machines.md). How much of 400,000 writes a second they carry with one down.
 - [Six machines](investigations/six-machines.md). Full groups in three zones, with a disk for each node.
 - [Five machines](investigations/five-machines.md). Where the time goes on separate machines, and what did not help.
 - [Sixty machines](investigations/sixty-machines.md). Where the time went on 60 virtual machines.
