@@ -24,7 +24,7 @@ Some must fall in the migration of directories of formats 5 and 8, and some in f
 | Longest outage of a group, s | 20 | 87 | 36 |
 | Promises broken | None | **One, of `Commands`** | None |
 
-No node exited by itself or logged an error. The counts cover about 25 minutes, of which nine had cuts. The two longer outages are as long as the migrations were held up by cuts.
+No node exited by itself or logged an error. The counts cover about 25 minutes, of which nine had cuts. The two longer outages match the time for which cuts held up the migrations.
 
 ## The method
 

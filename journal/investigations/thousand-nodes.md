@@ -16,9 +16,9 @@ Was it only the cores? No build since version 0.1 has run more than 300 nodes.
 | From the first start until `cluster wait` returned, s | 12 | 16 |
 | Quiet p99 in the first 20 s, ms | 30 | 28 |
 | Deadlines missed while a zone was cut off, and then lost its power | None | 290 |
-| At its return, 40 s later | **4,275 in 10 s** | **17,344 in 33 s** |
-| While the first node's zone had lost its power | None | 262 |
-| At its return, 30 s later | **4,052 in 10 s** | **14,187 in 30 s** |
+| At its return, 40 s later | **4,275 in 10 s** | **17,289 in 33 s** |
+| While the first node's zone had lost its power | None | 474 |
+| At its return, 30 s later | **4,052 in 10 s** | **14,030 in 27 s** |
 | Of all those, payments through the fee account | 7,996 | 19,417 |
 | Answers checked, none wrong | 1,189,572 | 1,181,904 |
 | CPU busy, %: the median machine, and the busiest | 25, 51 | 31, 69 |
@@ -30,7 +30,7 @@ Traffic goes through tunnels that use the machines' cores. The limit was not run
 
 ## Where it stalls
 
-In the first run, from 3 s after each return, nearly every payment missed, but only about ten quiet writes a second. That is three nodes' share, and the first nodes also keep the metadata group.
+In the first run, from about a second after each return, nearly every payment missed, but only about ten quiet writes a second. That is three nodes' share, and the first nodes also keep the metadata group.
 Their machines stayed full for 8 s, a node on each grew by 150 to 240 MiB, and links to the first node timed out. The average machine was 77% busy for one second, and then about half.
 
 So the likely cause is that a third of the cluster calls on the metadata group's members at once. A request that waits 500 ms is sent again by detours, each with a whole roll of boots. No profile was taken there.

@@ -28,7 +28,7 @@ The limit then ran on the eleven for 8 s at the same rate. With `--interval 500u
 ## What limits it
 
 - **The cores, at about 137 µs a write over all nodes.** At 400,000 that is five of each survivor's eight, and the tunnels that carry its traffic took over one more. The machines were 65 to 78% busy.
-- **What refuses is admission.** On the two nodes that were looked at, over 98% of refusals in the first run had the reason `heavy_connection`. A leader's whole load came on two connections. More of them were not tried, and might serve more.
+- **What refuses is admission.** On the two nodes that were looked at, over 98% of refusals in the first run had the reason `heavy_connection`: the node's window of open requests was nearly full. A larger window was not tried.
 - **Not the disk or the load machines.** On the first node a sync took 0.4 ms at the median and 2.5 at p99, of 10 and 32 for the whole write. The load left at most 1.5 ms late at p99.
 
 By arithmetic, 22 running nodes of this kind would carry 400,000 as eleven carried 200,000. That was not run.
