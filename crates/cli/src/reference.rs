@@ -89,10 +89,11 @@ fn pages(path: &Path) -> String {
     }
 }
 
-/// Parses `line` as far as its first pipe or redirection.
+/// Parses `line` as far as its first pipe or redirection, with 0 for whatever the shell would fill in.
 fn parse(line: &str) -> Result<Command, clap::Error> {
     let words = shlex::split(line).unwrap_or_else(|| panic!("bad quotes: {line}"));
-    Command::try_parse_from(words.iter().take_while(|it| !it.starts_with(['>', '|', '&'])))
+    let words = words.iter().take_while(|it| !it.starts_with(['>', '|', '&']));
+    Command::try_parse_from(words.map(|it| if it.starts_with('$') { "0" } else { it }))
 }
 
 #[test]
