@@ -39,6 +39,7 @@ One run each, on five nodes of one machine with a load average of 50 to 70 from 
 | Run | Result |
 |---|---|
 | `feed-behind --scale 0.25` | A minute was made up in 10.5 s. Quiet p99 was 33 ms, and 25 ms before the consumer came. |
+| The same with 10,000 groups, 1 GiB a node, and 150 s to make up | 13.8 s |
 | `feed-kill --scale 0.25` | The watermark lagged by 1.7 s at most. |
 | `feed-kill --scale 1 --rate 8000` | 6.2 s after the kill, and 3.6 s after the restart |
 | The first feed, with 400,000 groups that were never written, and a node killed | 6.6 s |
@@ -47,6 +48,15 @@ One run each, on five nodes of one machine with a load average of 50 to 70 from 
 **The manual said that a dead node stalls the watermark for minutes, and it does not.** That came from the feed's own pace of 500 entries a second. But each survivor elects 4,000 idle groups a second unasked, and closings then cover them.
 In the last of those kills the feed asked for 856 entries, for 80,000 groups. So nothing was changed. The slow pace remains for a node that goes on leading while its client port is out of the consumer's node's reach.
 
+These two ran once each at 3349c71a, at full size, on 32 cores that did nothing else.
+
+| Run | Result |
+|---|---|
+| `feed-behind` | A minute was made up in 19.7 s, of 20 allowed, so there is no margin. Quiet p99 went from 5.2 to 6.9 ms. It was not profiled. |
+| `storm-feed` | The stressed node's quiet p99 was 4.2, 8.7, 7.2 and 7.1 ms in the four windows, and 21.8 in the worst second. The watermark's p99 was 0.59 s at most. |
+
+The storm's cleanup had had 12.7 ms. A consumer that keeps up reads no history, so that gain is probably not from this change.
+
 ## What is left
 
-An hour has not been run, and every backlog above was small enough for the caches. By the first table, five nodes would miss the target for a backlog on the disk whose entries have random keys. Each further node adds four readers.
+An hour has not been run, and the backlogs above were read mostly from memory. By the first table, five nodes would miss the target for a backlog on the disk whose entries have random keys. Each further node adds four readers.
