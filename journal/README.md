@@ -115,6 +115,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 106. [What grows with the cluster](106-rolls.md). Notes bring only unread boots, and the map has a bound that does not follow the groups.
 107. [Many clients](107-many-clients.md). Connections follow memory. The excess is busy, and operators keep their places.
 108. [Deployment](108-deployment.md). A plain port for probes, a chart that restarts nothing by itself, and the whole cluster on one page.
+109. [The margin on 16 cores](109-margin-on-16-cores.md). What history and the second poller each cost. The governor aims at 6 ms, and three syncs overlap.
 115. [The manual](115-the-manual.md). Guides for tasks, tables for look-up, and tests that run its commands.
 116. [Layers of the state store](116-layers-of-the-state-store.md). Five layers that own only what lies beneath them, and one meaning for each word.
 119. [Small clients](119-small-clients.md). TypeScript and Go call `Execute`, and ask a second node only when the first is silent. One test drives all four clients.
