@@ -85,3 +85,5 @@ Without that condition, two copies that wait for a dead third would pass the lea
 
 Seed 900100024 fails on e72ecd91, and is **not fixed**: a right copy fails its proof. All three copies had been damaged, and an operator accepted the one that had a single wrong read pending.
 By the trace alone, the measurement for that acceptance met the wrong read, so the adoption stated a wrong surplus. Measuring the accepted copy twice should cure it.
+
+That fault, the one of 800257328, and the last copy that went unconfirmed have [since been fixed](checks/simulator-for-0.3.md#fixes).

@@ -149,6 +149,7 @@ How the promises were checked, and what each check found.
 - [Trying to create or lose money](checks/creating-money.md). Payments, cuts and the feed, tried from outside. It found two ways, both by a restore.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
 - [Release checks](checks/release-checks.md). The long runs of the simulator and of `quillmark chaos` for version 0.2, the failed ones included.
+- [The simulator for 0.3](checks/simulator-for-0.3.md). Its seeds, the planted bugs and the model, with four fixes and two failures that are open.
 - [Independent check](checks/independent-check.md). Reviewers who had not written the node checked it with recorders of their own.
 - [Recovery model](checks/recovery-model.md). An exhaustive model of the recovery rule, and the lost writes that it found.
 - [Power loss](checks/power-loss.md). 131 power cuts on virtual machines, under load.

@@ -1813,3 +1813,14 @@ Its counts and demands are the same. It injects no fault, and has had no second 
 
 The same reader read the change that has the oracle of trust look at what a node hears when the word arrives, and not when it is sent. The old oracle was wrong, since the rule goes by the arrival.
 The new one is as strict: a disk that is heard then is not excused, and neither is any disk by a stale word.
+
+## The simulator's oracles for 0.3
+
+Someone who did not write the first three changes read them, ran nothing, and accepted them.
+
+| Oracle | Change or verdict |
+|---|---|
+| `check_cut` | **Stricter.** It excused any write to a group with two destroyed disks. It now excuses one only if that group reached its time by an entry that no survivor holds. |
+| `feeds_its_consumers` | **It demands less** where two shares have no node in common, as in seed 220003119. Only `Now` carries ledger time between those. Elsewhere it is the same. |
+| A last unadopted copy | The simulator no longer withholds a damaged one, which hid a real fault. An operator now accepts a sound one, as the product demands. |
+| A sole voter may commit decisions and expiries | Unchanged. By reading, it hides no broken promise. Such a voter gives no vote and takes no client's write. A decision is undone only if that last disk goes back in time too. A transaction can then lose a leg, as by `recover` itself. |
