@@ -1804,7 +1804,7 @@ The load of `transaction_faults.rs` chose its fee's sign by the number of paymen
 The longer test of an upgrade met that in two runs of two. The second printed the state: 28,357 payments, and a balance of 0.
 
 The sign now changes with each attempt. The accounts, amounts, floors, faults and waits are the same. Each abort's reason is now checked too, and each statement must hold just the acknowledged payments, at their times.
-Its author is the reader above, and nobody else has read it yet.
+A second reader compared it with the old load, and found it stricter.
 
 ### The bound on a group's intents
 
@@ -1824,3 +1824,8 @@ Someone who did not write the first three changes read them, ran nothing, and ac
 | `feeds_its_consumers` | **It demands less** where two shares have no node in common, as in seed 220003119. Only `Now` carries ledger time between those. Elsewhere it is the same. |
 | A last unadopted copy | The simulator no longer withholds a damaged one, which hid a real fault. An operator now accepts a sound one, as the product demands. |
 | A sole voter may commit decisions and expiries | Unchanged. By reading, it hides no broken promise. Such a voter gives no vote and takes no client's write. A decision is undone only if that last disk goes back in time too. A transaction can then lose a leg, as by `recover` itself. |
+
+### Gaps behind four syncs
+
+Three tests in the store's `gaps.rs` hold four commits in flight. They took that number from the default, and waited in vain once [the default became three](../109-margin-on-16-cores.md).
+They now ask for four. Their seeds, faults and demands are the same.

@@ -19,7 +19,9 @@ const OVERLAP: u64 = 4;
 /// Files are changed often, and the log is never cut.
 fn open(directory: &Path) -> Node {
     let (log_file_bytes, checkpoint_bytes) = (16 << 10, u64::MAX);
-    Node::open_with(directory, Options { log_file_bytes, checkpoint_bytes, ..small() }).unwrap()
+    let overlapping_syncs = OVERLAP as usize;
+    let options = Options { log_file_bytes, checkpoint_bytes, overlapping_syncs, ..small() };
+    Node::open_with(directory, options).unwrap()
 }
 
 /// A commit of one entry, and where it lies.
