@@ -146,6 +146,7 @@ How the promises were checked, and what each check found.
 - [A twelfth time](checks/promises/twelfth-check.md). The verifier, now with damaged copies, and zones and filling disks, on commit d98a024d. It showed no wrong answer.
 - [A thirteenth time](checks/promises/thirteenth-check.md). The verifier and chaos, with hot links and the upgrade, on commit bd2b70c2. It showed no wrong answer, and three simulated groups that did not serve.
 - [A fourteenth time](checks/promises/fourteenth-check.md). The verifier and chaos, with payments, the feed and TLS, on commit 74508b11. It showed no wrong answer, and two runs that failed on time.
+- [A fifteenth time](checks/promises/fifteenth-check.md). The verifier, chaos, the four clients, expiry and a rolling upgrade, mostly on commit 8f6ae255. It showed no wrong answer.
 - [Trying to create or lose money](checks/creating-money.md). Payments, cuts and the feed, tried from outside. It found two ways, both by a restore.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
 - [Release checks](checks/release-checks.md). The long runs of the simulator and of `quillmark chaos` for version 0.2, the failed ones included.
