@@ -18,11 +18,19 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// That of Quillmark 0.3. A cluster reaches it from any earlier one by stopping every node.
+    /// That of Quillmark 0.3.0. A cluster reaches it from any earlier one by stopping every node.
     pub const FIRST: ClusterVersion = 9;
 
+    /// That of Quillmark 0.3.1.
+    pub const SECOND: ClusterVersion = 10;
+
     /// Those of this build.
-    pub const BUILD: Versions = Versions { oldest: Versions::FIRST, newest: 9 };
+    pub const BUILD: Versions = Versions { oldest: Versions::FIRST, newest: Versions::SECOND };
+
+    /// Those of a build that runs no other version.
+    pub const fn only(version: ClusterVersion) -> Versions {
+        Versions { oldest: version, newest: version }
+    }
 
     /// Whether `version` is one of them.
     pub fn contains(self, version: ClusterVersion) -> bool {

@@ -1,11 +1,11 @@
-//! A node's two parts in the feed: it runs streams, and it answers them. Also which of its history is due to expire.
+//! A node's two parts in the feed: it runs streams, and it answers them.
 
 use crate::{AfterSync, Io, Job, Waiter, Write, clients::submit_to_replicas};
 use quillmark_coordinator::{View, ceiling_value};
 use quillmark_feed::{
     Call, Cursor, Lead, Poll, Question, Refused, Report, Seat, Stance, Stream, Surroundings,
 };
-use quillmark_ledger::{Errand, Excerpt, Head, Stretch, Thresholds};
+use quillmark_ledger::{Errand, Excerpt, Head, Stretch};
 use quillmark_model::{
     Applied, Data, GroupId, LogSummary, Moment, Position, ReplicaId, Urgency, World,
 };
@@ -176,18 +176,7 @@ pub fn run_errand<I: Io>(
     submit_to_replicas(io, [(group, request, waiter)]);
 }
 
-/// The times up to which changes should be gone. A short disk may want plain ones gone through `pressed`.
-pub fn due_to_expire(io: &impl Io, pressed: u64) -> Option<Thresholds> {
-    let view = io.view()?;
-    let retention = view.map().retention();
-    let aged =
-        Duration::from_micros(steady_unix_micros(io, &view)).saturating_sub(retention.keep_for());
-    let held = io.budget().holds.earliest(io.now()).unwrap_or(u64::MAX);
-    let plain = pressed.max(aged.as_nanos() as u64);
-    Some(Thresholds { all: retention.expired_through.min(held), plain: plain.min(held) })
-}
-
-fn steady_unix_micros(io: &impl Io, view: &View) -> u64 {
+pub(crate) fn steady_unix_micros(io: &impl Io, view: &View) -> u64 {
     let (time_of_day, now) = (view.time_of_day(), io.now());
     time_of_day.steady_unix_micros(now, time_of_day.unix_micros(now, io.unix_micros()))
 }

@@ -22,6 +22,7 @@ mod clients;
 pub mod control;
 pub mod custody;
 pub mod cuts;
+pub mod expiry;
 pub mod feed;
 mod io;
 pub mod loading;

@@ -62,7 +62,7 @@ fn every_command() -> Vec<Command> {
 
 fn every_request() -> Vec<MetadataRequest> {
     let others = [
-        MetadataRequest::Confirm(Versions::BUILD),
+        MetadataRequest::Confirm(Versions::only(Versions::FIRST)),
         MetadataRequest::Absent(Absent {
             version: 2,
             down: vec![1, 2],
@@ -78,7 +78,8 @@ fn every_request() -> Vec<MetadataRequest> {
 
 fn notes_on_the_map() -> Vec<Body> {
     let initial = |node| InitialNode { node, location: location(node), disk: DISK.id, boot: BOOT };
-    let mut map = Map::initial(ClusterId(6), 1, &[1, 2, 3, 4].map(initial)).unwrap();
+    let map = Map::initial(ClusterId(6), 1, &[1, 2, 3, 4].map(initial)).unwrap();
+    let mut map = map.founded_at(Versions::FIRST);
     let from = map.assignment(0).unwrap().wanted[0].node();
     let command = Command::Move { groups: vec![0], from, to: 0, move_id: Some([1; 16]) };
     let (delta, mut answers) = plan(&map, &[command], &Conditions::default());
@@ -110,7 +111,7 @@ fn every_body() -> Vec<Body> {
             location: location(1),
             disk: DISK.id,
             boot: BOOT,
-            versions: Versions::BUILD,
+            versions: Versions::only(Versions::FIRST),
         }),
         Body::Moved(vec![(2, "n2:3".into())]),
         Body::AskRemovalAck,
@@ -132,7 +133,7 @@ fn every_body() -> Vec<Body> {
         Body::Probation(decode(&encode(&(1_u64, (2_u64, 3_u32)))).unwrap()),
         Body::AskWitness([BOOT; 2]),
         Body::Witness(DISK, [BOOT; 2]),
-        Body::RelayedReport(2, PENDING, MetadataRequest::Confirm(Versions::BUILD)),
+        Body::RelayedReport(2, PENDING, MetadataRequest::Confirm(Versions::only(Versions::FIRST))),
         Body::Unreached,
         Body::AskSpace,
         Body::Space(space()),

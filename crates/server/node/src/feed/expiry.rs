@@ -7,7 +7,7 @@ use quillmark_feed::{Answer, Question};
 use quillmark_ledger::{Errand, Expiry, Extent, Head, Thresholds};
 use quillmark_model::{Data, GroupId, World};
 use quillmark_replica::Role;
-use quillmark_wiring::feed::due_to_expire;
+use quillmark_wiring::expiry::due_to_expire;
 use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
