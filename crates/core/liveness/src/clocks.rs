@@ -11,6 +11,8 @@ use std::time::Duration;
 const TOLERANCE_MICROS: u64 = 1_000_000;
 /// A clock that is known less exactly gets the benefit of the doubt, so that no delay can look like a wrong clock.
 const MAX_DOUBT_MICROS: u64 = 400_000;
+/// A clock that is known only roughly is not taken to be further beyond what it is known to have reached.
+const MAX_DELAY_MICROS: i64 = 3_000_000;
 /// A step ahead by more may be a machine that wakes, whose monotonic clock has stood still.
 const STEP_MICROS: i64 = 250_000;
 /// Smaller changes of the agreed time are not worth a new view.
@@ -79,6 +81,17 @@ impl PeerClock {
         self.bounds = None;
     }
 
+    /// The latest that its origin is taken to be.
+    fn reach(&self) -> Option<i64> {
+        self.bounds.map(|(least, most)| most.min(least.saturating_add(MAX_DELAY_MICROS)))
+    }
+
+    /// Whether it has been measured, and nothing but a delay sets it apart from `origin`.
+    fn may_agree(&self, origin: i64) -> bool {
+        let nearest = self.bounds.zip(self.reach()).map(|(it, reach)| origin.max(it.0).min(reach));
+        nearest.is_some_and(|it| agree(it, origin))
+    }
+
     /// Wide bounds bear nothing out, but may still show that the origin is far from `own`.
     fn origin(&self, own: i64) -> Option<i64> {
         let (least, most) = self.bounds?;
@@ -98,6 +111,8 @@ pub struct TimeOfDay {
     is_overruled: bool,
     /// The origin as it was before any step ahead that is still on probation.
     steady: Option<i64>,
+    /// The origin that it goes by, while a majority of it and all its neighbours are heard to agree with that.
+    of_majority: Option<i64>,
     is_doubtful: bool,
     trouble: Option<ClockTrouble>,
 }
@@ -134,6 +149,14 @@ impl TimeOfDay {
         steady
             .filter(|it| unix_micros.saturating_sub(*it) > TOLERANCE_MICROS)
             .unwrap_or(unix_micros)
+    }
+
+    /// The time that a majority of this node and all its neighbours agree on at present, without a step ahead that is
+    /// on probation. `None` while clocks are unmeasured or disputed, or no majority is heard.
+    ///
+    /// It rests on the monotonic clock alone, so no step that has yet to be noticed moves it.
+    pub fn agreed_unix_micros(self, now: Moment) -> Option<u64> {
+        Some(self.steady_unix_micros(now, now.0.saturating_add_signed(self.of_majority?)))
     }
 
     /// Whether this boot has yet to hear a clock that bears out its own or overrules it, though it should.
@@ -205,12 +228,13 @@ impl Clocks {
         Reading { unix_micros: self.unix_micros, moment: self.now.0, is_borne_out, answers }
     }
 
-    /// Takes the clocks of the neighbours that are linked. If it `is_cut_off`, it has some and hears none.
+    /// Takes the clocks of the neighbours that are linked, of so many `neighbours` in all.
     pub(crate) fn judge<'a>(
         &mut self,
         peers: impl Iterator<Item = &'a PeerClock> + Clone,
-        is_cut_off: bool,
+        neighbours: usize,
     ) {
+        let is_cut_off = neighbours > 0 && peers.clone().next().is_none();
         let own = origin(self.unix_micros, self.now);
         let mut all: Vec<_> = peers.clone().filter_map(|it| it.origin(own)).chain([own]).collect();
         all.sort_unstable();
@@ -225,7 +249,8 @@ impl Clocks {
             1 => self.last_agreed.filter(|_| self.verdict.is_overruled),
             // A node that has just started has no time to keep to, so it takes that of one which has.
             _ => of_majority.or_else(|| self.kept(own, &all)).or_else(|| {
-                let mut kept = peers.filter(|it| it.is_borne_out && self.last_agreed.is_none());
+                let mut kept =
+                    peers.clone().filter(|it| it.is_borne_out && self.last_agreed.is_none());
                 kept.find_map(|it| it.origin(own))
             }),
         };
@@ -240,11 +265,25 @@ impl Clocks {
         self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);
         self.verdict.is_overruled = is_overruled;
         self.steady();
+        self.count_majority(peers, neighbours);
         self.note(match agreed {
             Some(agreed) if is_overruled && own > agreed => Some(ClockTrouble::Ahead),
             Some(_) => is_overruled.then_some(ClockTrouble::Behind),
             None => (all.len() > 1).then_some(ClockTrouble::Disputed),
         });
+    }
+
+    fn count_majority<'a>(
+        &mut self,
+        peers: impl Iterator<Item = &'a PeerClock>,
+        neighbours: usize,
+    ) {
+        let time = origin(self.verdict.unix_micros(self.now, self.unix_micros), self.now);
+        let own = usize::from(agree(origin(self.unix_micros, self.now), time));
+        let votes = own + peers.filter(|it| it.may_agree(time)).count();
+        let has_majority = votes > 1 && 2 * votes > neighbours + 1 && !self.verdict.is_doubtful;
+        let same = self.verdict.of_majority.filter(|old| old.abs_diff(time) <= JITTER_MICROS);
+        self.verdict.of_majority = has_majority.then(|| same.unwrap_or(time));
     }
 
     /// Without a majority, a clock that has kept to the last agreed time is believed over those that have left it.

@@ -359,8 +359,7 @@ impl Monitor {
         self.excuse_shared_failures();
         self.judge_own_limp();
         let linked = self.peers.values().filter(|peer| peer.linked().is_some());
-        let is_cut_off = !self.peers.is_empty() && linked.clone().next().is_none();
-        self.clocks.judge(linked.filter_map(Peer::clock), is_cut_off);
+        self.clocks.judge(linked.filter_map(Peer::clock), self.peers.len());
         self.condition.is_clock_wrong =
             self.time_of_day().trouble().is_some_and(|it| it != ClockTrouble::Disputed);
         if self.returning {

@@ -97,6 +97,47 @@ impl Nodes {
         let time = self.nodes[node].monitor.time_of_day().unix_micros(moment, wall);
         (time as i64 - (EPOCH + self.now) as i64) / SECOND as i64
     }
+
+    /// The same for the time that it takes a majority to agree on.
+    fn agreed_error_of(&self, node: usize) -> Option<i64> {
+        let time =
+            self.nodes[node].monitor.time_of_day().agreed_unix_micros(self.clocks(node).0)?;
+        Some((time as i64 - (EPOCH + self.now) as i64) / SECOND as i64)
+    }
+}
+
+#[test]
+fn a_time_is_agreed_only_while_a_majority_is_heard_to_agree() {
+    let is_never_wrong = |it: &Nodes| assert_eq!(it.agreed_error_of(0).unwrap_or(0), 0);
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    assert_eq!(nodes.agreed_error_of(0), Some(0));
+    nodes.nodes[0].error = 86_400;
+    is_never_wrong(&nodes);
+    nodes.run_checking(3 * SECOND, is_never_wrong);
+    assert_eq!(nodes.agreed_error_of(0), Some(0));
+
+    for silent in [2, 1] {
+        nodes.nodes[silent].is_paused = true;
+        nodes.run_checking(70 * SECOND, is_never_wrong);
+        assert_eq!(nodes.agreed_error_of(0), None);
+    }
+
+    nodes.restart(0, 86_400);
+    nodes.restart(1, 0);
+    nodes.nodes[1].is_paused = false;
+    nodes.run_checking(70 * SECOND, |it| assert_eq!(it.agreed_error_of(0), None));
+    nodes.nodes[0].error = 0;
+    nodes.run_checking(3 * SECOND, is_never_wrong);
+    assert_eq!(nodes.agreed_error_of(0), Some(0));
+}
+
+#[test]
+fn right_clocks_agree_over_slow_links() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    nodes.nodes.iter_mut().for_each(|it| it.delay = 300 * MILLISECOND);
+    (0..3).for_each(|node| nodes.restart(node, 0));
+    nodes.run(6 * SECOND);
+    assert_eq!(nodes.agreed_error_of(0), Some(0));
 }
 
 #[test]
