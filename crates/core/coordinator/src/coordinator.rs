@@ -268,6 +268,7 @@ impl Coordinator {
             Event::Unvouched { group, round } => {
                 self.metadata_client.vouchers.wait(group, round);
             }
+            Event::ConfirmMap => self.metadata_client.currency.is_wanted = true,
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
             Event::Measured { requester, summaries, horizon } => {
                 self.recovery.note_own_logs(requester, &summaries);

@@ -67,6 +67,9 @@ pub enum Event {
     /// A sole voter has reads to answer, if this boot is still its node's latest. An
     /// [`Action::Vouched`] may follow.
     Unvouched { group: GroupId, round: ReadRound },
+    /// Something here must not act on a stale map. If the metadata group answers, a view follows whose
+    /// [`current_as_of`](View::current_as_of) is no earlier than now.
+    ConfirmMap,
     /// One group of an [`Action::Enforce`] has durably done what that version demands.
     Enforced { group: GroupId, version: MapVersion },
     /// The answer to an [`Action::Measure`], in the same order, less the groups that have no replica.

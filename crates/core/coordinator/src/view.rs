@@ -3,8 +3,8 @@
 use crate::recovery::Verdict;
 use quillmark_liveness::{Health, LivenessSnapshot, Sighting, Symptom, TimeOfDay};
 use quillmark_model::{
-    Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId,
-    Presence, ReplicaId, VoteFloor, Willingness, World,
+    Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, Moment,
+    NodeId, Presence, ReplicaId, VoteFloor, Willingness, World,
 };
 use quillmark_placement::{Map, NodeState};
 use rustc_hash::FxHashMap;
@@ -35,6 +35,7 @@ pub(crate) struct Facts {
     pub(crate) ready: bool,
     pub(crate) is_editing: bool,
     pub(crate) has_met_damage: bool,
+    pub(crate) current_as_of: Option<Moment>,
 }
 
 impl Facts {
@@ -56,6 +57,7 @@ impl PartialEq for Facts {
             && Arc::ptr_eq(&self.map, &other.map)
             && self.is_editing == other.is_editing
             && self.has_met_damage == other.has_met_damage
+            && self.current_as_of == other.current_as_of
             && (self.enforced, self.ready, &self.liveness_snapshot)
                 == (other.enforced, other.ready, &other.liveness_snapshot)
     }
@@ -200,6 +202,12 @@ impl View {
     /// Whether the map is known to have been the newest at some time in this boot.
     pub fn is_map_current(&self) -> bool {
         self.verdict().is_map_current()
+    }
+
+    /// The map has every edit that was committed before this moment. Only an
+    /// [`Event::ConfirmMap`](crate::Event::ConfirmMap) moves it on.
+    pub fn current_as_of(&self) -> Option<Moment> {
+        self.facts.current_as_of
     }
 
     /// Whether this node may yet come by an edit of the map that a destroyed disk helped to make.

@@ -1,6 +1,6 @@
 //! What can be asked of the map, and the possible answers.
 
-use crate::{CommandId, Heat, Holder, Location, Map, NodeState, Space};
+use crate::{CommandId, Heat, Holder, Location, Map, NodeState, Retention, Space};
 use quillmark_model::{
     ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId, Versions,
 };
@@ -106,10 +106,19 @@ pub enum Change {
     PreferLeaders(Vec<String>),
     /// Lets every change up to this ledger time go. It never takes that back.
     ExpireHistory(u64),
-    /// Sets [`Retention::keep_for`](crate::Retention::keep_for).
+    /// Sets [`Retention::keep_for`].
     KeepHistory(Duration),
     /// Ends the feed's cursors, since groups are being revived.
     NoteRecovery,
+    /// Begins a restore, unless one is unfinished. It names the [`Map::restore_edits`] that its sender has seen,
+    /// so that a late copy begins none. This and the changes below need [`Versions::SECOND`].
+    BeginRestore(u32),
+    /// Ends an unfinished restore, in the same way. The cluster inherits the backup's retention.
+    EndRestore(u32, Retention),
+    /// A damaged copy of this group is about to be accepted.
+    BeginAcceptance(GroupId),
+    /// That group has a sound copy again.
+    EndAcceptance(GroupId),
 }
 
 impl From<Change> for Command {
@@ -219,6 +228,10 @@ pub enum Refused {
         crate::MAX_SPANS
     )]
     TooManySpans,
+    #[error("this needs cluster version {0}; run `quillmark cluster upgrade` first")]
+    NeedsUpgrade(ClusterVersion),
+    #[error("another command has begun or ended a restore meanwhile")]
+    RestoreOvertaken,
 }
 
 impl Refused {

@@ -46,6 +46,7 @@ mod refusals;
 mod reservations;
 mod retention;
 mod retirements;
+mod rewrites;
 mod space;
 mod span;
 mod spans;

@@ -58,10 +58,12 @@ impl Draft<'_> {
                     Change::Upgrade(version) => self.upgrade(version)?,
                     Change::PreferLeaders(ref zones) => self.prefer_leaders(zones)?,
                     Change::ExpireHistory(through) => self.map.rebalancer.retention.expire(through),
-                    Change::KeepHistory(time) => {
-                        self.map.rebalancer.retention.kept_for = Some(time)
-                    }
+                    Change::KeepHistory(time) => self.map.rebalancer.retention.keep(time, false),
                     Change::NoteRecovery => self.map.rebalancer.retention.note_recovery(),
+                    Change::BeginRestore(edits) => self.begin_restore(edits)?,
+                    Change::EndRestore(edits, saved) => self.end_restore(edits, saved)?,
+                    Change::BeginAcceptance(group) => self.note_acceptance(group, false)?,
+                    Change::EndAcceptance(group) => self.note_acceptance(group, true)?,
                 }
                 self.remember(*id)?;
             }

@@ -1,6 +1,6 @@
-//! What the map tells the rebalancer. Its [`Retention`] is stored in the same record.
+//! What the map tells the rebalancer. Its [`Retention`] and [`Rewrites`] are stored in the same record.
 
-use crate::Retention;
+use crate::{Retention, rewrites::Rewrites};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -14,18 +14,40 @@ pub(crate) struct Rebalancer {
     /// The zones in which an operator wants the leaders. Empty if any will do.
     pub(crate) leader_zones: BTreeSet<String>,
     pub(crate) retention: Retention,
+    pub(crate) rewrites: Rewrites,
 }
 
 /// Quillmark 0.2 stored two flags. The tags of the first two variants are the bytes of its `paused`.
 #[derive(Serialize, Deserialize)]
 enum Encoded {
-    Running { has_work: bool },
-    Paused { has_work: bool },
-    Whole { paused: bool, has_work: bool, leader_zones: BTreeSet<String>, retention: Retention },
+    Running {
+        has_work: bool,
+    },
+    Paused {
+        has_work: bool,
+    },
+    Whole {
+        paused: bool,
+        has_work: bool,
+        leader_zones: BTreeSet<String>,
+        retention: Retention,
+    },
+    /// Since cluster version 10.
+    Rewritten {
+        paused: bool,
+        has_work: bool,
+        leader_zones: BTreeSet<String>,
+        retention: Retention,
+        rewrites: Rewrites,
+    },
 }
 
 impl From<Rebalancer> for Encoded {
-    fn from(Rebalancer { paused, has_work, leader_zones, retention }: Rebalancer) -> Encoded {
+    fn from(rebalancer: Rebalancer) -> Encoded {
+        let Rebalancer { paused, has_work, leader_zones, retention, rewrites } = rebalancer;
+        if rewrites != Rewrites::default() {
+            return Encoded::Rewritten { paused, has_work, leader_zones, retention, rewrites };
+        }
         match (leader_zones.is_empty() && retention == Retention::default(), paused) {
             (true, false) => Encoded::Running { has_work },
             (true, true) => Encoded::Paused { has_work },
@@ -40,7 +62,10 @@ impl From<Encoded> for Rebalancer {
             Encoded::Running { has_work } => Rebalancer { has_work, ..<_>::default() },
             Encoded::Paused { has_work } => Rebalancer { paused: true, has_work, ..<_>::default() },
             Encoded::Whole { paused, has_work, leader_zones, retention } => {
-                Rebalancer { paused, has_work, leader_zones, retention }
+                Rebalancer { paused, has_work, leader_zones, retention, ..<_>::default() }
+            }
+            Encoded::Rewritten { paused, has_work, leader_zones, retention, rewrites } => {
+                Rebalancer { paused, has_work, leader_zones, retention, rewrites }
             }
         }
     }

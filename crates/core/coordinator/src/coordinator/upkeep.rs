@@ -165,8 +165,10 @@ impl Coordinator {
             _ => {}
         }
         let has_met_damage = self.placement_driver.has_met_damage();
+        let current_as_of = self.metadata_client.currency.judge(map, self.now);
         self.publisher.update(
             (map.clone(), liveness_snapshot, verdict, self.has_edit_under_way(), has_met_damage),
+            current_as_of,
             self.now,
             &mut self.outbox,
         );

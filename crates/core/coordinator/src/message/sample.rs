@@ -10,7 +10,9 @@ use crate::{
 use expect_test::expect_file;
 use quillmark_liveness::Monitor;
 use quillmark_model::{Moment, Position, VoteFloor};
-use quillmark_placement::{AccountSize, Change, Conditions, HotGroup, InitialNode, Map, plan};
+use quillmark_placement::{
+    AccountSize, Change, Conditions, HotGroup, InitialNode, Map, Retention, plan,
+};
 
 const DISK: Disk = Disk { node: 1, id: DiskId(7) };
 const BOOT: BootId = BootId(1_000);
@@ -76,10 +78,13 @@ fn every_request() -> Vec<MetadataRequest> {
     others.into_iter().chain(every_command().into_iter().map(MetadataRequest::Command)).collect()
 }
 
-fn notes_on_the_map() -> Vec<Body> {
+fn first_map(version: u16) -> Map {
     let initial = |node| InitialNode { node, location: location(node), disk: DISK.id, boot: BOOT };
-    let map = Map::initial(ClusterId(6), 1, &[1, 2, 3, 4].map(initial)).unwrap();
-    let mut map = map.founded_at(Versions::FIRST);
+    Map::initial(ClusterId(6), 1, &[1, 2, 3, 4].map(initial)).unwrap().founded_at(version)
+}
+
+fn notes_on_the_map() -> Vec<Body> {
+    let mut map = first_map(Versions::FIRST);
     let from = map.assignment(0).unwrap().wanted[0].node();
     let command = Command::Move { groups: vec![0], from, to: 0, move_id: Some([1; 16]) };
     let (delta, mut answers) = plan(&map, &[command], &Conditions::default());
@@ -155,4 +160,33 @@ fn the_wire_sample_of_every_note_is_current() {
     };
     let lines: String = every_body().into_iter().map(line).collect();
     expect_file!["../../tests/samples/notes-9.hex"].assert_eq(&lines);
+}
+
+#[test]
+fn the_wire_sample_of_restores_and_acceptances_is_current() {
+    let saved = Retention::saved(5, std::time::Duration::from_secs(6), true);
+    let changes = [
+        Change::BeginRestore(0),
+        Change::EndRestore(1, saved),
+        Change::BeginAcceptance(0),
+        Change::EndAcceptance(0),
+    ];
+    let mut map = first_map(Versions::SECOND);
+    let mut bodies = vec![Body::Verdict(PENDING, Err(Refused::RestoreOvertaken))];
+    for command in changes.map(Command::from) {
+        let delta = plan(&map, std::slice::from_ref(&command), &Conditions::default()).0.unwrap();
+        map.apply(&delta).unwrap();
+        bodies.extend([
+            Body::MetadataRequest(PENDING, MetadataRequest::Command(command)),
+            Body::Deltas(vec![Arc::new(delta)]),
+            Body::Head(PENDING, map.head(), map.sum()),
+        ]);
+    }
+    let line = |body| {
+        let bytes = encode(body);
+        assert_eq!(encode(&decode::<Body>(&bytes).unwrap()), bytes);
+        format!("{bytes:x}\n")
+    };
+    let lines: String = bodies.iter().map(line).collect();
+    expect_file!["../../tests/samples/rewrites-10.hex"].assert_eq(&lines);
 }

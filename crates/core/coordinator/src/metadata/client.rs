@@ -5,6 +5,7 @@ use crate::{
     joining::reach::Reach,
     message::{Absent, MetadataRequest, Needs, PendingId},
     metadata::{
+        currency::Currency,
         pending_requests::{PendingRequests, Purpose},
         vouchers::Vouchers,
     },
@@ -48,6 +49,7 @@ pub(crate) struct MetadataClient {
     /// The disks that replicas here wait for: see [`Needs::awaited`].
     pub(crate) awaited: BTreeSet<Disk>,
     pub(crate) vouchers: Vouchers,
+    pub(crate) currency: Currency,
     pub(crate) reach: Reach,
     /// The disk, once it has been measured.
     pub(crate) space: Option<Space>,
@@ -91,6 +93,7 @@ impl MetadataClient {
             confirmed: None,
             awaited: BTreeSet::new(),
             vouchers: Vouchers::default(),
+            currency: Currency::default(),
             reach: Reach::default(),
             refusal: None,
             sealed: BTreeMap::new(),
@@ -159,6 +162,7 @@ impl MetadataClient {
                 outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
             }
             Some(Purpose::Voucher) => outbox.push(Action::Vouched(self.vouchers.take_answered())),
+            Some(Purpose::Currency) => self.currency.hear(verdict.ok().map(|it| it.version)),
             Some(Purpose::Absent) => self.is_unanswered = false,
             Some(Purpose::Join) => self.refusal = verdict.err(),
             Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
@@ -206,10 +210,13 @@ impl MetadataClient {
             voucher = false;
             outbox.push(Action::Vouched(self.vouchers.take_answered()));
         }
+        let currency =
+            !self.pending_requests.is_running(Purpose::Currency) && self.currency.ask(now);
         let question = MetadataRequest::Confirm(self.versions);
         let metadata_requests = [
             (Purpose::Confirm, confirm.then(|| question.clone()), TIMEOUT),
             (Purpose::Voucher, voucher.then(|| question.clone()), TIMEOUT),
+            (Purpose::Currency, currency.then(|| question.clone()), TIMEOUT),
             (Purpose::Versions, self.offers_upgrade(map, now).then_some(question), REPEAT),
             (Purpose::Needs, self.needs(map, monitor, now), REPEAT),
             (Purpose::Join, join.map(MetadataRequest::Command), TIMEOUT),

@@ -2,6 +2,7 @@
 
 pub(crate) mod absences;
 pub(crate) mod client;
+pub(crate) mod currency;
 pub(crate) mod detours;
 mod heats;
 pub(crate) mod job;

@@ -30,6 +30,7 @@ pub(crate) enum Purpose {
     Depart,
     Confirm,
     Voucher,
+    Currency,
     Versions,
     Done,
     Absent,

@@ -86,6 +86,7 @@ impl Publisher {
             bool,
             bool,
         ),
+        current_as_of: Option<Moment>,
         now: Moment,
         outbox: &mut Actions,
     ) {
@@ -99,8 +100,16 @@ impl Publisher {
         }
         let ready = now >= *warm_at;
         let enforced = self.enforced_version(&map);
-        let facts =
-            Facts { map, liveness_snapshot, verdict, enforced, ready, is_editing, has_met_damage };
+        let facts = Facts {
+            map,
+            liveness_snapshot,
+            verdict,
+            enforced,
+            ready,
+            is_editing,
+            has_met_damage,
+            current_as_of,
+        };
         if self.view().is_none_or(|view| view.facts != facts) {
             self.publish(View::new(self.disk, facts), outbox);
         }

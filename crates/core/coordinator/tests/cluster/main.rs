@@ -3,6 +3,7 @@
 mod addresses;
 mod bootstrap;
 mod client_ports;
+mod currency;
 mod damage;
 mod disks;
 mod faults;

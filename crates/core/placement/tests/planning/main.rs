@@ -13,6 +13,7 @@ mod provisional;
 mod rebalancing;
 mod recall;
 mod refusals;
+mod rewrites;
 mod seats;
 mod space;
 mod sums;

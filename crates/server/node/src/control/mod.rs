@@ -1,6 +1,7 @@
 //! The coordinator's thread, and the other threads' handle on it.
 
 mod client_ports;
+mod currency;
 mod driver;
 mod handle;
 mod set_aside;

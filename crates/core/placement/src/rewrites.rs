@@ -1,0 +1,72 @@
+//! What the map says of the work that changes the ledger's past: restores, and acceptances of damaged copies.
+//!
+//! Each is recorded before it begins, and stays until it has ended, whatever becomes of its command.
+//! Both edits void the feed's cursors, and no cursor is made between them.
+
+use crate::{Map, Refused, Retention, draft::Draft};
+use quillmark_model::{GroupId, Versions};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, ops::Range};
+
+/// It is the default before [`Versions::SECOND`].
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rewrites {
+    restore_edits: u32,
+    accepting: BTreeSet<GroupId>,
+}
+
+impl Map {
+    /// How often a restore has begun or ended.
+    pub fn restore_edits(&self) -> u32 {
+        self.rebalancer.rewrites.restore_edits
+    }
+
+    /// Whether a restore is unfinished, so that the cluster may hold only part of a ledger.
+    pub fn is_restoring(&self) -> bool {
+        self.restore_edits() % 2 == 1
+    }
+
+    /// Those of `groups` in which the acceptance of a damaged copy is unfinished.
+    pub fn accepting(&self, groups: Range<GroupId>) -> impl Iterator<Item = GroupId> {
+        self.rebalancer.rewrites.accepting.range(groups).copied()
+    }
+}
+
+impl Draft<'_> {
+    pub(crate) fn begin_restore(&mut self, edits: u32) -> Result<(), Refused> {
+        if self.map.is_restoring() { Ok(()) } else { self.count_restore_edit(edits) }
+    }
+
+    pub(crate) fn end_restore(&mut self, edits: u32, saved: Retention) -> Result<(), Refused> {
+        if self.map.is_restoring() {
+            self.count_restore_edit(edits)?;
+            self.map.rebalancer.retention.inherit(saved);
+        }
+        Ok(())
+    }
+
+    fn count_restore_edit(&mut self, edits: u32) -> Result<(), Refused> {
+        if edits != self.map.restore_edits() {
+            return Err(Refused::RestoreOvertaken);
+        }
+        self.rewrite(|it| it.restore_edits = edits.wrapping_add(1))
+    }
+
+    pub(crate) fn note_acceptance(&mut self, group: GroupId, is_over: bool) -> Result<(), Refused> {
+        if group >= self.map.groups() {
+            return Err(Refused::UnknownGroup(group));
+        }
+        self.rewrite(|Rewrites { accepting, .. }| {
+            _ = if is_over { accepting.remove(&group) } else { accepting.insert(group) };
+        })
+    }
+
+    fn rewrite(&mut self, edit: impl FnOnce(&mut Rewrites)) -> Result<(), Refused> {
+        if self.map.cluster_version() < Versions::SECOND {
+            return Err(Refused::NeedsUpgrade(Versions::SECOND));
+        }
+        edit(&mut self.map.rebalancer.rewrites);
+        self.map.rebalancer.retention.note_recovery();
+        Ok(())
+    }
+}

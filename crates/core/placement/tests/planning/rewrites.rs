@@ -1,0 +1,65 @@
+//! What the map says of restores, acceptances and the retention of history.
+
+use crate::cluster::Cluster;
+use quillmark_model::Versions;
+use quillmark_placement::{Change, Refused, Retention};
+use std::time::Duration;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+impl Cluster {
+    fn record(&mut self, change: Change) -> Result<(), Refused> {
+        self.run(change.into()).map(drop)
+    }
+}
+
+#[test]
+fn after_a_leap_nothing_expires_until_the_setting_is_made_again() {
+    for version in [Versions::FIRST, Versions::SECOND] {
+        let mut cluster = Cluster::new(3, 4, 0);
+        cluster.map = cluster.map.founded_at(version);
+        cluster.record(Change::KeepHistory(2 * DAY + Duration::from_nanos(1))).unwrap();
+        assert!(!cluster.map.is_expiry_suspended());
+        for _ in 0..2 {
+            cluster.map = cluster.map.leap(&[], false, DAY).unwrap();
+            assert!(cluster.map.is_expiry_suspended());
+            assert_eq!(cluster.map.retention().keep_for(), 2 * DAY);
+        }
+        let stored = postcard::to_stdvec(&cluster.map.retention()).unwrap();
+        let as_0_3_0_reads_it: (u64, Option<Duration>, u32) =
+            postcard::from_bytes(&stored).unwrap();
+        assert!(as_0_3_0_reads_it.1 > Some(36_500 * DAY));
+        cluster.record(Change::KeepHistory(2 * DAY)).unwrap();
+        assert!(!cluster.map.is_expiry_suspended());
+    }
+}
+
+#[test]
+fn a_restore_voids_cursors_and_hands_its_retention_on_and_a_late_command_begins_no_other() {
+    let (mut cluster, saved) = (Cluster::new(3, 4, 0), Retention::saved(7, 30 * DAY, false));
+    (0..2).for_each(|_| cluster.record(Change::BeginRestore(0)).unwrap());
+    assert!(cluster.map.is_restoring() && cluster.map.is_expiry_suspended());
+    (0..2).for_each(|_| cluster.record(Change::EndRestore(1, saved)).unwrap());
+    assert_eq!(cluster.record(Change::BeginRestore(0)), Err(Refused::RestoreOvertaken));
+    let retention = cluster.map.retention();
+    assert!(!cluster.map.is_expiry_suspended());
+    assert_eq!(
+        (retention.expired_through, retention.keep_for(), retention.recoveries),
+        (7, 30 * DAY, 2)
+    );
+
+    cluster.record(Change::BeginRestore(2)).unwrap();
+    assert_eq!(cluster.record(Change::EndRestore(1, saved)), Err(Refused::RestoreOvertaken));
+    cluster.record(Change::EndRestore(3, Retention::saved(0, DAY, true))).unwrap();
+    assert!(cluster.map.is_expiry_suspended());
+    assert_eq!(cluster.map.retention().keep_for(), 30 * DAY);
+}
+
+#[test]
+fn a_map_of_the_first_version_records_no_restore_and_no_acceptance() {
+    let mut cluster = Cluster::new(3, 4, 0);
+    cluster.map = cluster.map.founded_at(Versions::FIRST);
+    for change in [Change::BeginRestore(0), Change::BeginAcceptance(1)] {
+        assert_eq!(cluster.record(change), Err(Refused::NeedsUpgrade(Versions::SECOND)));
+    }
+}
