@@ -44,6 +44,7 @@ mod health;
 mod ids;
 mod init;
 mod interim_disks;
+mod internal_messages;
 mod laggards;
 mod lanes;
 mod last_sound_copy;

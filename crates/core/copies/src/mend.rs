@@ -168,6 +168,20 @@ pub fn objection(
     })
 }
 
+/// Whether the `copies` bear out an `adoption` that another node wants proposed: it is the [`acceptance`] of a
+/// copy that fails its proof, and no other may be sound. `awaited` is as for an [`objection`].
+pub fn bears_out(adoption: Adoption, copies: &[CopyReport], awaited: &[ReplicaId]) -> Ruling<bool> {
+    let (chosen, others): (Vec<_>, Vec<_>) =
+        copies.iter().cloned().partition(|it| adoption.trusted == Some(ReplicaId(it.replica)));
+    let [chosen] = &chosen[..] else { return Ok(false) };
+    // Reports of one round cannot tell a copy that is behind from one that was asked first.
+    let is_unopposed =
+        matches!(objection(chosen, &others, &others, awaited)?, None | Some(Objection::Behind(_)));
+    Ok(is_unopposed
+        && chosen.finding() != Finding::Sound
+        && acceptance(chosen, chosen) == Some(adoption))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -249,6 +263,19 @@ mod tests {
         assert_eq!(against(unsound(1), &[copy(2)]), unproved(&[2]));
         let stopped = standing(Standing::Stopped, sound(2));
         assert_eq!(against(unsound(1), &[stopped]), Ok(Some(Objection::Sound(2))));
+    }
+
+    #[test]
+    fn an_adoption_is_proposed_for_another_node_only_if_the_copies_bear_it_out() {
+        let right = Adoption { after: 1, surplus: sums_of(&right()), trusted: Some(id(1)) };
+        let chosen = CopyReport { adoption: crate::encode_adoption(right), ..unsound(1) };
+        let judge = |adoption, other| bears_out(adoption, &[other, chosen.clone()], &[id(2)]);
+        assert_eq!(judge(right, unsound(2)), Ok(true));
+        assert_eq!(judge(right, copy(2)), unproved(&[2]));
+        assert_eq!(judge(right, sound(2)), Ok(false));
+        assert_eq!(judge(right, unsound(3)), Ok(false));
+        assert_eq!(judge(Adoption { trusted: None, ..right }, unsound(2)), Ok(false));
+        assert_eq!(judge(Adoption { surplus: Sums::default(), ..right }, unsound(2)), Ok(false));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use crate::{
     Backend, FeedPeers, Options, Removals,
+    access::Access,
     archive::Destinations,
     connection::caller::Caller,
     group_reads::GroupReads,
@@ -26,6 +27,7 @@ use quillmark_proto::{
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
+    mend_request::Step,
     refusal::Reason,
 };
 use std::{
@@ -139,15 +141,17 @@ impl<B: Backend> AdminService<B> {
     }
 
     pub(crate) fn require_admin<T: Debug>(&self, call: Request<T>) -> Result<T, Status> {
-        if !Caller::of(&call).may_give(call.get_ref()) {
-            return Err(self.shared.not_an_admin());
-        }
-        Ok(call.into_inner())
+        self.require(Access::Admin, call)
     }
 
-    /// The same for what nodes ask one another. That would drown the audit log, so only a refusal goes there.
-    pub(crate) fn require_admin_quietly<T: Debug>(&self, call: Request<T>) -> Result<T, Status> {
-        if Caller::of(&call).is_admin() { Ok(call.into_inner()) } else { self.require_admin(call) }
+    /// Either way the audit log is told.
+    fn require<T: Debug>(&self, needed: Access, call: Request<T>) -> Result<T, Status> {
+        let caller = Caller::of(&call);
+        if caller.access() < needed {
+            return Err(self.shared.deny(caller, needed, call.get_ref()));
+        }
+        caller.audit(call.get_ref(), true);
+        Ok(call.into_inner())
     }
 }
 
@@ -245,7 +249,9 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn inspect_copy(&self, call: Request<InspectCopyRequest>) -> Outcome<CopyReport> {
-        let request = self.require_admin_quietly(call)?;
+        // Nodes ask this of one another so often that it would drown the audit log.
+        let is_node = Caller::of(&call).access() == Access::Node;
+        let request = if is_node { call.into_inner() } else { self.require_admin(call)? };
         let _room = self.room_for_command()?;
         self.backend.inspect_copy(request).await.map(Response::new)
     }
@@ -259,7 +265,9 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn mend(&self, call: Request<MendRequest>) -> Outcome<MendReply> {
-        let (request, _room) = (self.require_admin(call)?, self.room_for_command()?);
+        let needed =
+            if call.get_ref().step() == Step::Propose { Access::Node } else { Access::Admin };
+        let (request, _room) = (self.require(needed, call)?, self.room_for_command()?);
         self.backend.mend(request).await.map(Response::new)
     }
 
@@ -267,20 +275,20 @@ impl<B: Backend> Admin for AdminService<B> {
         &self,
         call: Request<ReadMembershipRequest>,
     ) -> Outcome<ReadMembershipReply> {
-        let request = self.require_admin_quietly(call)?;
+        let request = call.into_inner();
         let _room = self.room_for_command()?;
         let reply = self.backend.read_membership(request).await;
         reply.map(Response::new).ok_or_else(|| Status::failed_precondition("it does not lead"))
     }
 
     async fn get_horizon(&self, call: Request<GetHorizonRequest>) -> Outcome<NodeHorizon> {
-        let request = self.require_admin_quietly(call)?;
+        let request = call.into_inner();
         let horizon = self.describe(move |backend, _| backend.horizon(request)).await?;
         horizon.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
     }
 
     async fn ask_feed(&self, call: Request<FeedMessage>) -> Outcome<FeedMessage> {
-        self.backend.ask_feed(self.require_admin_quietly(call)?).await.map(Response::new)
+        self.backend.ask_feed(call.into_inner()).await.map(Response::new)
     }
 
     async fn condemn(&self, call: Request<CondemnRequest>) -> Outcome<CondemnReply> {

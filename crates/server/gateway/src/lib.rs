@@ -9,6 +9,7 @@
 //!
 //! The node is reached only through [`Backend`], so all of this is tested without one.
 
+mod access;
 mod admin;
 mod admission;
 mod archive;

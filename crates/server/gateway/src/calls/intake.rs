@@ -1,6 +1,7 @@
 //! Lets a call's request be read only if its caller may make it, and decoded only if that fits.
 
 use crate::{
+    access::Access,
     calls::{
         messages::{Messages, UNCOMPRESSED, prefix},
         turn_down,
@@ -24,21 +25,6 @@ use quillmark_proto::limits::{BATCH_BYTES, Invalid, LISTED_MESSAGES};
 use std::{convert::Infallible, iter, sync::Arc};
 use tonic::{Code, Status, metadata::MetadataValue};
 
-/// What needs no role. Every other method is a command.
-const QUESTIONS: &[&str] = &[
-    "Ledger/Execute",
-    "Ledger/Pipeline",
-    "Cluster/GetMap",
-    "Cluster/GetStatus",
-    "Admin/Inspect",
-    "Admin/GetCensus",
-    "Admin/GetHealth",
-    "Admin/GetFigures",
-    "Accounts/List",
-    "Archive/ReadGroups",
-    "Changes/Now",
-    "Changes/Follow",
-];
 /// So much is read of a command whose caller may not give it, for the sake of the audit log.
 const REFUSED_COMMAND_BYTES: usize = 1 << 10;
 /// What every call is counted as covers a request of this size.
@@ -102,11 +88,18 @@ async fn only_message(
     };
     let length = messages.next_length().await.map_err(unreadable)?;
     let length = length.ok_or_else(|| shared.refuse(invalid("the call has no message")))?;
-    let command = path.strip_prefix("/quillmark.v1.").filter(|it| !QUESTIONS.contains(it));
-    if let Some(command) = command.filter(|_| !caller.is_admin() && length > REFUSED_COMMAND_BYTES)
-    {
-        caller.may_give(format_args!("{command}, of {length} bytes"));
-        return Err(shared.not_an_admin());
+    if let Some(method) = path.strip_prefix("/quillmark.v1.") {
+        match Access::of(method).ok_or_else(|| Status::unimplemented(method))? {
+            needed if needed <= caller.access() => {}
+            Access::Admin if length <= REFUSED_COMMAND_BYTES => {}
+            needed => {
+                return Err(shared.deny(
+                    caller,
+                    needed,
+                    format_args!("{method}, of {length} bytes"),
+                ));
+            }
+        }
     }
     let is_execute = path == EXECUTE_PATH;
     if length > BATCH_BYTES {

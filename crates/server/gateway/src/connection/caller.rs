@@ -1,6 +1,6 @@
 //! Who is on the other end of a connection.
 
-use crate::{connection::roll_call::RollCall, shared::pool::Owner};
+use crate::{access::Access, connection::roll_call::RollCall, shared::pool::Owner};
 use quillmark_tls::{Holder, Role, audit};
 use std::{
     fmt::Debug,
@@ -40,17 +40,28 @@ impl Caller {
         self.holder.as_ref().is_none_or(|holder| !holder.is_read_only)
     }
 
+    pub(crate) fn access(&self) -> Access {
+        match self.holder.as_ref().map(|holder| holder.role) {
+            Some(Role::Client) => Access::Anyone,
+            Some(Role::Admin) => Access::Admin,
+            Some(Role::Node(_)) | None => Access::Node,
+        }
+    }
+
     pub(crate) fn is_admin(&self) -> bool {
-        self.holder.as_ref().is_none_or(|holder| holder.role != Role::Client)
+        self.access() >= Access::Admin
     }
 
     /// Whether it may give this administrative `command`. Either way the audit log is told.
     pub(crate) fn may_give(&self, command: impl Debug) -> bool {
-        let allowed = self.is_admin();
+        self.audit(command, self.is_admin());
+        self.is_admin()
+    }
+
+    pub(crate) fn audit(&self, command: impl Debug, allowed: bool) {
         match &self.holder {
             Some(holder) => audit::command(holder, self.address, command, allowed),
             None => audit::command("anyone (no TLS)", self.address, command, allowed),
         }
-        allowed
     }
 }

@@ -5,7 +5,10 @@ pub(crate) mod pool;
 mod tally;
 pub(crate) mod unsent;
 
-use crate::{Options, admission::Admission, connection::backlog::Waiting};
+use crate::{
+    Options, access::Access, admission::Admission, connection::backlog::Waiting,
+    connection::caller::Caller,
+};
 use parking_lot::Mutex;
 use pool::Pool;
 use quillmark_proto::{RELAY_HEADER, Refusal, refusal::Reason};
@@ -86,7 +89,18 @@ impl Shared {
         status
     }
 
-    pub(crate) fn not_an_admin(&self) -> Status {
-        self.refuse(Refusal::new(Reason::Denied, "this needs the admin role"))
+    /// Refuses a `command` whose caller lacks the role that is `needed`, and tells the audit log.
+    pub(crate) fn deny(
+        &self,
+        caller: &Caller,
+        needed: Access,
+        command: impl std::fmt::Debug,
+    ) -> Status {
+        caller.audit(command, false);
+        let why = match needed {
+            Access::Node => "only nodes may send this",
+            _ => "this needs the admin role",
+        };
+        self.refuse(Refusal::new(Reason::Denied, why))
     }
 }

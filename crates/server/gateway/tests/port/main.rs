@@ -1,5 +1,6 @@
 //! The client port over real sockets, in front of a scripted node.
 
+mod access;
 mod cancelled;
 mod certificates;
 mod congested;

@@ -3,7 +3,7 @@
 use super::{
     adoption, borrow, check_group, in_background, marks, peers,
     proof::{self, Pace},
-    refusal, report,
+    proposal, refusal, report,
     survey::{self, Survey},
 };
 use crate::Node;
@@ -18,7 +18,6 @@ use quillmark_ledger::{Adoption, Cursor};
 use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId};
 use quillmark_proto::{MendReply, MendRequest, mend_request::Step};
 use quillmark_store::SnapshotReader;
-use quillmark_wiring::snapshots;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use tokio::{
     task::block_in_place,
@@ -39,8 +38,8 @@ pub(crate) async fn answer(node: &Arc<Node>, request: MendRequest) -> Result<Men
         Step::Propose => {
             let adoption = adoption_in(&request.adoption);
             let adoption = adoption.ok_or_else(|| Status::invalid_argument("no such adoption"))?;
-            node.copies.confirmed.accept(group, adoption);
-            snapshots::adopt(&**node, group, adoption);
+            in_background(node, async move { proposal::propose(&shared, group, adoption).await })
+                .await?;
             Ok(MendReply::default())
         }
         step => in_background(node, async move { mend(&shared, group, step).await }).await,
@@ -69,6 +68,7 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
     }
 
     sleep(OBSERVATION).await;
+    let began = Instant::now();
     let mut survey = Survey::beside(node, group, prove().await?).await;
     if survey.own.finding() == Finding::Sound {
         return Ok(MendReply { copy: Some(survey.own), ..MendReply::default() });
@@ -79,7 +79,9 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
         return Err(refusal(group, objection));
     }
     tracing::warn!(group, "an operator has this node's copy accepted as it is");
-    let has_taken = accept(node, group, earlier.own, survey.own.clone()).await;
+    // The leader has the copies proved once more.
+    let until = Instant::now() + PATIENCE + 2 * began.elapsed();
+    let has_taken = accept(node, group, earlier.own, survey.own.clone(), until).await;
     let own = prove().await?;
     let is_accepted = has_taken && own.copy == survey.own.copy && own.finding() == Finding::Sound;
     survey::expose(node, group, survey.others.iter().map(|it| ReplicaId(it.replica)).collect());
@@ -87,7 +89,7 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
 }
 
 /// The other voters whose disks are not destroyed.
-fn awaited(node: &Node, group: GroupId, own: &CopyReport) -> Vec<ReplicaId> {
+pub(super) fn awaited(node: &Node, group: GroupId, own: &CopyReport) -> Vec<ReplicaId> {
     let (view, mut members) = (node.view.load(), survey::members(node, group));
     let exists = |id| view.as_ref().is_none_or(|view| !peers::is_destroyed(view, id));
     members.retain(|&id| id.0 != own.replica && own.voters.contains(&id.0) && exists(id));
@@ -96,12 +98,18 @@ fn awaited(node: &Node, group: GroupId, own: &CopyReport) -> Vec<ReplicaId> {
 
 /// Puts the copy that was proved `before`, and then as `own`, in service, and has its group take its sums.
 /// Returns whether it did.
-async fn accept(node: &Node, group: GroupId, mut before: CopyReport, mut own: CopyReport) -> bool {
+async fn accept(
+    node: &Node,
+    group: GroupId,
+    mut before: CopyReport,
+    mut own: CopyReport,
+    until: Instant,
+) -> bool {
     if matches!(own.standing(), Standing::Stopped | Standing::Condemned) {
         block_in_place(|| marks::resume(node, group, &own, has_failed(&own)));
     }
     let prove = async || proof::prove(node, group, Pace::Awaited).await.unwrap_or_default();
-    let (until, replica, copy) = (Instant::now() + PATIENCE, ReplicaId(own.replica), own.copy);
+    let (replica, copy) = (ReplicaId(own.replica), own.copy);
     while Instant::now() < until && own.copy == copy {
         if own.finding() == Finding::Sound {
             return true;

@@ -14,6 +14,7 @@ pub(crate) mod marks;
 pub(crate) mod mend;
 pub(crate) mod peers;
 mod proof;
+mod proposal;
 pub(crate) mod report;
 mod scrubber;
 pub(crate) mod spare;
@@ -36,13 +37,14 @@ pub(crate) struct Copies {
     /// Those whose copies may be about to be surrendered, once for each attempt.
     yielding: Mutex<Vec<GroupId>>,
     confirmed: confirmation::Confirmed,
+    checks: proposal::Checks,
     pub(crate) adoptions: adoption::Adoptions,
 }
 
 impl Copies {
     pub(crate) fn new(adoptions: adoption::Adoptions) -> Copies {
-        let (peers, suspects, yielding, confirmed) = Default::default();
-        Copies { peers, suspects, yielding, confirmed, adoptions }
+        let (peers, suspects, yielding, confirmed, checks) = Default::default();
+        Copies { peers, suspects, yielding, confirmed, checks, adoptions }
     }
 
     /// It never waits, and may be called often.

@@ -1,0 +1,42 @@
+//! Who may call each method.
+//!
+//! Some fields need more than their method does, and its handler checks those.
+
+/// The least role that may make a call. Each includes those before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Access {
+    Anyone,
+    /// Its handler checks this, and tells the audit log what was asked.
+    Admin,
+    /// Without TLS anyone passes for a node, so the handler must not take the message on trust.
+    Node,
+}
+
+impl Access {
+    /// Of a method such as `Admin/Inspect`. `None` if it has no row, and so is refused to all.
+    pub(crate) fn of(method: &str) -> Option<Access> {
+        Some(match method {
+            "Ledger/Execute" | "Ledger/Pipeline" | "Cluster/GetMap" | "Cluster/GetStatus"
+            | "Admin/Inspect" | "Admin/GetCensus" | "Admin/GetHealth" | "Admin/GetFigures"
+            | "Accounts/List" | "Archive/ReadGroups" | "Changes/Now" | "Changes/Follow" => {
+                Access::Anyone
+            }
+            "Cluster/Move"
+            | "Admin/NoteBackup"
+            | "Admin/Init"
+            | "Admin/Change"
+            | "Admin/ListSurvivors"
+            | "Admin/Revive"
+            | "Admin/InspectCopy"
+            | "Admin/Mend"
+            | "Admin/Condemn"
+            | "Admin/InjectFault"
+            | "Archive/BeginBackup"
+            | "Changes/Expire" => Access::Admin,
+            "Admin/ReadRecords" | "Admin/ReadMembership" | "Admin/GetHorizon" | "Admin/AskFeed" => {
+                Access::Node
+            }
+            _ => return None,
+        })
+    }
+}
