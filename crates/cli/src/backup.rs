@@ -107,8 +107,22 @@ async fn tell_nodes(target: &Target, repository: &Repository, id: &str) -> Resul
 }
 
 async fn list_backups(repository: &Repository) -> Result<()> {
+    let mut all = Vec::new();
     for id in repository.backups().await? {
-        match Backup::open(repository, Some(&id)).await {
+        all.push((Backup::open(repository, Some(&id)).await, id));
+    }
+    // Those of version 0.3.0 that overlapped may have their ids in another order than their cuts.
+    let cut = |(backup, _): &(Result<Backup>, String)| {
+        backup
+            .as_ref()
+            .ok()
+            .filter(|it| it.time != 0)
+            .map(|it| (it.cluster.clone(), it.time))
+            .unzip()
+    };
+    all.chunk_by_mut(|a, b| cut(a).0 == cut(b).0).for_each(|run| run.sort_by_key(cut));
+    for (backup, id) in all {
+        match backup {
             Ok(backup) if backup.unproved.is_empty() => output::line(describe(&backup))?,
             Ok(backup) => {
                 output::line(format_args!("{}: {}", describe(&backup), flaw(&backup.unproved)))?

@@ -47,7 +47,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let holder = application.map(|it| (it, Role::Client)).or(operator.map(|it| (it, Role::Admin)));
     if let Some((name, role)) = holder {
         ensure!(
-            directory.join("authority.key").exists(),
+            directory.join("authority.key").try_exists()?,
             "{} holds no authority",
             directory.display()
         );

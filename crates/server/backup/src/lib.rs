@@ -31,6 +31,7 @@ mod copies;
 mod cut;
 mod export;
 mod freezer;
+mod latest;
 mod listing;
 mod local;
 mod location;

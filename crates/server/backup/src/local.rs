@@ -22,10 +22,11 @@ const FOLDER_MODE: u32 = 0o770;
 const REQUEST_BYTES: usize = 128 << 10;
 const PAUSE: Duration = Duration::from_millis(1);
 
-/// The names of the folders in `root`, but for those that are not text.
+/// The names in `root`, but for those that are not text, or are known to be no folder's.
 pub(crate) fn folders(root: &Path) -> io::Result<Vec<String>> {
     let entries = fs::read_dir(root)?.collect::<io::Result<Vec<_>>>()?;
-    let folders = entries.into_iter().filter(|entry| entry.path().is_dir());
+    let is_file = |path| fs::metadata(path).is_ok_and(|it| !it.is_dir());
+    let folders = entries.into_iter().filter(|entry| !is_file(entry.path()));
     Ok(folders.filter_map(|entry| entry.file_name().into_string().ok()).collect())
 }
 

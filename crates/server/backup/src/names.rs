@@ -1,9 +1,20 @@
 //! The ids of backups, and the names of their files.
 
+/// No date in digits is as low as this.
+const BELOW_DATES: u64 = 9_999;
+
 /// An id counts up. Its random half keeps two backups that begin together apart.
 pub(crate) fn id_after(latest: Option<&String>) -> String {
-    let serial = latest.and_then(|id| serial_of(id)).unwrap_or(0) + 1;
-    format!("{serial:06}-{:08x}", rand::random::<u32>())
+    format!("{:06}-{:08x}", serial_after(latest), rand::random::<u32>())
+}
+
+/// Whether its number alone shows that `id` is a backup's, whatever its folder has lost.
+pub(crate) fn may_follow(latest: Option<&String>, id: &str) -> bool {
+    serial_of(id) <= Some(serial_after(latest).max(BELOW_DATES))
+}
+
+fn serial_after(latest: Option<&String>) -> u64 {
+    latest.and_then(|id| serial_of(id)).unwrap_or(0).saturating_add(1)
 }
 
 /// What the series is ordered by.

@@ -4,7 +4,7 @@ use crate::{
     bucket::{self, Intake, SHARED_SETTINGS, Settings},
     local,
     location::Location,
-    names::{is_id, place_of},
+    names::{is_id, manifest_name, may_follow, place_of, plan_name},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -116,7 +116,7 @@ impl Repository {
         BackupDestination { location, settings, backup: backup.into() }
     }
 
-    /// The ids of its backups, finished or not, oldest first.
+    /// The ids of its backups, finished or not, in their order.
     pub async fn backups(&self) -> Result<Vec<String>> {
         let names = match self.is_directory() {
             true => self.on_disk("", local::folders).await,
@@ -125,9 +125,20 @@ impl Repository {
                 Err(error) => Err(error.into()),
             },
         };
-        let mut ids = names.with_context(|| format!("cannot list {}", self.location))?;
-        ids.retain(|name| is_id(name));
-        ids.sort_by(|a, b| place_of(a).cmp(&place_of(b)));
+        let mut names: Vec<String> =
+            names.with_context(|| format!("cannot list {}", self.location))?;
+        names.retain(|name| is_id(name));
+        names.sort_by(|a, b| place_of(a).cmp(&place_of(b)));
+        // Someone else's folder may have such a name too, as for a span of dates.
+        let mut ids = Vec::new();
+        for name in names {
+            if may_follow(ids.last(), &name)
+                || self.has(&plan_name(&name)).await?
+                || self.has(&manifest_name(&name)).await?
+            {
+                ids.push(name);
+            }
+        }
         Ok(ids)
     }
 

@@ -65,7 +65,7 @@ pub async fn back_up(
     let place = &match mode {
         Mode::Resume => Place::resume(repository, &cluster).await?,
         _ => {
-            let plan = plan(reader, origin, mode, was_empty).await?;
+            let plan = async || plan(reader, origin.clone(), mode, was_empty).await;
             Place::begin(repository, plan).await?
         }
     };
@@ -104,6 +104,7 @@ async fn plan(
         was_empty,
         time,
         keep_history_seconds,
+        ..BackupPlan::default()
     })
 }
 

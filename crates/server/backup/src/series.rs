@@ -1,9 +1,10 @@
 //! A backup's place in its series: its id, and the earlier backups that it may refer to.
 //!
-//! Once a full backup has been verified, the folders before it may be deleted. So no backup after
-//! it may refer to them, even while it is unfinished. For that, each backup looks at the others again
-//! *after* its plan has been written, so that of any two at least one sees the other. A full backup
-//! that finds a later one which may have missed it takes a new id.
+//! Once a full backup has been verified, the folders before it may be deleted. So none of them may have a
+//! later cut, and no backup after it may refer to them, even while it is unfinished. For that, each backup
+//! looks at the others again *after* its plan has been written, so that of any two at least one sees the
+//! other. One that finds itself out of order takes a new id and a new cut. So does a full backup that
+//! finds a later one which may have missed it.
 
 use crate::{
     Repository,
@@ -11,6 +12,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use quillmark_proto::{BackupManifest, BackupPlan, Extent};
+use std::collections::HashSet;
 
 const ATTEMPTS: u32 = 8;
 
@@ -25,17 +27,24 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    /// Adds a backup to the series.
-    pub(crate) async fn begin(repository: &Repository, mut plan: BackupPlan) -> Result<Place> {
+    /// Adds a backup to the series. `new_plan` must choose a new time for the cut whenever it is called.
+    pub(crate) async fn begin(
+        repository: &Repository,
+        new_plan: impl AsyncFn() -> Result<BackupPlan>,
+    ) -> Result<Place> {
         let mut all = repository.backups().await?;
         for _ in 0..ATTEMPTS {
-            let id = id_after(all.last());
+            let (id, earlier) = (id_after(all.last()), HashSet::<_>::from_iter(all.clone()));
+            let mut plan = BackupPlan { is_in_order: true, ..new_plan().await? };
             plan.floor = if plan.full { id.clone() } else { latest_full(repository, &all).await };
             let checksum = repository.write_once(&plan_name(&id), &plan).await?;
             all = repository.backups().await?;
             let own = all.iter().position(|it| *it == id);
             let own = own.with_context(|| format!("{} is missing", repository.path_of(&id)))?;
-            if !plan.full || have_seen(repository, &all[own + 1..], &id).await {
+            let beside = all.iter().filter(|it| **it != id && !earlier.contains(*it));
+            if is_in_order(repository, &id, &plan, beside).await?
+                && (!plan.full || have_seen(repository, &all[own + 1..], &id).await)
+            {
                 return Ok(Place::after(repository, &all[..own], id, plan, checksum).await);
             }
         }
@@ -108,6 +117,24 @@ async fn latest_full(repository: &Repository, backups: &[String]) -> String {
     String::new()
 }
 
+/// Whether a backup's id and its cut put it on the same side of each of the `others`.
+async fn is_in_order(
+    repository: &Repository,
+    id: &str,
+    plan: &BackupPlan,
+    others: impl Iterator<Item = &String>,
+) -> Result<bool> {
+    for other in others {
+        if let Some((theirs, _)) = repository.read::<BackupPlan>(&plan_name(other)).await?
+            && theirs.cluster == plan.cluster
+            && theirs.time.cmp(&plan.time) == place_of(id).cmp(&place_of(other))
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Whether each of the `later` backups is sure to refer to none before `full`.
 async fn have_seen(repository: &Repository, later: &[String], full: &str) -> bool {
     for id in later {
@@ -123,3 +150,6 @@ async fn have_seen(repository: &Repository, later: &[String], full: &str) -> boo
 async fn is_complete(repository: &Repository, id: &str) -> bool {
     matches!(repository.read::<BackupManifest>(&manifest_name(id)).await, Ok(Some(_)))
 }
+
+#[cfg(test)]
+mod tests;

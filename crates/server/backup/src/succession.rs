@@ -26,7 +26,15 @@ pub(crate) struct Candidate<'a> {
 /// then no heir, this says so. That fails no restore: the location may well be read-only from here.
 pub(crate) async fn hand_over(backup: &Backup, name: &str, takes_over: bool) -> Option<String> {
     let Backup { repository, id, .. } = backup;
-    let latest = latest_complete(repository).await.ok().flatten();
+    let latest = match latest_complete(repository).await {
+        Ok(latest) => latest,
+        Err(error) => {
+            return Some(format!(
+                "The next backup of this cluster to that location will be refused, and name a file to \
+                 make. This command could not read the series: {error:#}"
+            ));
+        }
+    };
     let latest = latest.as_ref().unwrap_or(id);
     let reason = match takes_over {
         true => format!("This command could not: {:#}", record_heir(repository, latest, name).await.err()?),

@@ -5,6 +5,7 @@ use crate::{
     block::{self, Record},
     bookmark::ACCOUNT,
     contents::Contents,
+    latest::latest,
     names::{index_name, manifest_name, plan_name},
     slice::sum_of,
 };
@@ -22,6 +23,8 @@ const SLICES_AT_ONCE: usize = 8;
 pub struct Backup {
     /// Its name within its repository.
     pub id: String,
+    /// The id of the cluster that it was taken from.
+    pub cluster: Bytes,
     /// It holds every write that was acknowledged before this.
     pub began_unix_micros: u64,
     /// That of its cut. One of format 1 is no cut, and has 0.
@@ -51,9 +54,12 @@ impl Backup {
     /// latest that is unfinished, since it would silently lack writes.
     pub async fn open(repository: &Repository, id: Option<&str>) -> Result<Backup> {
         let all = repository.backups().await?;
-        let place = all.iter().rposition(|it| id.is_none_or(|id| id == it));
-        let place = place
-            .with_context(|| format!("no backup at {}", repository.path_of(id.unwrap_or(""))))?;
+        let id = match id {
+            Some(id) => id,
+            None => latest(repository, &all).await?,
+        };
+        let place = all.iter().position(|it| it == id);
+        let place = place.with_context(|| format!("no backup at {}", repository.path_of(id)))?;
         let id = all[place].clone();
         let missing = |name: &str| {
             let before = all[..place].last().map(|it| format!(" The one before it is {it}."));
@@ -76,6 +82,7 @@ impl Backup {
         let (began_unix_micros, repository) = (plan.began_unix_micros, repository.clone());
         Ok(Backup {
             id,
+            cluster: plan.cluster,
             began_unix_micros,
             time: plan.time,
             keep_history_seconds: plan.keep_history_seconds,

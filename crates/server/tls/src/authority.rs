@@ -37,10 +37,14 @@ pub fn generate(directory: &Path, nodes: impl IntoIterator<Item = NodeId>) -> Re
     Ok(())
 }
 
+fn exists(path: &Path) -> Result<bool, Error> {
+    path.try_exists().map_err(Error::file(path))
+}
+
 /// Fails for a file that holds none, as a crash or a full disk may leave it.
 fn has_certificate(directory: &Path, name: impl Display) -> Result<bool, Error> {
     let path = certificate_path(directory, name);
-    if !path.exists() {
+    if !exists(&path)? {
         return Ok(false);
     }
     match read_pem::<CertificateDer>(&path) {
@@ -118,12 +122,12 @@ impl Authority {
         let (names, folder) = (Holder::dns_names(name, is_read_only)?, self.directory.join(name));
         let authority = read(&certificate_path(&self.directory, AUTHORITY))?;
         let its_authority = certificate_path(&folder, AUTHORITY);
-        let holds = |role| certificate_path(&folder, role).exists();
-        if !folder.exists() {
+        let holds = |role| exists(&certificate_path(&folder, role));
+        if !exists(&folder)? {
             fs::create_dir(&folder).map_err(Error::file(&folder))?;
             write(&its_authority, &authority, 0o644)?;
-        } else if holds(Role::Client)
-            || holds(Role::Admin)
+        } else if holds(Role::Client)?
+            || holds(Role::Admin)?
             || !read(&its_authority).is_ok_and(|it| it == authority)
         {
             return Err(Error::Taken(name.into()));

@@ -105,7 +105,7 @@ impl Spool {
                 || self.disk_bytes() > self.0.limit_bytes + self.0.limit_bytes / MIN_SEGMENTS
         };
         let mut deleted = remove_slowly(&path, &|| segments.is_closed() || is_hurried());
-        if path.exists() && !segments.is_closed() {
+        if !matches!(path.try_exists(), Ok(false)) && !segments.is_closed() {
             deleted = std::fs::remove_file(&path);
         }
         if let Err(error) = deleted {

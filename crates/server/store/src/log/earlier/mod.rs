@@ -103,7 +103,7 @@ impl EarlierLog {
         let log = directory.path().join(LOG);
         for lane in names(&log)?.iter().flat_map(|name| name.parse()).filter(|&lane| lane != 0) {
             let (path, marker) = (log.join(format!("{lane}")), lane_marker(directory.store, lane));
-            if path.join(&marker).exists() {
+            if path.join(&marker).try_exists()? {
                 remove_files(&path, |name| is_earlier_log_file(name) || name == TIP)?;
                 // Last, so that a removal which is cut short is taken up again.
                 fs::remove_file(path.join(marker))?;
