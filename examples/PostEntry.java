@@ -49,7 +49,8 @@ public final class PostEntry {
       System.err.println("usage: PostEntry HOST:PORT ACCOUNT ENTRY AMOUNT");
       System.exit(1);
     }
-    var channel = ManagedChannelBuilder.forTarget(words[0]).usePlaintext().build();
+    // The refusal of a copy that gRPC resends unseen would pass for that of the first.
+    var channel = ManagedChannelBuilder.forTarget(words[0]).usePlaintext().disableRetry().build();
     try {
       var ledger = LedgerGrpc.newBlockingStub(channel);
       System.out.println(post(ledger, words[1], words[2], Long.parseLong(words[3])));

@@ -82,5 +82,6 @@ if __name__ == "__main__":
     if len(sys.argv) != 5:
         sys.exit("usage: post_entry.py HOST:PORT ACCOUNT ENTRY AMOUNT")
     address, account, entry, amount = sys.argv[1:]
-    with grpc.insecure_channel(address) as channel:
+    # The refusal of a copy that gRPC resends unseen would pass for that of the first.
+    with grpc.insecure_channel(address, [("grpc.enable_retries", 0)]) as channel:
         print(post(services.LedgerStub(channel), account, entry, int(amount)))

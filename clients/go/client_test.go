@@ -5,6 +5,8 @@ package quillmark
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"os/exec"
 	"testing"
@@ -83,5 +85,54 @@ func TestTheMessagesAreThoseOfTheProto(t *testing.T) {
 	expect(t, proto.Unmarshal(compiled, &files), nil)
 	if !proto.Equal(files.File[0], protodesc.ToFileDescriptorProto(wire.File_quillmark_proto)) {
 		t.Fatal("run `go generate -modfile=debian.mod ./...` in clients/go")
+	}
+}
+
+// misleadingProxy says that it did not pass the first call on, as HAProxy can after it has. It refuses the rest as busy.
+func misleadingProxy(listener net.Listener) {
+	socket, err := listener.Accept()
+	if err != nil {
+		return
+	}
+	defer socket.Close()
+	const data, headers, reset, settings, endStream, endHeaders, refusedStream = 0, 1, 3, 4, 1, 4, 7
+	send := func(kind, flags byte, stream []byte, payload ...byte) {
+		socket.Write(append(append([]byte{0, 0, byte(len(payload)), kind, flags}, stream...), payload...))
+	}
+	var busy []byte
+	for _, it := range [][2]string{{":status", "200"}, {"content-type", "application/grpc"}, {"grpc-status", "8"}, {refusalTrailer, "BUSY"}} {
+		busy = fmt.Appendf(busy, "\x00%c%s%c%s", len(it[0]), it[0], len(it[1]), it[1])
+	}
+	io.CopyN(io.Discard, socket, 24)
+	send(settings, 0, make([]byte, 4))
+	for frame, isFirst := make([]byte, 9), true; ; {
+		if _, err := io.ReadFull(socket, frame); err != nil {
+			return
+		}
+		io.CopyN(io.Discard, socket, int64(frame[1])<<8|int64(frame[2]))
+		switch {
+		case frame[3] != data || frame[4]&endStream == 0:
+		case isFirst:
+			send(reset, 0, frame[5:], 0, 0, 0, refusedStream)
+			isFirst = false
+		default:
+			send(headers, endStream|endHeaders, frame[5:], busy...)
+		}
+	}
+}
+
+func TestTheRefusalOfACopyThatGRPCResentLeavesTheOutcomeUnknown(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	expect(t, err, nil)
+	defer listener.Close()
+	go misleadingProxy(listener)
+	proxy, err := dial(listener.Addr().String(), nil)
+	expect(t, err, nil)
+	defer proxy.connection.Close()
+	for _, reason := range []wire.Refusal_Reason{wire.Refusal_OUTCOME_UNKNOWN, wire.Refusal_BUSY} {
+		refused := proxy.call(context.Background(), "/quillmark.v1.Ledger/Execute", "", &wire.Request{}, &wire.Reply{})
+		if refused.reason != reason {
+			t.Fatal(refused)
+		}
 	}
 }

@@ -66,8 +66,13 @@ func (n *node) call(ctx context.Context, method, cluster string, request, reply 
 		return nil
 	}
 	refused := &refusal{reason: wire.Refusal_OUTCOME_UNKNOWN, message: status.Convert(err).Message()}
-	if !headers.wereSent.Load() {
+	switch copies := headers.copies.Load(); {
+	case copies == 0:
 		refused.reason, refused.isUnsent = wire.Refusal_NOT_LEADER, true
+	case copies > 1:
+		// gRPC resends a call that a proxy says it did not pass on, which may be false.
+		// The trailers speak only of the last copy.
+		return refused
 	}
 	for _, name := range trailers.Get(refusalTrailer) {
 		if reason := wire.Refusal_Reason_value[name]; reason != 0 {
@@ -85,15 +90,15 @@ func (n *node) shun() {
 	n.shunnedUntil.set(time.Now().Add(shunTime))
 }
 
-// headers names a call's cluster. gRPC asks for it once it has a connection, and before it sends anything.
+// headers names a call's cluster. gRPC asks for it once it has a connection, and before it sends each copy.
 // So a call for which it has not asked has had no effect.
 type headers struct {
-	cluster  string
-	wereSent atomic.Bool
+	cluster string
+	copies  atomic.Int32
 }
 
 func (h *headers) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	h.wereSent.Store(true)
+	h.copies.Add(1)
 	if h.cluster == "" {
 		return nil, nil
 	}

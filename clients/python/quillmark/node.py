@@ -53,6 +53,8 @@ class Node:
             ("grpc.use_local_subchannel_pool", 1),
             # `http_proxy` and its like are meant for the web.
             ("grpc.enable_http_proxy", 0),
+            # The refusal of a copy that gRPC resends unseen would pass for that of the first.
+            ("grpc.enable_retries", 0),
         ]
         if (credentials := self._credentials) is None:
             return grpc.aio.insecure_channel(self.address, options)
