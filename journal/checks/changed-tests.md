@@ -1829,3 +1829,13 @@ Someone who did not write the first three changes read them, ran nothing, and ac
 
 Three tests in the store's `gaps.rs` hold four commits in flight. They took that number from the default, and waited in vain once [the default became three](../109-margin-on-16-cores.md).
 They now ask for four. Their seeds, faults and demands are the same.
+
+## Cursor files and times in other units
+
+| Test | Change |
+|---|---|
+| `the_cursor_passes_no_line_that_a_pipes_reader_has_not_taken` | [A pipe is now refused](../bugs/304-cursor-passes-a-pipe.md). Its successor demands that, of a socket too, and then as before that the next run gives every line, and the third none. |
+| `the_command_goes_on_from_its_cursor_file_after_a_kill` | Its runs write to files in place of pipes. It demands the same. |
+| `a_client_may_follow_but_not_expire_and_bad_requests_are_told_apart` | It demanded that swapped bounds give an empty feed, which is [a bug](../bugs/307-year-taken-for-nanoseconds.md). It now demands a refusal. |
+| The limits of a statement, and two steps of the conformance test | Their times were 5 to 9 ns, and are now real ones. |
+| `assert_old_build_refuses` | The message that it looks for names both versions that the build runs. |

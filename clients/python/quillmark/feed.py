@@ -9,7 +9,7 @@ import grpc
 
 from . import arguments, errors
 from . import quillmark_pb2 as wire
-from .history import EARLIEST, Change, Time, ledger_time
+from .history import EARLIEST, Change, Time, ledger_time, may_be_rounded
 from .node import CLUSTER_HEADER, Node, has_trailer
 
 # A node sends a batch every second.
@@ -53,7 +53,8 @@ class Feed:
         if isinstance(start, bytes):
             self._request.cursor = start
         else:
-            self._request.after = ledger_time(start)
+            # Other changes may share a rounded date. They may come again, but must not be skipped.
+            self._request.after = ledger_time(start) - (1000 if may_be_rounded(start) else 0)
         if through is not None:
             self._request.through = max(ledger_time(through), EARLIEST)
         self._nodes, self._timeout, self.has_more = nodes, timeout, True

@@ -2,7 +2,8 @@
 
 import time
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, tzinfo
+from typing import Any, Self, SupportsIndex
 
 from . import arguments, errors
 from . import quillmark_pb2 as wire
@@ -16,8 +17,36 @@ PAGE_CHANGES = 1000
 EARLIEST = 1
 
 
+class ExactDate(datetime):
+    """A change's date, which keeps its ledger time. Many changes may share one microsecond."""
+
+    nanoseconds: int | None = None  # A date that is calculated from this one has none.
+
+    @classmethod
+    def of(cls, nanoseconds: int, zone: tzinfo | None = UTC) -> Self:
+        since = timedelta(microseconds=-(-nanoseconds // 1000))
+        plain = (EPOCH + since).astimezone(zone)
+        date = cls.combine(plain.date(), plain.timetz())
+        date.nanoseconds = nanoseconds
+        return date
+
+    def astimezone(self, tz: tzinfo | None = None) -> Self:
+        return super().astimezone(tz) if self.nanoseconds is None else self.of(self.nanoseconds, tz)
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        return (*super().__reduce_ex__(protocol), vars(self))
+
+
+def may_be_rounded(when: object) -> bool:
+    """Whether it could be a change's date that has lost its nanoseconds, as in a database."""
+    is_exact = isinstance(when, ExactDate) and when.nanoseconds is not None
+    return isinstance(when, datetime) and when.microsecond != 0 and not is_exact
+
+
 def ledger_time(when: Time) -> int:
     """Nanoseconds since 1970. A `datetime` must have a time zone."""
+    if isinstance(when, ExactDate) and when.nanoseconds is not None:
+        return when.nanoseconds
     if isinstance(when, datetime):
         if when.utcoffset() is None:
             raise ValueError(f"{when} needs a time zone, such as datetime.UTC")
@@ -49,8 +78,8 @@ class Change:
 
     @property
     def date(self) -> datetime:
-        """Its time in UTC, rounded up to a microsecond, so that a cut at this date includes it."""
-        return EPOCH + timedelta(microseconds=-(-self.time // 1000))
+        """Its time in UTC, rounded up to a microsecond. Any call takes it for just that time."""
+        return ExactDate.of(self.time)
 
     @staticmethod
     def of(it: wire.Change) -> "Change":
@@ -75,9 +104,14 @@ class Pages:
             0 if it is None else max(ledger_time(it), EARLIEST) for it in (after, through)
         )
         self._reverse = arguments.instance("reverse", reverse, bool)
+        self._may_be_rounded = may_be_rounded(after)
         self.has_more = True
 
     async def next(self, send: Send) -> list[Change]:
+        if self._may_be_rounded:
+            if len(await Pages(self._account, self._after - 1000, self._after).next(send)) > 1:
+                raise errors.Invalid("several lines have that date: give a `time` as `after`")
+            self._may_be_rounded = False
         page = await self._ask(send, wire.Statement(limit=PAGE_CHANGES, reverse=self._reverse))
         self.has_more = page.more
         if page.more and self._reverse:

@@ -77,6 +77,10 @@ def refunds(guide, customer):
         guide.refund(f"race/{made}", "20", customer, "shop", 30)
     raises(Aborted, guide.refund, "other", "20", customer, "hotel", 1)
     assert guide.balance(customer) == 990
+    for refund_id, order in ("r1", "21"), ("r1", "22"), ("a/r1", "23"), ("r1", "23/a"):
+        guide.purchase(order, customer, "shop", 100)
+        guide.refund(refund_id, order, customer, "shop", 100)
+        assert guide.balance(customer) == 990
 
 
 def months(guide, account):

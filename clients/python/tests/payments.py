@@ -5,8 +5,9 @@ import os
 import pickle
 import signal
 import sys
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
+from itertools import pairwise
 from unittest import TestCase
 
 from quillmark import (
@@ -75,11 +76,26 @@ async def fill_and_read(address):
         return [it async for it in client.statement("shop")]
 
 
+def dates(client, lines):
+    """A date that is given back skips none of the lines that share it."""
+    [first, second] = next(it for it in pairwise(lines) if it[0].date == it[1].date)
+    exact, zone = first.date, timezone(timedelta(hours=8))
+    for date in exact, exact.astimezone(zone), pickle.loads(pickle.dumps(exact)):
+        assert next(client.statement("shop", after=date)) == second
+        assert client.get_at("shop", "balance", date) == first.keys[b"balance"].value
+    stored = datetime.fromisoformat(exact.isoformat())
+    TestCase().assertRaisesRegex(Invalid, "several", next, client.statement("shop", after=stored))
+    assert second in [it for batch in client.follow(stored, through=stored) for it in batch.changes]
+    earlier = lines[0].date - timedelta(microseconds=1)
+    assert [*client.statement("shop", after=earlier)] == lines
+
+
 def pages(address):
     lines = asyncio.run(fill_and_read(address))
     assert [int(it.keys[b"balance"].value) for it in lines] == [*range(1, 1101)]
     with Client([address], timeout=30) as client:
         assert [*client.statement("shop", reverse=True)] == lines[::-1]
+        dates(client, lines)
         reading = client.statement("shop")
         first, last = next(reading), client.execute("shop", [ops.delete("balance")]).time
         assert [first, *reading] == lines

@@ -1,16 +1,10 @@
 //! `quillmark changes`
 
-use crate::{change, delivery, output, target::Target, time, torn_line};
+use crate::{change, cursor_file::CursorFile, output, target::Target, time};
 use anyhow::{Context, Result, bail, ensure};
-use base64::{Engine, prelude::BASE64_STANDARD};
-use bytes::Bytes;
 use quillmark_client::FeedError;
 use quillmark_proto::{FollowRequest, follow_request::Start};
-use std::{
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 const HELP: &str = "Each account's changes come in order. A change may come again after a failure or a restart: \
                     its account, time and request_id tell it from any other.";
@@ -21,7 +15,8 @@ pub(crate) struct Arguments {
     /// Only changes later than this, such as the time of an export [default: all]
     #[arg(long, value_name = "T", value_parser = time::parse)]
     after: Option<u64>,
-    /// Note here how far it has got, and go on from there. Once the file exists, --after is ignored
+    /// Note here how far it has got, and go on from there. Once it holds a cursor, --after is ignored.
+    /// The output must not be a pipe or a socket
     #[arg(long, value_name = "FILE")]
     cursor_file: Option<PathBuf>,
     /// Only the Ith of N equal shares of the accounts. Share 0 is share N
@@ -36,11 +31,9 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { after, cursor_file, share, through, target } = arguments;
-    let mut saved = cursor_file.as_deref().map(read_cursor).transpose()?.flatten();
-    if cursor_file.is_some() {
-        torn_line::mend().context("cannot mend the last line of the output")?;
-    }
-    let start = saved.clone().map(Start::Cursor).or(after.map(Start::After));
+    let mut cursor_file = cursor_file.map(CursorFile::open).transpose()?;
+    let saved = cursor_file.as_ref().and_then(CursorFile::cursor);
+    let start = saved.map(Start::Cursor).or(after.map(Start::After));
     let request = FollowRequest {
         start,
         through: through.map_or(0, |it| it.max(1)),
@@ -71,13 +64,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         if !batch.changes.is_empty() {
             output::line(Vec::from_iter(batch.changes.iter().map(change::line)).join("\n"))?;
         }
-        if let Some(path) = cursor_file.as_ref().filter(|_| saved.as_ref() != Some(&batch.cursor)) {
-            if !delivery::is_delivered().await.context("cannot write the output")? {
-                return Ok(());
-            }
-            save_cursor(path, &batch.cursor)
-                .with_context(|| format!("cannot write {}", path.display()))?;
-            saved = Some(batch.cursor);
+        if let Some(file) = &mut cursor_file {
+            file.save(batch.cursor)?;
         }
     }
 }
@@ -88,24 +76,4 @@ fn parse_share(text: &str) -> Result<FollowRequest> {
     let (place, count): (u64, u64) = numbers.context("write it as in 2/4")?;
     ensure!(place <= count && count > 0, "there is no share {place} of {count}");
     Ok(FollowRequest::for_share(place.checked_sub(1).unwrap_or(count - 1), count))
-}
-
-/// `None` if the file is missing or empty.
-fn read_cursor(path: &Path) -> Result<Option<Bytes>> {
-    let text = match fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    let cursor = BASE64_STANDARD.decode(text.trim_start_matches('\u{feff}').trim());
-    let cursor = cursor.ok().with_context(|| format!("{} holds no cursor", path.display()))?;
-    Ok((!cursor.is_empty()).then(|| cursor.into()))
-}
-
-/// Not even a power cut leaves the file half written.
-fn save_cursor(path: &Path, cursor: &[u8]) -> io::Result<()> {
-    let new = path.with_added_extension("new");
-    let mut file = File::create(&new)?;
-    writeln!(file, "{}", BASE64_STANDARD.encode(cursor))?;
-    file.sync_data()?;
-    fs::rename(new, path)
 }

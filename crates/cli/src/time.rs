@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use quillmark_proto::limits::check_time;
 use std::ops::Range;
 
 /// For the help of a command that takes a time.
@@ -9,8 +10,8 @@ pub(crate) const HELP: &str = "T is a ledger time, or a date and time such as 20
     2026-01-31T17:00:00+01:00. Without an offset it is UTC. A date alone is the midnight at which \
     that day begins.";
 
-/// From a date without dashes, to a Unix time in microseconds.
-const OTHER_UNITS: Range<u64> = 10_u64.pow(7)..10_u64.pow(16);
+/// From a year, to a date with fractions of a second in digits. As nanoseconds, these end in 2001.
+const OTHER_UNITS: Range<u64> = 1..10_u64.pow(18);
 
 /// Reads a ledger time, or a date and time.
 pub(crate) fn parse(text: &str) -> Result<u64> {
@@ -18,12 +19,17 @@ pub(crate) fn parse(text: &str) -> Result<u64> {
     if let Ok(time) = text.parse() {
         ensure!(
             !OTHER_UNITS.contains(&time),
-            "a ledger time is in nanoseconds, so that one is in 1970. {HELP}"
+            "a ledger time is in nanoseconds, so that one is {:.0}. {HELP}",
+            date(time)
         );
         return Ok(time);
     }
+    // In 07-22, as a file's name has it, the minutes would pass for an offset.
+    let time_of_day = text.split_once(['T', 't', ' ']).unwrap_or_default().1;
+    ensure!(time_of_day.get(2..3) != Some("-"), "put a colon between hours and minutes. {HELP}");
     let instant = text.parse::<Timestamp>().or_else(|_| in_utc(text))?;
-    u64::try_from(instant.as_nanosecond()).ok().context("it must lie between 1970 and 2554")
+    let time = u64::try_from(instant.as_nanosecond()).ok().filter(|&it| check_time(it).is_ok());
+    time.context("it must lie between 1974 and 2554, or be 0")
 }
 
 fn in_utc(text: &str) -> Result<Timestamp> {
@@ -59,16 +65,35 @@ mod tests {
     #[test]
     fn what_is_no_time_is_refused() {
         let zoned = "2026-01-31T00:00[Europe/Paris]";
-        for text in
-            ["", "-1", "today", "31/01/2026", "2026-02-30", "1969-12-31", "2600-01-01", zoned]
-        {
+        for text in [
+            "",
+            "-1",
+            "today",
+            "31/01/2026",
+            "2026-02-30",
+            "1969-12-31",
+            "2600-01-01",
+            "2027-01-09T07-22",
+            "2027-01-09 07-05",
+            zoned,
+        ] {
             assert!(parse(text).is_err(), "{text}");
         }
     }
 
     #[test]
     fn a_date_or_a_unix_time_in_digits_is_not_taken_for_nanoseconds() {
-        for text in ["20260131", "1769817600", "1769817600000", "1769817600000000"] {
+        for text in [
+            "1",
+            "26",
+            "2026",
+            "202601",
+            "20260131",
+            "20260131170000000",
+            "1769817600",
+            "1769817600000",
+            "1769817600000000",
+        ] {
             assert!(parse(text).is_err(), "{text}");
         }
         assert_eq!(parse("0").unwrap(), 0);
@@ -76,7 +101,7 @@ mod tests {
 
     #[test]
     fn a_date_names_its_ledger_time_exactly() {
-        for time in [0, 1, 1_769_817_600_123_456_789, u64::MAX] {
+        for time in [0, 1_769_817_600_123_456_789, u64::MAX] {
             assert_eq!(parse(&date(time).to_string()).unwrap(), time);
         }
     }

@@ -1,4 +1,4 @@
-//! A kill or a full disk can leave a file of changes with half a line, which would spoil the next.
+//! A kill, a power cut or a full disk can leave a file of changes with half a line, which would spoil the next.
 
 use serde_json::Value;
 use std::{
@@ -26,8 +26,12 @@ pub(crate) fn mend() -> io::Result<()> {
         return Ok(());
     }
     let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    let is_change = line.starts_with(LINE_START) || LINE_START.starts_with(line);
-    if is_change && serde_json::from_slice::<Value>(line).is_err_and(|it| it.is_eof()) {
+    // A power cut can leave zeros in place of what was not synced.
+    let text = line.split(|&byte| byte == 0).next().unwrap_or_default();
+    let is_change = text.starts_with(LINE_START) || LINE_START.starts_with(text);
+    if is_change
+        && (text != line || serde_json::from_slice::<Value>(line).is_err_and(|it| it.is_eof()))
+    {
         output.set_len(size - line.len() as u64)?;
         output.seek(SeekFrom::End(0)).map(drop)
     } else {

@@ -1,6 +1,9 @@
 //! The sizes that `quillmark.proto` allows, and the check that a request keeps to them.
 
 mod compound;
+mod times;
+
+pub use times::{check_span, check_time};
 
 use crate::{Op, Request, op::Kind};
 use prost::Message;
@@ -94,8 +97,10 @@ pub enum Invalid {
     RestoreEpoch,
     #[error("a Statement must name at most {STATEMENT_KEYS} keys, all different")]
     StatementKeys,
-    #[error("a Statement's `after` must not exceed its `through`")]
-    StatementSpan,
+    #[error("`after` must not exceed `through`")]
+    Span,
+    #[error("a ledger time is in nanoseconds since 1970, so {0} would be before 1974")]
+    TimeUnit(u64),
 }
 
 /// Checks everything that can be checked without the account's data. A step counts as being of no known kind.

@@ -1,6 +1,6 @@
 //! The change feed, and expiry.
 
-use crate::harness::{Cluster, GROUPS, Load, QUILLMARK, TIMEOUT, account_in, find, run, until};
+use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, find, run, until};
 use crate::python::python;
 use crate::transactions::post;
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -13,13 +13,8 @@ use quillmark_proto::{
 };
 use quillmark_tls::{Identity, Role};
 use serde_json::Value;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-    process::Stdio,
-    time::Duration,
-};
-use tokio::{io::AsyncReadExt, process::Command, time::timeout};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::{process::Command, time::timeout};
 use tonic::Code;
 
 /// Each account's changes, without repeats.
@@ -56,7 +51,7 @@ async fn read_all(cluster: &Cluster, request: FollowRequest) -> Result<Histories
     timeout(TIMEOUT, read).await.expect("the watermark stands still").map(|()| histories)
 }
 
-async fn now(cluster: &Cluster) -> u64 {
+pub(crate) async fn now(cluster: &Cluster) -> u64 {
     find("there is a time", async || cluster.client.now().await.ok()).await.time
 }
 
@@ -69,7 +64,7 @@ async fn total(cluster: &Cluster, counter: &str) -> u64 {
 }
 
 /// A plain write with a long value in every group, and a payment from each.
-async fn trade(cluster: &Cluster, round: u32) {
+pub(crate) async fn trade(cluster: &Cluster, round: u32) {
     let one = async |group| {
         let ops = [Op::put("note", format!("{round:0100}")), Op::add("count", 1, None)];
         cluster.client.execute(account_in(group, "plain"), ops).await.unwrap();
@@ -192,63 +187,6 @@ async fn a_backups_hold_stops_expiry_at_its_time() {
 }
 
 #[tokio::test]
-async fn the_command_goes_on_from_its_cursor_file_after_a_kill() {
-    let cluster = Cluster::start(3).await;
-    let [cursor, lines] = ["cursor", "lines"].map(|name| cluster.path(name));
-    let follow = format!("changes --cursor-file {}", cursor.display());
-    let mut first =
-        cluster.command(&follow).stdout(fs::File::create(&lines).unwrap()).spawn().unwrap();
-    trade(&cluster, 0).await;
-    let earlier = now(&cluster).await;
-    let copy = cluster.path("copy");
-    let rest = format!("changes --cursor-file {} --through {earlier}", copy.display());
-    until("its cursor is past those", async || {
-        fs::copy(&cursor, &copy).is_ok() && cluster.shell(&rest).await.succeeds().is_empty()
-    })
-    .await;
-    first.kill().await.unwrap();
-    trade(&cluster, 1).await;
-    let through = now(&cluster).await;
-    fs::write(&cursor, format!("\u{feff}{}\r\n", fs::read_to_string(&cursor).unwrap().trim()))
-        .unwrap();
-    let second = cluster.shell(&format!("{follow} --after 0 --through {through}")).await.succeeds();
-    let first = fs::read_to_string(lines).unwrap();
-    assert_eq!([&first, &second].map(|it| it.lines().count() as u64), [3 * GROUPS; 2]);
-
-    for shares in [["0/2", "1/2"], ["1/2", "2/2"]] {
-        let commands = shares.map(|share| format!("changes --share {share} --through {through}"));
-        let parts = join_all(commands.iter().map(async |it| cluster.shell(it).await.succeeds()))
-            .await
-            .concat();
-        assert_eq!(parts.len(), first.len() + second.len());
-        assert!(
-            BTreeSet::from_iter(parts.lines()) == first.lines().chain(second.lines()).collect()
-        );
-    }
-    fs::write(&cursor, "AAAA\n").unwrap();
-    cluster.shell(&follow).await.fails_with("the cursor is malformed");
-    cluster.shell("changes --share 3/2").await.exits_with(2, "no share 3 of 2");
-}
-
-#[tokio::test]
-async fn the_cursor_passes_no_line_that_a_pipes_reader_has_not_taken() {
-    let cluster = Cluster::start(3).await;
-    trade(&cluster, 0).await;
-    let (through, cursor) = (now(&cluster).await, cluster.path("cursor"));
-    let follow = format!("changes --cursor-file {} --through {through}", cursor.display());
-    let mut first = cluster.command(&follow).stdout(Stdio::piped()).spawn().unwrap();
-    let mut pipe = first.stdout.take().unwrap();
-    pipe.read_u8().await.unwrap();
-    // By the end of another consumer, the first has had the time to print everything.
-    let all = cluster.shell(&format!("changes --through {through}")).await.succeeds();
-    drop(pipe);
-    assert!(timeout(TIMEOUT, first.wait()).await.unwrap().unwrap().success());
-    let second = cluster.shell(&follow).await.succeeds();
-    assert_eq!(BTreeSet::from_iter(second.lines()), all.lines().collect());
-    assert_eq!(cluster.shell(&follow).await.succeeds(), "");
-}
-
-#[tokio::test]
 async fn the_example_loads_sqlite_exactly_once_through_a_kill_and_repeats() {
     let cluster = Cluster::start(3).await;
     let database = cluster.path("changes.db");
@@ -277,24 +215,6 @@ async fn the_example_loads_sqlite_exactly_once_through_a_kill_and_repeats() {
         assert_eq!(sql(totals).await, after(2));
         // Every change then comes again.
         sql("DELETE FROM progress").await;
-    }
-}
-
-#[tokio::test]
-async fn a_line_that_a_kill_has_torn_spoils_no_other() {
-    let cluster = Cluster::start(3).await;
-    trade(&cluster, 0).await;
-    let (through, lines) = (now(&cluster).await, cluster.path("lines"));
-    let whole = "{\"account\":\"a\"}";
-    for (number, rest) in ["\n", "\n{\"account\":\"b", ""].into_iter().enumerate() {
-        fs::write(&lines, [whole, rest].concat()).unwrap();
-        let output = fs::File::options().append(true).open(&lines).unwrap();
-        let cursor = cluster.path(&format!("cursor-{number}"));
-        let follow = format!("changes --cursor-file {} --through {through}", cursor.display());
-        assert!(cluster.command(&follow).stdout(output).status().await.unwrap().success());
-        let text = fs::read_to_string(&lines).unwrap();
-        assert!(text.lines().all(|line| line.parse::<Value>().is_ok()), "{text}");
-        assert_eq!(BTreeSet::from_iter(text.lines()).len() as u64, 1 + 3 * GROUPS);
     }
 }
 
@@ -343,29 +263,6 @@ async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_n
 }
 
 #[tokio::test]
-async fn the_manuals_recipe_archives_every_change_however_often_it_runs() {
-    let manual = include_str!("../../../../docs/operating/feed.md");
-    let recipe = manual.split("```").find_map(|it| it.strip_prefix("sh\nset -e")).unwrap();
-    let (cluster, mut times) = (Cluster::start(3).await, Vec::new());
-    let archive = cluster.path("archive");
-    fs::create_dir(&archive).unwrap();
-    fs::write(archive.join("archived"), "0").unwrap();
-    let script = format!(
-        r#"quillmark() {{ "$0" "$@" --timeout 30s; }}; {{ {recipe} {recipe} }} >&2; cat changes-*"#
-    );
-    let mut shell = Command::new("sh");
-    shell.args(["-ec", &script, QUILLMARK]).current_dir(&archive);
-    shell.env("QUILLMARK_ADDRESS", cluster.address(1));
-    for _ in 0..3 {
-        let written = cluster.client.execute("alice", [Op::add("n", 1, None)]).await.unwrap();
-        times.push(Value::from(written.time.to_string()));
-        let lines = run(&mut shell).await.succeeds();
-        let time = |line| serde_json::from_str::<Value>(line).unwrap()["time"].take();
-        assert_eq!(Vec::from_iter(lines.lines().map(time)), times);
-    }
-}
-
-#[tokio::test]
 async fn a_client_may_follow_but_not_expire_and_bad_requests_are_told_apart() {
     let cluster = Cluster::start_secure().await;
     let credentials = Identity::load(&cluster.path("certs"), Role::Client).unwrap().credentials();
@@ -395,5 +292,9 @@ async fn a_client_may_follow_but_not_expire_and_bad_requests_are_told_apart() {
     ] {
         assert_eq!(node.changes().follow(request).await.unwrap_err().code(), Code::InvalidArgument);
     }
-    assert_eq!(read_all(&cluster, span(time, 1)).await, Ok(Histories::new()));
+    assert_eq!(read_all(&cluster, span(time, time)).await, Ok(Histories::new()));
+    for request in [span(time, time - 1), span(2027, time), span(0, 2027), span(u64::MAX, 0)] {
+        assert!(matches!(read_all(&cluster, request).await, Err(FeedError::Invalid(_))));
+    }
+    assert_eq!(expire(&cluster.connect(1).await, 2027).await, Code::InvalidArgument);
 }

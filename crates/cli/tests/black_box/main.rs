@@ -34,6 +34,7 @@ mod examples;
 mod exit_codes;
 mod export_damage;
 mod feed;
+mod feed_command;
 mod footers;
 mod formats;
 mod full_disk;

@@ -24,8 +24,10 @@ impl Cluster {
     async fn assert_old_build_refuses(&mut self, node: u32) {
         self.start_as(node, &[]).await;
         assert_eq!(self.nodes.await_exit(node, TIMEOUT).await.unwrap().code(), Some(1));
-        let reason =
-            format!("the cluster is at version {NEW}, and this build runs only version {OLD}");
+        let reason = format!(
+            "the cluster is at version {NEW}, and this build runs only {}",
+            Versions::BUILD
+        );
         assert!(self.says(node, &reason));
     }
 

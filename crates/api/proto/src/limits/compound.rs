@@ -46,7 +46,7 @@ fn check_form(request: &Request, Transact { legs, memo }: &Transact) -> Result<(
 pub(super) fn check_statement(
     Statement { after, through, keys, .. }: &Statement,
 ) -> Result<(), Invalid> {
-    require(*through == 0 || after <= through, Invalid::StatementSpan)?;
+    super::check_span(*after, *through)?;
     let is_new = |place: usize| !keys[..place].contains(&keys[place]);
     require(keys.len() <= STATEMENT_KEYS && (0..keys.len()).all(is_new), Invalid::StatementKeys)?;
     require(keys.iter().all(|key| is_name(key)), Invalid::Key(0))
@@ -56,6 +56,8 @@ pub(super) fn check_statement(
 mod tests {
     use super::*;
     use crate::{Leg, limits::check};
+
+    const TIME: u64 = 1_769_817_600_000_000_000;
 
     fn request(kind: Kind) -> Request {
         let (account, request_id) = ("a".into(), vec![1; 16].into());
@@ -87,8 +89,8 @@ mod tests {
             transact(posts(LEGS), MEMO_BYTES),
             transact(vec![post("a"), guard], 0),
             transact(vec![Leg::new("a", [Op::get("k")]), Leg::new("b", [Op::scan("", "", 0)])], 0),
-            statement(5, 0, &["1", "2", "3", "4", "5", "6", "7", "8"]),
-            statement(5, 5, &[]),
+            statement(TIME, 0, &["1", "2", "3", "4", "5", "6", "7", "8"]),
+            statement(TIME, TIME, &[]),
         ] {
             assert_eq!(check(&valid, 0), Ok(()));
         }
@@ -120,7 +122,8 @@ mod tests {
             (Request { request_id: "".into(), ..valid.clone() }, Invalid::WriteWithoutId),
             (Request { restore_epoch: 1, ..valid }, Invalid::RestoreEpoch),
             (request(Kind::Step("any".into())), Invalid::UnknownOperation(0)),
-            (statement(6, 5, &[]), Invalid::StatementSpan),
+            (statement(TIME + 1, TIME, &[]), Invalid::Span),
+            (statement(0, 2027, &[]), Invalid::TimeUnit(2027)),
             (statement(0, 0, &["k", "k"]), Invalid::StatementKeys),
             (statement(0, 0, &[""]), Invalid::Key(0)),
         ] {

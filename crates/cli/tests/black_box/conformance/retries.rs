@@ -95,7 +95,7 @@ async fn a_refusal_that_every_node_would_give_is_final() {
     write(TIMEOUT, "Invalid", |n, _| first(n, refuse(Reason::Invalid), Act::Commit)).await;
     write(TIMEOUT, "Denied", |n, _| first(n, refuse(Reason::Denied), Act::Commit)).await;
     write(TIMEOUT, "NotRun", |_, _| refuse(Reason::Expired)).await;
-    let past = json!(["get_at", "alice", "k", "5"]);
+    let past = json!(["get_at", "alice", "k", "1700000000000000000"]);
     play(past, TIMEOUT, "TooOld", |_, _| refuse(Reason::TooOld)).await;
 }
 

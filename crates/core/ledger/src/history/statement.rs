@@ -73,7 +73,7 @@ fn span(
     kept_after: u64,
 ) -> Result<(u64, u64), Refusal> {
     if through != 0 && after > through {
-        return Err(Refusal::new(Reason::Invalid, Invalid::StatementSpan.to_string()));
+        return Err(Refusal::new(Reason::Invalid, Invalid::Span.to_string()));
     }
     if [after, through].iter().any(|it| (1..kept_after).contains(it)) {
         let message = format!("this account keeps only its changes after {kept_after}");

@@ -1,0 +1,24 @@
+# 306. Paging by Python's `date` skipped lines of a statement
+
+**Status:** fixed. The test is `dates`, in the Python client's `payments.py`.
+
+**Found by:** an independent test that tried public reports about other ledgers, on b7620627.
+
+## How it showed
+
+Pages of 50 lines, each after the last line's `date`, had 1,743 of 2,000 lines.
+
+## Cause
+
+A `datetime` has microseconds, and writes that arrive together are nanoseconds apart.
+
+## Fix
+
+A change's `date` is a `datetime` that keeps its ledger time, through pickling and changes of zone too.
+
+A date that has been stored as text has lost that, and no rounding is right for it: up skips lines, and down repeats them. So `statement` refuses to begin after a plain date with a fraction of a second
+if several lines share it. `follow` may repeat changes anyway, so it begins a microsecond earlier.
+
+## Cost
+
+One more request for a statement that begins after such a plain date, and rarely a refusal.
