@@ -1839,3 +1839,8 @@ They now ask for four. Their seeds, faults and demands are the same.
 | `a_client_may_follow_but_not_expire_and_bad_requests_are_told_apart` | It demanded that swapped bounds give an empty feed, which is [a bug](../bugs/307-year-taken-for-nanoseconds.md). It now demands a refusal. |
 | The limits of a statement, and two steps of the conformance test | Their times were 5 to 9 ns, and are now real ones. |
 | `assert_old_build_refuses` | The message that it looks for names both versions that the build runs. |
+### Readings without a cut
+
+A group that has any history is [no longer read without a cut](../bugs/300-old-backup-hides-history.md), unless the caller only inspects it.
+`a_group_that_has_had_a_payment_is_copied_only_at_a_cut` demanded that such a reading succeeds after a plain write. As `a_group_that_has_any_history_is_copied_only_at_a_cut` it demands a refusal there, and all else as before.
+The raw readings in `custody.rs`, `greed.rs` and `backup_unproved.rs` now set `inspects`, so that they still get the copy. Their demands are the same.

@@ -64,7 +64,7 @@ async fn start_unadopted(sample: &str, group: u64) -> Cluster {
         start_on_sample(sample, &[&FLAGS[..], &["--inject-late-adoption"]].concat()).await;
     await_sound(&cluster, group).await;
     let groups = vec![WantedGroup { group, ..<_>::default() }];
-    let request = ReadGroupsRequest { groups, ..<_>::default() };
+    let request = ReadGroupsRequest { groups, inspects: true, ..<_>::default() };
     let pieces = cluster.connect(1).await.archive().read_groups(request).await.unwrap();
     let pieces: Vec<_> = pieces.into_inner().try_collect().await.unwrap();
     let last = pieces.into_iter().rev().find_map(|piece| piece.kind);

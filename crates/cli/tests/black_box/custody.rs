@@ -23,7 +23,7 @@ pub(crate) async fn await_new_copy(cluster: &Cluster, node: u32, group: u64) {
 
 async fn open(cluster: &Cluster, node: u32, group: u64) -> Result<Streaming<Piece>, Status> {
     let groups = vec![WantedGroup { group, ..WantedGroup::default() }];
-    let request = ReadGroupsRequest { groups, ..ReadGroupsRequest::default() };
+    let request = ReadGroupsRequest { groups, inspects: true, ..ReadGroupsRequest::default() };
     Ok(cluster.connect(node).await.archive().read_groups(request).await?.into_inner())
 }
 

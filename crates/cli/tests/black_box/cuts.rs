@@ -196,21 +196,23 @@ async fn what_has_expired_is_too_old_for_a_cut_and_stays_so_after_a_restore() {
 
 /// That is how version 0.2's `backup` and `export` ask.
 #[tokio::test]
-async fn a_group_that_has_had_a_payment_is_copied_only_at_a_cut() {
+async fn a_group_that_has_any_history_is_copied_only_at_a_cut() {
     let cluster = Cluster::start(3).await;
     let (group, node) = (cluster.group_led_by(1), cluster.connect(1).await);
-    let read = async |inspects| {
-        let groups = vec![WantedGroup { group, min_version: 1, ..<_>::default() }];
+    let read = async |min_version, inspects| {
+        let groups = vec![WantedGroup { group, min_version, ..<_>::default() }];
         let request = ReadGroupsRequest { groups, inspects, ..<_>::default() };
         node.archive().read_groups(request).await?.into_inner().try_collect::<Vec<_>>().await
     };
     let payer = account_in(group, "payer");
+    read(0, false).await.unwrap();
     cluster.client.add(payer.clone(), "balance", 5, None).await.unwrap();
-    read(false).await.unwrap();
+    let refusal = read(1, false).await.unwrap_err();
+    assert!(refusal.message().contains("would lack history"), "{refusal}");
     cluster.client.transact([post(&payer, -5, None), post("shop", 5, None)], "").await.unwrap();
-    let refusal = find("it is refused", async || read(false).await.err()).await;
+    let refusal = find("it is refused", async || read(1, false).await.err()).await;
     assert!(refusal.message().contains("upgrade"), "{refusal}");
-    read(true).await.unwrap();
+    read(1, true).await.unwrap();
     assert_eq!(cluster.shell("accounts").await.succeeds().lines().count(), 2);
 }
 

@@ -77,7 +77,7 @@ async fn a_caller_that_leaves_reads_of_groups_unread_stays_within_memory_and_sto
     // Less than an idle node flushes.
     Filling::write(&cluster, group, 6).await;
     let groups = vec![WantedGroup { group, ..WantedGroup::default() }];
-    let read = ReadGroupsRequest { groups, ..ReadGroupsRequest::default() };
+    let read = ReadGroupsRequest { groups, inspects: true, ..ReadGroupsRequest::default() };
     let mut open = Vec::new();
     for channel in [1, 2, 3].map(|node| deaf(&cluster, node)) {
         for _ in 0..300 {
@@ -112,7 +112,8 @@ async fn the_smallest_node_stays_within_memory_beside_writers_and_replies_that_a
             let batches = stream::iter([batch]).chain(stream::pending());
             let groups =
                 (reader % GROUPS..GROUPS).map(|group| WantedGroup { group, ..<_>::default() });
-            let groups = ReadGroupsRequest { groups: groups.collect(), ..<_>::default() };
+            let groups =
+                ReadGroupsRequest { groups: groups.collect(), inspects: true, ..<_>::default() };
             // A task that has ended keeps its calls open, for as long as its handle is kept.
             open.push(tokio::spawn(async move {
                 let others = async {

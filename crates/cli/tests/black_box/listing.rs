@@ -1,9 +1,10 @@
 //! Listing accounts, exporting them, and scanning in reverse.
 
 use crate::harness::{Cluster, TIMEOUT, account_in};
+use crate::transactions::post;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use quillmark_backup::{Reader, list_accounts_until};
+use quillmark_backup::{Reader, export_copy, list_accounts_until};
 use quillmark_client::{Error, Op};
 use quillmark_proto::account_hash;
 use std::time::Instant;
@@ -55,6 +56,26 @@ async fn a_listing_whose_pages_are_all_late_still_has_every_account_once() {
         listed.extend(page);
     }
     assert_eq!(listed, names);
+}
+
+/// A payment is acknowledged two syncs before its legs are stored. Each is its group's first write.
+#[tokio::test]
+async fn a_listing_and_the_export_of_a_copy_have_a_payment_that_was_just_acknowledged() {
+    let cluster = Cluster::start_with(3, &["--inject-fsync-delay=100ms"]).await;
+    let reader = Reader::new(cluster.client.clone(), TIMEOUT);
+    for group in 1..=6 {
+        let (payer, payee) = (account_in(0, "payer"), account_in(group, "payee"));
+        cluster.client.transact([post(&payer, -5, None), post(&payee, 5, None)], "").await.unwrap();
+        if group % 2 == 0 {
+            let listed = cluster.client.list_accounts("", 0).await.unwrap().accounts;
+            assert!(listed.contains(&payee.into()), "{listed:?}");
+        } else {
+            let (mut exported, node) = (Vec::new(), 1 + group as u32 % 3);
+            export_copy(&reader, group, node, 0, &mut exported).await.unwrap();
+            let line = format!(r#"{{"account":"{payee}","key":"balance","value":"5"}}"#);
+            assert_eq!(str::from_utf8(&exported).unwrap().trim(), line);
+        }
+    }
 }
 
 #[tokio::test]

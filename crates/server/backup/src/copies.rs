@@ -22,8 +22,8 @@ use tonic::Status;
 /// How long a copy is given to reach the barrier. After that, the caller had better ask elsewhere.
 const PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(5);
-const UNCUT: &str =
-    "a copy that is no cut would split payments: upgrade this command to the nodes' version";
+const UNCUT: &str = "a copy that is no cut would lack history, and could split payments: upgrade this \
+                     command to the nodes' version";
 
 /// What the groups of one call have in common, as its request describes it.
 #[derive(Clone)]
@@ -39,12 +39,14 @@ pub(crate) struct Call {
 pub(crate) async fn send_group<S: Source>(
     source: Arc<S>,
     freezer: Freezer,
-    (WantedGroup { group, min_version, known_sum }, is_closed): (WantedGroup, bool),
+    (WantedGroup { group, min_version, min_time, known_sum }, is_closed): (WantedGroup, bool),
     call: Call,
 ) -> Result<Pieces, Status> {
     let time = call.cut.as_ref().map_or(0, |cut| cut.time);
+    let is_final =
+        |head: Head| head.final_through >= min_time.max(if is_closed { 0 } else { time });
     let is_ready = |it: &Applied| {
-        Head::of(it).is_none_or(|head| is_closed || head.final_through >= time)
+        Head::of(it).is_none_or(is_final)
             && revision(&it.summary).is_none_or(|it| it.version >= min_version)
     };
     let stored = await_head(&*source, group, is_ready).await;
@@ -66,14 +68,18 @@ pub(crate) async fn send_group<S: Source>(
             Scan::cutting(CutReader::new(head, cut).map_err(|it| no_cut(group, it))?)
         }
         None if call.names_only && !call.proves_names => Scan::skimming(call.first_hash),
-        None if !call.names_only && !call.inspects && head.is_some_and(may_hold_a_leg) => {
+        None if !call.names_only && !call.inspects && head.is_some_and(has_history) => {
             return Err(Status::invalid_argument(UNCUT));
         }
         None => Scan::proving(),
     };
     if let Some(head) = head {
-        if revision.version < min_version {
+        if revision.version < min_version || head.time < min_time {
             return Err(Status::unavailable(format!("its replica of group {group} is behind")));
+        }
+        if head.final_through < min_time {
+            let why = format!("its copy of group {group} holds undecided transactions");
+            return Err(Status::aborted(why));
         }
         let is_as_stored = head.is_whole() && !(call.cut.is_some() && head.has_changed_after(time));
         let all = head.sums.contents().wrapping_add(head.sums.history());
@@ -124,8 +130,9 @@ fn only(kind: Kind) -> Pieces {
     stream::iter([Ok(Piece { kind: Some(kind) })]).boxed()
 }
 
-fn may_hold_a_leg(head: Head) -> bool {
-    head.extent.has_transacted || head.has_unsettled
+/// Changes that have expired count, and so do those that are still to come of its intents.
+fn has_history(head: Head) -> bool {
+    head.has_changed_after(0) || head.final_through < head.time
 }
 
 /// Whether no write has run there. One that has changed nothing may still be resent.

@@ -17,6 +17,7 @@ use std::{
     ops::RangeInclusive,
     time::Instant,
 };
+use tonic::{Code, Status};
 
 /// Neighbouring groups mostly have one leader, so it takes a long walk to keep several nodes at work. But those
 /// that are ahead wait with a frozen copy. So a walk is long only while the groups are small.
@@ -73,7 +74,7 @@ pub async fn export(reader: &Reader, time: u64, output: &mut impl Write) -> Resu
 }
 
 /// Writes one node's copy of one group, once that has every write acknowledged before this call.
-/// It writes even a copy that cannot be proved, and then fails.
+/// It writes even a copy that cannot be proved, or whose intents do not end, and then fails.
 ///
 /// If `shelved` is not 0, it names a shelved copy instead. The oldest is 1. That lacks the later writes,
 /// and is kept since it may differ from the others, so it is compared with none.
@@ -87,11 +88,13 @@ pub async fn export_copy(
     ensure!(group < reader.groups(), "there is no group {group}");
     let (mut wanted, began) = (reader.barrier(group).await?, Instant::now());
     if shelved > 0 {
-        wanted.min_version = 0;
+        (wanted.min_version, wanted.min_time) = (0, 0);
     }
-    let request =
-        ReadGroupsRequest { groups: vec![wanted], shelved, inspects: true, ..<_>::default() };
-    let (mut pieces, mut has_begun) = (reader.open(node, request.clone()).await, false);
+    let open = |wanted| {
+        let groups = vec![wanted];
+        reader.open(node, ReadGroupsRequest { groups, shelved, inspects: true, ..<_>::default() })
+    };
+    let (mut pieces, mut has_begun, mut lacks_legs) = (open(wanted).await, false, false);
     let last = loop {
         let failure = match pieces.next().await.map(|piece| piece.map(|it| it.kind)) {
             Some(Ok(Some(Kind::Block(block)))) => {
@@ -100,11 +103,15 @@ pub async fn export_copy(
                 continue;
             }
             Some(Ok(last)) => break last,
-            Some(Err(status)) => status.message().to_owned(),
-            None => "it broke off".to_owned(),
+            Some(Err(status)) => status,
+            None => Status::unavailable("it broke off"),
         };
-        ensure!(!has_begun && reader.pause_to_retry(began).await, "node {node}: {failure}");
-        pieces = reader.open(node, request.clone()).await;
+        if has_begun || !reader.pause_to_retry(began).await {
+            let is_undecided = !has_begun && !lacks_legs && failure.code() == Code::Aborted;
+            ensure!(is_undecided, "node {node}: {}", failure.message());
+            (wanted.min_time, lacks_legs) = (0, true);
+        }
+        pieces = open(wanted).await;
     };
     output.flush()?;
     let Some(Kind::End(revision)) = last else {
@@ -113,6 +120,11 @@ pub async fn export_copy(
     ensure!(
         shelved > 0 || is_confirmed(reader, &Ended { wanted, node, revision }).await?,
         "node {node}: its copy of group {group} has no sums yet, and no other copy confirms it"
+    );
+    ensure!(
+        !lacks_legs,
+        "group {group} holds undecided transactions, which may have been acknowledged. Their legs \
+         are not in what was printed"
     );
     Ok(())
 }

@@ -5,7 +5,8 @@
 //! Then it freezes that copy, undoes the later changes, and proves it on the way (`copies`). So the caller need not
 //! know who leads the group or whether it is moving. A copy that fails its proof is passed over for another (`walk`).
 //!
-//! A listing's barrier is an ordinary read, whose reply gives the version that the copy must have reached.
+//! For a listing, or the export of one copy, the barrier is an ordinary read. The copy must have reached the version
+//! in its reply, and be final through its time.
 //!
 //! ```text
 //! listing, export, slice, cut -> unadopted -> walk -> reader -> any replica's server

@@ -77,20 +77,21 @@ impl Reader {
         ((u128::from(hash) * u128::from(self.groups())) >> 64) as u64
     }
 
-    /// Those of `groups` that were ever written to, each with the version that it has reached.
+    /// The barriers of those `groups` that may have been written to.
     pub(crate) async fn barriers(
         &self,
         groups: impl IntoIterator<Item = u64>,
     ) -> Result<Vec<WantedGroup>> {
         let barriers = stream::iter(groups).map(|group| self.barrier(group));
         let barriers = barriers.buffered(BARRIERS_IN_FLIGHT);
-        barriers.try_filter(|wanted| ready(wanted.min_version > 0)).try_collect().await
+        barriers.try_filter(|it| ready(it.min_version > 0 || it.min_time > 0)).try_collect().await
     }
 
+    /// What a copy must have reached to hold every write that has been acknowledged, and every leg of one.
     pub(crate) async fn barrier(&self, group: u64) -> Result<WantedGroup> {
         let read = self.execute(self.account_in(group), &[Op::get("barrier")]).await;
-        let min_version = read.with_context(|| format!("group {group} does not answer"))?.version;
-        Ok(WantedGroup { group, min_version, known_sum: None })
+        let read = read.with_context(|| format!("group {group} does not answer"))?;
+        Ok(WantedGroup { group, min_version: read.version, min_time: read.time, known_sum: None })
     }
 
     /// Sends a request until it is done. It must do no harm if it runs twice.

@@ -39,7 +39,8 @@ impl Recorder {
 
     async fn read_copy(&self, node: u32, index: usize, min_version: u64) -> Result<Vec<Audit>> {
         let link = self.link(node).context("the node joined after the recording began")?;
-        let wanted = api::WantedGroup { group: self.groups[index], min_version, known_sum: None };
+        let wanted =
+            api::WantedGroup { group: self.groups[index], min_version, ..Default::default() };
         let request =
             api::ReadGroupsRequest { groups: vec![wanted], inspects: true, ..Default::default() };
         let mut pieces = link.archive().read_groups(request).await?.into_inner();
