@@ -1844,3 +1844,7 @@ They now ask for four. Their seeds, faults and demands are the same.
 A group that has any history is [no longer read without a cut](../bugs/300-old-backup-hides-history.md), unless the caller only inspects it.
 `a_group_that_has_had_a_payment_is_copied_only_at_a_cut` demanded that such a reading succeeds after a plain write. As `a_group_that_has_any_history_is_copied_only_at_a_cut` it demands a refusal there, and all else as before.
 The raw readings in `custody.rs`, `greed.rs` and `backup_unproved.rs` now set `inspects`, so that they still get the copy. Their demands are the same.
+
+### A cancelled write in the manager
+
+`nothing_is_begun_for_a_caller_that_has_cancelled` looked for a deadline of 1, by which the manager used to tell the replica. It now looks at [the caller that goes with the request](../bugs/284-cancelled-payment-is-started.md). Three staged tests show that the replica obeys that.

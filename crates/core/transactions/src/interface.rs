@@ -1,6 +1,6 @@
 //! What goes into a manager's turn, and what comes out.
 
-use crate::Clock;
+use crate::{Caller, Clock};
 use bytes::Bytes;
 use quillmark_ledger::{Step, Unfinished};
 use quillmark_model::{GroupId, Moment};
@@ -29,8 +29,8 @@ pub enum Event<T> {
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum Action<T> {
-    /// Put a request in the mailbox of this node's own replica, once.
-    Submit { group: GroupId, request: Request, token: Token },
+    /// Put a request in the mailbox of this node's own replica, once. That must not start it if its `caller` has left.
+    Submit { group: GroupId, request: Request, token: Token, caller: Caller<T> },
     /// Have a step reach the manager of the node that leads `group`, which may be this one. It may be sent any
     /// number of times. Exactly one reply must come of that, if need be `OUTCOME_UNKNOWN` after `timeout`.
     /// Its account need not be in that group, and its receiver gives it a deadline.

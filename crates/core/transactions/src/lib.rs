@@ -13,6 +13,7 @@
 //! or a decision stays. Its group's leader then finds it in a *search*, and takes the work up from there.
 //! No timer or clock bears on safety.
 
+mod caller;
 mod calls;
 mod clock;
 mod gates;
@@ -29,6 +30,7 @@ mod timers;
 mod watches;
 mod windows;
 
+pub use caller::Caller;
 pub use calls::{Calls, Dispatch, Routes};
 pub use clock::Clock;
 pub use holds::Holds;

@@ -5,6 +5,7 @@ mod intake;
 pub use intake::Thrift;
 
 use crate::{
+    Caller,
     gates::{Asker, Gates, Passage},
     interface::{Action, Event, STEP_TIMEOUT, Surroundings, Token, Turn},
     jobs::{Job, Jobs, Weight},
@@ -92,7 +93,8 @@ impl<T> Desk<T> {
                 self.take((group, request, ticket), turn.outside.now, turn)
             }
             Event::Held { group, request, ticket } => {
-                let passage = Passage::new(group, request, None, Asker::Outside(ticket));
+                let passage =
+                    Passage::new(group, request, None, Asker::Outside(Caller::new(ticket)));
                 self.leave_replica(passage, Refusal::held(false).into(), turn);
             }
             Event::Reply { token, reply } => {
@@ -124,7 +126,8 @@ impl<T> Desk<T> {
             self.gates.release(group, reader, turn);
             return turn.reply(Some(ticket), Answer::Ended.at(0));
         }
-        self.gates.enter(Passage::new(group, request, step.as_ref(), Asker::Outside(ticket)), turn);
+        let asker = Asker::Outside(Caller::new(ticket));
+        self.gates.enter(Passage::new(group, request, step.as_ref(), asker), turn);
     }
 
     fn take_up(&mut self, group: GroupId, leftover: Leftover, turn: &mut Turn<'_, T>) {
@@ -149,8 +152,8 @@ impl<T> Desk<T> {
 
     fn leave_replica(&mut self, passage: Passage<T>, reply: Reply, turn: &mut Turn<'_, T>) {
         match self.gates.hear(passage, &reply, turn) {
-            Some(Asker::Outside(ticket)) => turn.reply(Some(ticket), reply),
-            Some(Asker::Task(token)) => self.hear(token, reply, turn),
+            Some(Asker::Outside(caller)) => turn.reply(caller.take(), reply),
+            Some(Asker::Task(token, _)) => self.hear(token, reply, turn),
             None => {}
         }
     }
@@ -167,7 +170,7 @@ impl<T> Desk<T> {
     fn go_on(&mut self, owner: u64, standing: Standing, turn: &mut Turn<'_, T>) {
         let &mut Job { ref task, group, attempt, .. } =
             self.jobs.get_mut(owner).expect("it is under way");
-        let (now, asker) = (turn.outside.now, Asker::Task(Token { owner, part: 0 }));
+        let (now, asker) = (turn.outside.now, Asker::Task(Token { owner, part: 0 }, task.caller()));
         let (has_windows, has_committed) =
             (matches!(task, Task::Coordination(_)), matches!(standing, Standing::Followed));
         match standing {

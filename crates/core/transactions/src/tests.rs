@@ -147,13 +147,11 @@ fn nothing_is_begun_for_a_caller_that_has_cancelled() {
         Request { ops: vec![Op::delete("key")], deadline_unix_micros: 99, ..<_>::default() };
     let write = Event::Request { group: 0, request, ticket: CANCELLED };
     let actions = turn(&mut Manager::new(1, Thrift::default()), vec![payment(CANCELLED), write]);
-    let [Action::Reply(_, reply), Action::Submit { request, .. }] = &actions[..] else {
+    let [Action::Reply(_, reply), Action::Submit { caller, .. }] = &actions[..] else {
         panic!("{actions:?}")
     };
-    assert_eq!(
-        (reply.refusal().unwrap().reason(), request.deadline_unix_micros),
-        (Reason::Expired, 1)
-    );
+    assert_eq!(reply.refusal().unwrap().reason(), Reason::Expired);
+    assert!(caller.has_left(|&ticket| ticket == CANCELLED));
 }
 
 #[test]

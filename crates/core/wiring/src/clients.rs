@@ -50,7 +50,11 @@ pub(crate) fn submit_to_replicas<I: Io>(
 }
 
 pub(crate) fn is_withdrawn<I: Io>(waiter: &Waiter<I::Ticket>) -> bool {
-    matches!(waiter, Waiter::Client(ticket) if I::is_withdrawn(ticket))
+    match waiter {
+        Waiter::Client(ticket) => I::is_withdrawn(ticket),
+        Waiter::Manager(_, caller) => caller.has_left(is_withdrawn::<I>),
+        Waiter::Coordinator(_) | Waiter::Local(_) => false,
+    }
 }
 
 fn mail<I: Io>(
@@ -74,7 +78,7 @@ pub(crate) fn reply<I: Io>(io: &I, replies: impl IntoIterator<Item = (Waiter<I::
             io.tell(Event::MetadataReply { token, reply });
             None
         }
-        Waiter::Manager(token) => {
+        Waiter::Manager(token, _) => {
             io.manage(Managed::Reply { token, reply });
             None
         }

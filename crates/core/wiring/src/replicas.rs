@@ -56,7 +56,7 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     reply(io, effects.replies.drain(..));
     for (group, request, ticket, reply) in effects.held.drain(..) {
         io.manage(match ticket {
-            Waiter::Manager(token) => Managed::Reply { token, reply },
+            Waiter::Manager(token, _) => Managed::Reply { token, reply },
             ticket => Managed::Held { group, request, ticket },
         });
     }

@@ -43,8 +43,8 @@ pub fn take_turn<I: Io>(
     let timer = manager.turn(events, &surroundings, &mut actions);
     for action in actions {
         match action {
-            Action::Submit { group, request, token } => {
-                requests.push((group, request, Waiter::Manager(token)))
+            Action::Submit { group, request, token, caller } => {
+                requests.push((group, request, Waiter::Manager(token, caller)))
             }
             Action::Call { group, request, token, timeout } => {
                 own.call(group, request, token, timeout)

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quillmark_model::{Envelope, GroupId, LogRecord, Urgency};
 use quillmark_proto::Reply;
-use quillmark_transactions::Token;
+use quillmark_transactions::{Caller, Token};
 
 /// Whoever waits for a request's reply.
 pub enum Waiter<T> {
@@ -11,8 +11,8 @@ pub enum Waiter<T> {
     Client(T),
     /// The coordinator, using the metadata group.
     Coordinator(u64),
-    /// The manager of transactions.
-    Manager(Token),
+    /// The manager of transactions, and whoever may yet cancel the request.
+    Manager(Token, Caller<Waiter<T>>),
     /// Some other part of the node. This must not block.
     Local(Box<dyn FnOnce(Reply) + Send>),
 }

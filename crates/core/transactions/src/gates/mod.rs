@@ -143,10 +143,6 @@ impl<T> Gates<T> {
     fn submit(&mut self, mut passage: Passage<T>, turn: &mut Turn<'_, T>) {
         let (group, token) = (passage.group, Token { owner: turn.new_owner(), part: 0 });
         passage.tried_at = self.gates.get(&group).map(|gate| gate.progress);
-        // The replica cannot see its caller, and refuses it by this.
-        if matches!(&passage.asker, Asker::Outside(it) if (turn.outside.is_withdrawn)(it)) {
-            passage.request.deadline_unix_micros = 1;
-        }
         let running = self.running_in.entry(group).or_default();
         *running += 1;
         let mut request = passage.request.clone();
@@ -154,7 +150,8 @@ impl<T> Gates<T> {
             let latest = turn.outside.unix_micros + FRESHNESS.as_micros() as u64;
             request.deadline_unix_micros = request.deadline_unix_micros.min(latest);
         }
-        turn.actions.push(Action::Submit { group, request, token });
+        let (Asker::Outside(caller) | Asker::Task(_, caller)) = &passage.asker;
+        turn.actions.push(Action::Submit { group, request, token, caller: caller.clone() });
         self.running.insert(token.owner, passage);
     }
 }

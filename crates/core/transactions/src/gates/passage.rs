@@ -1,6 +1,9 @@
 //! A request on its way through a gate.
 
-use crate::interface::{Token, accounts_of};
+use crate::{
+    Caller,
+    interface::{Token, accounts_of},
+};
 use bytes::Bytes;
 use quillmark_ledger::{Attempt, Prepare, Role, Step};
 use quillmark_model::{GroupId, Moment};
@@ -8,8 +11,9 @@ use quillmark_proto::{Request, op::Kind};
 
 /// Who waits for its reply.
 pub(crate) enum Asker<T> {
-    Outside(T),
-    Task(Token),
+    Outside(Caller<T>),
+    /// With the client whose write it would start, if any.
+    Task(Token, Caller<T>),
 }
 
 pub(crate) struct Passage<T> {

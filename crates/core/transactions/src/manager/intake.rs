@@ -2,6 +2,7 @@
 
 use super::Desk;
 use crate::{
+    Caller,
     gates::{Asker, Passage},
     interface::{Turn, request_for},
     jobs::{Job, Weight},
@@ -67,7 +68,7 @@ impl<T> Desk<T> {
                     return self.begin_at_home(
                         group,
                         &Step::Run(work),
-                        Asker::Outside(ticket),
+                        Asker::Outside(Caller::new(ticket)),
                         turn,
                     );
                 }

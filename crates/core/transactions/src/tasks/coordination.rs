@@ -9,6 +9,7 @@
 
 use super::Standing;
 use crate::{
+    Caller,
     interface::{Token, Turn},
     parts::Part,
 };
@@ -26,7 +27,7 @@ pub(crate) struct Coordination<T> {
     /// What the home has yet to be asked.
     withheld: Option<Box<Prepare>>,
     /// Until the client is answered.
-    ticket: Option<T>,
+    pub(super) ticket: Caller<T>,
     /// A group's refusal for want of room, which the client is told if the attempt is given up.
     full_disk: Option<Box<Refusal>>,
 }
@@ -119,7 +120,7 @@ impl<T> Coordination<T> {
             phase,
             is_first,
             withheld: None,
-            ticket,
+            ticket: ticket.map_or(Caller::NOBODY, Caller::new),
             full_disk: None,
         }
     }

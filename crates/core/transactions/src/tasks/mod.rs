@@ -10,7 +10,10 @@ pub(crate) use inquiry::Inquiry;
 pub(crate) use reading::Reading;
 pub(crate) use statement::Stating;
 
-use crate::interface::{Token, Turn};
+use crate::{
+    Caller,
+    interface::{Token, Turn},
+};
 use quillmark_ledger::Prepare;
 use quillmark_proto::{Reply, Request};
 
@@ -34,6 +37,11 @@ pub(crate) enum Standing {
 }
 
 impl<T> Task<T> {
+    /// The client whose write it is to start, if any.
+    pub(crate) fn caller(&self) -> Caller<T> {
+        if let Task::Coordination(it) = self { it.ticket.clone() } else { Caller::NOBODY }
+    }
+
     /// Answers its client, if that still waits. A statement's own requests end at its deadline.
     pub(crate) fn answer_overdue(&mut self, turn: &mut Turn<'_, T>) {
         match self {

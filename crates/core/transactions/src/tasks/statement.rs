@@ -5,7 +5,10 @@
 //! intents that are there must end, and only then is the group's time taken.
 
 use super::Standing;
-use crate::interface::{Action, Token, Turn, request_for};
+use crate::{
+    Caller,
+    interface::{Action, Token, Turn, request_for},
+};
 use quillmark_ledger::Step;
 use quillmark_model::GroupId;
 use quillmark_proto::{Refusal, Reply, Request, Statement, op::Kind, refusal::Reason};
@@ -66,7 +69,12 @@ impl<T> Stating<T> {
     fn try_at_once(&mut self, token: Token, turn: &mut Turn<'_, T>) -> Standing {
         self.awaited = Awaited::Try;
         let request = self.asking_for(self.statement.clone());
-        turn.actions.push(Action::Submit { group: self.group, request, token });
+        turn.actions.push(Action::Submit {
+            group: self.group,
+            request,
+            token,
+            caller: Caller::NOBODY,
+        });
         Standing::Waiting
     }
 

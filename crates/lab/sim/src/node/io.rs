@@ -87,8 +87,8 @@ impl Io for Host<'_> {
     }
 
     /// It only decides how soon mail is read, and here all mail may wait.
-    fn is_withdrawn(_: &AttemptId) -> bool {
-        false
+    fn is_withdrawn(ticket: &AttemptId) -> bool {
+        crate::payments::CANCELLED.get() == Some(*ticket)
     }
 
     fn is_hot(_: &AttemptId) -> bool {

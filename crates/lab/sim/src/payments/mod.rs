@@ -16,10 +16,15 @@ use quillmark_model::{Data, GroupId, NodeId, World};
 use quillmark_proto::{Leg, Op, Reply, Statement, group_of, op::Kind, refusal::Reason};
 use quillmark_replica::Role;
 use quillmark_wiring::transactions::{horizon, now};
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap};
 use trade::Sort;
 
 const RESENDS: u8 = 6;
+
+thread_local! {
+    /// The ticket whose call a staged test has cancelled. A ticket is asked that without its simulation.
+    pub(crate) static CANCELLED: Cell<Option<AttemptId>> = const { Cell::new(None) };
+}
 
 impl Simulation {
     /// Begins one request, or a burst in which they meet.

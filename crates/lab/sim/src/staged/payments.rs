@@ -1,5 +1,6 @@
 //! Payments beside hot accounts, and beside failures at the worst moments.
 
+mod cancellations;
 mod restores;
 
 use super::SEEDS;
