@@ -22,3 +22,16 @@ Each handler checked its own role, and no role told a node from an operator (bug
 An order to expire could have been clipped to the map and the holds. But a leader that knows those expires by itself, so the order adds nothing.
 
 For a proposal, the receiver could have asked the chosen node whether an operator had accepted its copy. That reads no copy, but a node of 0.3.0 cannot answer. So it asks for proofs, which all versions give.
+
+## Rights that are withdrawn
+
+`Trust::objection` knows all four reasons: expiry, revocation, retirement and the removal of an authority. Admission asks it once, and `lapse_of` asks again whenever a date passes or the trust changes.
+
+| Option for calls to a client port | Why or why not |
+|---|---|
+| Drop a channel before its next use, as after a reload | Three caches would each need it, and a call that is open goes on. |
+| Shut the socket down from a task, as the peer port does | It takes a second descriptor for each connection. |
+| Poll the lapse in each read (chosen) | It needs no task and no descriptor. |
+
+The first plan was to refuse a retired node everywhere. But it runs on until its word is in the map, and one that was away learns of its retirement only from a peer. Both take a link.
+So it keeps its links, and with them the coordinator's notes, until its certificate is revoked.

@@ -150,14 +150,15 @@ async fn connect(
     tls: Option<&Credentials>,
     patience: Option<Duration>,
 ) -> Result<Channel, tonic::transport::Error> {
-    let mut endpoint = quillmark_proto::endpoint(address, tls, CONNECT_TIMEOUT)?;
+    let (mut endpoint, connector) =
+        dial::route(address, tls, CONNECT_TIMEOUT, Some(PROBE_INTERVAL))?;
     if let Some(patience) = patience {
         endpoint = endpoint.http2_keep_alive_interval(patience / 4).keep_alive_timeout(patience);
     }
     endpoint
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
-        .connect_with_connector(dial::connector(CONNECT_TIMEOUT, Some(PROBE_INTERVAL)))
+        .connect_with_connector(connector)
         .await
 }
 

@@ -15,7 +15,7 @@ mod requests;
 mod text;
 
 pub use cluster_name::{CLUSTER_HEADER, ClusterName, NODE_HEADER, NamedChannel};
-pub use credentials::{Credentials, endpoint};
+pub use credentials::{Credentials, Verifier, endpoint};
 pub use generated::*;
 pub use refusals::REFUSAL_TRAILER;
 pub use requests::step_class;

@@ -96,5 +96,6 @@ mod transactions;
 mod transfers;
 mod trust;
 mod upgrades;
+mod withdrawn_rights;
 mod wrong_values;
 mod zones;

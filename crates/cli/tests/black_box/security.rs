@@ -91,11 +91,11 @@ async fn certs_adds_nodes_to_an_existing_authority() {
     quillmark_tls::Identity::load(directory.path(), quillmark_tls::Role::Node(4)).unwrap();
 }
 
-fn hang_up(cluster: &Cluster, node: u32) {
+pub(crate) fn hang_up(cluster: &Cluster, node: u32) {
     kill(Pid::from_raw(cluster.nodes.pid(node).unwrap() as i32), Signal::SIGHUP).unwrap();
 }
 
-async fn await_audit(cluster: &Cluster, words: &[&str]) {
+pub(crate) async fn await_audit(cluster: &Cluster, words: &[&str]) {
     let has_words = |line: &str| words.iter().all(|word| line.contains(word));
     let log = || {
         fs::read_to_string(cluster.nodes.data_directory(1).join("audit.jsonl")).unwrap_or_default()

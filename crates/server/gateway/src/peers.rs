@@ -198,10 +198,12 @@ impl Peers {
 
     fn channel(&self, address: &str) -> Result<Channel, tonic::transport::Error> {
         let credentials = self.tls.as_ref().map(Identity::credentials);
-        Ok(quillmark_proto::endpoint(address, credentials.as_ref(), CONNECTION_TIMEOUT)?
+        let (endpoint, connector) =
+            dial::route(address, credentials.as_ref(), CONNECTION_TIMEOUT, None)?;
+        Ok(endpoint
             .http2_keep_alive_interval(CONNECTION_TIMEOUT)
             .keep_alive_timeout(CONNECTION_TIMEOUT)
-            .connect_with_connector_lazy(dial::connector(CONNECTION_TIMEOUT, None)))
+            .connect_with_connector_lazy(connector))
     }
 }
 

@@ -49,6 +49,7 @@ pub(crate) async fn turn_away<B: Backend>(
         return Status::from(Refusal::new(Reason::NotLeader, why)).into_http();
     }
     let caller: &Caller = call.extensions().get().expect("the listener names the caller");
+    // Its connections close a moment after the map says so.
     if let Some(holder) = &caller.holder
         && matches!(holder.role, Role::Node(node) if backend.has_retired(node))
     {

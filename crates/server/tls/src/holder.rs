@@ -27,8 +27,12 @@ pub struct Holder {
     pub fingerprint: String,
     /// The other fingerprints that the same certificate can have.
     pub(crate) aliases: Vec<String>,
-    /// The last second in which it is valid, in Unix time.
-    pub(crate) expiry: u64,
+    /// The certificate, and any intermediates.
+    pub(crate) chain: Vec<CertificateDer<'static>>,
+    /// The last second in which each is valid, in Unix time.
+    pub(crate) expiries: Vec<u64>,
+    /// Whether its connection is one that a retired node may have.
+    pub may_have_retired: bool,
 }
 
 impl Holder {
@@ -42,7 +46,9 @@ impl Holder {
             is_read_only: labels().any(|label| label == READ_ONLY),
             fingerprint: fingerprint(&chain[0]),
             aliases: aliases(&chain[0]),
-            expiry: expiry(&chain[0]),
+            chain: chain.iter().map(|it| it.clone().into_owned()).collect(),
+            expiries: chain.iter().map(|it| expiry(it)).collect(),
+            may_have_retired: false,
         })
     }
 

@@ -5,8 +5,10 @@ use crate::{
     expiry::expiry,
     files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_certificates, read_pem},
     role_of,
-    verifier::Unrevoked,
+    trust::Trust,
+    verifier::NodeVerifier,
 };
+use quillmark_model::NodeId;
 use quillmark_proto::{Credentials, unix_micros};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
@@ -22,11 +24,12 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{sync::watch, time::timeout};
 use tonic::transport::{self, ClientTlsConfig};
 
 /// A wait for a date looks at the clock this often, since that may be set.
 const CLOCK_CHECK: Duration = Duration::from_secs(60);
+const NO_ROLE: &str = "the certificate names no role";
 
 /// Proof of a role, and trust in the cluster's authority alone.
 ///
@@ -49,7 +52,7 @@ struct Files {
     tonic: ClientTlsConfig,
     verifier: Arc<WebPkiServerVerifier>,
     expiries: [(&'static str, u64); 2],
-    revoked: HashSet<String>,
+    trust: Trust,
 }
 
 impl Identity {
@@ -59,21 +62,34 @@ impl Identity {
         Ok(Identity { role, directory: directory.to_owned(), files })
     }
 
-    /// Reads the directory again, for all later connections. After an error only new
+    /// Reads the directory again. After an error only new
     /// revocations have been taken up, if their list could be read.
     pub fn reload(&self) -> Result<(), Error> {
         let files = Files::read(&self.directory, self.role, self.generation() + 1);
-        self.files.send_replace(files.inspect_err(|_| self.add_revocations())?);
+        let mut files = files.inspect_err(|_| self.add_revocations())?;
+        self.files.send_modify(|old| {
+            files.trust.succeed(&old.trust);
+            *old = files;
+        });
         Ok(())
     }
 
     fn add_revocations(&self) {
         let Ok(listed) = read_revoked(&self.directory.join(REVOKED)) else { return };
         self.files.send_if_modified(|files| {
-            let has_news = !listed.is_subset(&files.revoked);
-            files.revoked.extend(listed);
+            let has_news = !listed.is_subset(&files.trust.revoked);
+            files.trust.revoked.extend(listed);
             files.generation += u64::from(has_news);
             has_news
+        });
+    }
+
+    /// Withdraws the rights of these nodes, for good.
+    pub fn note_retired(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.files.send_if_modified(|files| {
+            let known = files.trust.retired.len();
+            files.trust.retired.extend(nodes);
+            files.trust.retired.len() > known
         });
     }
 
@@ -94,25 +110,34 @@ impl Identity {
 
     /// Who presented a `chain` that a handshake has verified, or why they must be turned away.
     pub fn admit(&self, chain: Option<&[CertificateDer<'_>]>) -> Result<Holder, String> {
-        match chain.and_then(Holder::of) {
-            None => Err("the certificate names no role".into()),
-            Some(it) if self.files.borrow().revokes(&it) => Err(format!("{it} is revoked")),
-            Some(holder) => Ok(holder),
-        }
+        self.confirm(Holder::of(chain.unwrap_or_default()).ok_or(NO_ROLE)?)
     }
 
-    /// Completes, with the reason, once the certificate of `holder` has run out or a reload has
-    /// revoked it.
+    /// The same, for a connection that a retired node may have.
+    pub fn admit_even_if_retired(
+        &self,
+        chain: Option<&[CertificateDer<'_>]>,
+    ) -> Result<Holder, String> {
+        let holder = Holder::of(chain.unwrap_or_default()).ok_or(NO_ROLE)?;
+        self.confirm(Holder { may_have_retired: true, ..holder })
+    }
+
+    /// Gives `holder` back, unless its rights have been withdrawn.
+    pub fn confirm(&self, holder: Holder) -> Result<Holder, String> {
+        self.files.borrow().trust.objection(&holder).map_or(Ok(holder), Err)
+    }
+
+    /// Completes, with the reason, once `holder` would no longer be admitted.
     pub async fn lapse_of(&self, holder: &Holder) -> String {
-        let expired = async {
-            while let Some(left) = holder.expiry.checked_sub(unix_micros() / 1_000_000) {
-                sleep(Duration::from_secs(left + 1).min(CLOCK_CHECK)).await;
-            }
-        };
         let mut files = self.files.subscribe();
-        tokio::select! {
-            _ = files.wait_for(|files| files.revokes(holder)) => format!("{holder} is revoked"),
-            () = expired => format!("{holder} has expired"),
+        loop {
+            let now = unix_micros() / 1_000_000;
+            if let Some(why) = files.borrow_and_update().trust.objection(holder) {
+                return why;
+            }
+            let left = holder.expiries.iter().filter_map(|it| it.checked_sub(now));
+            let wait = left.map(|it| Duration::from_secs(it + 1)).fold(CLOCK_CHECK, Duration::min);
+            _ = timeout(wait, files.changed()).await;
         }
     }
 
@@ -133,11 +158,11 @@ impl Identity {
         self.files.borrow().client.clone()
     }
 
-    /// For a gRPC channel to any node that is not revoked when it connects. A channel that is to
-    /// heed a later reload must be dropped when the [`generation`](Self::generation) changes.
+    /// For a gRPC channel to any node, for as long as that has its rights. A channel that is to
+    /// use a later reload's certificates must be dropped when the [`generation`](Self::generation) changes.
     pub fn credentials(&self) -> Credentials {
         let files = self.files.borrow();
-        let verifier = Unrevoked { usual: files.verifier.clone(), identity: self.clone() };
+        let verifier = NodeVerifier::new(files.verifier.clone(), self.clone());
         Credentials::verified_by(files.tonic.clone(), Arc::new(verifier))
     }
 }
@@ -156,14 +181,15 @@ impl Files {
         }
 
         let mut roots = RootCertStore::empty();
-        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+        authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let roots = Arc::new(roots);
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let of_clients =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(of_clients.clone())
             .with_single_cert(chain.clone(), key.clone_key())?;
         server.send_tls13_tickets = 0;
         let verifier =
@@ -179,12 +205,8 @@ impl Files {
         let mut http_server = server.clone();
         http_server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         let (server, http_server, client) = (server.into(), http_server.into(), client.into());
-        let revoked = read_revoked(&directory.join(REVOKED))?;
-        Ok(Files { generation, server, http_server, client, tonic, verifier, expiries, revoked })
-    }
-
-    fn revokes(&self, holder: &Holder) -> bool {
-        holder.aliases.iter().chain([&holder.fingerprint]).any(|it| self.revoked.contains(it))
+        let trust = Trust::new(authorities, of_clients, read_revoked(&directory.join(REVOKED))?);
+        Ok(Files { generation, server, http_server, client, tonic, verifier, expiries, trust })
     }
 }
 

@@ -17,6 +17,7 @@ mod holder;
 mod identity;
 mod lobby;
 mod role;
+mod trust;
 mod verifier;
 
 pub use authority::{Authority, generate, revoke};

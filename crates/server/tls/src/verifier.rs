@@ -1,6 +1,7 @@
 //! Judges the certificate of a node whose client port is called.
 
-use crate::Identity;
+use crate::{Holder, Identity};
+use quillmark_proto::Verifier;
 use rustls::{
     CertificateError, DigitallySignedStruct, Error, SignatureScheme,
     client::{
@@ -9,16 +10,46 @@ use rustls::{
     },
     pki_types::{CertificateDer, ServerName, UnixTime},
 };
-use std::{slice, sync::Arc};
+use std::{
+    iter,
+    pin::Pin,
+    sync::{Arc, Mutex},
+};
+use tokio::sync::oneshot;
 
-/// The usual checks, and then the list of revocations as `identity` last read it.
+/// The usual checks, and then whether `identity` admits the node.
 #[derive(Debug)]
-pub(crate) struct Unrevoked {
-    pub(crate) usual: Arc<WebPkiServerVerifier>,
-    pub(crate) identity: Identity,
+pub(crate) struct NodeVerifier {
+    usual: Arc<WebPkiServerVerifier>,
+    identity: Identity,
+    /// Tells the connection that is being made who has answered.
+    connecting: Mutex<Option<oneshot::Sender<Holder>>>,
 }
 
-impl ServerCertVerifier for Unrevoked {
+impl NodeVerifier {
+    pub(crate) fn new(usual: Arc<WebPkiServerVerifier>, identity: Identity) -> NodeVerifier {
+        NodeVerifier { usual, identity, connecting: Mutex::default() }
+    }
+}
+
+impl Verifier for NodeVerifier {
+    fn for_channel(&self) -> Arc<dyn Verifier> {
+        Arc::new(NodeVerifier::new(self.usual.clone(), self.identity.clone()))
+    }
+
+    fn lapse_of_next(&self) -> Pin<Box<dyn Future<Output = String> + Send>> {
+        let (identity, (sender, holder)) = (self.identity.clone(), oneshot::channel());
+        *self.connecting.lock().expect("no panic is survived") = Some(sender);
+        Box::pin(async move {
+            match holder.await {
+                Ok(holder) => identity.lapse_of(&holder).await,
+                Err(_) => "its handshake was given up".into(),
+            }
+        })
+    }
+}
+
+impl ServerCertVerifier for NodeVerifier {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
@@ -29,8 +60,12 @@ impl ServerCertVerifier for Unrevoked {
     ) -> Result<ServerCertVerified, Error> {
         let verified =
             self.usual.verify_server_cert(certificate, intermediates, name, ocsp, now)?;
-        let admitted = self.identity.admit(Some(slice::from_ref(certificate)));
-        admitted.map(|_| verified).map_err(|_| CertificateError::Revoked.into())
+        let chain = Vec::from_iter(iter::once(certificate).chain(intermediates).cloned());
+        let holder = self.identity.admit(Some(&chain)).map_err(|_| CertificateError::Revoked)?;
+        if let Some(connection) = self.connecting.lock().expect("no panic is survived").take() {
+            _ = connection.send(holder);
+        }
+        Ok(verified)
     }
 
     fn verify_tls12_signature(

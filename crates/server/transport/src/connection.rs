@@ -12,7 +12,7 @@ use crate::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_model::{NodeId, Versions};
 use quillmark_proto::dial;
-use quillmark_tls::{Role, audit, shake_hands};
+use quillmark_tls::{Holder, Identity, Role, audit, shake_hands};
 use socket2::SockRef;
 use std::{io, time::Duration};
 use tokio::{
@@ -106,8 +106,9 @@ async fn introduce(socket: TcpStream, hello: Hello, shared: &Shared) -> io::Resu
             let name = Role::Node(hello.to).server_name();
             let stream =
                 shake_hands(None, async move { connector.connect(name, socket).await }).await?;
-            let holder = identity.admit(stream.get_ref().1.peer_certificates());
+            let holder = identity.admit_even_if_retired(stream.get_ref().1.peer_certificates());
             let holder = holder
+                .and_then(|it| confirm_for(hello.purpose, it, identity))
                 .inspect_err(|why| audit::refusal("peer", to, why))
                 .map_err(|_| Violation::Identity)?;
             Box::new(revocation::watch(TlsStream::from(stream), twin, to, identity.clone(), holder))
@@ -123,41 +124,42 @@ async fn introduce(socket: TcpStream, hello: Hello, shared: &Shared) -> io::Resu
 }
 
 /// Learns who has dialed this node. The caller accepts them by saying [`Hello::answer`].
-pub(crate) async fn identify(socket: TcpStream, shared: &Shared) -> io::Result<(Stream, Hello)> {
+pub(crate) async fn identify(
+    mut socket: TcpStream,
+    shared: &Shared,
+) -> io::Result<(Stream, Hello)> {
     let (node, options) = (shared.node, &shared.options);
     socket.set_nodelay(true)?;
     // The stream hides its socket, whose purpose is not yet known.
     let twin = SockRef::from(&socket).try_clone()?;
-    let (mut stream, proven): (Stream, _) = match &options.tls {
-        None => (Box::new(socket), None),
+    let ((hello, versions), mut stream): (_, Stream) = match &options.tls {
+        None => (hear(&mut socket).await?, Box::new(socket)),
         Some(identity) => {
             let from = socket.peer_addr()?;
             let tls = TlsAcceptor::from(identity.server_config());
             let stream = shake_hands(Some(from.ip()), tls.accept(socket)).await;
             let stream =
                 stream.inspect_err(|error| audit::handshake_failure("peer", from, error))?;
-            let holder =
-                identity.admit(stream.get_ref().1.peer_certificates()).and_then(|holder| {
-                    match holder.role {
-                        Role::Node(_) => Ok(holder),
-                        _ => Err(format!("{holder} is not a node")),
-                    }
-                });
-            let stream = TlsStream::from(stream);
-            match holder.inspect_err(|why| audit::refusal("peer", from, why)) {
-                Ok(holder) => {
-                    let (role, twin) = (holder.role, twin.try_clone()?);
-                    (
-                        Box::new(revocation::watch(stream, twin, from, identity.clone(), holder)),
-                        Some(role),
-                    )
-                }
-                Err(_) => (Box::new(stream), None),
+            let holder = identity.admit_even_if_retired(stream.get_ref().1.peer_certificates());
+            let holder = holder.and_then(|holder| match holder.role {
+                Role::Node(_) => Ok(holder),
+                _ => Err(format!("{holder} is not a node")),
+            });
+            let refuse = |why| {
+                audit::refusal("peer", from, why);
+                Violation::Identity
+            };
+            let (mut stream, holder) = (TlsStream::from(stream), holder.map_err(refuse));
+            let heard @ (hello, _) = hear(&mut stream).await?;
+            let holder = confirm_for(hello.purpose, holder?, identity).map_err(refuse)?;
+            if holder.role != Role::Node(hello.from) {
+                return Err(Violation::Identity.into());
             }
+            let twin = twin.try_clone()?;
+            (heard, Box::new(revocation::watch(stream, twin, from, identity.clone(), holder)))
         }
     };
-    let (hello, versions) = hear(&mut stream).await?;
-    if hello.to != node || (options.tls.is_some() && proven != Some(Role::Node(hello.from))) {
+    if hello.to != node {
         return Err(Violation::Identity.into());
     }
     tune(SockRef::from(&twin), hello.purpose, options)?;
@@ -167,6 +169,17 @@ pub(crate) async fn identify(socket: TcpStream, shared: &Shared) -> io::Result<(
         return Err(violation.into());
     }
     Ok((stream, hello))
+}
+
+/// A retired node keeps its links, over which it learns that it has retired, and gives its last word.
+/// It has no replica to send messages from. It may neither send nor be sent steps or snapshots.
+fn confirm_for(
+    purpose: Purpose,
+    mut holder: Holder,
+    identity: &Identity,
+) -> Result<Holder, String> {
+    holder.may_have_retired = !matches!(purpose, Purpose::Steps | Purpose::Bulk);
+    identity.confirm(holder)
 }
 
 /// Refuses a peer that has no version in common with this node. Only the first refusal in a row is
@@ -192,7 +205,7 @@ pub(crate) async fn say(stream: &mut Stream, hello: Hello, shared: &Shared) -> i
     stream.flush().await
 }
 
-async fn hear(stream: &mut Stream) -> io::Result<(Hello, Versions)> {
+async fn hear(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(Hello, Versions)> {
     let mut bytes = [0; Hello::SIZE];
     stream.read_exact(&mut bytes).await?;
     Ok(Hello::decode(&bytes)?)

@@ -1,4 +1,4 @@
-//! Ends a connection once the certificate at its other end is revoked, or runs out.
+//! Ends a connection once the certificate at its other end is no longer good.
 
 use crate::connection::Duplex;
 use quillmark_tls::{Holder, Identity, audit};

@@ -1,8 +1,10 @@
 //! From `host:port` to a socket, for callers of both ports.
 
 mod names;
+mod route;
 
 pub use names::resolve;
+pub use route::{Socket, route};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use hyper_util::rt::TokioIo;
@@ -39,7 +41,7 @@ pub async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
 
 /// Opens the sockets of a channel to an [`endpoint`](crate::endpoint). `limit` bounds connecting,
 /// once the name is known. A silent connection is probed at each `probe_interval`.
-pub fn connector(
+fn connector(
     limit: Duration,
     probe_interval: Option<Duration>,
 ) -> BoxService<Uri, TokioIo<TcpStream>, io::Error> {

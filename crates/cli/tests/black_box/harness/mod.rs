@@ -62,9 +62,13 @@ impl Cluster {
 
     /// Three nodes, with their certificates in `path("certs")`.
     pub(crate) async fn start_secure() -> Cluster {
-        Cluster::launch(3, |options| {
+        Cluster::start_secure_with(3).await
+    }
+
+    pub(crate) async fn start_secure_with(nodes: u32) -> Cluster {
+        Cluster::launch(nodes, |options| {
             let certificates = options.directory.join("certs");
-            quillmark_tls::generate(&certificates, 1..=3).unwrap();
+            quillmark_tls::generate(&certificates, 1..=nodes).unwrap();
             let admin = Identity::load(&certificates, Role::Admin).unwrap();
             options.tls = Some(admin.credentials());
             options.node_arguments = vec![format!("--tls={}", certificates.display())];

@@ -14,6 +14,7 @@ use quillmark_coordinator::{
     StrainGauge, View,
 };
 use quillmark_model::{Data, GroupId, NodeId, Strain, Versions};
+use quillmark_placement::NodeState;
 use quillmark_proto::unix_micros;
 use quillmark_store::Store;
 use quillmark_wiring::control::{ControlIo, carry_out};
@@ -160,6 +161,11 @@ impl ControlIo for Driver {
         // A node that cannot run the cluster's version could not read what this one sends.
         let oldest = view.map().cluster_version();
         node.transport.set_versions(Versions { oldest, ..node.settings.versions });
+        if let Some(identity) = &node.identity {
+            let retired =
+                view.map().nodes().iter().filter(|it| it.1.standing == NodeState::Retired);
+            identity.note_retired(retired.map(|it| *it.0));
+        }
         node.view.store(Some(view));
         self.loader.get_or_insert_with(|| loading::start(node.clone()));
     }

@@ -1,6 +1,6 @@
 //! Streams for snapshots.
 
-use crate::harness::{Node, eventually, pair, plain_pair};
+use crate::harness::{Node, TIMEOUT, eventually, pair, plain_pair};
 use bytes::Bytes;
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::{Bulk, Options};
@@ -78,4 +78,26 @@ fn a_frame_holds_the_largest_edit_of_the_map() {
     let edit = Bytes::from(vec![7; 12 << 20]);
     let both = async { tokio::try_join!(outgoing.send(edit.clone()), incoming.receive()) };
     assert!(dialer.runtime.block_on(both).unwrap().1 == edit);
+}
+
+#[test]
+fn a_retired_node_keeps_its_link_and_loses_its_streams() {
+    let certificates = tempfile::tempdir().unwrap();
+    quillmark_tls::generate(certificates.path(), [1, 2]).unwrap();
+    for (retired, informed) in [(1, 1), (2, 0)] {
+        let identities =
+            [1, 2].map(|it| Identity::load(certificates.path(), Role::Node(it)).unwrap());
+        let [first, second] =
+            identities.clone().map(|it| Options { tls: Some(it), ..Options::default() });
+        let (dialer, acceptor) = pair(first, second);
+        let (mut outgoing, _incoming) = open(&dialer, &acceptor);
+        identities[informed].note_retired([retired]);
+        dialer.runtime.block_on(async {
+            tokio::time::timeout(TIMEOUT, outgoing.receive()).await.unwrap().unwrap_err();
+            assert!(dialer.transport.open_bulk(2).await.is_err());
+            assert!(dialer.transport.open_steps(2).await.is_err());
+        });
+        dialer.transport.note(2, "farewell".into());
+        eventually(|| !acceptor.record.notes.lock().is_empty());
+    }
 }
