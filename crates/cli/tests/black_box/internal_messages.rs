@@ -43,3 +43,12 @@ async fn no_caller_can_give_sound_copies_other_sums() {
     cluster.client.put(account_in(group, "alice"), "key", "2").await.unwrap();
     assert_eq!(cluster.hashed_copy(1, group).await.finding(), Finding::Sound);
 }
+
+#[tokio::test]
+async fn a_question_may_name_only_so_many_groups() {
+    let cluster = Cluster::start(3).await;
+    let question = quillmark_feed::Question::Close { groups: vec![0; 1_000_000], heard: 0 };
+    let message = FeedMessage { encoded: postcard::to_stdvec(&question).unwrap().into() };
+    let refusal = cluster.connect(1).await.admin().ask_feed(message).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::InvalidArgument);
+}

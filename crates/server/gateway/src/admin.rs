@@ -40,6 +40,7 @@ use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
 const BACKUP_ID_BYTES: usize = 256;
+const STOPPING_NODES: usize = 1_024;
 /// How many threads may be describing the node at once.
 const DESCRIBERS: usize = 2;
 /// How many calls may be waiting for a move or a change.
@@ -63,6 +64,8 @@ pub(crate) struct AdminService<B> {
     pub(crate) group_reads: GroupReads,
     started: Instant,
     describers: Arc<Semaphore>,
+    /// For the calls that name groups, whose work is as long as their callers choose.
+    group_describers: Arc<Semaphore>,
     open_commands: Arc<Semaphore>,
 }
 
@@ -74,7 +77,7 @@ impl<B: Backend> AdminService<B> {
         timekeeper: Arc<Timekeeper<B>>,
         options: &Options,
     ) -> AdminService<B> {
-        let describers = Arc::new(Semaphore::new(DESCRIBERS));
+        let [describers, group_describers] = [DESCRIBERS; 2].map(Semaphore::new).map(Arc::new);
         let open_commands = Arc::new(Semaphore::new(OPEN_COMMANDS));
         let node = backend.clone();
         AdminService {
@@ -91,6 +94,7 @@ impl<B: Backend> AdminService<B> {
             group_reads: GroupReads::new(options),
             started: Instant::now(),
             describers,
+            group_describers,
             open_commands,
         }
     }
@@ -100,7 +104,15 @@ impl<B: Backend> AdminService<B> {
         &self,
         work: impl FnOnce(&B, &Shared) -> T + Send + 'static,
     ) -> Result<T, Status> {
-        let permit = self.describers.clone().acquire_owned().await;
+        self.describe_by(&self.describers, work).await
+    }
+
+    async fn describe_by<T: Send + 'static>(
+        &self,
+        describers: &Arc<Semaphore>,
+        work: impl FnOnce(&B, &Shared) -> T + Send + 'static,
+    ) -> Result<T, Status> {
+        let permit = describers.clone().acquire_owned().await;
         let (backend, shared) = (self.backend.clone(), self.shared.clone());
         let described = spawn_blocking(move || {
             let _held_even_if_the_caller_leaves = permit;
@@ -192,7 +204,10 @@ impl<B: Backend> Cluster for AdminService<B> {
             let message = format!("a status describes at most {DESCRIBED_GROUPS} groups");
             return Err(self.shared.refuse(Refusal::new(Reason::Invalid, message)));
         }
-        self.describe(move |backend, _| backend.status(&groups)).await.map(Response::new)
+        let describers = if groups.is_empty() { &self.describers } else { &self.group_describers };
+        self.describe_by(describers, move |backend, _| backend.status(&groups))
+            .await
+            .map(Response::new)
     }
 }
 
@@ -203,8 +218,17 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn get_census(&self, call: Request<GetCensusRequest>) -> Outcome<Census> {
-        let census = self.surveyor.census(&call.get_ref().stopping, Duration::ZERO).await;
-        census.map(Response::new).ok_or_else(|| Status::unavailable("the node is stopping"))
+        let asked = call.into_inner().stopping;
+        if asked.len() > STOPPING_NODES {
+            let message = format!("a census takes at most {STOPPING_NODES} nodes to be stopping");
+            return Err(self.shared.refuse(Refusal::new(Reason::Invalid, message)));
+        }
+        let mut members = self.backend.members();
+        let has_map = !members.is_empty();
+        members.retain(|node| asked.contains(node));
+        let census = self.surveyor.census(&members, Duration::ZERO).await;
+        let census = census.ok_or_else(|| Status::unavailable("the node is stopping"))?;
+        Ok(Response::new(if has_map { Census { stopping: asked, ..census } } else { census }))
     }
 
     async fn get_health(&self, call: Request<GetHealthRequest>) -> Outcome<ClusterHealth> {
@@ -238,7 +262,9 @@ impl<B: Backend> Admin for AdminService<B> {
 
     async fn list_survivors(&self, call: Request<ListSurvivorsRequest>) -> Outcome<Survivors> {
         let request = self.require_admin(call)?;
-        let survivors = self.describe(move |backend, _| backend.survivors(request)).await?;
+        let survivors = self
+            .describe_by(&self.group_describers, move |backend, _| backend.survivors(request))
+            .await?;
         survivors.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
     }
 

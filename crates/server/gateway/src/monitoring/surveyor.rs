@@ -34,8 +34,9 @@ pub(crate) struct Surveyor<B> {
     backend: Arc<B>,
     peers: Arc<Peers>,
     telemetry: Arc<Telemetry>,
-    /// With the nodes that it took to be stopping.
+    /// With the nodes that it took to be stopping. Those with none are the probes', and wait for no other.
     census: Coalesced<Option<(Vec<u32>, Census)>>,
+    census_for_stopping: Coalesced<Option<(Vec<u32>, Census)>>,
     survey: Coalesced<Option<ClusterHealth>>,
     delegated: Coalesced<Option<ClusterHealth>>,
 }
@@ -46,11 +47,13 @@ impl<B: Backend> Surveyor<B> {
         peers: Arc<Peers>,
         telemetry: Arc<Telemetry>,
     ) -> Arc<Surveyor<B>> {
+        let rest = |took: Duration| (took * CENSUS_REST_FACTOR).min(MAX_CENSUS_REST);
         Arc::new(Surveyor {
             backend,
             peers,
             telemetry,
-            census: Coalesced::new(|took| (took * CENSUS_REST_FACTOR).min(MAX_CENSUS_REST)),
+            census: Coalesced::new(rest),
+            census_for_stopping: Coalesced::new(rest),
             survey: Coalesced::new(|_| SURVEY_REST),
             delegated: Coalesced::new(|_| Duration::ZERO),
         })
@@ -58,6 +61,7 @@ impl<B: Backend> Surveyor<B> {
 
     /// This node's replicas. Callers that ask about different nodes `stopping` take turns.
     pub(crate) async fn census(&self, stopping: &[u32], mut max_age: Duration) -> Option<Census> {
+        let shared = if stopping.is_empty() { &self.census } else { &self.census_for_stopping };
         loop {
             let (backend, telemetry) = (self.backend.clone(), self.telemetry.clone());
             let asked = stopping.to_vec();
@@ -69,7 +73,7 @@ impl<B: Backend> Surveyor<B> {
                 (asked, census)
             };
             let (asked, census) =
-                self.census.get(max_age, async { spawn_blocking(take).await.ok() }).await??;
+                shared.get(max_age, async { spawn_blocking(take).await.ok() }).await??;
             if asked == stopping {
                 return Some(census);
             }

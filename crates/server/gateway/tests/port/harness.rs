@@ -45,6 +45,8 @@ pub(crate) struct FakeNode {
     pub(crate) submit_time: Mutex<Duration>,
     /// How long the next census takes.
     pub(crate) census_time: Mutex<Duration>,
+    /// The last nodes that a census took to be stopping. Such a census waits for this.
+    pub(crate) stopping: tokio::sync::Mutex<Vec<u32>>,
     /// How far its clock is ahead.
     pub(crate) clock_error_micros: Mutex<u64>,
 }
@@ -102,11 +104,16 @@ impl Backend for FakeNode {
         self.censuses.lock().front().map(|_| 1).into_iter().collect()
     }
 
-    fn census(&self, _: &[u32]) -> Census {
+    fn census(&self, stopping: &[u32]) -> Census {
         std::thread::sleep(std::mem::take(&mut self.census_time.lock()));
         let mut censuses = self.censuses.lock();
-        if censuses.len() > 1 { censuses.pop_front() } else { censuses.front().cloned() }
-            .unwrap_or_default()
+        let census =
+            if censuses.len() > 1 { censuses.pop_front() } else { censuses.front().cloned() };
+        drop(censuses);
+        if !stopping.is_empty() {
+            *self.stopping.blocking_lock() = stopping.into();
+        }
+        census.unwrap_or_default()
     }
 
     fn inspect(&self) -> Inspection {
@@ -176,6 +183,7 @@ impl Port {
             censuses: Mutex::default(),
             submit_time: Mutex::default(),
             census_time: Mutex::default(),
+            stopping: Default::default(),
             clock_error_micros: Mutex::default(),
             ready: true.into(),
             has_complained: false.into(),

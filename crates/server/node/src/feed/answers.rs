@@ -5,7 +5,7 @@ use crate::{Node, path::Waiter};
 use quillmark_feed::{Answer, Question, Report, read_in_bulk};
 use quillmark_ledger::{Errand, Stretch};
 use quillmark_model::{Data, GroupId};
-use quillmark_proto::FeedMessage;
+use quillmark_proto::{FeedMessage, limits::LISTED_MESSAGES};
 use quillmark_wiring::feed::{self as wiring, Glimpse};
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 use tokio::{sync::oneshot, task::spawn_blocking};
@@ -16,19 +16,34 @@ use tonic::Status;
 const ERRAND_BYTES: usize = 8 << 10;
 /// The same for a group that is read in bulk, and so shares blocks with its neighbours.
 const GROUP_BYTES: usize = 2 << 10;
+/// Several times what a stream asks for at once.
+const MAX_STRETCHES: usize = 1_024;
 
 /// `Admin.AskFeed`.
 pub(crate) async fn answer_peer(
     node: &Arc<Node>,
     message: FeedMessage,
 ) -> Result<FeedMessage, Status> {
-    let question =
+    let mut question =
         decode(&message).ok_or_else(|| Status::invalid_argument("the question is malformed"))?;
     // Only a group's leader decides what expires, by the map and the holds. Nodes of 0.3.0 still ask.
     if matches!(question, Question::Errand { errand: Errand::Expire(_), .. }) {
         return Err(Status::failed_precondition(
             "history expires at no caller's word: see `quillmark history --help`",
         ));
+    }
+    let is_too_long = match &mut question {
+        Question::Close { groups, .. } if groups.len() <= LISTED_MESSAGES => {
+            groups.sort_unstable();
+            groups.dedup();
+            false
+        }
+        Question::Close { .. } => true,
+        Question::Read { stretches, .. } => stretches.len() > MAX_STRETCHES,
+        Question::Poll(_) | Question::Errand { .. } => false,
+    };
+    if is_too_long {
+        return Err(Status::invalid_argument("the question names too many groups"));
     }
     let shared = node.clone();
     let task = node.feed.runtime.spawn(async move { encode(&answer(&shared, question).await) });
