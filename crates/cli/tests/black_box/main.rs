@@ -5,6 +5,7 @@ mod absence;
 mod addresses;
 mod adoption;
 mod audit;
+mod audit_log;
 mod backup;
 mod backup_busy;
 mod backup_damage;

@@ -283,9 +283,9 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn read_records(&self, call: Request<ReadRecordsRequest>) -> Outcome<Records> {
-        // Only the first page goes to the audit log.
-        let is_later = Caller::of(&call).is_admin() && !call.get_ref().start.is_empty();
-        let request = if is_later { call.into_inner() } else { self.require_admin(call)? };
+        let group = call.get_ref().group;
+        Caller::of(&call).may_go_on_with(format_args!("ReadRecordsRequest {{ group: {group} }}"));
+        let request = call.into_inner();
         let _room = self.room_for_command()?;
         self.backend.read_records(request).await.map(Response::new)
     }

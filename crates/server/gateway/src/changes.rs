@@ -39,8 +39,7 @@ impl<B: Backend> Changes for AdminService<B> {
 
     async fn now(&self, call: Request<NowRequest>) -> Result<Response<NowReply>, Status> {
         if let Some(after) = call.get_ref().hold_after {
-            // Any export tries this, so a refusal is nothing for the audit log.
-            if !Caller::of(&call).is_admin() {
+            if !Caller::of(&call).may_go_on_with(call.get_ref()) {
                 return Err(Status::permission_denied("a hold needs the admin role"));
             }
             self.timekeeper.hold(after).await;

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     fmt::{self, Display, Write},
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::Mutex,
     time::{Duration, Instant},
 };
@@ -12,9 +12,14 @@ use std::{
 /// Tells audit events from all others.
 pub const TARGET: &str = "audit";
 
-/// For each list or string in a command, which may name 100,000 groups.
-const MAX_FIELD_CHARS: usize = 200;
-const MAX_COMMAND_BYTES: usize = 1_000;
+/// For each list in a command, which may name 100,000 groups.
+const MAX_LIST_CHARS: usize = 200;
+/// More than any path has, or any name in a bucket.
+const MAX_STRING_CHARS: usize = 5_000;
+const MAX_COMMAND_BYTES: usize = 64 << 10;
+/// An act that takes many calls is recorded again after this long.
+const PERIOD_FOR_REPEATS: Duration = Duration::from_secs(60);
+const MAX_RECENT: usize = 1_024;
 /// Anyone who can reach a port can be refused, and must not be able to fill the disk that way.
 const MAX_REFUSALS: u64 = 100;
 const PERIOD_FOR_CERTIFICATES: Duration = Duration::from_secs(60);
@@ -23,6 +28,24 @@ const PERIOD_FOR_COMMANDS: Duration = Duration::from_secs(3_600);
 static REFUSED_CERTIFICATES: Mutex<Quota> = Mutex::new(Quota::UNUSED);
 /// Each holder has a quota, so that one cannot hide another. Only the authority can add a holder.
 static REFUSED_COMMANDS: Mutex<BTreeMap<String, Quota>> = Mutex::new(BTreeMap::new());
+
+/// When each such act was last recorded, by its caller's address and its description.
+static RECENT: Mutex<BTreeMap<(IpAddr, String), Instant>> = Mutex::new(BTreeMap::new());
+
+/// Records a [`command`] that takes many calls, once a minute. Its description must be short.
+pub fn repeated_command(who: impl Display, from: SocketAddr, act: impl fmt::Debug, allowed: bool) {
+    let key = (from.ip(), format!("{who} {act:?} {allowed}"));
+    let mut recent = RECENT.lock().expect("no panic is survived");
+    if recent.get(&key).is_some_and(|at| at.elapsed() < PERIOD_FOR_REPEATS) {
+        return;
+    }
+    if recent.len() >= MAX_RECENT {
+        recent.clear();
+    }
+    recent.insert(key, Instant::now());
+    drop(recent);
+    command(who, from, act, allowed);
+}
 
 /// `who` has asked for an administrative `command`. One that is allowed is always recorded.
 pub fn command(who: impl Display, from: SocketAddr, command: impl fmt::Debug, allowed: bool) {
@@ -106,7 +129,8 @@ impl Write for Excerpt {
         }
         let is_in_field = self.is_in_string || self.open_lists > 0;
         self.field_chars = if is_in_field { self.field_chars + 1 } else { 0 };
-        match self.field_chars.checked_sub(MAX_FIELD_CHARS) {
+        let most = if self.open_lists > 0 { MAX_LIST_CHARS } else { MAX_STRING_CHARS };
+        match self.field_chars.checked_sub(most) {
             None => self.kept.push(next),
             Some(0) => self.kept.push_str("..."),
             Some(_) => {}
@@ -122,7 +146,11 @@ mod tests {
     #[test]
     fn the_fields_after_a_long_list_or_string_are_kept() {
         let mut text = Excerpt::default();
-        write!(text, "{:?}", (vec![7; 100_000], "\"[".repeat(500), 3)).unwrap();
-        assert!(text.kept.len() < 500 && text.kept.ends_with("...\", 3)"), "{}", text.kept);
+        write!(text, "{:?}", (vec![7; 100_000], "\"[".repeat(5_000), 3)).unwrap();
+        assert!(
+            text.kept.len() < MAX_STRING_CHARS + 300 && text.kept.ends_with("...\", 3)"),
+            "{}",
+            text.kept
+        );
     }
 }

@@ -3,7 +3,7 @@
 use crate::{access::Access, connection::roll_call::RollCall, shared::pool::Owner};
 use quillmark_tls::{Holder, Role, audit};
 use std::{
-    fmt::Debug,
+    fmt::{Debug, Display},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     net::SocketAddr,
     sync::Arc,
@@ -59,9 +59,16 @@ impl Caller {
     }
 
     pub(crate) fn audit(&self, command: impl Debug, allowed: bool) {
-        match &self.holder {
-            Some(holder) => audit::command(holder, self.address, command, allowed),
-            None => audit::command("anyone (no TLS)", self.address, command, allowed),
-        }
+        audit::command(self.name(), self.address, command, allowed);
+    }
+
+    /// The same as [`may_give`](Self::may_give), for one of the many calls of a single `act`.
+    pub(crate) fn may_go_on_with(&self, act: impl Debug) -> bool {
+        audit::repeated_command(self.name(), self.address, act, self.is_admin());
+        self.is_admin()
+    }
+
+    fn name(&self) -> &dyn Display {
+        self.holder.as_ref().map_or(&"anyone (no TLS)", |holder| holder)
     }
 }

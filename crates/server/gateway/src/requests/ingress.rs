@@ -49,27 +49,38 @@ pub(crate) fn check(
     limits::check(&request, now.unix_micros).map_err(|why| match why {
         limits::Invalid::DeadlineTooFar => now.refuse(invalid(why)),
         _ if request.ops.iter().any(|op| matches!(op.kind, Some(Kind::Step(_)))) => {
+            caller.audit(format_args!("Step"), false);
             Refusal::new(Reason::Denied, "only nodes may send the steps of transactions")
         }
         _ => invalid(why),
     })?;
-    if !caller.may_write() && request.writes() {
-        return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
-    }
     // A key there stops backups, and can pass a live cluster off as one that is being restored.
     // A great epoch stops restores.
     let restores = request.names(limits::RESTORE_ACCOUNT.as_bytes()) || request.restore_epoch != 0;
-    if restores && request.writes() && !caller.is_admin() {
+    if restores && request.writes() && !may_restore(caller, &request) {
         return Err(Refusal::new(
             Reason::Denied,
             "restoring, and its account, need the admin role",
         ));
+    }
+    if !caller.may_write() && request.writes() {
+        return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
     }
     request.deadline_unix_micros = call.resolve(request.deadline_unix_micros, now.unix_micros);
     if request.deadline_unix_micros <= now.unix_micros {
         return Err(now.refuse(expired()));
     }
     Ok(request)
+}
+
+/// Either way the audit log is told, but of no value, and of no application's account.
+#[cold]
+fn may_restore(caller: &Caller, request: &Request) -> bool {
+    let (epoch, account) = (request.restore_epoch, limits::RESTORE_ACCOUNT);
+    match epoch {
+        0 => caller.may_give(format_args!("Write {{ account: {account:?} }}")),
+        _ => caller.may_go_on_with(format_args!("Restore {{ restore_epoch: {epoch} }}")),
+    }
 }
 
 pub(crate) fn invalid(why: impl Display) -> Refusal {
