@@ -1845,6 +1845,10 @@ A group that has any history is [no longer read without a cut](../bugs/300-old-b
 `a_group_that_has_had_a_payment_is_copied_only_at_a_cut` demanded that such a reading succeeds after a plain write. As `a_group_that_has_any_history_is_copied_only_at_a_cut` it demands a refusal there, and all else as before.
 The raw readings in `custody.rs`, `greed.rs` and `backup_unproved.rs` now set `inspects`, so that they still get the copy. Their demands are the same.
 
+### The versions in a hello
+
+`a_peer_that_also_speaks_other_versions_is_answered` and `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` assumed that the build speaks only version 9. They now set their node to that, and demand the same bytes.
+
 ### A cancelled write in the manager
 
 `nothing_is_begun_for_a_caller_that_has_cancelled` looked for a deadline of 1, by which the manager used to tell the replica. It now looks at [the caller that goes with the request](../bugs/284-cancelled-payment-is-started.md). Three staged tests show that the replica obeys that.

@@ -3,7 +3,7 @@
 use crate::harness::{
     Node, connect, eventually, hello, hello_speaking, last_words, message, pair, plain_pair,
 };
-use quillmark_model::{NodeId, Urgency::Quiet};
+use quillmark_model::{NodeId, Urgency::Quiet, Versions};
 use quillmark_tls::{Authority, Identity, Role};
 use quillmark_transport::Options;
 use rustls::{
@@ -120,6 +120,7 @@ fn a_node_that_is_revoked_loses_its_link_whichever_end_dialed() {
 #[test]
 fn a_peer_that_also_speaks_other_versions_is_answered() {
     let node = Node::start(2, Options::default());
+    node.transport.set_versions(Versions { oldest: 9, newest: 9 });
     let (mut socket, mut answer) = (connect(&node), hello(0, 0));
     socket.write_all(&hello_speaking(2..=9, 1, 2)).unwrap();
     socket.read_exact(&mut answer).unwrap();
@@ -129,6 +130,7 @@ fn a_peer_that_also_speaks_other_versions_is_answered() {
 #[test]
 fn a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard() {
     let node = Node::start(2, Options::default());
+    node.transport.set_versions(Versions { oldest: 9, newest: 9 });
     for versions in [4..=5, 6..=8, 10..=11] {
         let mut socket = connect(&node);
         socket.write_all(&hello_speaking(versions, 1, 2)).unwrap();
