@@ -29,7 +29,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_liveness::{Duty, FrameFilter, HEARTBEAT_INTERVAL, Monitor};
-use quillmark_model::{ClusterId, Disk, METADATA_GROUP, Moment, NodeId, World};
+use quillmark_model::{ClusterId, Disk, Horizon, METADATA_GROUP, Moment, NodeId, World};
 use quillmark_placement::{Command, CommandClock, HeatGauge, Refused, Swings};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -40,6 +40,7 @@ pub struct Coordinator {
     settings: Settings,
     disk: Disk,
     phase: Phase,
+    ceiling: Option<Horizon>,
     now: Moment,
     unix_micros: u64,
     command_clock: CommandClock,
@@ -71,6 +72,8 @@ pub struct Coordinator {
 enum Phase {
     /// No peer may hear of a new disk until it is sure to remember its identity.
     StoringIdentity,
+    /// Until then its clock is behind the ledger time that it begins with.
+    AwaitingCeiling(Moment),
     Running,
     /// The node is about to stop.
     Over,
@@ -93,7 +96,8 @@ impl Coordinator {
         let boots = Boots::recover(&recovered, (node, boot))?;
         let mut outbox = Actions::new(node, boots.first_roll(boot));
         outbox.disk = Some(disk.id);
-        outbox.actions.extend(crate::ceiling::recover(&recovered)?.map(Action::Hear));
+        let ceiling = crate::ceiling::recover(&recovered)?;
+        outbox.actions.extend(ceiling.map(Action::Hear));
         outbox.header.address = Some(location.peer.clone());
         let addresses = Addresses::new(node, &settings.file, &mut outbox);
         identity::store(disk, &boots, &mut outbox);
@@ -101,6 +105,7 @@ impl Coordinator {
         Ok(Coordinator {
             disk,
             phase: Phase::StoringIdentity,
+            ceiling,
             now,
             unix_micros: 0,
             command_clock: CommandClock::default(),
@@ -139,6 +144,10 @@ impl Coordinator {
         (self.now, self.unix_micros) = (self.now.max(now), unix_micros);
         self.monitor.advance(self.now, unix_micros);
         self.dispatch(event);
+        if matches!(self.phase, Phase::AwaitingCeiling(until) if until <= self.now) {
+            self.phase = Phase::Running;
+            self.follow_map();
+        }
         while self.phase == Phase::Running {
             self.upkeep();
             if self.outbox.loopback.is_empty() {
@@ -157,8 +166,10 @@ impl Coordinator {
 
     /// When to give [`Event::Tick`], if nothing else happens first. At most 110 ms ahead.
     pub fn next_wake(&self) -> Moment {
-        if self.phase != Phase::Running {
-            return self.now + HEARTBEAT_INTERVAL;
+        match self.phase {
+            Phase::Running => {}
+            Phase::AwaitingCeiling(until) => return until.min(self.now + HEARTBEAT_INTERVAL),
+            Phase::StoringIdentity | Phase::Over => return self.now + HEARTBEAT_INTERVAL,
         }
         let metadata_client = self.map_store.durable().and(self.metadata_client.next_wake());
         let placement_driver =
@@ -292,8 +303,8 @@ impl Coordinator {
             Some(Storing::Banishment) => self.stop(StopReason::Destroyed),
             _ if self.phase == Phase::Over => {}
             Some(Storing::Identity) => {
-                self.phase = Phase::Running;
-                self.follow_map();
+                let wait = crate::ceiling::wait_for(self.ceiling, self.unix_micros);
+                self.phase = Phase::AwaitingCeiling(self.now + wait);
             }
             Some(Storing::Boots) => self.boots_stored(),
             Some(Storing::Map) => {

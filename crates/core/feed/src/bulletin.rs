@@ -2,7 +2,7 @@
 
 use crate::{Poll, Report};
 use quillmark_ledger::News;
-use quillmark_model::{GroupId, Moment};
+use quillmark_model::{CEILING_LEAD, GroupId, Moment};
 use std::{
     collections::VecDeque,
     sync::{
@@ -16,8 +16,8 @@ use std::{
     time::Duration,
 };
 
-/// How far ahead of ledger time the ceiling is stored. It is raised once half of that is left.
-const CEILING_NANOS: u64 = 1_000_000_000;
+/// The ceiling is raised once half of its lead is left.
+const CEILING_NANOS: u64 = CEILING_LEAD.as_nanos() as u64;
 /// News is gathered for so long after a poll.
 const INTEREST: Duration = Duration::from_secs(30);
 const PAGE_GROUPS: usize = 8 << 10;

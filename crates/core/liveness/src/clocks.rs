@@ -3,7 +3,13 @@
 //! Every wall clock is described by its *origin*: what it showed when this node's monotonic clock
 //! began. So what is known of the others holds whatever this node's own wall clock does.
 
+mod reached;
+mod time_of_day;
+
+pub use time_of_day::{ClockTrouble, TimeOfDay};
+
 use quillmark_model::{Moment, STEP_PROBATION};
+use reached::Reached;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -102,89 +108,6 @@ impl PeerClock {
     }
 }
 
-/// What this node takes the time of day to be.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
-pub struct TimeOfDay {
-    /// The origin that most clocks agree on.
-    agreed: Option<i64>,
-    /// Whether its own clock is not among those.
-    is_overruled: bool,
-    /// The origin as it was before any step ahead that is still on probation.
-    steady: Option<i64>,
-    /// The origin that it goes by, while a majority of it and all its neighbours are heard to agree with that.
-    of_majority: Option<i64>,
-    is_doubtful: bool,
-    trouble: Option<ClockTrouble>,
-}
-
-/// A disagreement that has lasted.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum ClockTrouble {
-    /// This node's clock is later than most.
-    Ahead,
-    /// It is earlier than most.
-    Behind,
-    /// Nothing says which of the clocks is right.
-    Disputed,
-}
-
-impl TimeOfDay {
-    /// The time by which deadlines are judged, given both of the node's own clocks.
-    pub fn unix_micros(self, now: Moment, own: u64) -> u64 {
-        match self.agreed.map(|origin| now.0.saturating_add_signed(origin)) {
-            // A clock that has just gone back must run nothing late before that is noticed.
-            Some(agreed) if self.is_overruled || own < agreed.saturating_sub(TOLERANCE_MICROS) => {
-                agreed
-            }
-            _ => own,
-        }
-    }
-
-    /// The time that goes into entries, by which groups forget outcomes, given that of [`Self::unix_micros`].
-    ///
-    /// It follows a step ahead only after [`STEP_PROBATION`]. So a shorter jump makes no group forget a
-    /// deadline that is yet to come. Any time is safe there, and an earlier one only keeps outcomes longer.
-    pub fn steady_unix_micros(self, now: Moment, unix_micros: u64) -> u64 {
-        let steady = self.steady.map(|origin| now.0.saturating_add_signed(origin));
-        steady
-            .filter(|it| unix_micros.saturating_sub(*it) > TOLERANCE_MICROS)
-            .unwrap_or(unix_micros)
-    }
-
-    /// The time that a majority of this node and all its neighbours agree on at present, without a step ahead that is
-    /// on probation. `None` while clocks are unmeasured or disputed, or no majority is heard.
-    ///
-    /// It rests on the monotonic clock alone, so no step that has yet to be noticed moves it.
-    pub fn agreed_unix_micros(self, now: Moment) -> Option<u64> {
-        Some(self.steady_unix_micros(now, now.0.saturating_add_signed(self.of_majority?)))
-    }
-
-    /// Whether this boot has yet to hear a clock that bears out its own or overrules it, though it should.
-    pub fn is_doubtful(self) -> bool {
-        self.is_doubtful
-    }
-
-    /// What an operator should be told.
-    pub fn trouble(self) -> Option<ClockTrouble> {
-        self.trouble
-    }
-}
-
-impl ClockTrouble {
-    /// In words.
-    pub fn complaint(self) -> &'static str {
-        match self {
-            ClockTrouble::Ahead => {
-                "its clock is ahead of most others, so it goes by theirs; set it"
-            }
-            ClockTrouble::Behind => "its clock is behind most others, so it goes by theirs; set it",
-            ClockTrouble::Disputed => {
-                "its clock differs from others, and no majority agrees; set them"
-            }
-        }
-    }
-}
-
 /// This node's clocks, and its verdict on the wall clock.
 #[derive(Debug, Default)]
 pub(crate) struct Clocks {
@@ -199,7 +122,10 @@ pub(crate) struct Clocks {
     witness_offset: i64,
     /// Since when the clocks have said otherwise than `verdict.trouble`.
     changed_at: Option<Moment>,
-    /// Until when it keeps to `verdict.steady`, while the time is ahead of that.
+    reached: Reached,
+    /// The origin as it was before any step ahead that is still on probation.
+    steady: Option<i64>,
+    /// Until when it keeps to `steady`, while the time is ahead of that.
     probation_until: Option<Moment>,
     /// Since when it has had a time to keep to, and so would have seen a step.
     watching_since: Option<Moment>,
@@ -265,6 +191,7 @@ impl Clocks {
         self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);
         self.verdict.is_overruled = is_overruled;
         self.steady();
+        self.limit_steady(peers.clone().filter_map(PeerClock::reach).chain([own]).collect());
         self.count_majority(peers, neighbours);
         self.note(match agreed {
             Some(agreed) if is_overruled && own > agreed => Some(ClockTrouble::Ahead),
@@ -306,21 +233,34 @@ impl Clocks {
 
     /// A time that no other clock has ever borne out is not worth keeping to.
     fn steady(&mut self) {
-        let time = self.verdict.unix_micros(self.now, self.unix_micros);
-        let is_ahead = self.verdict.steady_unix_micros(self.now, time) < time;
+        let new = origin(self.verdict.unix_micros(self.now, self.unix_micros), self.now);
+        let is_ahead = self.steady.is_some_and(|old| old < new && !agree(old, new));
         let until = self.probation_until.unwrap_or(self.now + STEP_PROBATION);
         self.probation_until = (is_ahead && self.now < until).then_some(until);
         if self.probation_until.is_none() && self.last_agreed.is_some() {
             self.watching_since.get_or_insert(self.now);
-            let new = origin(time, self.now);
-            let is_same = |old: &i64| old.abs_diff(new) <= STEP_MICROS as u64;
-            self.verdict.steady = self.verdict.steady.filter(is_same).or(Some(new));
+            // A clock that goes back by itself must not put its own correction on probation.
+            let new = self.last_agreed.filter(|&it| !agree(it, new)).map_or(new, |it| it.max(new));
+            self.steady = unless_near(self.steady, new);
         }
+    }
+
+    fn limit_steady(&mut self, origins: Vec<i64>) {
+        let is_disputed = self.verdict.trouble == Some(ClockTrouble::Disputed);
+        self.reached.judge(origins, is_disputed && self.verdict.is_doubtful, self.now);
+        if let Some(limit) = self.last_agreed.max(self.reached.origin) {
+            let new = self.steady.map_or(limit, |it| it.min(limit));
+            self.verdict.steady = unless_near(self.verdict.steady, new);
+        }
+    }
+
+    pub(crate) fn hear_of_ledger_time(&mut self, time: u64) {
+        self.reached.hear_of_ledger_time(time);
     }
 
     pub(crate) fn probation(&self) -> Option<Probation> {
         let left = self.probation_until? - self.now;
-        let steady_unix_micros = self.now.0.saturating_add_signed(self.verdict.steady?);
+        let steady_unix_micros = self.now.0.saturating_add_signed(self.steady?);
         Some(Probation { steady_unix_micros, left })
     }
 
@@ -330,7 +270,7 @@ impl Clocks {
         let has_missed_it = self.watching_since.is_none_or(|since| self.now - since < lasted);
         if has_missed_it && self.probation_until.is_none() {
             self.watching_since.get_or_insert(self.now);
-            self.verdict.steady = Some(origin(steady_unix_micros, self.now));
+            self.steady = Some(origin(steady_unix_micros, self.now));
             self.probation_until = Some(self.now + left);
         }
     }
@@ -359,6 +299,11 @@ fn majority(own: i64, all: &[i64], measured: usize) -> Option<i64> {
 
 fn origin(unix_micros: u64, at: Moment) -> i64 {
     unix_micros.wrapping_sub(at.0) as i64
+}
+
+/// `new`, unless that is no step from `old`, and so not worth a new view.
+fn unless_near(old: Option<i64>, new: i64) -> Option<i64> {
+    old.filter(|old| old.abs_diff(new) <= STEP_MICROS as u64).or(Some(new))
 }
 
 fn agree(one: i64, other: i64) -> bool {

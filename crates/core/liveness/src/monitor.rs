@@ -227,6 +227,11 @@ impl Monitor {
         self.clocks.join(probation);
     }
 
+    /// Takes in a ledger time that was given out before this boot had compared its clock.
+    pub fn hear_of_ledger_time(&mut self, time: u64) {
+        self.clocks.hear_of_ledger_time(time);
+    }
+
     /// Takes in a heartbeat.
     pub fn receive(&mut self, from: NodeId, mut heartbeat: Heartbeat) {
         heartbeat.echo.take_if(|echo| echo.boot != self.boot);

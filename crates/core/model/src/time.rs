@@ -10,6 +10,12 @@ use std::{
 /// How long a step ahead of the time of day must last before groups forget outcomes by it.
 pub const STEP_PROBATION: Duration = Duration::from_secs(60);
 
+/// How far ahead of its ledger time a node stores its ceiling, below which no later boot begins.
+pub const CEILING_LEAD: Duration = Duration::from_secs(1);
+
+/// If ledger time leads a clock by more than this, one of the two is wrong.
+pub const FAR_AHEAD: Duration = Duration::from_secs(60);
+
 /// Microseconds on a node's monotonic clock. Moments of different nodes do not compare.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);

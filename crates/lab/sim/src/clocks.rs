@@ -1,10 +1,43 @@
-//! Tells the oracle which nodes go by another time than their own clocks show.
+//! Wrong clocks, and what the oracle is told of the times that nodes go by.
 
-use crate::{simulation::Simulation, world::EPOCH};
+use crate::{
+    event_queue::{Micros, SECOND},
+    scenario::VICTIM,
+    simulation::Simulation,
+    world::EPOCH,
+};
 use quillmark_model::{Moment, NodeId, ReplicaId, World};
 
 impl Simulation {
+    /// The victim's clock steps, mostly ahead, while that node is down or cut off, or while all are down.
+    pub(crate) fn step_clock_unseen(&mut self, until: Micros) {
+        match self.rng.within(0..4) {
+            0 => self.nodes().for_each(|node| self.crash(node)),
+            1 | 2 => self.crash(VICTIM),
+            _ => {}
+        }
+        if self.running(VICTIM).is_some() || self.rng.percent(50) {
+            self.separate(&[VICTIM], until);
+        }
+        let step = self.rng.duration(60 * SECOND..400 * 86_400 * SECOND) as i64;
+        self.machine(VICTIM).clock_error = self.rng.pick(&[step, step, step, -step, 0]);
+    }
+
+    /// Raises a node's ledger time whatever the clocks show, as a restore does.
+    pub(crate) fn push_ledger_time(&mut self, node: NodeId, time: u64) {
+        self.oracle.ledger_time.note_push(time, EPOCH + self.event_queue.now());
+        self.process(node).budget.clock.hear(time);
+    }
+
+    pub(crate) fn check_ledger_time(&self, node: NodeId) {
+        if let Some(process) = self.running(node).filter(|it| it.view.is_some()) {
+            let time = process.budget.clock.horizon().time;
+            self.oracle.ledger_time.check(node, time, EPOCH + self.event_queue.now());
+        }
+    }
+
     pub(crate) fn review_clocks(&mut self) {
+        self.nodes().for_each(|node| self.check_ledger_time(node));
         let now = self.event_queue.now();
         let error_of = |node: NodeId| self.machines[node as usize - 1].clock_error;
         let is_calm = !self.is_raging() && self.nodes().all(|it| error_of(it) == error_of(1));

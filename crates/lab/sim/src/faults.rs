@@ -66,6 +66,7 @@ impl Simulation {
                 let jump = self.rng.duration(10 * MILLISECOND..7_200 * SECOND) as i64;
                 self.machine(node).clock_error = self.rng.pick(&[jump, -jump, 0]);
             }
+            Fault::UnseenClockStep => self.step_clock_unseen(until),
             Fault::AllClocksJump => {
                 let jump = self.rng.duration(60 * SECOND..400 * 86_400 * SECOND) as i64;
                 let error = self.rng.pick(&[jump, jump, -jump]);

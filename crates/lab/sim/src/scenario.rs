@@ -79,7 +79,7 @@ pub(crate) struct Scenario {
 pub const FIRST_SEED_WITH_DISASTERS: u64 = 9_000_000_000;
 /// This seed and the later ones before that have copies that go bad.
 pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
-/// The one node whose copies do, or are surrendered.
+/// The one node whose copies do, or are surrendered, or whose clock steps unseen.
 pub(crate) const VICTIM: NodeId = 1;
 /// These seeds have clusters in which a node is not every other's neighbour.
 pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
@@ -87,6 +87,8 @@ pub const SEEDS_WITH_LARGE_CLUSTERS: Range<u64> = 500_000_000..600_000_000;
 pub const SEEDS_WITH_PAYMENTS: Range<u64> = 400_000_000..500_000_000;
 /// The same, while consumers follow the feed, and history expires.
 pub const SEEDS_WITH_CONSUMERS: Range<u64> = 200_000_000..300_000_000;
+/// In these seeds with consumers, one clock at most is ever wrong. In even ones it is so at starts and while cut off.
+pub const SEEDS_WITH_ONE_WRONG_CLOCK: Range<u64> = 250_000_000..260_000_000;
 /// In these seeds with payments, coordinators ask the home last: always in even ones, and else only beside other tasks.
 pub const SEEDS_WITH_THRIFT: Range<u64> = 490_000_000..500_000_000;
 pub(crate) const SEEDS_WITH_CONSUMERS_AND_THRIFT: Range<u64> = 290_000_000..300_000_000;
@@ -153,6 +155,14 @@ impl Scenario {
         self.add_payments(rng);
         (self.consumers, self.expiries) = (rng.pick(&[1, 1, 2, 3]), rng.pick(&[0, 3, 15]));
         self.limits.news_bytes = rng.pick(&[0, 1 << 10, 1 << 20, 1 << 20]);
+    }
+
+    pub(crate) fn keep_clocks_right(&mut self, but_for_one: bool) {
+        use Fault::*;
+        self.faults.retain(|fault| ![ClockJump, AllClocksJump].contains(fault));
+        let fault = if but_for_one { UnseenClockStep } else { Crash };
+        self.faults.extend(vec![fault; 1 + self.faults.len() / 3]);
+        self.trade.iter_mut().for_each(|trade| trade.leaps = 0);
     }
 
     pub(crate) fn add_trust(&mut self, rng: &mut Rng) {

@@ -9,9 +9,9 @@ use crate::{
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_CONSUMERS,
         SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE, SEEDS_WITH_LARGE_CLUSTERS,
-        SEEDS_WITH_LIMPS, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS,
-        SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE,
-        Scenario,
+        SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
+        SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST,
+        SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -94,6 +94,9 @@ impl Simulation {
         }
         if SEEDS_WITH_CONSUMERS.contains(&seed) {
             scenario.add_consumers(&mut rng);
+        }
+        if SEEDS_WITH_ONE_WRONG_CLOCK.contains(&seed) {
+            scenario.keep_clocks_right(seed.is_multiple_of(2));
         }
         let has_thrift =
             SEEDS_WITH_THRIFT.contains(&seed) || SEEDS_WITH_CONSUMERS_AND_THRIFT.contains(&seed);

@@ -301,3 +301,12 @@ fn three_hundred_seeds_feed_their_consumers_every_change_while_history_expires()
         assert!(report.counts.get(name) > 50, "few seeds reached `{name}`");
     }
 }
+
+#[test]
+fn two_hundred_seeds_keep_ledger_time_true_though_one_clock_is_wrong() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_ONE_WRONG_CLOCK.start;
+    let report = quillmark_sim::run_all(first..first + 200, threads);
+    assert_eq!(report.failures, []);
+    assert!(report.counts.get("faults: unseen step of a clock") > 100);
+}

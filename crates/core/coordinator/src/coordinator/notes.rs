@@ -170,6 +170,7 @@ impl Coordinator {
                 }
             }
             (Body::VoteFloors(page, answer, next, horizon), _) if answer.disk.node == from => {
+                self.monitor.hear_of_ledger_time(horizon.time);
                 outbox.push(Action::Hear(horizon));
                 self.recovery.requester.receive((page, answer, next), version, now, outbox);
             }

@@ -41,6 +41,7 @@ impl Simulation {
         if !self.is_ghost(node) {
             self.oracle.started(node, mounted.map(|disk| (disk, marks)), has_company);
         }
+        self.oracle.ledger_time.note_boot();
         let file = self.file_at_start(node);
         let machine = &mut self.machines[node as usize - 1];
         let wall = (EPOCH + self.event_queue.now()).saturating_add_signed(machine.clock_error);
@@ -167,6 +168,7 @@ impl Simulation {
         let now = self.event_queue.now();
         let error = self.machine(node).clock_error;
         self.oracle.clocks.note(node, error);
+        self.oracle.ledger_time.note_error(node, error);
         let wall = (EPOCH + now).saturating_add_signed(error);
         (Moment(now - self.process(node).started_at), wall)
     }

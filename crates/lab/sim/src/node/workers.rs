@@ -59,6 +59,7 @@ impl Simulation {
         let view = self.process(node).view.as_ref();
         let unix_micros = view.map_or(own, |view| view.time_of_day().unix_micros(now, own));
         self.oracle.clocks.check(node, unix_micros, own, EPOCH + self.event_queue.now());
+        self.check_ledger_time(node);
         let most_inputs = self.rng.pick(&[1, 3, usize::MAX, usize::MAX]);
         let mut effects = Box::new(Effects { committed: Some(Vec::new()), ..Effects::default() });
         let seat = self.seat(node, group);

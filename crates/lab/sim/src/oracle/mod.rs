@@ -8,6 +8,7 @@ mod copies;
 mod expiry;
 mod heritage;
 mod history;
+mod ledger_time;
 mod maps;
 mod reference;
 mod restarts;
@@ -40,6 +41,7 @@ use std::collections::BTreeMap;
 pub(crate) struct Oracle {
     pub(crate) books: Books,
     pub(crate) clocks: Clocks,
+    pub(crate) ledger_time: ledger_time::LedgerTime,
     pub(crate) copies: Copies,
     pub(crate) history: History,
     pub(crate) maps: Maps,

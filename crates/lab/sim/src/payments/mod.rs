@@ -32,9 +32,9 @@ impl Simulation {
         self.disturb_consumers();
         let node = self.any_node();
         if self.rng.percent(trade.leaps) && self.is_awake(node) {
-            let (leap, budget) =
-                (self.rng.duration(SECOND..SECOND * SECOND), &self.process(node).budget);
-            budget.clock.hear(budget.clock.horizon().time + leap);
+            let leap = self.rng.duration(SECOND..SECOND * SECOND);
+            let time = self.process(node).budget.clock.horizon().time + leap;
+            self.push_ledger_time(node, time);
         }
         let spread = self.rng.duration(MILLISECOND..100 * MILLISECOND);
         for _ in 0..self.rng.pick(&[1, 1, 1, 2, 4, 12]) {

@@ -42,7 +42,7 @@ impl Simulation {
         let nodes @ [leader, _, ignorant] = self.nodes_of(0).try_into().unwrap();
         self.keep_polls_from(vec![ignorant]);
         self.withhold(METADATA_GROUP, |it| matches!(it.body, quillmark_model::Body::Append { .. }));
-        self.process(leader).budget.clock.hear(FAR_AHEAD);
+        self.push_ledger_time(leader, FAR_AHEAD);
         self.follow_at(leader, Some(0));
         self.await_watermark(FAR_AHEAD);
         self.consumers.clear();

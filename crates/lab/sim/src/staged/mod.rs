@@ -12,6 +12,7 @@ mod fences;
 mod forgetting;
 mod ghosts;
 mod leaders;
+mod ledger_time;
 mod limps;
 mod maps;
 mod metadata;

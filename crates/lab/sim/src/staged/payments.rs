@@ -291,7 +291,7 @@ fn a_cut_covers_a_write_that_of_those_who_answer_only_an_old_disk_has_had() {
     let group = simulation.group_where(|nodes| !nodes.contains(&bystander));
     let [leader, forgetful, starved] = simulation.nodes_of(group)[..] else { unreachable!() };
     let old_disk = simulation.copy_of(forgetful);
-    simulation.process(leader).budget.clock.hear(u64::MAX / 2);
+    simulation.push_ledger_time(leader, u64::MAX / 2);
     simulation.starve(group, starved);
     let write = simulation.ask(on(group, Op::put("note", "1")));
     simulation.outcome_within(SECOND, write);

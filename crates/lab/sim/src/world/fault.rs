@@ -24,6 +24,8 @@ pub(crate) enum Fault {
     SlowDisk,
     StallDisk,
     ClockJump,
+    /// Of one node's clock, at a start or while it is cut off.
+    UnseenClockStep,
     /// A restart on another address.
     Relocate,
     /// Every clock, the clients' too, as when a shared time server goes wrong.
@@ -112,6 +114,7 @@ impl Fault {
             Fault::StallDisk => "faults: stalled disk",
             Fault::Relocate => "faults: attempt to relocate",
             Fault::ClockJump => "faults: clock jump",
+            Fault::UnseenClockStep => "faults: unseen step of a clock",
             Fault::AllClocksJump => "faults: jump of all clocks",
             Fault::LongAbsence => "faults: attempt at a long absence",
             Fault::FailedMount | Fault::FailedMounts => "faults: attempt on a mount",

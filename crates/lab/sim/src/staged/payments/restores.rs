@@ -33,7 +33,7 @@ impl Simulation {
 #[test]
 fn a_backup_beside_a_hot_account_restores_to_zero_and_now_is_later_though_a_node_dies() {
     let mut old = market(0);
-    old.process(1).budget.clock.hear(2_000 * EPOCH);
+    old.push_ledger_time(1, 2_000 * EPOCH);
     old.pay_hot_account(50 * MILLISECOND);
     let time = old.ask_for_time(&[1, 2, 3, 4, 5]).unwrap();
     let backup = old.begin_backup(time);
@@ -42,6 +42,7 @@ fn a_backup_beside_a_hot_account_restores_to_zero_and_now_is_later_though_a_node
 
     let (mut new, mut latest) = (Simulation::founded_with(1, 5, GROUPS, |_| {}), 0);
     new.oracle.history.has_only_probes = true;
+    new.oracle.ledger_time.note_push(time, EPOCH);
     new.run_for(10 * SECOND);
     for (place, load) in
         old.oracle.books.loads_of_backup(backup, &mut new.rng).into_iter().enumerate()

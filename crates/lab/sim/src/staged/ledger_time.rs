@@ -1,0 +1,87 @@
+//! What may move ledger time. The oracle objects whenever that is too far ahead.
+
+use super::SEEDS;
+use crate::{
+    event_queue::{MILLISECOND, SECOND},
+    simulation::Simulation,
+    world::{Absence, EPOCH},
+};
+use quillmark_feed::Question;
+use quillmark_model::NodeId;
+
+const YEAR: i64 = 365 * 86_400 * SECOND as i64;
+
+impl Simulation {
+    /// Asks every running node for a closing ten times a second, as a stream does.
+    fn poll_for(&mut self, seconds: u64) {
+        for _ in 0..10 * seconds {
+            for node in self.nodes() {
+                if self.is_awake(node) {
+                    self.report_on_groups(node, &Question::Close { groups: Vec::new(), heard: 0 });
+                    self.check_ledger_time(node);
+                }
+            }
+            self.run_for(100 * MILLISECOND);
+        }
+    }
+
+    #[track_caller]
+    fn demand_true_time(&mut self, node: NodeId) {
+        let time = self.process(node).budget.clock.horizon().time / 1_000;
+        let truth = EPOCH + self.event_queue.now();
+        assert!(time.abs_diff(truth) < SECOND, "node {node} has {time} at {truth}");
+    }
+}
+
+#[test]
+fn a_node_that_starts_a_year_ahead_leaves_ledger_time_alone() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3 + seed as NodeId % 3, 6);
+        simulation.halt(1);
+        simulation.machine(1).clock_error = YEAR;
+        simulation.separate(&[1], simulation.event_queue.now() + seed % 2 * 2 * SECOND);
+        simulation.start(1);
+        simulation.poll_for(5);
+        simulation.demand_writes(0);
+        simulation.demand_true_time(1);
+    }
+}
+
+#[test]
+fn so_does_a_clock_that_steps_while_its_node_is_cut_off_for_minutes() {
+    let mut simulation = Simulation::calm(0, 3, 6);
+    simulation.separate(&[1], simulation.event_queue.now() + 130 * SECOND);
+    simulation.poll_for(3);
+    simulation.machine(1).clock_error = YEAR;
+    simulation.poll_for(125);
+    simulation.demand_true_time(1);
+    simulation.poll_for(10);
+    simulation.demand_writes(0);
+}
+
+#[test]
+fn two_nodes_that_start_by_themselves_keep_the_true_time_though_one_clock_is_wrong() {
+    for (seed, error) in (0..SEEDS).zip([YEAR, -YEAR].into_iter().cycle()) {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        simulation.begin_absence(Absence::Down(3));
+        simulation.run_for(20 * SECOND);
+        [1, 2].into_iter().for_each(|node| simulation.halt(node));
+        simulation.run_for(100 * SECOND);
+        simulation.machine(1).clock_error = error;
+        [1, 2].into_iter().for_each(|node| simulation.start(node));
+        simulation.poll_for(70);
+        simulation.demand_true_time(2);
+    }
+}
+
+#[test]
+fn a_node_that_restarts_at_once_is_not_ahead_by_its_ceiling() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        simulation.poll_for(2);
+        simulation.halt(1);
+        simulation.start(1);
+        simulation.poll_for(3);
+        simulation.demand_true_time(1);
+    }
+}
