@@ -14,13 +14,13 @@ use quillmark_proto::{
 use quillmark_tls::{Identity, Role};
 use serde_json::Value;
 use std::{collections::BTreeMap, time::Duration};
-use tokio::{process::Command, time::timeout};
+use tokio::{process::Command, sync::watch, task::JoinHandle, time::timeout};
 use tonic::Code;
 
 /// Each account's changes, without repeats.
 type Histories = BTreeMap<Bytes, Vec<Change>>;
 
-fn span(after: u64, through: u64) -> FollowRequest {
+pub(crate) fn span(after: u64, through: u64) -> FollowRequest {
     FollowRequest { start: Some(Start::After(after)), through, ..FollowRequest::default() }
 }
 
@@ -38,7 +38,10 @@ fn take_in(histories: &mut Histories, changes: Vec<Change>, watermark: u64) {
     }
 }
 
-async fn read_all(cluster: &Cluster, request: FollowRequest) -> Result<Histories, FeedError> {
+pub(crate) async fn read_all(
+    cluster: &Cluster,
+    request: FollowRequest,
+) -> Result<Histories, FeedError> {
     let (mut feed, mut histories, mut watermark) =
         (cluster.client.follow(request), Histories::new(), 0);
     let read = async {
@@ -49,6 +52,22 @@ async fn read_all(cluster: &Cluster, request: FollowRequest) -> Result<Histories
         Ok(())
     };
     timeout(TIMEOUT, read).await.expect("the watermark stands still").map(|()| histories)
+}
+
+/// A consumer from the beginning, which ends at the watermark that it is sent.
+pub(crate) fn follow_until(cluster: &Cluster) -> (watch::Sender<u64>, JoinHandle<Histories>) {
+    let mut feed = cluster.client.follow(FollowRequest::default());
+    let (end, ended) = watch::channel(u64::MAX);
+    let consumer = tokio::spawn(async move {
+        let (mut histories, mut watermark) = (Histories::new(), 0);
+        while watermark < *ended.borrow() {
+            let batch = feed.next().await.unwrap().unwrap();
+            take_in(&mut histories, batch.changes, watermark);
+            watermark = batch.watermark;
+        }
+        histories
+    });
+    (end, consumer)
 }
 
 pub(crate) async fn now(cluster: &Cluster) -> u64 {
@@ -77,17 +96,7 @@ pub(crate) async fn trade(cluster: &Cluster, round: u32) {
 #[tokio::test]
 async fn a_ledger_rebuilt_from_the_feed_through_failures_equals_the_export() {
     let mut cluster = Cluster::start(4).await;
-    let mut feed = cluster.client.follow(FollowRequest::default());
-    let (end, ended) = tokio::sync::watch::channel(u64::MAX);
-    let consumer = tokio::spawn(async move {
-        let (mut histories, mut watermark) = (Histories::new(), 0);
-        while watermark < *ended.borrow() {
-            let batch = feed.next().await.unwrap().unwrap();
-            take_in(&mut histories, batch.changes, watermark);
-            watermark = batch.watermark;
-        }
-        histories
-    });
+    let (end, consumer) = follow_until(&cluster);
     let load = Load::everywhere(&cluster);
     for node in 1..=3 {
         trade(&cluster, node).await;

@@ -49,6 +49,7 @@ mod interim_disks;
 mod internal_messages;
 mod laggards;
 mod lanes;
+mod last_release;
 mod last_sound_copy;
 mod leaders;
 mod ledger;

@@ -104,6 +104,11 @@ impl LocalCluster {
         self.options.node_arguments = arguments;
     }
 
+    /// The same for [`Options::binary`].
+    pub fn set_binary(&mut self, binary: PathBuf) {
+        self.options.binary = binary;
+    }
+
     /// Starts the node with its usual command line, killing it first if it is running.
     pub async fn restart(&mut self, id: u32) -> Result<(), Error> {
         self.restart_on(id, &self.data_directory(id)).await
