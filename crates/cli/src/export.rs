@@ -2,7 +2,10 @@
 
 use crate::{backup::name_groups, cut::At, target::Target, time};
 use anyhow::{Result, ensure};
-use std::io::{self, BufWriter};
+use std::io;
+use tokio::io::{AsyncWriteExt, BufWriter};
+
+const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 #[command(after_help = format!("{}\n{}", r#"A line is {"account":"alice","key":"balance","value":"650"}.
@@ -30,7 +33,8 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { group, node, shelved, at, target }: Arguments) -> Result<()> {
     let reader = target.reader().await?;
     let is_unwanted = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-    let output = &mut BufWriter::new(io::stdout());
+    // While the reader is slow, this thread must answer its connections and renew its hold.
+    let output = &mut BufWriter::with_capacity(BUFFER_BYTES, tokio::io::stdout());
     let exported = match group.zip(node) {
         Some((group, node)) => {
             quillmark_backup::export_copy(&reader, group, node, shelved.unwrap_or(0), output)
@@ -42,7 +46,8 @@ pub(crate) async fn run(Arguments { group, node, shelved, at, target }: Argument
                 .await
         }
     };
-    let unproved = match exported {
+    let flushed = output.flush().await;
+    let unproved = match exported.and_then(|it| Ok(flushed.map(|()| it)?)) {
         Err(error) if error.downcast_ref().is_some_and(is_unwanted) => return Ok(()),
         outcome => outcome?,
     };

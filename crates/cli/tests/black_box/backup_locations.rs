@@ -137,3 +137,21 @@ async fn a_backup_succeeds_though_each_conditional_write_has_its_connection_rese
     let said = run(&mut s3.command(&cluster, "backup --verify")).await.succeeds();
     assert!(said.contains("intact: 1 keys"), "{said}");
 }
+
+#[tokio::test]
+async fn the_group_may_add_to_a_folder_that_a_node_made_if_the_commands_umask_says_so() {
+    let (cluster, directory) = (with_one_account().await, scratch());
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"umask 007; "$0" backup "$1" --timeout 30s --address "$2""#]);
+    let said = run(shell.arg(QUILLMARK).arg(directory.path()).arg(cluster.address(1))).await;
+    let parts = directory.path().join(id_in(&said.succeeds())).join("parts");
+    assert_eq!(fs::metadata(parts).unwrap().mode() & 0o777, 0o770);
+}
+
+/// No container engine is at hand, so this reads the image's recipe.
+#[test]
+fn the_image_has_the_root_certificates_without_which_no_bucket_opens() {
+    let recipe = include_str!("../../../../deploy/Containerfile");
+    let mut steps = recipe.rsplit("\nFROM ").next().unwrap().lines();
+    assert!(steps.any(|it| it.contains("apt-get install") && it.contains(" ca-certificates")));
+}

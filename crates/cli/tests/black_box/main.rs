@@ -85,6 +85,7 @@ mod second_copy;
 mod security;
 mod shutdown;
 mod slow_names;
+mod slow_readers;
 mod space;
 mod spread;
 mod stalled_log;

@@ -1,22 +1,18 @@
 //! Every key of every account, as lines of JSON.
 
 use crate::{
-    Reader,
-    block::{self, Record},
+    Reader, block,
     copies::refuted,
     cut,
+    lines::Lines,
     unadopted::{is_confirmed, next_confirmed},
     walk::{Ended, Step, Walk},
 };
-use anyhow::{Result, bail, ensure};
-use base64::{Engine, prelude::BASE64_STANDARD};
+use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
-use quillmark_proto::{Block, Cut, ReadGroupsRequest, piece::Kind};
-use std::{
-    io::{self, Write},
-    ops::RangeInclusive,
-    time::Instant,
-};
+use quillmark_proto::{Cut, ReadGroupsRequest, piece::Kind};
+use std::{mem, ops::RangeInclusive, time::Instant};
+use tokio::io::AsyncWrite;
 use tonic::{Code, Status};
 
 /// Neighbouring groups mostly have one leader, so it takes a long walk to keep several nodes at work. But those
@@ -29,7 +25,11 @@ const MAX_HELD_BYTES: u64 = 64 << 20;
 /// cluster. All are as of `time`.
 ///
 /// Returns the groups that are left out, since no copy of them could be proved.
-pub async fn export(reader: &Reader, time: u64, output: &mut impl Write) -> Result<Vec<u64>> {
+pub async fn export(
+    reader: &Reader,
+    time: u64,
+    output: &mut (impl AsyncWrite + Unpin),
+) -> Result<Vec<u64>> {
     let (mut unproved, mut start, mut total_bytes) = (Vec::new(), 0, 0);
     while start < reader.groups() {
         let count = start * MAX_HELD_BYTES / (total_bytes + 1);
@@ -42,34 +42,40 @@ pub async fn export(reader: &Reader, time: u64, output: &mut impl Write) -> Resu
             ..cut::request(Cut { time, ..<_>::default() }, groups)
         };
         let (mut walk, mut held, mut bytes) = (Walk::new(reader, request, None), Vec::new(), 0);
+        let mut lines = Lines::default();
         while let Some(step) = next_confirmed(&mut walk).await? {
+            let (mut ended, mut is_void) = (None, true);
             match step {
                 Step::Block(block) => {
-                    bytes += block::size(&block.data)? as u64;
+                    (bytes, is_void) = (bytes + block::size(&block.data)? as u64, false);
                     held.push(block);
-                    if bytes > MAX_HELD_BYTES {
-                        held.drain(..).try_for_each(|block| write_block(&block, output))?;
-                    }
-                    continue;
                 }
-                Step::End(_) => held.iter().try_for_each(|block| write_block(block, output))?,
-                Step::Restart(group) => {
-                    ensure!(
-                        bytes <= MAX_HELD_BYTES,
-                        "group {group} broke off midway; export again"
-                    );
+                Step::End(it) => (ended, is_void) = (Some(it.wanted.group), false),
+                Step::Restart => lines.restart(),
+                Step::Unproved(group, _) | Step::Abandoned(group) if !lines.is_empty() => {
+                    bail!("what was printed of group {group} could not be proved, and may be wrong")
                 }
-                Step::Unproved(group, _) => ensure!(
-                    bytes <= MAX_HELD_BYTES,
-                    "what was printed of group {group} could not be proved, and may be wrong"
-                ),
+                Step::Unproved(..) => {}
                 Step::Abandoned(group) => unproved.push(group),
                 Step::Extent(_) | Step::Unchanged(..) => bail!("a node skipped some records"),
             }
-            (held, bytes, total_bytes) = (Vec::new(), 0, total_bytes + bytes);
+            let large = walk.source().map(|it| it.0).filter(|_| !is_void && bytes > MAX_HELD_BYTES);
+            if let Some(group) = ended.or(large) {
+                let failed = || format!("cannot export group {group}");
+                for block in held.drain(..) {
+                    if lines.print(&block, output).await.with_context(failed)? {
+                        walk.note_progress();
+                    }
+                }
+                if ended.is_some() {
+                    mem::take(&mut lines).check().with_context(failed)?;
+                }
+            }
+            if is_void || ended.is_some() {
+                (held, bytes, total_bytes) = (Vec::new(), 0, total_bytes + bytes);
+            }
         }
     }
-    output.flush()?;
     Ok(unproved)
 }
 
@@ -83,7 +89,7 @@ pub async fn export_copy(
     group: u64,
     node: u32,
     shelved: u32,
-    output: &mut impl Write,
+    output: &mut (impl AsyncWrite + Unpin),
 ) -> Result<()> {
     ensure!(group < reader.groups(), "there is no group {group}");
     let (mut wanted, began) = (reader.barrier(group).await?, Instant::now());
@@ -98,7 +104,7 @@ pub async fn export_copy(
     let last = loop {
         let failure = match pieces.next().await.map(|piece| piece.map(|it| it.kind)) {
             Some(Ok(Some(Kind::Block(block)))) => {
-                write_block(&block, output)?;
+                Lines::default().print(&block, output).await?;
                 has_begun = true;
                 continue;
             }
@@ -113,7 +119,6 @@ pub async fn export_copy(
         }
         pieces = open(wanted).await;
     };
-    output.flush()?;
     let Some(Kind::End(revision)) = last else {
         bail!("node {node}: {}", refuted(group).message())
     };
@@ -127,25 +132,4 @@ pub async fn export_copy(
          are not in what was printed"
     );
     Ok(())
-}
-
-fn write_block(block: &Block, output: &mut impl Write) -> Result<()> {
-    let mut lines = Vec::new();
-    block::decode(&block.data)?.iter().try_for_each(|record| write_line(record, &mut lines))?;
-    Ok(output.write_all(&lines)?)
-}
-
-/// A field that is not UTF-8 goes in base64, and `_base64` is added to its name.
-fn write_line(Record { account, key, value }: &Record, line: &mut Vec<u8>) -> io::Result<()> {
-    for (opening, bytes) in [("{\"account", account), (",\"key", key), (",\"value", value)] {
-        line.extend(opening.as_bytes());
-        match str::from_utf8(bytes) {
-            Ok(text) => {
-                line.extend(b"\":");
-                serde_json::to_writer(&mut *line, text)?;
-            }
-            Err(_) => write!(line, "_base64\":\"{}\"", BASE64_STANDARD.encode(bytes))?,
-        }
-    }
-    line.write_all(b"}\n")
 }

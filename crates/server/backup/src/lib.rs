@@ -33,6 +33,7 @@ mod cut;
 mod export;
 mod freezer;
 mod latest;
+mod lines;
 mod listing;
 mod local;
 mod location;

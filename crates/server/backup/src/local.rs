@@ -75,7 +75,7 @@ pub(crate) fn write_new(path: &Path, bytes: &[u8]) -> io::Result<bool> {
 pub(crate) fn write_gently(path: &Path, blocks: &[Bytes]) -> io::Result<Bytes> {
     let folder = path.parent().expect("a part is in a backup's folder");
     // Never the backup's own folder: without that, this is not the directory that has its plan.
-    make_folder(folder)?;
+    make_shared_folder(folder)?;
     let (mut file, mut bytes) = (make_file(path)?, blocks.concat());
     for request in bytes.chunks(REQUEST_BYTES) {
         file.write_all(request)?;
@@ -101,6 +101,15 @@ fn make_folder(path: &Path) -> io::Result<()> {
     }
     // Another node may have only just made it, and files would take the group that it has so far.
     inherit_group(path);
+    Ok(())
+}
+
+/// The command and other nodes add to the folder too, so it has the command's permissions, whatever this umask.
+fn make_shared_folder(path: &Path) -> io::Result<()> {
+    make_folder(path)?;
+    let backup = fs::metadata(path.parent().expect("it is in a backup's folder"))?;
+    // Only whoever made it may.
+    let _ = fs::set_permissions(path, backup.permissions());
     Ok(())
 }
 

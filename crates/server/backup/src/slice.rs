@@ -46,7 +46,7 @@ pub(crate) async fn store(
                 extents.push(extent);
                 continue;
             }
-            Step::Restart(_) => {
+            Step::Restart => {
                 extents.clear();
                 continue;
             }

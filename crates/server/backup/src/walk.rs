@@ -23,7 +23,7 @@ pub(crate) enum Step {
     /// The group still has the fingerprint that was known.
     Unchanged(u64, Revision),
     /// The group under way starts again. Its pieces so far are void.
-    Restart(u64),
+    Restart,
     /// The same, since they were of a copy that could not be proved. That is not asked again.
     Unproved(u64, Revision),
     /// No copy of the group is left that may be asked and answers. The walk goes on with the next.
@@ -138,7 +138,7 @@ impl<'a> Walk<'a> {
             Ok(kind) => kind,
             Err(status) => {
                 self.recover(wanted.group, node, status).await?;
-                return Ok(Some(Step::Restart(wanted.group)));
+                return Ok(Some(Step::Restart));
             }
         };
         self.trouble.has_advanced = true;
@@ -152,6 +152,11 @@ impl<'a> Walk<'a> {
                 self.reject(Ended { wanted, node, revision })
             }
         }))
+    }
+
+    /// Forgets the group's failures, since its caller has got further than ever, and will go on from there.
+    pub(crate) fn note_progress(&mut self) {
+        self.trouble = Trouble::default();
     }
 
     /// Has the group that has just ended read again, from another node.

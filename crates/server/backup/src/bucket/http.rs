@@ -72,7 +72,8 @@ impl HttpService for Bounded {
         let answer = within(silence + Duration::from_secs(upload), self.client.execute(request));
         let (head, body) = answer.await?.into_parts();
         let (mut chunks, mut body) = (body.bytes_stream(), Vec::new());
-        while (head.status.is_success() || quotes_pages)
+        let shows_page = head.status.is_success() || quotes_pages;
+        while (shows_page || head.status == 400)
             && let Some(chunk) = within(silence, chunks.try_next()).await?
         {
             if body.len() + chunk.len() > max_bytes {
@@ -80,7 +81,13 @@ impl HttpService for Bounded {
             }
             body.extend_from_slice(&chunk);
         }
-        if is_listing {
+        // That is how S3 ends an upload that has stalled. The library repeats no 400.
+        if head.status == 400 && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout<") {
+            return Err(HttpError::new_boxed(HttpErrorKind::Request, "RequestTimeout".into()));
+        }
+        if !shows_page {
+            body.clear();
+        } else if is_listing {
             body = only_backups(&String::from_utf8_lossy(&body)).into();
         }
         Ok(HttpResponse::from_parts(head, body.into()))
@@ -160,6 +167,12 @@ mod tests {
             let word = self.0.lock().remove(0);
             let pause = match word {
                 "reset" => return Err(HttpError::new_boxed(HttpErrorKind::Interrupted, "".into())),
+                "times out" => {
+                    let page = Bytes::from("<Error><Code>RequestTimeout</Code></Error>");
+                    let mut answer = HttpResponse::new(page.into());
+                    *answer.status_mut() = 400.try_into().unwrap();
+                    return Ok(answer);
+                }
                 "silent" => std::future::pending().await,
                 "stalls" => Duration::from_secs(3_600),
                 "trickles" => Duration::from_secs(15),
@@ -183,7 +196,8 @@ mod tests {
         let bucket = AmazonS3Builder::new().with_http_connector(script.clone()).with_retry(retry);
         let bucket = bucket.with_endpoint("https://script.invalid").with_bucket_name("ledger");
         let bucket = bucket.with_access_key_id("a").with_secret_access_key("b").build().unwrap();
-        let (faults, name) = (["reset", "silent", "stalls", "trickles"], "plan".into());
+        let (faults, name) =
+            (["reset", "times out", "silent", "stalls", "trickles"], "plan".into());
 
         script.0.lock().extend(faults);
         assert_eq!(bucket.get(&name).await.unwrap().bytes().await.unwrap().len(), 10);
