@@ -58,7 +58,12 @@ fn main() {
         let start = Instant::now();
         let entry = command.to_entry(
             1,
-            Heading { agreed: None, is_short: false, time: now * 1000 * u64::from(has_times) },
+            Heading {
+                agreed: None,
+                is_short: false,
+                is_second: false,
+                time: now * 1000 * u64::from(has_times),
+            },
         );
         let built = Instant::now();
         let stack =

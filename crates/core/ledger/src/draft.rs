@@ -165,6 +165,9 @@ impl Desk<'_> {
                 }
                 Command::Configure(new) => {
                     membership = new;
+                    if heading.is_second && new.has_sole_voter() {
+                        ledger.note_revival();
+                    }
                     None
                 }
                 Command::Adopt(adoption) => {

@@ -25,6 +25,7 @@ mod section;
 mod settling;
 mod statement;
 mod stretch;
+mod trace;
 mod trail;
 mod walk;
 
@@ -38,6 +39,7 @@ pub(crate) use load::Unloaded;
 pub use news::News;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};
+pub use trace::{Trace, Traced};
 pub(crate) use trail::{KeyChange, Trail};
 pub use walk::Place;
 

@@ -34,7 +34,7 @@ pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
 pub use history::{
     Audit, CutReader, Errand, Excerpt, Expiry, Extent, Load, News, NoCut, Place, Remains, Stretch,
-    Thresholds,
+    Thresholds, Trace, Traced,
 };
 pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};

@@ -2,8 +2,8 @@
 
 use crate::{Caller, Clock};
 use bytes::Bytes;
-use quillmark_ledger::{Step, Unfinished};
-use quillmark_model::{GroupId, Moment};
+use quillmark_ledger::{Attempt, Step, Unfinished};
+use quillmark_model::{ClusterVersion, GroupId, Moment};
 use quillmark_proto::{Reply, Request, group_of};
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub enum Action<T> {
     Reply(T, Reply),
     /// Sets whether all writes to a group must come to the manager.
     Shut(GroupId, bool),
+    /// No group can tell how this intent of a revived group ended, so an operator must end it. It is repeated.
+    Doubt(GroupId, Attempt),
 }
 
 /// Names a request that a manager has made.
@@ -58,6 +60,7 @@ pub struct Surroundings<'a, T> {
     pub steady_unix_micros: u64,
     /// How many the cluster has.
     pub groups: u64,
+    pub cluster_version: ClusterVersion,
     pub clock: &'a Clock,
     /// Whether a request's caller has cancelled it.
     pub is_withdrawn: fn(&T) -> bool,

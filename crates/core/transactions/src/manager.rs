@@ -9,11 +9,11 @@ use crate::{
     gates::{Asker, Gates, Passage},
     interface::{Action, Event, STEP_TIMEOUT, Surroundings, Token, Turn},
     jobs::{Job, Jobs, Weight},
-    tasks::{Coordination, Inquiry, Standing, Task},
-    watches::Watches,
+    tasks::{Coordination, Inquiry, Standing, Task, Tracing},
+    watches::{Found, Watches},
     windows::Windows,
 };
-use quillmark_ledger::{Answer, Leftover, Role, Step};
+use quillmark_ledger::{Answer, Role, Step};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind};
 
@@ -130,20 +130,27 @@ impl<T> Desk<T> {
         self.gates.enter(Passage::new(group, request, step.as_ref(), asker), turn);
     }
 
-    fn take_up(&mut self, group: GroupId, leftover: Leftover, turn: &mut Turn<'_, T>) {
-        let Leftover { attempt, role, votes } = leftover;
+    fn take_up(&mut self, group: GroupId, (leftover, traces): Found, turn: &mut Turn<'_, T>) {
+        let attempt = leftover.attempt;
         if !self.jobs.wants(group, attempt) {
             return;
         }
         let owner = turn.new_owner();
-        let task = match role {
+        let task = match &leftover.role {
+            _ if let Some(traces) = traces => {
+                Task::Tracing(Tracing::begin((group, leftover, traces), owner, turn))
+            }
             Role::Home { others } => {
                 let others = others.iter().map(|account| turn.group_of(account));
                 let groups = [group].into_iter().chain(others).collect();
-                Task::Coordination(Coordination::succeed((attempt, groups, votes), owner, turn))
+                Task::Coordination(Coordination::succeed(
+                    (attempt, groups, leftover.votes),
+                    owner,
+                    turn,
+                ))
             }
-            Role::Away { home, place } => {
-                let home = turn.group_of(&home);
+            &Role::Away { ref home, place } => {
+                let home = turn.group_of(home);
                 Task::Inquiry(Inquiry { group, attempt, place }.begin(home, owner, turn))
             }
         };

@@ -1,8 +1,9 @@
 //! A transaction's legs, by group.
 
 use crate::interface::Turn;
-use quillmark_model::GroupId;
-use quillmark_proto::Transact;
+use quillmark_ledger::Work;
+use quillmark_model::{GroupId, Versions};
+use quillmark_proto::{Leg, Transact};
 use smallvec::{SmallVec, smallvec};
 
 /// The legs that one group has.
@@ -30,6 +31,21 @@ impl Part {
     pub(crate) fn cut_from(&self, whole: &Transact) -> Transact {
         let legs = self.legs.iter().map(|&place| whole.legs[place].clone()).collect();
         Transact { legs, memo: whole.memo.clone() }
+    }
+
+    /// Its share of the home's `work`. After a revival it must be able to find the commit in another
+    /// group's history. So if the first leg makes no change, it is told of an account that has one.
+    pub(crate) fn share_of<T>(&self, work: &Work, turn: &Turn<'_, T>) -> Work {
+        let mut share = Work { transact: self.cut_from(&work.transact), own: u16::MAX, ..*work };
+        let mut legs = work.transact.legs.iter().enumerate();
+        if let Some((1.., leg)) =
+            legs.find(|(place, leg)| leg.writes() && !self.legs.contains(place))
+            && turn.outside.cluster_version >= Versions::SECOND
+        {
+            share.own = (1 << self.legs.len()) - 1;
+            share.transact.legs.push(Leg::new(leg.account.clone(), []));
+        }
+        share
     }
 
     /// A bit for each of its legs.

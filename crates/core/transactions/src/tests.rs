@@ -26,6 +26,7 @@ fn turn_on(
         unix_micros,
         steady_unix_micros: 0,
         groups: 1 << 20,
+        cluster_version: quillmark_model::Versions::BUILD.newest,
         clock,
         is_withdrawn,
     };
@@ -58,7 +59,7 @@ fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended(
             Action::Reply(ticket, reply) => {
                 refused.push((ticket, reply.refusal().unwrap().reason()))
             }
-            Action::Shut(..) => panic!("nothing conflicts"),
+            Action::Shut(..) | Action::Doubt(..) => panic!("nothing conflicts"),
         }
     }
     // Each counts for 65 KiB and a little, of 16 MiB.

@@ -7,7 +7,7 @@ use crate::{
     interface::{Token, Turn},
     timers::Timers,
 };
-use quillmark_ledger::{Answer, Attempt, Leftover, Step, Unfinished};
+use quillmark_ledger::{Answer, Attempt, Leftover, Step, Trace, Unfinished};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::Reply;
 use rustc_hash::FxHashMap;
@@ -25,6 +25,9 @@ const DOUBLINGS: u32 = 3;
 /// How long a decision that may be forgotten waits for a Prepare to go with. It holds up nothing.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 const FORGOTTEN_AT_ONCE: usize = 256;
+
+/// A leftover, with its traces if it is [inherited](Answer::Inherited).
+pub(crate) type Found = (Leftover, Option<Vec<Trace>>);
 
 #[derive(Default)]
 pub(crate) struct Watches {
@@ -109,19 +112,20 @@ impl Watches {
         token: Token,
         reply: &Reply,
         turn: &mut Turn<'_, T>,
-    ) -> Option<(GroupId, Vec<Leftover>)> {
+    ) -> Option<(GroupId, Vec<Found>)> {
         let &(group, through) = self.searches.get(&token.owner)?;
         let watch = self.groups.get_mut(&group).expect("a watch outlasts its search");
-        let (mut leftovers, next, is_clear) = match Answer::of(reply) {
+        let (mut leftovers, next, is_answered) = match Answer::of(reply) {
             Some(Answer::Leftovers(found, next)) => {
-                let is_clear = found.is_empty() && token.part == 0;
-                (found, next, is_clear)
+                (found.into_iter().map(|it| (it, None)).collect(), next, true)
             }
+            Some(Answer::Inherited(found, next)) => (found, next, true),
             _ => (Vec::new(), None, false),
         };
-        let first_intent = leftovers.iter().find(|it| it.votes.len() == 1).map(|it| it.attempt);
+        let is_clear = is_answered && leftovers.is_empty() && token.part == 0;
+        let first_intent = leftovers.iter().find(|it| it.0.votes.len() == 1).map(|it| it.0.attempt);
         watch.first_intents[0] = watch.first_intents[0].or(first_intent);
-        leftovers.retain(|it| !watch.followed.contains(&it.attempt));
+        leftovers.retain(|it| !watch.followed.contains(&it.0.attempt));
         if let Some(from) = next {
             let token = Token { part: u8::from(!is_clear), ..token };
             turn.call(group, &Step::Search { through, from }, token);

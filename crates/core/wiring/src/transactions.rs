@@ -5,7 +5,8 @@ use crate::{
     clients::{is_withdrawn, reply, submit_to_replicas},
     revival::is_destroyed,
 };
-use quillmark_model::{Disk, GroupId, Horizon, Moment};
+use quillmark_ledger::Attempt;
+use quillmark_model::{Disk, GroupId, Horizon, Moment, World};
 use quillmark_proto::{Refusal, Request};
 use quillmark_transactions::{Action, Event, Manager, Surroundings, Token, time_for_cut};
 use std::{collections::BTreeMap, time::Duration};
@@ -18,6 +19,9 @@ pub trait ManagerIo {
 
     /// Sets what [`Io::is_shut`] returns.
     fn set_shut(&mut self, group: GroupId, is_shut: bool);
+
+    /// See [`Action::Doubt`].
+    fn note_doubt(&mut self, group: GroupId, attempt: Attempt);
 }
 
 /// Has `manager` act on the events from [`Io::manage`]. Returns when it wants its next turn, if none comes first.
@@ -37,6 +41,7 @@ pub fn take_turn<I: Io>(
         steady_unix_micros,
         groups,
         clock,
+        cluster_version: view.cluster_version(),
         is_withdrawn: is_withdrawn::<I>,
     };
     let (mut actions, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());
@@ -51,6 +56,7 @@ pub fn take_turn<I: Io>(
             }
             Action::Reply(waiter, it) => replies.push((waiter, it)),
             Action::Shut(group, is_shut) => own.set_shut(group, is_shut),
+            Action::Doubt(group, attempt) => own.note_doubt(group, attempt),
         }
     }
     reply(io, replies);

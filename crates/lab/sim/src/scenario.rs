@@ -77,6 +77,8 @@ pub(crate) struct Scenario {
 
 /// This seed and all later ones lose several disks at once, and need `quillmark cluster recover`.
 pub const FIRST_SEED_WITH_DISASTERS: u64 = 9_000_000_000;
+/// These have payments under way when their disks are lost.
+pub const SEEDS_WITH_PAYMENTS_IN_DISASTERS: Range<u64> = 9_400_000_000..9_500_000_000;
 /// This seed and the later ones before that have copies that go bad.
 pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
 /// The one node whose copies do, or are surrendered, or whose clock steps unseen.
@@ -115,6 +117,13 @@ impl Scenario {
         self.add_laggards();
         self.faults.extend(vec![Fault::Damage; self.faults.len() / 2]);
         self.fault_gap /= 2;
+    }
+
+    pub(crate) fn add_payments_to_disaster(&mut self, rng: &mut Rng) {
+        self.groups += 1;
+        self.operation_gap = rng.pick(&[30, 60, 150]) * MILLISECOND;
+        self.storms = vec![SECOND];
+        self.trade = Some(Trade::draw(rng));
     }
 
     pub(crate) fn add_payments(&mut self, rng: &mut Rng) {

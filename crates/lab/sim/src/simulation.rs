@@ -9,9 +9,10 @@ use crate::{
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_CONSUMERS,
         SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE, SEEDS_WITH_LARGE_CLUSTERS,
-        SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK, SEEDS_WITH_PAYMENTS, SEEDS_WITH_SMALL_DISKS,
-        SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST,
-        SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
+        SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK, SEEDS_WITH_PAYMENTS,
+        SEEDS_WITH_PAYMENTS_IN_DISASTERS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS,
+        SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE,
+        Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -92,6 +93,9 @@ impl Simulation {
         if SEEDS_WITH_PAYMENTS.contains(&seed) {
             scenario.add_payments(&mut rng);
         }
+        if SEEDS_WITH_PAYMENTS_IN_DISASTERS.contains(&seed) {
+            scenario.add_payments_to_disaster(&mut rng);
+        }
         if SEEDS_WITH_CONSUMERS.contains(&seed) {
             scenario.add_consumers(&mut rng);
         }
@@ -170,6 +174,7 @@ impl Simulation {
 
         let checked = self.check_books();
         if let Some(trade) = &self.scenario.trade {
+            self.oracle.check_legs(self.scenario.groups, &mut self.counts);
             self.oracle.check_audit(&trade.accounts, self.scenario.groups, &mut self.counts);
         }
         self.counts.merge(checked);

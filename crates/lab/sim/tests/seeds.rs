@@ -174,6 +174,17 @@ fn three_hundred_seeds_keep_every_promise_while_disks_fill_up() {
 }
 
 #[test]
+fn seeds_with_payments_in_a_disaster_keep_every_surviving_leg_at_its_time() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_PAYMENTS_IN_DISASTERS.start;
+    let report = quillmark_sim::run_all(first..first + 200, threads);
+    assert_eq!(report.failures, []);
+    for name in ["recover: commits traced", "recover: legs checked"] {
+        assert!(report.counts.get(name) > 0, "no seed reached `{name}`");
+    }
+}
+
+#[test]
 fn a_thousand_seeds_recover_from_disasters_and_lose_only_what_no_survivor_held() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let first = quillmark_sim::FIRST_SEED_WITH_DISASTERS;

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 1 | A mark that no older entry begins with |
 //! | 4 | Its [growth](Batch::growth) |
-//! | 1 | The kind of command, and in the highest bit whether it is short of room |
+//! | 1 | The kind of command, in the highest bit whether it is short of room, and in the next whether it is of the second cluster version |
 //! | 8 | A checksum of all the rest |
 //! | 8 | Its ledger time |
 //! | 24 | The last receipt that its proposer knew two copies to have had, or zeros |
@@ -31,6 +31,7 @@ const PRUNE: u8 = 2;
 const CONFIGURE: u8 = 3;
 const ADOPT: u8 = 4;
 const IS_SHORT: u8 = 0x80;
+const IS_SECOND: u8 = 0x40;
 
 /// What a proposer says in every entry, beside its command.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -41,6 +42,9 @@ pub struct Heading {
     pub time: u64,
     /// Whether a disk of the group is short of room. Large values that a plain write replaces are then not kept.
     pub is_short: bool,
+    /// Whether it is applied by the rules of [`Versions::SECOND`](quillmark_model::Versions::SECOND).
+    /// A leader whose map is behind may propose one that is not, after one that is.
+    pub is_second: bool,
 }
 
 /// What an entry has a copy do.
@@ -123,7 +127,8 @@ impl Command {
         let mut data = Vec::with_capacity(BODY_AT + length);
         data.push(MARK);
         data.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
-        data.push(if heading.is_short { kind | IS_SHORT } else { kind });
+        let flag = |is_set, bit| if is_set { bit } else { 0 };
+        data.push(kind | flag(heading.is_short, IS_SHORT) | flag(heading.is_second, IS_SECOND));
         let [index, agreed_term, hash] =
             heading.agreed.map_or([0; 3], |it| [it.position.index, it.position.term, it.hash]);
         let words = [0, heading.time, index, agreed_term, hash].map(u64::to_le_bytes);
@@ -212,11 +217,12 @@ fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
     let words = header[HEADING_AT..].as_chunks().0;
     let [time, index, term, hash] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
     let agreed = (index != 0).then_some(Receipt { position: Position { index, term }, hash });
-    Some((Heading { agreed, time, is_short: header[KIND_AT] & IS_SHORT != 0 }, body))
+    let [is_short, is_second] = [IS_SHORT, IS_SECOND].map(|bit| header[KIND_AT] & bit != 0);
+    Some((Heading { agreed, time, is_short, is_second }, body))
 }
 
 fn kind_of(data: &[u8]) -> Option<u8> {
-    data.get(KIND_AT).map(|kind| kind & !IS_SHORT)
+    data.get(KIND_AT).map(|kind| kind & !(IS_SHORT | IS_SECOND))
 }
 
 fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {

@@ -61,10 +61,11 @@ impl Audit {
     }
 
     /// Once it has seen every group, adds those that lack a change to `incomplete`, which goes by their ids.
-    /// A recovery can move a change to a later time, so one may make up for what an earlier span lacked.
+    /// A change at another time makes up for none, since the cuts between the two would not balance.
     pub fn finish(self, incomplete: &mut BTreeMap<[u8; ID_BYTES], Remains>) {
         for ((_, id), remains) in self.unmatched.into_iter().filter(|it| it.0.0 > self.after) {
-            join(incomplete, id, remains);
+            let none = Remains { changes: Vec::new(), ..remains };
+            incomplete.entry(id).or_insert(none).changes.extend(remains.changes);
         }
     }
 
@@ -86,7 +87,7 @@ impl Audit {
     }
 }
 
-fn join<K: Ord>(unmatched: &mut BTreeMap<K, Remains>, key: K, mut remains: Remains) {
+fn join(unmatched: &mut BTreeMap<Name, Remains>, key: Name, mut remains: Remains) {
     remains.changes.extend(unmatched.remove(&key).into_iter().flat_map(|it| it.changes));
     remains.changes.sort_unstable();
     let has_run_twice = remains.changes.windows(2).any(|pair| pair[0].0 == pair[1].0);

@@ -4,6 +4,8 @@
 //! are unknown. It waits in a *backlog* of records. Each is sorted, and is kept under its first time.
 //! Meanwhile each of its keys has a *standing*: the last settled value, and how many changes wait.
 
+pub(super) mod lookup;
+
 use super::{Group, KeyChange, Label, RECORD, Recorder, time_of};
 use crate::{
     encoding::Writer,

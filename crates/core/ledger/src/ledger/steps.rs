@@ -2,7 +2,7 @@
 
 use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
-    EncodedReply, Errand, Expiry, Oversized, Stretch,
+    EncodedReply, Errand, Expiry, Oversized, Stretch, Trace, Traced,
     entry::OpRef,
     history::Label,
     keys::Account,
@@ -14,6 +14,7 @@ use crate::{
     transactions::{self, Books, Commit, Records},
 };
 use prost::Message;
+use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Leg, Refusal, Reply, Request, reply::Outcome};
 
 impl Ledger<'_> {
@@ -25,6 +26,15 @@ impl Ledger<'_> {
         let result = transactions::run(step, &mut tally, self);
         self.summary.tally = tally;
         result.map(|reply| reply::replace(&mut self.encoded, reply))
+    }
+
+    /// Runs an entry that leaves the group one voter, which only a revived group has.
+    pub(crate) fn note_revival(&mut self) {
+        if self.overlay.group() != METADATA_GROUP {
+            let mut tally = self.summary.tally;
+            transactions::note_revival(self.summary.time.max(self.heading.time), &mut tally, self);
+            self.summary.tally = tally;
+        }
     }
 
     /// Whether an intent is in the way of the request that has just run. Its reply then says so.
@@ -68,6 +78,10 @@ impl Records for Ledger<'_> {
         excerpt.map_or_else(Reply::from, |it| Errand::reply(&it, self.summary.time))
     }
 
+    fn trace(&self, trace: Trace) -> Traced {
+        trace.follow(&self.overlay)
+    }
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.overlay.get(key)
     }
@@ -103,6 +117,11 @@ impl Books for Ledger<'_> {
                 self.record(account, label, true);
             }
         }
+    }
+
+    fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool {
+        let (recorder, group) = self.history();
+        recorder.holds(id, time, &group)
     }
 
     fn expire(&mut self, expiry: &Expiry) -> Reply {

@@ -10,7 +10,10 @@ use quillmark_proto::{Leg, Statement, StatementResult, Transact, op::Kind};
 
 /// Its first write has the time 100.
 fn keeping() -> Group {
-    Group { heading: Heading { agreed: None, is_short: false, time: 100 }, ..Group::default() }
+    Group {
+        heading: Heading { agreed: None, is_short: false, is_second: false, time: 100 },
+        ..Group::default()
+    }
 }
 
 fn attempt(id: u128) -> Attempt {

@@ -1,5 +1,5 @@
 use super::{Group, last_result, request};
-use crate::{Answer, Attempt, Counted, Prepare, Role, Step, Verdict, Work};
+use crate::{Answer, Attempt, Counted, Prepare, Role, Step, Trace, Traced, Verdict, Work};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
 use std::collections::BTreeMap;
 
@@ -23,10 +23,13 @@ impl Group {
     }
 
     fn search(&mut self, through: u64) -> Reply {
+        self.read_step(Step::Search { through, from: Attempt::default() })
+    }
+
+    fn read_step(&mut self, step: Step) -> Reply {
         let (data, stored) = (&self.data, &self.head());
         let stack = crate::Stack { data, group: 0, stored, drafts: &[], is_careful: false };
-        let search = Step::Search { through, from: Attempt::default() }.to_request("shop".into());
-        stack.open(&mut self.cache).read(&search).unwrap().0.decode()
+        stack.open(&mut self.cache).read(&step.to_request("shop".into())).unwrap().0.decode()
     }
 
     fn step(&mut self, step: Step) -> Reply {
@@ -97,6 +100,39 @@ fn a_transaction_that_reuses_the_id_of_another_is_invalid() {
     assert_eq!(first, again);
     assert_eq!(other.refusal().unwrap().reason(), Reason::Invalid);
     assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), "1");
+}
+
+#[test]
+fn a_trace_finds_a_commit_in_a_long_history_or_backlog_in_steps() {
+    let mut group = Group::default();
+    let payment = |born| {
+        let mut work = work(born, [Op::add("balance", 1, None)]);
+        work.transact.memo = vec![b'm'; 250].into();
+        work
+    };
+    let mut pay = |born| {
+        // All later changes wait to settle.
+        if born == 1_500 {
+            group.step(prepare(9_999, [Op::add("balance", 1, None)]));
+        }
+        group.step(Step::Run(payment(born))).time
+    };
+    let times = Vec::from_iter((1..=3_000).map(&mut pay));
+    for (born, least_steps) in [(1, 1), (1_499, 2), (1_500, 2), (3_000, 4), (3_001, 4)] {
+        let (mut traced, mut steps) =
+            (Traced::More(Trace::new(&payment(born), "shop".into(), 1..=9_999)), 0);
+        while let Traced::More(next) = traced {
+            let Some(Answer::Traced(it)) = Answer::of(&group.read_step(Step::Trace(next))) else {
+                panic!()
+            };
+            (traced, steps) = (it, steps + 1);
+        }
+        assert_eq!(
+            traced,
+            times.get(born as usize - 1).map_or(Traced::Missing, |&it| Traced::Found(it))
+        );
+        assert!(steps >= least_steps, "{born}: {steps}");
+    }
 }
 
 proptest::proptest! {

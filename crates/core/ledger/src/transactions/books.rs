@@ -1,6 +1,6 @@
 //! What the rules of transactions need from a group's ledger.
 
-use crate::{Expiry, Oversized, Stretch, outcomes::Identity};
+use crate::{Expiry, Oversized, Stretch, Trace, Traced, outcomes::Identity};
 use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.
@@ -14,6 +14,8 @@ pub(crate) trait Records {
     fn try_leg(&mut self, leg: &Leg) -> Outcome;
 
     fn read_changes(&mut self, stretch: &Stretch) -> Reply;
+
+    fn trace(&self, trace: Trace) -> Traced;
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
@@ -31,6 +33,9 @@ pub(crate) trait Books: Records {
 
     /// Makes the changes of some legs, without their conditions, and raises the group's time to theirs.
     fn commit(&mut self, commit: Commit<'_>);
+
+    /// Whether a change with this id and time waits to settle.
+    fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool;
 
     fn expire(&mut self, expiry: &Expiry) -> Reply;
 

@@ -3,6 +3,8 @@
 //! A hot group deletes tens of thousands of them a second, and a scan steps over every deletion. So the oldest
 //! vote is read from here, and a search looks only where this shows something old. Records whose votes are close
 //! share a *cohort*, which lasts until the last of them has ended.
+//!
+//! After the cohorts of intents comes the time of a [revival](super::revival), if the group has had intents ever since.
 
 use super::{Books, Records};
 use quillmark_model::section::TRANSACTIONS;
@@ -51,7 +53,7 @@ impl Cohorts {
             let (votes, births) = (widened(votes, vote), widened(births, born));
             all[place] = Cohort { count: count.saturating_add(1), votes, births }.stored();
         }
-        books.replace(&self.key(), old.as_deref(), Some(all.as_flattened()));
+        self.write(old.as_deref(), &all, books);
     }
 
     /// Counts one out. Returns a time that no vote of those that are left is before, if any are.
@@ -62,8 +64,7 @@ impl Cohorts {
             Cohort { count: ..=1, .. } => _ = all.remove(place),
             cohort => all[place] = Cohort { count: cohort.count - 1, ..cohort }.stored(),
         }
-        let new = Some(all.as_flattened()).filter(|it| !it.is_empty());
-        books.replace(&self.key(), old.as_deref(), new);
+        self.write(old.as_deref(), &all, books);
         all.first().map(|it| Cohort::of(it).votes[0])
     }
 
@@ -74,13 +75,32 @@ impl Cohorts {
         old.map(|Cohort { births: [least, greatest], .. }| least..=greatest).collect()
     }
 
+    /// There must be some record.
+    pub(super) fn note_revival(self, time: u64, books: &mut impl Books) {
+        let (old, all) = self.read(books);
+        let new = [all.as_flattened(), &time.to_le_bytes()].concat();
+        books.replace(&self.key(), old.as_deref(), Some(&new));
+    }
+
+    /// That time, if it is in the `stored` cohorts.
+    pub(super) fn revival_in(stored: &[u8]) -> Option<u64> {
+        stored.as_chunks::<{ size_of::<Stored>() }>().1.try_into().ok().map(u64::from_le_bytes)
+    }
+
+    fn write(self, old: Option<&[u8]>, all: &[Stored], books: &mut impl Books) {
+        let revival = old.and_then(Cohorts::revival_in);
+        let marked = revival.map(|time| [all.as_flattened(), &time.to_le_bytes()].concat());
+        let new = marked.as_deref().unwrap_or(all.as_flattened());
+        books.replace(&self.key(), old, (!all.is_empty()).then_some(new));
+    }
+
     fn read(self, copy: &impl Records) -> (Option<Vec<u8>>, Vec<Stored>) {
         let (old, mut all) = (copy.demand(copy.get(&self.key())), Vec::with_capacity(MOST));
         all.extend_from_slice(old.as_deref().unwrap_or_default().as_chunks().0);
         (old, all)
     }
 
-    fn key(self) -> [u8; 2] {
+    pub(super) fn key(self) -> [u8; 2] {
         [TRANSACTIONS, self as u8]
     }
 }

@@ -4,6 +4,7 @@ use super::{
     Answer, Attempt, Books, Counted, Role, Tally, Verdict,
     locks::Claim,
     records::{Record, Slot},
+    revival,
 };
 use quillmark_proto::{OpResult, Reply};
 
@@ -69,6 +70,7 @@ pub(super) fn resolve(
     books: &mut impl Books,
 ) -> Answer {
     if let (slot, Some(intent)) = Record::find(attempt, tally, books) {
+        let counted = counted.filter(|&it| !revival::is_made(attempt, it, tally, books));
         intent.unlock(tally, books);
         tally.remove(slot, &intent, books);
         // One with another vote came from a late copy of the Prepare, after the first had ended.

@@ -13,6 +13,7 @@ mod locks;
 mod prepare;
 mod queries;
 mod records;
+mod revival;
 mod step;
 
 pub(crate) use books::{Books, Commit, Records};
@@ -20,6 +21,7 @@ pub(crate) use conflicts::is_held;
 pub use queries::visit_intents;
 pub(crate) use records::Tally;
 pub use records::Unfinished;
+pub(crate) use revival::note_revival;
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Verdict, Work};
 
 use crate::{Errand, Oversized};
@@ -62,6 +64,7 @@ pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Repl
         Some(Step::Search { through, from }) => {
             queries::search(through, from, tally, books).at(books.time())
         }
+        Some(Step::Trace(trace)) => queries::trace(trace, tally, books).at(books.time()),
         Some(Step::Errand(Errand::Read(stretch))) => books.read_changes(&stretch),
         _ => malformed(),
     }

@@ -3,8 +3,9 @@
 use super::{
     Answer, Attempt, Leftover, Prepare, Records, Role, Tally, is_held,
     records::{Record, attempt_key, decode},
+    revival::revived_at,
 };
-use crate::Scanner;
+use crate::{Scanner, Trace, Traced};
 use quillmark_proto::{Intent, LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
 
 /// A page of a search ends once it has read this much.
@@ -34,7 +35,7 @@ pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records)
 
 pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {
     let (mut leftovers, mut next, mut bytes) = (Vec::new(), None, 0);
-    let mut start = attempt_key(from);
+    let (mut start, revival) = (attempt_key(from), revived_at(tally, copy));
     for births in tally.births(through, copy) {
         let (least, born) = births.into_inner();
         start = start.max(attempt_key(Attempt { born: least, ..Attempt::default() }));
@@ -45,11 +46,9 @@ pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Rec
             if bytes > PAGE_BYTES {
                 next = Some(attempt);
             } else if record.own_vote() <= through {
-                leftovers.push(Leftover {
-                    attempt,
-                    role: record.prepare.role,
-                    votes: record.votes,
-                });
+                let traces = revival.and_then(|time| record.traces(time));
+                let (role, votes) = (record.prepare.role, record.votes);
+                leftovers.push((Leftover { attempt, role, votes }, traces));
             }
             bytes += value.len();
             next.is_none()
@@ -59,7 +58,18 @@ pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Rec
         }
         start = start.max(end);
     }
-    Answer::Leftovers(leftovers, next)
+    match revival {
+        Some(_) => Answer::Inherited(leftovers, next),
+        None => Answer::Leftovers(leftovers.into_iter().map(|it| it.0).collect(), next),
+    }
+}
+
+pub(super) fn trace(trace: Trace, tally: &Tally, copy: &impl Records) -> Answer {
+    let vote = Record::find(trace.attempt, tally, copy).1.and_then(|it| it.undecided());
+    match (copy.trace(trace), vote) {
+        (Traced::Missing | Traced::Expired, Some(vote)) => Answer::Vote(vote),
+        (traced, _) => Answer::Traced(traced),
+    }
 }
 
 /// Above the keys of all attempts that were born by this time.
@@ -75,7 +85,8 @@ pub fn visit_intents(scan: Scanner<'_>, mut visit: impl FnMut(Intent)) {
         if let Ok(record) = postcard::from_bytes::<Record>(value)
             && let Some(vote) = record.undecided()
         {
-            let Prepare { work, role } = record.prepare;
+            let Prepare { mut work, role } = record.prepare;
+            work.transact.legs.retain(|leg| !leg.ops.is_empty());
             let home = if let Role::Away { home, .. } = role { home } else { <_>::default() };
             let request_id = work.attempt.id.to_vec().into();
             visit(Intent { request_id, vote, transact: Some(work.transact), home });

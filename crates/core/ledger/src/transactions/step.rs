@@ -1,7 +1,7 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
 use super::{Commit, records::encode};
-use crate::{Errand, outcomes::Identity};
+use crate::{Errand, Trace, Traced, outcomes::Identity};
 use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, limits::ID_BYTES, op::Kind, step_class};
@@ -31,7 +31,8 @@ pub struct Work {
     pub attempt: Attempt,
     /// The request's. The earliest goes first.
     pub deadline: u64,
-    /// The memo and the group's legs. At home it has all the others too.
+    /// The memo and the group's legs. At home it has all the others too. Elsewhere, if the first leg changes nothing,
+    /// a leg without operations may name an account that the transaction does change, for a [`Trace`].
     #[serde(with = "encoded")]
     pub transact: Transact,
     /// A bit for each of those legs that is this group's.
@@ -107,6 +108,8 @@ pub enum Step {
     Errand(Errand),
     /// A home's `Prepare`, given the other groups' votes. If it passes, it is decided at once.
     Conclude(Prepare, Vec<Attempt>, Vec<u64>),
+    /// Looks for a commit in history. Only [`Answer::Inherited`] leads to it.
+    Trace(Trace),
 }
 
 /// What a step finds.
@@ -122,6 +125,11 @@ pub enum Answer {
     Ended,
     /// A page of a search, and where the next begins.
     Leftovers(Vec<Leftover>, Option<Attempt>),
+    /// The same from a group that was revived under the second cluster version. Each intent that it held
+    /// then comes with the traces that may tell how it ended.
+    Inherited(Vec<(Leftover, Option<Vec<Trace>>)>, Option<Attempt>),
+    /// What a trace has found. If that is nothing, a group that holds the intent gives its vote instead.
+    Traced(Traced),
 }
 
 /// An intent or a decision that should have ended by now.
@@ -165,6 +173,16 @@ impl Work {
     }
 }
 
+impl Role {
+    /// An account in each of the groups that it takes to end the intent.
+    pub fn others(&self) -> &[Bytes] {
+        match self {
+            Role::Home { others } => others,
+            Role::Away { home, .. } => std::slice::from_ref(home),
+        }
+    }
+}
+
 impl Counted {
     /// For the group at `place`, given all the votes.
     pub fn among(votes: &[u64], place: usize) -> Option<Counted> {
@@ -176,6 +194,7 @@ impl Step {
     /// A request without a deadline, for the group of `account`.
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
+            Step::Trace(_) => (step_class::READS, 0),
             Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
                 (step_class::JOINS, work.room())
             }

@@ -4,11 +4,13 @@ mod coordination;
 mod inquiry;
 mod reading;
 mod statement;
+mod tracing;
 
 pub(crate) use coordination::Coordination;
 pub(crate) use inquiry::Inquiry;
 pub(crate) use reading::Reading;
 pub(crate) use statement::Stating;
+pub(crate) use tracing::Tracing;
 
 use crate::{
     Caller,
@@ -22,6 +24,7 @@ pub(crate) enum Task<T> {
     Inquiry(Inquiry),
     Reading(Reading<T>),
     Stating(Stating<T>),
+    Tracing(Tracing),
 }
 
 /// Where a task stands after a reply.
@@ -47,7 +50,7 @@ impl<T> Task<T> {
         match self {
             Task::Coordination(it) => it.answer_overdue(turn),
             Task::Reading(it) => it.answer_overdue(turn),
-            Task::Inquiry(_) | Task::Stating(_) => {}
+            Task::Inquiry(_) | Task::Stating(_) | Task::Tracing(_) => {}
         }
     }
 
@@ -57,6 +60,7 @@ impl<T> Task<T> {
             Task::Inquiry(it) => it.hear(token, &reply, turn),
             Task::Reading(it) => it.hear(token, reply, turn),
             Task::Stating(it) => it.hear(token, reply, turn),
+            Task::Tracing(it) => it.hear(token, &reply, turn),
         }
     }
 }

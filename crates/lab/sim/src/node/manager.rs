@@ -6,6 +6,7 @@ use crate::{
     simulation::Simulation,
     world::{CallId, Caller, Event, Packet, Step, StepCall, Waiter},
 };
+use quillmark_ledger::{Answer, Attempt, Traced};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use quillmark_replica::Role;
@@ -26,6 +27,14 @@ impl ManagerIo for &Host<'_> {
         simulation.counts.add("payments: gates shut for a reader", is_shut.into());
         let shut = &mut simulation.process(self.node).manager.shut;
         _ = if is_shut { shut.insert(group) } else { shut.remove(&group) };
+    }
+
+    /// The operator undoes it.
+    fn note_doubt(&mut self, group: GroupId, attempt: Attempt) {
+        self.simulation().counts.note("recover: intents in doubt");
+        self.simulation().oracle.books.undone.insert(attempt);
+        let step = quillmark_ledger::Step::Resolve(attempt, None).to_request("-".into());
+        quillmark_wiring::submit(*self, [(group, step, Waiter::Local(Box::new(drop)))]);
     }
 }
 
@@ -130,12 +139,10 @@ impl Simulation {
 
     fn end_call(&mut self, node: NodeId, id: CallId, reply: Reply) {
         if let Some(StepCall { token, .. }) = self.payments.calls.remove(&id) {
-            trace!(
-                self,
-                "call {id} ends: {:?} {:?}",
-                quillmark_ledger::Answer::of(&reply),
-                reply.refusal()
-            );
+            trace!(self, "call {id} ends: {:?} {:?}", Answer::of(&reply), reply.refusal());
+            if let Some(Answer::Traced(Traced::Found(_))) = Answer::of(&reply) {
+                self.counts.note("recover: commits traced");
+            }
             self.tell_manager(node, Managed::Reply { token, reply });
         }
     }

@@ -20,7 +20,7 @@ impl Expiry {
     pub(super) fn refusals(&mut self, batch: &Batch) -> Vec<bool> {
         let mut refusals = Vec::new();
         let entry = Command::Writes(batch.clone())
-            .to_entry(1, Heading { agreed: None, is_short: false, time: 1 });
+            .to_entry(1, Heading { agreed: None, is_short: false, is_second: false, time: 1 });
         self.0
             .run(&entry, |_, reply| refusals.push(reply.is_some_and(|it| it.refusal().is_some())));
         refusals

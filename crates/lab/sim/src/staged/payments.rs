@@ -2,6 +2,7 @@
 
 mod cancellations;
 mod restores;
+mod revivals;
 
 use super::SEEDS;
 use crate::{

@@ -14,12 +14,12 @@ use quillmark_revival::{Obstacle, Recovery, Step};
 use quillmark_wiring::snapshots::condemn;
 
 impl Simulation {
-    fn recover_once(&mut self) {
+    pub(super) fn recover_once(&mut self) {
         assert!(self.run_recover().is_ok(), "some group has no copy left");
     }
 
     /// Starts the lost nodes on empty disks, and demands a cluster as good as new.
-    fn replace_and_repair(&mut self) {
+    pub(super) fn replace_and_repair(&mut self) {
         self.replace_victims(100);
         self.recover_unaided();
         self.review_accidents();

@@ -7,6 +7,7 @@ use crate::{
 };
 use prost::Message;
 use quillmark_coordinator::{Health, View};
+use quillmark_ledger::Attempt;
 use quillmark_model::{GroupId, Moment, NodeId, World};
 use quillmark_priority::Priority;
 use quillmark_proto::{Refusal, Reply, Request};
@@ -169,6 +170,10 @@ impl ManagerIo for Own<'_> {
 
     fn set_shut(&mut self, group: GroupId, is_shut: bool) {
         self.node.manager.set_shut(group, is_shut);
+    }
+
+    fn note_doubt(&mut self, group: GroupId, attempt: Attempt) {
+        self.node.manager.doubts.lock().insert((group, attempt));
     }
 }
 

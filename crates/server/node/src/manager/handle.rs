@@ -3,6 +3,7 @@
 use super::{frames::Asked, outbox::Outbox};
 use crate::path::Waiter;
 use parking_lot::{Mutex, RwLock};
+use quillmark_ledger::Attempt;
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::Reply;
 use quillmark_transactions::Event;
@@ -37,6 +38,8 @@ pub(crate) struct Handle {
     shut: RwLock<FxHashSet<GroupId>>,
     /// Spares plain writes that lock.
     is_any_shut: AtomicBool,
+    /// The intents that it has found to be in doubt. Only a revival leaves any.
+    pub(crate) doubts: Mutex<FxHashSet<(GroupId, Attempt)>>,
 }
 
 impl Handle {

@@ -6,6 +6,7 @@
 mod accounts;
 mod backups;
 mod feeds;
+mod legs;
 mod order;
 mod replay;
 mod statements;
@@ -15,13 +16,13 @@ pub(crate) use backups::Record;
 use super::{Oracle, reference};
 use crate::Counts;
 use bytes::Bytes;
-use quillmark_ledger::{Answer, Step};
+use quillmark_ledger::{Answer, Attempt, Step};
 use quillmark_model::{GroupId, section::TRANSACTIONS};
 use quillmark_proto::{
     Leg, Op, Reply, Request, group_of, limits, op::Kind, refusal::Reason, reply::Outcome,
 };
 use replay::Replay;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Every key that is used, ascending.
 pub(crate) const KEYS: [&str; 5] = ["balance", "count", "held", "hold", "note"];
@@ -41,6 +42,8 @@ pub(crate) struct Books {
     expired: (u64, u64),
     /// Whether `cluster recover` has lost committed entries, after which the rules do not hold.
     pub(super) is_void: bool,
+    /// The attempts of which an operator has undone an intent.
+    pub(crate) undone: BTreeSet<Attempt>,
 }
 
 /// A request, with all its copies.

@@ -1,0 +1,43 @@
+//! Finds a change that has yet to settle.
+
+use super::{Details, Group, Label, RECORD, Recorder, Unsettled, backlog_key};
+use crate::overlay::Span;
+
+impl Unsettled {
+    /// Its account, and the rest but for its keys.
+    fn label(&self) -> Option<(&[u8], Label<'_>)> {
+        let Details { id, account, accounts, memo, is_transaction, .. } =
+            postcard::from_bytes(&self.details).ok()?;
+        Some((account, Label { time: self.time, id, accounts, memo, is_transaction }))
+    }
+}
+
+impl Recorder {
+    /// Whether a change with this id and time waits, of this entry or an earlier one.
+    pub(crate) fn holds(&self, id: &[u8], time: u64, group: &Group<'_, '_>) -> bool {
+        let is_it = |label: Label<'_>| label.time == time && label.id == id;
+        let mut is_found = self.unsettled.iter().filter_map(Unsettled::label).any(|it| is_it(it.1));
+        let [start, end] = keys_through(time);
+        group.overlay.scan(Span::ascending(&start, &end), &mut |_, record| {
+            let read = visit(record, |_, label| is_found |= is_it(label));
+            group.overlay.demand(RECORD, read).is_some() && !is_found
+        });
+        is_found
+    }
+}
+
+/// The range of the backlog's records that may hold a change up to `time`.
+pub(crate) fn keys_through(time: u64) -> [Vec<u8>; 2] {
+    [0, time.saturating_add(1)].map(|it| backlog_key(it, 0))
+}
+
+/// Shows the account and label of each change in one of them. `None` if it is malformed.
+pub(crate) fn visit(mut record: &[u8], mut show: impl FnMut(&[u8], Label<'_>)) -> Option<()> {
+    while !record.is_empty() {
+        let change: Unsettled;
+        (change, record) = postcard::take_from_bytes(record).ok()?;
+        let (account, label) = change.label()?;
+        show(account, label);
+    }
+    Some(())
+}

@@ -1,0 +1,58 @@
+//! What a revival means for a group's intents.
+//!
+//! Those that it holds then are *inherited*. The entries that ended them may be lost, and other groups may have
+//! forgotten the transaction on the strength of those. So they end by what a [`Trace`] finds in history.
+
+use super::{
+    Attempt, Books, Counted, Prepare, Records, Role, Tally, cohorts::Cohorts, records::Record,
+};
+use crate::Trace;
+use bytes::Bytes;
+
+/// The group may have voted on any earlier attempt, or barred it. A second vote would give that a second time.
+pub(crate) fn note_revival(time: u64, tally: &mut Tally, books: &mut impl Books) {
+    tally.bar = tally.bar.max(time);
+    if tally.has_intents() {
+        Cohorts::Intents.note_revival(time, books);
+    }
+}
+
+/// The time up to which the group's intents are inherited, if any may be.
+pub(super) fn revived_at(tally: &Tally, copy: &impl Records) -> Option<u64> {
+    tally.oldest_vote().filter(|&vote| vote <= tally.bar)?;
+    Cohorts::revival_in(&copy.get(&Cohorts::Intents.key())?)
+}
+
+/// Whether another attempt at the same request has made these legs. A change names only the request, so a trace
+/// finds the same commit for each. It cannot have settled while this intent was there.
+pub(super) fn is_made(
+    attempt: Attempt,
+    counted: Counted,
+    tally: &Tally,
+    books: &mut impl Books,
+) -> bool {
+    revived_at(tally, books).is_some_and(|time| counted.vote <= time)
+        && books.has_unsettled(&attempt.id, counted.time)
+}
+
+impl Record {
+    /// Where its transaction has left changes if it has committed. `None` unless it is an inherited intent on
+    /// whose end any change depends.
+    pub(super) fn traces(&self, revived_at: u64) -> Option<Vec<Trace>> {
+        let vote = self.undecided().filter(|&vote| vote <= revived_at)?;
+        let Prepare { work, role } = &self.prepare;
+        let mut foreign =
+            (0..u16::BITS).zip(&work.transact.legs).filter(|it| work.own >> it.0 & 1 == 0);
+        let written = work.legs().filter(|it| it.1.writes()).count() as u32;
+        let accounts = match role {
+            Role::Home { .. } => {
+                foreign.filter(|it| it.1.writes()).map(|it| &it.1.account).collect()
+            }
+            Role::Away { .. } if written == 0 => return None,
+            Role::Away { .. } if written == work.accounts => Vec::new(),
+            Role::Away { home, .. } => vec![foreign.next().map_or(home, |it| &it.1.account)],
+        };
+        let trace = |account: &Bytes| Trace::new(work, account.clone(), vote..=revived_at);
+        Some(accounts.into_iter().map(trace).collect())
+    }
+}

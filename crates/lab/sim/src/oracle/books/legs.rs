@@ -1,0 +1,85 @@
+//! What holds of transactions even after `cluster recover` has lost entries.
+//!
+//! An attempt commits at one time in all the logs that are left. If it has in any, then every group whose log
+//! has its vote has each of its legs once, at that time. The exception is an attempt of which its home has nothing left.
+
+use crate::{
+    Counts,
+    oracle::{Oracle, reference},
+};
+use quillmark_ledger::{Answer, Attempt, Prepare, Role, Step};
+use quillmark_model::GroupId;
+use quillmark_proto::{Request, Statement, op::Kind, reply::Outcome};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What the logs have of one attempt.
+#[derive(Default)]
+struct Logged {
+    votes: Vec<(GroupId, u64, Prepare)>,
+    commits: BTreeSet<u64>,
+}
+
+impl Oracle {
+    pub(crate) fn check_legs(&mut self, groups: u64, counts: &mut Counts) {
+        if self.maps.latest().is_none() {
+            return;
+        }
+        for (attempt, Logged { votes, commits }) in self.logged_attempts(groups) {
+            assert!(commits.len() <= 1, "{attempt:?} has committed at the times {commits:?}");
+            let has_home = votes.iter().any(|it| matches!(it.2.role, Role::Home { .. }));
+            let is_judged = has_home && !self.books.undone.contains(&attempt);
+            let Some(&time) = commits.first().filter(|_| is_judged) else { continue };
+            for (group, _, Prepare { work, .. }) in votes.iter().filter(|it| it.1 <= time) {
+                for (_, leg) in work.legs().filter(|it| it.1.writes()) {
+                    let span =
+                        Statement { after: time - 1, through: time, limit: 1, ..<_>::default() };
+                    let (account, ops) = (leg.account.clone(), vec![Kind::Statement(span).into()]);
+                    let request = Request { account, ops, ..<_>::default() };
+                    let reply =
+                        reference::read(*group, &self.copies.references[group].data, &request);
+                    // It has expired, or an intent is left.
+                    let Some(Outcome::Done(done)) = reply.outcome else { continue };
+                    let changes = done.results[0].statement.iter().flat_map(|it| &it.changes);
+                    let made = changes.filter(|it| it.request_id == attempt.id[..]).count();
+                    assert!(
+                        made == 1,
+                        "group {group} held a leg of {attempt:?}, and made it {made} times"
+                    );
+                    counts.add("recover: legs checked", self.books.is_void.into());
+                }
+            }
+        }
+    }
+
+    fn logged_attempts(&mut self, groups: u64) -> BTreeMap<Attempt, Logged> {
+        let mut all = BTreeMap::<_, Logged>::new();
+        for group in 0..groups {
+            self.follow_log(group);
+            let mut open = BTreeMap::new();
+            for (request, reply) in &self.copies.references[&group].replies {
+                let (attempt, time) = match (Step::of(request), Answer::of(reply)) {
+                    (Some(Step::Prepare(it, _)), Some(Answer::Vote(vote))) => {
+                        open.insert(it.work.attempt, vote);
+                        all.entry(it.work.attempt).or_default().votes.push((group, vote, it));
+                        continue;
+                    }
+                    (Some(Step::Conclude(it, ..)), Some(Answer::Committed(votes))) => {
+                        let attempt = it.work.attempt;
+                        all.entry(attempt).or_default().votes.push((group, votes[0], it));
+                        (attempt, votes.into_iter().max())
+                    }
+                    (Some(Step::Decide(attempt, _)), Some(Answer::Committed(votes))) => {
+                        (attempt, votes.into_iter().max())
+                    }
+                    (Some(Step::Resolve(attempt, counted)), _) => {
+                        let vote = open.remove(&attempt);
+                        (attempt, counted.filter(|it| Some(it.vote) == vote).map(|it| it.time))
+                    }
+                    _ => continue,
+                };
+                all.entry(attempt).or_default().commits.extend(time);
+            }
+        }
+        all
+    }
+}

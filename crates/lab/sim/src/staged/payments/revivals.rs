@@ -1,0 +1,106 @@
+//! A group is revived from a copy that holds intents, and lacks the entries that ended them.
+
+use super::{GROUPS, market, on, transfer};
+use crate::{
+    event_queue::{MILLISECOND, SECOND},
+    payments::whole,
+    simulation::Simulation,
+};
+use quillmark_ledger::Step;
+use quillmark_model::{GroupId, NodeId};
+use quillmark_proto::{Leg, Op, reply::Outcome};
+
+/// Group 0 is to lose all but its last replica. Two others will keep their majorities.
+struct Stage {
+    simulation: Simulation,
+    nodes: Vec<NodeId>,
+    sound: [GroupId; 2],
+}
+
+impl Stage {
+    fn new() -> Stage {
+        let simulation = market(0);
+        let nodes = simulation.nodes_of(0);
+        let is_sound =
+            |&it: &_| !nodes[..2].iter().all(|node| simulation.nodes_of(it).contains(node));
+        let sound = Vec::from_iter((0..GROUPS).filter(is_sound));
+        Stage { sound: [sound[0], sound[1]], simulation, nodes }
+    }
+
+    /// The survivor gets the intents of what `begin` sends. All others end them, and forget the decisions.
+    fn revive_after(&mut self, begin: impl FnOnce(&mut Simulation)) {
+        let Stage { simulation, nodes, .. } = self;
+        simulation.withhold_steps(|_, it| !matches!(it, Step::Prepare(..)));
+        begin(simulation);
+        simulation.run_for(100 * MILLISECOND);
+        assert!(simulation.oracle.has_unfinished(0));
+        simulation.network.filters.clear();
+        simulation.starve(0, nodes[2]);
+        simulation.run_for(15 * SECOND);
+        assert!(!(0..GROUPS).any(|group| simulation.oracle.has_unfinished(group)));
+        simulation.lose(&nodes[..2]);
+        simulation.run_for(SECOND);
+        simulation.network.filters.clear();
+        simulation.recover_once();
+        simulation.replace_and_repair();
+        simulation.oracle.check_legs(GROUPS, &mut simulation.counts);
+    }
+
+    fn revived_balance(&mut self) -> i64 {
+        let read = self.simulation.ask(on(0, Op::get("balance")));
+        let Outcome::Done(done) = self.simulation.outcome_within(SECOND, read) else { panic!() };
+        done.results[0].value.as_ref().map_or(0, |it| str::from_utf8(it).unwrap().parse().unwrap())
+    }
+}
+
+fn post(group: GroupId, delta: i64) -> Leg {
+    on(group, Op::add("balance", delta, None))
+}
+
+#[test]
+fn a_revived_group_ends_its_intents_as_the_other_groups_did_though_they_have_forgotten() {
+    let [one, other] = Stage::new().sound;
+    let guard = || on(one, Op::expect_missing("note"));
+    for (payment, balance) in [
+        (transfer(one, 0, 7, None), 7),
+        (transfer(0, one, 7, None), -7),
+        (whole(vec![post(0, -7), post(one, 6), post(other, 1)], ""), -7),
+        (whole(vec![guard(), post(0, 7), post(other, -7)], ""), 7),
+        (transfer(one, 0, 7, Some(0)), 0),
+        (whole(vec![post(0, 7), on(one, Op::add("balance", -7, Some(0)))], ""), 0),
+    ] {
+        let mut stage = Stage::new();
+        stage.revive_after(|it| _ = it.ask(payment.clone()));
+        assert_eq!(stage.revived_balance(), balance, "{payment:?}");
+        assert_eq!(stage.simulation.counts.get("recover: intents in doubt"), 0);
+    }
+}
+
+#[test]
+fn a_revived_group_that_holds_two_attempts_at_one_payment_makes_its_leg_once() {
+    let mut stage = Stage::new();
+    let [payer, fees] = stage.sound;
+    stage.revive_after(|it| {
+        it.network.filters.clear();
+        it.withhold_steps(|_, step| matches!(step, Step::Resolve(..)));
+        let is_for_fees =
+            move |step: &Step| step.work().is_some_and(|it| it.transact.legs[0] == post(fees, 1));
+        it.withhold_steps(move |_, step| is_for_fees(step));
+        let payment = it.ask(whole(vec![post(payer, -8), post(0, 7), post(fees, 1)], ""));
+        it.run_for(SECOND);
+        assert!(it.oracle.books.reply(payment).is_none());
+        it.network.filters.pop();
+        it.deliver_payment(payment, 0, it.nodes_of(payer)[0]);
+        it.outcome_within(SECOND, payment);
+    });
+    assert!(stage.simulation.counts.get("recover: commits traced") >= 2);
+    assert_eq!(stage.revived_balance(), 7);
+}
+
+#[test]
+fn an_intent_whose_commit_would_have_left_no_change_elsewhere_is_left_to_the_operator() {
+    let mut stage = Stage::new();
+    let legs = vec![on(stage.sound[0], Op::expect_missing("note")), on(0, Op::put("note", "1"))];
+    stage.revive_after(|it| _ = it.ask(whole(legs, "")));
+    assert!(stage.simulation.counts.get("recover: intents in doubt") > 0);
+}
