@@ -39,7 +39,7 @@ pub(crate) async fn run(Arguments { account, operations, target }: Arguments) ->
 }
 
 fn parse(words: Vec<String>) -> Result<Vec<Op>> {
-    let (mut words, mut ops) = (words.into_iter(), Vec::new());
+    let (mut words, mut ops) = (words.into_iter().map(Vec::from), Vec::new());
     while let Some(verb) = words.next() {
         parse_one(&verb, &mut words, &mut ops)?;
     }
@@ -48,12 +48,16 @@ fn parse(words: Vec<String>) -> Result<Vec<Op>> {
 
 /// Adds what `verb` says to `ops`, and takes its arguments from `words`.
 pub(crate) fn parse_one(
-    verb: &str,
-    words: &mut impl Iterator<Item = String>,
+    verb: &[u8],
+    words: &mut impl Iterator<Item = Vec<u8>>,
     ops: &mut Vec<Op>,
 ) -> Result<()> {
+    let verb = &*String::from_utf8_lossy(verb);
     let mut next = || words.next().with_context(|| format!("`{verb}` lacks an argument"));
-    let number = |word: String| word.parse().with_context(|| format!("`{word}` is no number"));
+    let number = |word: Vec<u8>| {
+        let word = String::from_utf8_lossy(&word);
+        word.parse().with_context(|| format!("`{word}` is no number"))
+    };
     let op = match (verb, ops.last_mut()) {
         ("get", _) => Op::get(next()?),
         ("put", _) => Op::put(next()?, next()?),

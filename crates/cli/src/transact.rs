@@ -19,12 +19,27 @@ pub(crate) struct Arguments {
     /// A note for the statements of all its accounts
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     memo: String,
+    // Gains names that no shell can pass, as `cluster recover` prints them; there is nothing to measure.
+    // Off so that a backslash is a backslash: journal/bugs/303-intent-of-a-lost-group.md.
+    /// Read escapes in accounts, keys and values: \xNN, \n, \r, \t, \\, \' and \"
+    #[arg(long)]
+    escaped: bool,
     #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { legs, memo, target }: Arguments) -> Result<()> {
-    let legs = parse(legs)?;
+impl Arguments {
+    pub(crate) fn legs(&self) -> Result<Vec<Leg>> {
+        let read = |word: &String| match self.escaped {
+            true => unescape(word.as_bytes()).with_context(|| format!("`{word}` has a bad escape")),
+            false => Ok(word.clone().into()),
+        };
+        parse(self.legs.iter().map(read).collect::<Result<_>>()?)
+    }
+}
+
+pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+    let (legs, Arguments { memo, target, .. }) = (arguments.legs()?, arguments);
     let done = target.connect().await?.transact(legs.clone(), memo).await;
     let done = done.map_err(|error| explain(error, &legs))?;
     if legs.iter().any(Leg::writes) {
@@ -46,10 +61,30 @@ pub(crate) fn explain(error: Error, legs: &[Leg]) -> anyhow::Error {
     }
 }
 
-fn parse(words: Vec<String>) -> Result<Vec<Leg>> {
+/// The reverse of `escape_ascii`.
+fn unescape(mut text: &[u8]) -> Option<Vec<u8>> {
+    let (mut bytes, digit) = (Vec::new(), |it: u8| char::from(it).to_digit(16));
+    let mut next = || text.split_off_first().copied();
+    while let Some(byte) = next() {
+        bytes.push(match byte {
+            b'\\' => match next()? {
+                b'x' => (digit(next()?)? << 4 | digit(next()?)?) as u8,
+                b'n' => b'\n',
+                b'r' => b'\r',
+                b't' => b'\t',
+                own @ (b'\\' | b'\'' | b'"') => own,
+                _ => return None,
+            },
+            _ => byte,
+        });
+    }
+    Some(bytes)
+}
+
+fn parse(words: Vec<Vec<u8>>) -> Result<Vec<Leg>> {
     let (mut words, mut legs) = (words.into_iter(), Vec::new());
     while let Some(verb) = words.next() {
-        if verb == "on" {
+        if verb == b"on" {
             legs.push(Leg::new(words.next().context("`on` lacks an account")?, []));
         } else {
             let leg = legs.last_mut().context("begin with `on ACCOUNT`")?;
@@ -65,7 +100,7 @@ mod tests {
     use quillmark_client::Op;
 
     fn read(line: &str) -> Result<Vec<Leg>> {
-        parse(line.split(' ').map(String::from).collect())
+        parse(line.split(' ').map(Vec::from).collect())
     }
 
     #[test]

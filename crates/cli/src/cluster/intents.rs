@@ -2,7 +2,10 @@
 
 use crate::change;
 use quillmark_proto::{Intent, Leg, Op, Survivors, op::Kind};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 pub(super) const AUDIT: &str = "A transaction that was under way, or among the lost writes, may have lost a leg. \
                                 Run `quillmark audit`, which lists any such.";
@@ -19,29 +22,85 @@ pub(super) fn print(answers: &[Survivors], groups: &BTreeSet<u64>) {
             "Their copies hold these undecided transactions, which will be finished or undone:"
         );
     }
-    for ((group, vote), Intent { request_id, transact, home, .. }) in intents {
-        let legs: String = transact.iter().flat_map(|it| &it.legs).map(leg).collect();
-        let rest =
-            if home.is_empty() { String::new() } else { format!(", begun on {}", word(home)) };
-        println!("  group {group}, time {vote}, id {}{rest}:{legs}", change::hex(request_id));
+    for ((group, _), intent) in intents {
+        println!("  {}", line(group, intent));
     }
     if let more @ 1.. = survivors().map(|it| it.intents_left_out).sum::<u32>() {
         println!("  and {more} more");
     }
 }
 
-/// What it would change, in the words of `quillmark transact`.
-fn leg(Leg { account, ops }: &Leg) -> String {
-    let words = |op: &Op| match &op.kind {
-        Some(Kind::Put(it)) => format!(" put {} {}", word(&it.key), word(&it.value)),
-        Some(Kind::Delete(it)) => format!(" delete {}", word(&it.key)),
-        Some(Kind::Add(it)) => format!(" add {} {}", word(&it.key), it.delta),
-        _ => String::new(),
+pub(super) fn line(group: u64, Intent { request_id, vote, transact, home, .. }: &Intent) -> String {
+    let legs = words(transact.as_ref().map_or(&[], |it| &it.legs));
+    let rest = if home.is_empty() {
+        String::new()
+    } else {
+        format!(", begun on {}", word(home, !is_plain(home)))
     };
-    format!(" on {}{}", word(account), ops.iter().map(words).collect::<String>())
+    format!("group {group}, time {vote}, id {}{rest}:{legs}", change::hex(request_id))
 }
 
-/// It stays text if it is pasted into a shell.
-fn word(bytes: &[u8]) -> String {
-    format!("'{}'", crate::output::shown(bytes).replace('\'', r"'\''"))
+/// What the legs would change, as arguments for `quillmark transact` in a shell.
+fn words(legs: &[Leg]) -> String {
+    let spell = |word: &dyn Fn(&[u8]) -> String| {
+        let op = |op: &Op| match &op.kind {
+            Some(Kind::Put(it)) => format!(" put {} {}", word(&it.key), word(&it.value)),
+            Some(Kind::Delete(it)) => format!(" delete {}", word(&it.key)),
+            Some(Kind::Add(it)) => format!(" add {} {}", word(&it.key), it.delta),
+            _ => String::new(),
+        };
+        let leg = |it: &Leg| {
+            format!(" on {}{}", word(&it.account), String::from_iter(it.ops.iter().map(op)))
+        };
+        legs.iter().filter(|it| it.writes()).map(leg).collect::<String>()
+    };
+    let are_plain = Cell::new(true);
+    let plain = spell(&|bytes| {
+        are_plain.set(are_plain.get() && is_plain(bytes));
+        word(bytes, false)
+    });
+    if are_plain.get() { plain } else { format!(" --escaped{}", spell(&|bytes| word(bytes, true))) }
+}
+
+/// Whether it is text that can be shown as it is, and would not be taken for a flag.
+fn is_plain(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes).is_ok_and(|it| !it.contains(char::is_control) && !it.starts_with('-'))
+}
+
+fn word(bytes: &[u8], is_escaped: bool) -> String {
+    let text = match bytes {
+        _ if !is_escaped => String::from_utf8_lossy(bytes).into(),
+        [b'-', rest @ ..] => format!(r"\x2d{}", rest.escape_ascii()),
+        _ => bytes.escape_ascii().to_string(),
+    };
+    format!("'{}'", text.replace('\'', r"'\''"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::Parser;
+
+    #[derive(Parser)]
+    struct Transact {
+        #[command(flatten)]
+        arguments: crate::transact::Arguments,
+    }
+
+    #[test]
+    fn a_printed_leg_that_is_pasted_into_a_shell_is_the_same_leg() {
+        let texts = [r"CORP\alice", r#"it's "$HOME" `é`"#, "--memo", "-", "on", "a\n\t\r\\n'\""];
+        for name in texts.map(str::as_bytes).into_iter().chain([&b"\0\xff\\x41"[..]]) {
+            let legs = [
+                Leg::new(name, [Op::put(name, name)]),
+                Leg::new(r"b\n", [Op::add(name, -5, None)]),
+            ];
+            let script = format!(r"printf '%s\0' transact{}", words(&legs));
+            let output = std::process::Command::new("sh").args(["-c", &script]).output().unwrap();
+            let pasted = Transact::try_parse_from(
+                str::from_utf8(&output.stdout).unwrap().split_terminator('\0'),
+            );
+            assert_eq!(pasted.unwrap().arguments.legs().unwrap(), legs, "{script}");
+        }
+    }
 }

@@ -9,6 +9,7 @@ mod reach;
 mod recover;
 mod safe_to_stop;
 mod shelf;
+mod stranded;
 mod trust;
 mod upgrade;
 
@@ -102,6 +103,11 @@ enum Action {
         #[arg(long)]
         without_metadata: bool,
     },
+    /// List the undecided transactions that no group can end, and complete or undo them
+    ///
+    /// They wait for a group that has no copy left, or that can no longer tell how they ended. It asks
+    /// before it changes anything.
+    Intents(stranded::Arguments),
     /// Mend a group that has no sound copy, with records from its other copies
     ///
     /// A copy that then adds up to its sums is right. Nodes try this by themselves too.
@@ -154,6 +160,7 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Action::Recover { yes, without_metadata } => {
             return recover::run(yes, without_metadata, &target).await;
         }
+        Action::Intents(arguments) => return stranded::run(arguments, &target).await,
         Action::Mend(arguments) => return mend::run(arguments, &target).await,
         Action::DiscardShelved { node, yes } => return discard_shelved(node, yes, &target).await,
         Action::Upgrade => return upgrade::run(&target, no_wait).await,

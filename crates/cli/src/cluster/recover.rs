@@ -142,6 +142,7 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     if is_map_gone {
         eprintln!("{WITHOUT_METADATA}");
     }
+    let settled = super::stranded::settle(yes, target).await.inspect_err(|it| eprintln!("{it:#}"));
     ensure!(lost == 0, "{lost} groups have no copy left, and need a backup");
     ensure!(condemned.is_empty(), "{} groups have only a condemned copy left", condemned.len());
     ensure!(
@@ -149,6 +150,7 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
         "{} groups have no copy left that is known to be sound",
         unproved.len()
     );
+    ensure!(settled.is_ok(), "some transactions may still be undecided");
     ensure!(
         !is_map_gone,
         "every account has a copy: back this cluster up now, and restore that backup"

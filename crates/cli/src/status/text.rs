@@ -46,7 +46,8 @@ impl Display for Overview {
                 writeln!(
                     out,
                     "  Transactions stay undecided in {count} of node {id}'s groups, such as {group}. \
-                     Reads of their keys wait until all their groups serve."
+                     Reads of their keys wait until all their groups serve. If one never will, or they all do, \
+                     run `quillmark cluster intents`."
                 )?;
             }
         }

@@ -92,6 +92,7 @@ mod stalled_log;
 mod stalled_store;
 mod startup;
 mod stops;
+mod stranded;
 mod stuck_file;
 mod surrender;
 mod transaction_faults;

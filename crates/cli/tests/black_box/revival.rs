@@ -12,7 +12,7 @@ async fn count_everywhere(cluster: &Cluster, count: u32) {
     }
 }
 
-pub(crate) async fn destroy(cluster: &mut Cluster, nodes: [u32; 2]) {
+pub(crate) async fn destroy<const N: usize>(cluster: &mut Cluster, nodes: [u32; N]) {
     for node in nodes {
         cluster.kill(node).await;
         cluster.nodes.wipe(node).await.unwrap();

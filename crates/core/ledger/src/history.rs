@@ -39,7 +39,7 @@ pub(crate) use load::Unloaded;
 pub use news::News;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};
-pub use trace::{Trace, Traced};
+pub use trace::{Trace, Traced, visit_commits};
 pub(crate) use trail::{KeyChange, Trail};
 pub use walk::Place;
 

@@ -34,7 +34,7 @@ pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
 pub use history::{
     Audit, CutReader, Errand, Excerpt, Expiry, Extent, Load, News, NoCut, Place, Remains, Stretch,
-    Thresholds, Trace, Traced,
+    Thresholds, Trace, Traced, visit_commits,
 };
 pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};
@@ -43,5 +43,5 @@ pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
 pub use transactions::{
     Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Unfinished, Verdict, Work,
-    visit_intents,
+    visit_intents, visit_intents_from,
 };

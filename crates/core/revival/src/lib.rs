@@ -10,11 +10,14 @@
 //! 4. In each group that can elect nobody, the survivor with the best log becomes the only voter.
 //!    That log holds whatever any other survivor holds of what was committed.
 //!
-//! Ordinary repair then gives each group its three copies again.
+//! Ordinary repair then gives each group its three copies again. [`Undecided`] sees to the transactions that no
+//! group can end by then.
 
 mod fate;
 mod recovery;
+mod stranded;
 mod survey;
 
 pub use recovery::{Recovery, Step};
+pub use stranded::Undecided;
 pub use survey::Obstacle;

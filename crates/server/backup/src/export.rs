@@ -129,7 +129,7 @@ pub async fn export_copy(
     ensure!(
         !lacks_legs,
         "group {group} holds undecided transactions, which may have been acknowledged. Their legs \
-         are not in what was printed"
+         are not in what was printed. If a group is lost, end them with `quillmark cluster intents`"
     );
     Ok(())
 }

@@ -27,6 +27,8 @@ impl Access {
             | "Admin/Change"
             | "Admin/ListSurvivors"
             | "Admin/Revive"
+            | "Admin/ListIntents"
+            | "Admin/EndIntent"
             | "Admin/InspectCopy"
             | "Admin/Mend"
             | "Admin/Condemn"

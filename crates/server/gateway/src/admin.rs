@@ -18,9 +18,10 @@ use futures::StreamExt;
 use prost::Message;
 use quillmark_proto::{
     BackupNote, Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply,
-    CondemnRequest, CopyReport, FeedMessage, Figures, GetCensusRequest, GetFiguresRequest,
-    GetHealthRequest, GetHorizonRequest, GetMapRequest, GetStatusRequest, InitReply, InitRequest,
-    InjectFaultReply, InjectFaultRequest, InspectCopyRequest, InspectRequest, Inspection,
+    CondemnRequest, CopyReport, EndIntentReply, EndIntentRequest, FeedMessage, Figures,
+    GetCensusRequest, GetFiguresRequest, GetHealthRequest, GetHorizonRequest, GetMapRequest,
+    GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
+    InspectCopyRequest, InspectRequest, Inspection, Intents, ListIntentsRequest,
     ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus,
     NoteBackupReply, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records,
     Refusal, ReviveReply, ReviveRequest, Survivors,
@@ -272,6 +273,17 @@ impl<B: Backend> Admin for AdminService<B> {
         let order = self.require_admin(call)?;
         self.describe(move |backend, _| backend.revive(order)).await??;
         Ok(Response::new(ReviveReply {}))
+    }
+
+    async fn list_intents(&self, call: Request<ListIntentsRequest>) -> Outcome<Intents> {
+        let (request, _room) = (self.require_admin_quietly(call)?, self.room_for_command()?);
+        self.backend.list_intents(request).await.map(Response::new)
+    }
+
+    async fn end_intent(&self, call: Request<EndIntentRequest>) -> Outcome<EndIntentReply> {
+        let (request, _room) = (self.require_admin(call)?, self.room_for_command()?);
+        self.backend.end_intent(request).await?;
+        Ok(Response::new(EndIntentReply {}))
     }
 
     async fn inspect_copy(&self, call: Request<InspectCopyRequest>) -> Outcome<CopyReport> {

@@ -4,11 +4,11 @@ use crate::{FeedPeers, Ticket};
 use futures::stream::BoxStream;
 use quillmark_proto::{
     Census, ChangeBatch, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport,
-    FeedMessage, FollowRequest, GetHorizonRequest, GetMapRequest, InitReply, InitRequest,
-    InjectFaultRequest, InspectCopyRequest, Inspection, ListAccountsReply, ListAccountsRequest,
-    ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NowReply,
-    Piece, ReadGroupsRequest, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest,
-    Records, Removed, Request, ReviveRequest, Survivors,
+    EndIntentRequest, FeedMessage, FollowRequest, GetHorizonRequest, GetMapRequest, InitReply,
+    InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection, Intents, ListAccountsReply,
+    ListAccountsRequest, ListIntentsRequest, ListSurvivorsRequest, MendReply, MendRequest,
+    MoveRequest, NodeHorizon, NodeStatus, NowReply, Piece, ReadGroupsRequest, ReadMembershipReply,
+    ReadMembershipRequest, ReadRecordsRequest, Records, Removed, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -199,6 +199,19 @@ pub trait Backend: Send + Sync + 'static {
     /// Mends that copy, if it is damaged.
     fn mend(&self, _: MendRequest) -> impl Future<Output = Result<MendReply, Status>> + Send {
         async { Ok(MendReply::default()) }
+    }
+
+    /// A page of the intents of the groups that this node leads.
+    fn list_intents(
+        &self,
+        _: ListIntentsRequest,
+    ) -> impl Future<Output = Result<Intents, Status>> + Send {
+        async { Ok(Intents::default()) }
+    }
+
+    /// Ends one of them, on an operator's word.
+    fn end_intent(&self, _: EndIntentRequest) -> impl Future<Output = Result<(), Status>> + Send {
+        async { Ok(()) }
     }
 
     /// The group's replicas, if this node leads it and a majority confirms that.

@@ -5,12 +5,12 @@ use crate::{Node, copies, feed, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, ChangeBatches, FeedPeers, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
-    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, FeedMessage,
-    FollowRequest, GetHorizonRequest, GetMapRequest, InitReply, InitRequest, InjectFaultRequest,
-    InspectCopyRequest, Inspection, ListAccountsReply, ListAccountsRequest, ListSurvivorsRequest,
-    MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest,
-    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Request,
-    ReviveRequest, Survivors,
+    Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, EndIntentRequest,
+    FeedMessage, FollowRequest, GetHorizonRequest, GetMapRequest, InitReply, InitRequest,
+    InjectFaultRequest, InspectCopyRequest, Inspection, Intents, ListAccountsReply,
+    ListAccountsRequest, ListIntentsRequest, ListSurvivorsRequest, MendReply, MendRequest,
+    MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest, ReadMembershipReply,
+    ReadMembershipRequest, ReadRecordsRequest, Records, Request, ReviveRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -189,6 +189,14 @@ impl Backend for Front {
 
     async fn read_membership(&self, request: ReadMembershipRequest) -> Option<ReadMembershipReply> {
         crate::membership::read_here(&self.0, request).await
+    }
+
+    async fn list_intents(&self, request: ListIntentsRequest) -> Result<Intents, Status> {
+        crate::admin::intents::list(self.0.clone(), request).await
+    }
+
+    async fn end_intent(&self, request: EndIntentRequest) -> Result<(), Status> {
+        crate::admin::intents::end(self.0.clone(), request).await
     }
 
     async fn condemn(&self, request: CondemnRequest) -> Result<(), Status> {

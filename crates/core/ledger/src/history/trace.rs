@@ -4,11 +4,12 @@
 
 use super::{Label, RECORD, cutoff::Cutoff, page, settling::lookup, time_of};
 use crate::{
-    Attempt, Work,
+    Attempt, Scanner, Work,
     keys::Account,
     overlay::{Overlay, Span},
 };
 use bytes::Bytes;
+use quillmark_model::{Cutoffs, section::HISTORY};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
@@ -94,4 +95,33 @@ impl Trace {
         let is_its = is_transaction && id == self.attempt.id && accounts == self.accounts;
         (is_its && self.after < time && time <= self.through).then_some(time)
     }
+}
+
+/// For an operator, who knows no account: shows the request id and time of each change that a transaction has made
+/// to a frozen copy `after` some time. `None` if a record is malformed.
+pub fn visit_commits(
+    scan: Scanner<'_>,
+    after: u64,
+    mut visit: impl FnMut(&[u8], u64),
+) -> Option<()> {
+    let mut show = |label: Label<'_>| {
+        if label.is_transaction && label.time > after {
+            visit(label.id, label.time);
+        }
+    };
+    let mut read = Some(());
+    scan(&[HISTORY], &[HISTORY + 1], &mut |key, value| {
+        if let Some(time) = time_of(key).filter(|&time| time > after && !Cutoffs::is_cutoff(key)) {
+            read =
+                page::decode(time, value).map(|it| it.changes.iter().for_each(|it| show(it.label)));
+        }
+        read.is_some()
+    });
+    read?;
+    let [start, end] = lookup::keys_through(u64::MAX);
+    scan(&start, &end, &mut |_, record| {
+        read = lookup::visit(record, |_, label| show(label));
+        read.is_some()
+    });
+    read
 }

@@ -18,7 +18,7 @@ mod step;
 
 pub(crate) use books::{Books, Commit, Records};
 pub(crate) use conflicts::is_held;
-pub use queries::visit_intents;
+pub use queries::{visit_intents, visit_intents_from};
 pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub(crate) use revival::note_revival;

@@ -1,7 +1,9 @@
 //! The steps that only read.
 
 use super::{
-    Answer, Attempt, Leftover, Prepare, Records, Role, Tally, is_held,
+    Answer, Attempt, Leftover, Prepare, Records, Role, Tally,
+    cohorts::Cohorts,
+    is_held,
     records::{Record, attempt_key, decode},
     revival::revived_at,
 };
@@ -81,16 +83,43 @@ fn key_beyond(born: u64) -> Vec<u8> {
 
 /// Shows an operator the intents of a frozen copy. Any that is malformed is left out.
 pub fn visit_intents(scan: Scanner<'_>, mut visit: impl FnMut(Intent)) {
-    scan(&attempt_key(Attempt::default()), &key_beyond(u64::MAX), &mut |_, value| {
-        if let Ok(record) = postcard::from_bytes::<Record>(value)
-            && let Some(vote) = record.undecided()
-        {
-            let Prepare { mut work, role } = record.prepare;
-            work.transact.legs.retain(|leg| !leg.ops.is_empty());
-            let home = if let Role::Away { home, .. } = role { home } else { <_>::default() };
-            let request_id = work.attempt.id.to_vec().into();
-            visit(Intent { request_id, vote, transact: Some(work.transact), home });
-        }
+    visit_intents_from(scan, 0, |intent| {
+        visit(intent);
         true
     });
+}
+
+/// The same for those `born` at that time or later, until `visit` returns false. `None` if any was left out.
+pub fn visit_intents_from(
+    scan: Scanner<'_>,
+    born: u64,
+    mut visit: impl FnMut(Intent) -> bool,
+) -> Option<()> {
+    let (cohorts, mut revived_at, mut is_whole) = (Cohorts::Intents.key(), None, true);
+    scan(&cohorts, &[&cohorts[..], &[0]].concat(), &mut |_, value| {
+        revived_at = Cohorts::revival_in(value);
+        false
+    });
+    let start = attempt_key(Attempt { born, ..Attempt::default() });
+    scan(&start, &key_beyond(u64::MAX), &mut |_, value| {
+        let record = postcard::from_bytes::<Record>(value).ok();
+        is_whole &= record.is_some();
+        let Some((vote, record)) = record.and_then(|it| Some((it.undecided()?, it))) else {
+            return true;
+        };
+        let Prepare { mut work, role } = record.prepare;
+        work.transact.legs.retain(|leg| !leg.ops.is_empty());
+        visit(Intent {
+            request_id: work.attempt.id.to_vec().into(),
+            born: work.attempt.born,
+            coordinator: work.attempt.coordinator,
+            vote,
+            transact: Some(work.transact),
+            others: role.others().to_vec(),
+            home: if let Role::Away { home, .. } = role { home } else { <_>::default() },
+            is_inherited: Some(vote) <= revived_at,
+            ..Intent::default()
+        })
+    });
+    is_whole.then_some(())
 }

@@ -4,6 +4,7 @@ pub(crate) mod changes;
 pub(crate) mod faults;
 pub(crate) mod figures;
 pub(crate) mod init;
+pub(crate) mod intents;
 pub(crate) mod moves;
 pub(crate) mod now;
 pub(crate) mod removals;

@@ -1,0 +1,94 @@
+//! Transactions that wait for a group which has no copy left.
+
+use crate::{
+    audit::account_on,
+    harness::{Cluster, pipeline, run, until},
+    revival::destroy,
+    transactions::{balances, post, transact},
+};
+use futures::TryStreamExt;
+use quillmark_proto::{EndIntentRequest, Intent};
+use std::fs;
+
+async fn intents_on(cluster: &Cluster, node: u32) -> Vec<Intent> {
+    let listed = cluster
+        .connect(node)
+        .await
+        .admin()
+        .list_intents(quillmark_proto::ListIntentsRequest::default())
+        .await;
+    listed.map(|it| it.into_inner().intents).unwrap_or_default()
+}
+
+#[tokio::test]
+async fn the_intents_of_a_lost_home_are_shown_and_end_as_the_operator_says_and_no_export_hides_them()
+ {
+    let mut cluster = Cluster::start(6).await;
+    let [(home, payer), (paid, shop), (_, fees)] =
+        [([4, 5, 6], "payer"), ([1, 2, 3], r"CORP\shop"), ([2, 1, 3], "fees")]
+            .map(|it| account_on(&cluster, it.0, it.1));
+    // Unless node 4 gets the payments before it misses its followers, it turns them away.
+    let held = loop {
+        cluster.shell("cluster wait").await.succeeds();
+        cluster.await_leader(4, home).await;
+        for account in [&shop, &fees] {
+            cluster.client.put(account.clone(), "balance", "0").await.unwrap();
+        }
+        let nodes = [cluster.connect(4).await, cluster.connect(4).await];
+        cluster.pause(5).await;
+        cluster.pause(6).await;
+        let sent = Vec::from_iter(nodes.into_iter().zip([30, 500]).map(|(node, amount)| {
+            let payment = transact([
+                post(&payer, -amount - 1, None),
+                post(&shop, amount, None),
+                post(&fees, 1, None),
+            ]);
+            tokio::spawn(async move { pipeline(&node, payment).await })
+        }));
+        let has_come_to_rest = async |node| {
+            cluster.count(node, "stuck_groups").await > 0
+                || sent.iter().all(|it| it.is_finished())
+                    && intents_on(&cluster, node).await.is_empty()
+        };
+        until("they are stuck, or have ended", async || {
+            has_come_to_rest(1).await && has_come_to_rest(2).await
+        })
+        .await;
+        let held = intents_on(&cluster, 1).await;
+        if held.len() == 2 && intents_on(&cluster, 2).await.len() == 2 {
+            break held;
+        }
+        [5, 6].into_iter().for_each(|node| cluster.nodes.resume(node).unwrap());
+        futures::future::join_all(sent).await;
+    };
+    let is_large = |it: &Intent| it.transact.as_ref().unwrap().legs == [post(&shop, 500, None)];
+    let Intent { group, request_id, born, coordinator, .. } =
+        held.into_iter().find(is_large).unwrap();
+    let id = String::from_iter(request_id.iter().map(|it| format!("{it:02x}")));
+    let early = EndIntentRequest { group, request_id, born, coordinator, votes: Vec::new() };
+    let refusal = cluster.connect(1).await.admin().end_intent(early).await.unwrap_err();
+    assert!(refusal.message().contains("can still decide"), "{refusal}");
+    let export = format!("export --group {paid} --node 1");
+    cluster.shell_within(&export, "3s").await.fails_with("undecided transactions");
+
+    destroy(&mut cluster, [4, 5, 6]).await;
+    fs::write(cluster.path("answers"), "yes\nno\n").unwrap();
+    let answers = fs::File::open(cluster.path("answers")).unwrap();
+    let recovered = run(cluster.command("cluster recover").stdin(answers)).await;
+    assert!(
+        recovered.stdout().contains(&format!(": on '{shop}' add 'balance' 30\n")),
+        "{recovered:?}"
+    );
+    recovered.fails_with("no copy left");
+    cluster.shell("cluster intents --yes --undo 00").await.fails_with("no transaction with the id");
+    cluster.shell(&format!("cluster intents --yes --undo {id}")).await.succeeds();
+
+    assert_eq!(balances(&cluster, &[shop.clone(), fees.clone()]).await, [30, 1]);
+    assert!(cluster.shell(&export).await.succeeds().contains(r#""value":"30""#));
+    let last_time = async |account| {
+        let changes: Vec<_> =
+            cluster.client.statement(account, <_>::default()).try_collect().await.unwrap();
+        changes.last().unwrap().time
+    };
+    assert_eq!(last_time(shop).await, last_time(fees).await);
+}
