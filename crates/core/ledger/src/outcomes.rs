@@ -168,16 +168,17 @@ impl Outcomes {
         overlay.demand(COUNT, (count as u64 == self.records).then_some(()));
     }
 
+    /// An upgrade may come between two copies of a write, so `other` gives its identity with the other kind of digest.
     pub(crate) fn recall(
         &self,
-        write: &Identity,
+        (write, other): (&Identity, &dyn Fn() -> Option<Identity>),
         index: &CachedIndex,
         overlay: &Overlay<'_>,
     ) -> Recall {
         let print = list::fingerprint(&write.id);
         let find = |among: &List| {
             let (kept, reply) = among.find(&write.id, print)?;
-            if kept != *write {
+            if kept != *write && Some(kept) != other() {
                 return Some(Recall::Reused);
             }
             let reply = overlay.demand("a stored reply", is_reply(reply).then(|| reply.to_vec()));

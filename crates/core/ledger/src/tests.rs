@@ -2,6 +2,7 @@ mod damage;
 mod drafts;
 mod encodings;
 mod history;
+mod identities;
 mod outcomes;
 mod scans;
 mod transactions;

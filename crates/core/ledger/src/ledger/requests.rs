@@ -54,8 +54,10 @@ impl Ledger<'_> {
         let is_superseded = (1..self.summary.restore_epoch).contains(&write.restore_epoch);
         self.summary.restore_epoch = self.summary.restore_epoch.max(write.restore_epoch);
         let account = Account::new(write.account);
-        let identity = Identity::of(write, account);
-        if identity.as_ref().is_some_and(|identity| self.has_run(identity)) {
+        let is_strong = self.heading.is_second;
+        let other = &|| Identity::of(write, account, !is_strong);
+        let identity = Identity::of(write, account, is_strong);
+        if identity.as_ref().is_some_and(|identity| self.has_run(identity, other)) {
             return Ok(());
         }
         if is_superseded {
@@ -71,9 +73,13 @@ impl Ledger<'_> {
     }
 
     /// Whether a write must not run, since it has run or may have. It then has its reply.
-    pub(super) fn has_run(&mut self, write: &Identity) -> bool {
+    pub(super) fn has_run(
+        &mut self,
+        write: &Identity,
+        other: &dyn Fn() -> Option<Identity>,
+    ) -> bool {
         let out = &mut *self.encoded;
-        match self.summary.outcomes.recall(write, self.index, &self.overlay) {
+        match self.summary.outcomes.recall((write, other), self.index, &self.overlay) {
             Recall::New => return false,
             Recall::Seen(reply) => out.clone_from(&reply),
             // An earlier format has no place for the epoch.

@@ -2,7 +2,7 @@
 
 use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
-    EncodedReply, Errand, Expiry, Oversized, Stretch, Trace, Traced,
+    EncodedReply, Errand, Expiry, Oversized, Stretch, Trace, Traced, Work,
     entry::OpRef,
     history::Label,
     keys::Account,
@@ -132,8 +132,11 @@ impl Books for Ledger<'_> {
         Errand::reply(&next, self.summary.time)
     }
 
-    fn recall(&mut self, name: Identity) -> Option<Reply> {
-        self.has_run(&name).then(|| EncodedReply(&self.encoded).decode())
+    fn recall(&mut self, work: &Work) -> Option<Reply> {
+        let is_strong = self.heading.is_second;
+        let other = &|| Some(Identity::of_work(work, !is_strong));
+        self.has_run(&Identity::of_work(work, is_strong), other)
+            .then(|| EncodedReply(&self.encoded).decode())
     }
 
     fn allow(&self, reply: &Reply) -> Result<(), Oversized> {
@@ -153,9 +156,9 @@ impl Books for Ledger<'_> {
         }
     }
 
-    fn remember(&mut self, name: Identity, reply: &Reply) {
+    fn remember(&mut self, work: &Work, reply: &Reply) {
         self.encoded.clear();
         reply.encode_raw(&mut *self.encoded);
-        self.keep_outcome(&name);
+        self.keep_outcome(&Identity::of_work(work, self.heading.is_second));
     }
 }

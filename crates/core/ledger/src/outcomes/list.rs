@@ -1,14 +1,17 @@
 //! Outcomes as a summary or a record holds them: their number, and then each one's id, its deadline as
-//! a varint, its digest as a word, and its reply as a string.
+//! a varint, its digest as a word, and its reply as a string. If the digest is strong, a zero
+//! byte begins that string, as no reply does.
 
 use crate::{
+    Work,
     encoding::{Reader, Writer},
     entry::Write,
     keys::Account,
 };
 use prost::Message;
 use quillmark_proto::{Reply, limits::ID_BYTES};
-use std::ops::Range;
+use siphasher::sip::SipHasher13;
+use std::{hash::Hasher, ops::Range};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// What all the copies of a write have in common.
@@ -18,15 +21,38 @@ pub(crate) struct Identity {
     pub(crate) deadline: u64,
     /// Of the account and the operations.
     pub(crate) digest: u64,
+    /// Whether that is a SipHash under the id, as in entries of the second cluster version. Otherwise it is an
+    /// xxh3, for which it is easy to find two names or values that collide.
+    pub(crate) is_strong: bool,
 }
 
 impl Identity {
     /// `None` for a write without an id.
     #[inline]
-    pub(crate) fn of(write: &Write<'_>, account: Account<'_>) -> Option<Identity> {
+    pub(crate) fn of(write: &Write<'_>, account: Account<'_>, is_strong: bool) -> Option<Identity> {
         let (id, deadline) = (*write.id?, write.deadline);
-        Some(Identity { id, deadline, digest: xxh3_64_with_seed(write.encoded_ops, account.hash) })
+        let digest = match is_strong {
+            true => strong_digest(&id, account.name, write.encoded_ops),
+            false => xxh3_64_with_seed(write.encoded_ops, account.hash),
+        };
+        Some(Identity { id, deadline, digest, is_strong })
     }
+
+    /// Of a transaction. Only its home can tell.
+    pub(crate) fn of_work(work: &Work, is_strong: bool) -> Identity {
+        let (id, legs) = (work.attempt.id, work.transact.encode_to_vec());
+        let digest = if is_strong { strong_digest(&id, &[], &legs) } else { xxh3_64(&legs) };
+        Identity { id, deadline: work.deadline, digest, is_strong }
+    }
+}
+
+#[inline]
+fn strong_digest(id: &[u8; ID_BYTES], account: &[u8], operations: &[u8]) -> u64 {
+    let mut hasher = SipHasher13::new_with_key(id);
+    hasher.write_u64(account.len() as u64);
+    hasher.write(account);
+    hasher.write(operations);
+    hasher.finish()
 }
 
 #[inline]
@@ -66,7 +92,11 @@ impl List {
         self.bytes.extend_from_slice(&write.id);
         self.bytes.varint(write.deadline);
         self.bytes.word(write.digest);
-        self.bytes.string(reply);
+        self.bytes.varint(reply.len() as u64 + u64::from(write.is_strong));
+        if write.is_strong {
+            self.bytes.push(0);
+        }
+        self.bytes.extend_from_slice(reply);
         self.note(write, start..self.bytes.len());
     }
 
@@ -121,6 +151,10 @@ pub(super) fn is_reply(encoded: &[u8]) -> bool {
 
 #[inline]
 fn read<'a>(from: &mut Reader<'a>) -> Option<(Identity, &'a [u8])> {
-    let write = Identity { id: *from.array()?, deadline: from.varint()?, digest: from.word()? };
-    Some((write, from.string()?))
+    let (id, deadline, digest) = (*from.array()?, from.varint()?, from.word()?);
+    let (is_strong, reply) = match from.string()? {
+        [0, reply @ ..] => (true, reply),
+        reply => (false, reply),
+    };
+    Some((Identity { id, deadline, digest, is_strong }, reply))
 }

@@ -1,6 +1,6 @@
 //! What the rules of transactions need from a group's ledger.
 
-use crate::{Expiry, Oversized, Stretch, Trace, Traced, outcomes::Identity};
+use crate::{Expiry, Oversized, Stretch, Trace, Traced, Work};
 use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.
@@ -40,7 +40,7 @@ pub(crate) trait Books: Records {
     fn expire(&mut self, expiry: &Expiry) -> Reply;
 
     /// The reply for a write that must not run, since it has run or may have.
-    fn recall(&mut self, name: Identity) -> Option<Reply>;
+    fn recall(&mut self, work: &Work) -> Option<Reply>;
 
     /// Whether the present step may store a reply of this size.
     fn allow(&self, reply: &Reply) -> Result<(), Oversized>;
@@ -48,7 +48,7 @@ pub(crate) trait Books: Records {
     /// What the legs that it has tried would move to history, beyond the usual, if it may move that.
     fn allow_moves(&self) -> Result<u32, Oversized>;
 
-    fn remember(&mut self, name: Identity, reply: &Reply);
+    fn remember(&mut self, work: &Work, reply: &Reply);
 }
 
 /// One group's share of a write.

@@ -43,7 +43,7 @@ pub(super) fn decide(
     let (slot, work) = (tally.remove(slot, &intent, books), &intent.prepare.work);
     match verdict {
         Verdict::Commit(votes) => return commit(slot, Record { votes, ..intent }, tally, books),
-        Verdict::Fail(reply) => books.remember(work.name(), &reply),
+        Verdict::Fail(reply) => books.remember(work, &reply),
         Verdict::GiveUp => {}
     }
     Answer::Ended
@@ -58,7 +58,7 @@ pub(super) fn commit(
 ) -> Answer {
     let (time, work) = (decision.votes.iter().copied().max().unwrap_or(0), &decision.prepare.work);
     books.commit(work.at(time));
-    books.remember(work.name(), &Reply::done(OpResult::default(), time));
+    books.remember(work, &Reply::done(OpResult::default(), time));
     tally.insert(slot, &decision, books);
     decision.into_answer()
 }

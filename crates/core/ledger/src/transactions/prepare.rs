@@ -10,8 +10,7 @@ pub(super) fn run_whole(
     tally: &Tally,
     books: &mut impl Books,
 ) -> Result<Reply, Oversized> {
-    let name = work.name();
-    if let Some(reply) = books.recall(name) {
+    if let Some(reply) = books.recall(work) {
         return Ok(reply);
     }
     let claims = Claim::all(work, true, tally, books);
@@ -21,7 +20,7 @@ pub(super) fn run_whole(
     books.allow_moves()?;
     let reply = Reply::done(OpResult::default(), books.time());
     books.commit(work.at(reply.time));
-    books.remember(name, &reply);
+    books.remember(work, &reply);
     Ok(reply)
 }
 
@@ -35,7 +34,7 @@ pub(super) fn prepare(
 ) -> Result<Reply, Oversized> {
     let (work, is_home, time) =
         (&prepare.work, matches!(prepare.role, Role::Home { .. }), books.time());
-    if let Some(reply) = is_home.then(|| books.recall(work.name())).flatten() {
+    if let Some(reply) = is_home.then(|| books.recall(work)).flatten() {
         return Ok(reply);
     }
     let (slot, earlier) = Record::find(work.attempt, tally, books);
@@ -67,7 +66,7 @@ pub(super) fn prepare(
 fn remember_failure(work: &Work, reply: Reply, books: &mut impl Books) -> Result<Reply, Oversized> {
     if reply.refusal().is_none() {
         books.allow(&reply)?;
-        books.remember(work.name(), &reply);
+        books.remember(work, &reply);
     }
     Ok(reply)
 }

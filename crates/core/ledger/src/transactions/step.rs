@@ -1,12 +1,11 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
 use super::{Commit, records::encode};
-use crate::{Errand, Trace, Traced, outcomes::Identity};
+use crate::{Errand, Trace, Traced};
 use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, limits::ID_BYTES, op::Kind, step_class};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// What a lock, or the framing of a stored key, takes at most beside the names in it.
 const OVERHEAD_BYTES: usize = 64;
@@ -151,12 +150,6 @@ impl Work {
     /// Of two that conflict, the lower goes first.
     pub(super) fn rank(&self) -> u128 {
         u128::from(self.deadline) << u32::BITS | u128::from(self.attempt.born as u32)
-    }
-
-    /// Only the home can tell.
-    pub(super) fn name(&self) -> Identity {
-        let digest = xxh3_64(&self.transact.encode_to_vec());
-        Identity { id: self.attempt.id, deadline: self.deadline, digest }
     }
 
     pub(super) fn at(&self, time: u64) -> Commit<'_> {
