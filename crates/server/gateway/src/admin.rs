@@ -276,7 +276,7 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn list_intents(&self, call: Request<ListIntentsRequest>) -> Outcome<Intents> {
-        let (request, _room) = (self.require_admin_quietly(call)?, self.room_for_command()?);
+        let (request, _room) = (self.require_admin(call)?, self.room_for_command()?);
         self.backend.list_intents(request).await.map(Response::new)
     }
 

@@ -63,7 +63,7 @@ proptest! {
             let mut ops = Vec::new();
             prost::encoding::message::encode_repeated(1, &request.ops, &mut ops);
             prop_assert_eq!(write.encoded_ops, &ops[..]);
-            let digest = Identity::of(&write, Account::new(write.account)).map(|it| it.digest);
+            let digest = Identity::of(&write, Account::new(write.account), false).map(|it| it.digest);
             prop_assert_eq!(digest, write.id.map(|_| xxh3_64_with_seed(&ops, xxh3_64(&request.account))));
             prop_assert_eq!(write.to_request(), request);
         }

@@ -1,5 +1,9 @@
 use super::{Group, last_result, request};
-use crate::{Answer, Attempt, Counted, Prepare, Role, Step, Trace, Traced, Verdict, Work};
+use crate::{
+    Answer, Attempt, Batch, Command, Counted, Heading, Prepare, Role, Step, Trace, Traced, Verdict,
+    Work,
+};
+use quillmark_model::{Data, Membership, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
 use std::collections::BTreeMap;
 
@@ -133,6 +137,28 @@ fn a_trace_finds_a_commit_in_a_long_history_or_backlog_in_steps() {
         );
         assert!(steps >= least_steps, "{born}: {steps}");
     }
+}
+
+/// The sample has each entry, and then the summary, whose receipt covers all that they have stored and answered.
+#[test]
+fn entries_of_the_second_cluster_version_and_their_results_are_as_in_the_sample() {
+    let (mut group, mut lines) = (Group::default(), Vec::new());
+    let intent = prepare(1, [Op::add("posted", 1, None)]).to_request("shop".into());
+    let writes = Command::Writes(Batch::new(1, vec![super::deposit(7, 9), intent]));
+    let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+    for (time, command) in [(100, writes), (200, revival)] {
+        let entry = command.to_entry(1, Heading { time, is_second: true, ..Heading::default() });
+        let (data, stored) = (&group.data, &group.head());
+        let stack = crate::Stack { data, group: 0, stored, drafts: &[], is_careful: false };
+        let (draft, _) = stack
+            .open(&mut group.cache)
+            .draft(stored.position.index + 1, &entry, |_, _| {})
+            .unwrap();
+        data.write_packed(0, &draft.applied, draft.changes());
+        group.summary = draft.applied.summary;
+        lines.push(format!("{:x}\n{:x}\n", entry.data, group.summary));
+    }
+    assert_eq!(lines.concat(), include_str!("samples/entries-10.hex"));
 }
 
 proptest::proptest! {

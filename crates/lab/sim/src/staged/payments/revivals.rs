@@ -46,10 +46,12 @@ impl Stage {
         simulation.oracle.check_legs(GROUPS, &mut simulation.counts);
     }
 
+    /// Without the payment to all accounts by which the repair was checked.
     fn revived_balance(&mut self) -> i64 {
         let read = self.simulation.ask(on(0, Op::get("balance")));
         let Outcome::Done(done) = self.simulation.outcome_within(SECOND, read) else { panic!() };
-        done.results[0].value.as_ref().map_or(0, |it| str::from_utf8(it).unwrap().parse().unwrap())
+        let balance = str::from_utf8(done.results[0].value.as_ref().unwrap()).unwrap();
+        balance.parse::<i64>().unwrap() + GROUPS as i64 - 1
     }
 }
 

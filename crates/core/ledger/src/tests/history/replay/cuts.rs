@@ -149,17 +149,20 @@ fn a_load_adds_nothing_to_a_group_that_has_changes_and_a_malformed_one_is_refuse
 
 #[test]
 fn an_audit_finds_just_the_payments_that_lack_a_leg_however_little_room_it_has() {
-    let (mut group, lacking) = (keeping(), [3, 17, 40]);
+    let (lacking, late, now, mut records) = ([3, 17, 25, 40], 25, 50_000, Vec::new());
     for account in ACCOUNTS {
-        // The second legs have later times, as after a recovery.
-        for id in (1..=40).filter(|id| account == ACCOUNTS[0] || !lacking.contains(id)) {
+        let (mut group, is_first) = (keeping(), account == ACCOUNTS[0]);
+        for id in (1..=40).filter(|id| is_first || *id == late || !lacking.contains(id)) {
             let leg = Leg::new(account, [Op::add("balance", 1, None)]);
             let vote = group.apply(1, vec![prepare(id, leg)])[0].time;
-            group.apply(1, vec![resolve(id, Some(Counted { time: vote, vote }))]);
+            // One lacks its second leg only for a while, as a recovery by 0.3.0 could leave it.
+            let time = id as u64 * 1_000 + u64::from(id == late && !is_first);
+            group.apply(1, vec![resolve(id, Some(Counted { time, vote }))]);
         }
+        group.heading.time = now;
+        group.apply(1, Vec::new());
+        records.extend(group.cut(everything_at(now)).unwrap().unwrap());
     }
-    let now = Head::of(&group.head()).unwrap().time;
-    let records = group.cut(everything_at(now)).unwrap().unwrap();
     for capacity in [4, 1_000] {
         let (mut after, mut incomplete) = (0, BTreeMap::new());
         while after < now {
