@@ -1,6 +1,6 @@
 # Payments after a recovery
 
-**Status:** in use.
+**Status:** in use, but that legs of different times are [now listed](137-intents-after-a-loss.md).
 
 ## The problem
 

@@ -1852,3 +1852,8 @@ The raw readings in `custody.rs`, `greed.rs` and `backup_unproved.rs` now set `i
 ### A cancelled write in the manager
 
 `nothing_is_begun_for_a_caller_that_has_cancelled` looked for a deadline of 1, by which the manager used to tell the replica. It now looks at [the caller that goes with the request](../bugs/284-cancelled-payment-is-started.md). Three staged tests show that the replica obeys that.
+
+### An audit of legs at different times
+
+`an_audit_finds_just_the_payments_that_lack_a_leg_however_little_room_it_has` gave every second leg a later time, and demanded that the audit [overlooks that](../bugs/295-recover-drops-a-surviving-leg.md).
+Its legs now share their times, but for one payment, which must be listed too. The three that lack a leg, and the capacities, are the same.

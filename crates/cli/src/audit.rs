@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use quillmark_backup::{Audited, audit};
 
 #[derive(clap::Args)]
-#[command(after_help = format!("Only `cluster recover` can cost a transaction a leg. For each that lacks one, \
+#[command(after_help = format!("Only `cluster recover` can cost a transaction a leg. For each that lacks one, or has one at another time, \
     this prints the changes that it did make, and the exit code is then 1.\n\n{}\n\n{}", change::HELP, time::HELP))]
 pub(crate) struct Arguments {
     /// Only transactions later than this [default: from the oldest that is kept]

@@ -7,7 +7,7 @@ use quillmark_client::Op;
 use quillmark_proto::{GetHorizonRequest, ListSurvivorsRequest};
 
 /// An account in a group that these nodes hold, and that the first of them leads.
-pub(crate) fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String) {
+fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String) {
     let map = cluster.client.map();
     let fits = |it: &[u32]| it[0] == nodes[0] && nodes.iter().all(|node| it.contains(node));
     let group = (0..GROUPS).find(|&it| fits(map.nodes_of(it))).unwrap();

@@ -1,14 +1,21 @@
 //! Transactions that wait for a group which has no copy left.
 
 use crate::{
-    audit::account_on,
-    harness::{Cluster, pipeline, run, until},
+    harness::{Cluster, account_among, pipeline, run, until},
     revival::destroy,
     transactions::{balances, post, transact},
 };
 use futures::TryStreamExt;
 use quillmark_proto::{EndIntentRequest, Intent};
 use std::fs;
+
+/// Enough for every order of every three nodes out of six.
+const GROUPS: u64 = 120;
+
+fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String) {
+    let group = (0..GROUPS).find(|&it| cluster.client.map().nodes_of(it) == nodes).unwrap();
+    (group, account_among(GROUPS, group, prefix))
+}
 
 async fn intents_on(cluster: &Cluster, node: u32) -> Vec<Intent> {
     let listed = cluster
@@ -23,7 +30,7 @@ async fn intents_on(cluster: &Cluster, node: u32) -> Vec<Intent> {
 #[tokio::test]
 async fn the_intents_of_a_lost_home_are_shown_and_end_as_the_operator_says_and_no_export_hides_them()
  {
-    let mut cluster = Cluster::start(6).await;
+    let mut cluster = Cluster::launch(6, |it| it.groups = GROUPS).await;
     let [(home, payer), (paid, shop), (_, fees)] =
         [([4, 5, 6], "payer"), ([1, 2, 3], r"CORP\shop"), ([2, 1, 3], "fees")]
             .map(|it| account_on(&cluster, it.0, it.1));
