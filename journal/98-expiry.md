@@ -1,6 +1,6 @@
 # Expiry
 
-**Status:** in every node. [A later entry](125-history-on-disk.md) has the half hour, and refuses the feed by account.
+**Status:** in every node. [A later entry](125-history-on-disk.md) has the half hour, and refuses the feed by account. [Another](135-expiry-needs-a-majority.md) ends early expiry.
 
 ## The problem
 

@@ -1857,3 +1857,13 @@ The raw readings in `custody.rs`, `greed.rs` and `backup_unproved.rs` now set `i
 
 `an_audit_finds_just_the_payments_that_lack_a_leg_however_little_room_it_has` gave every second leg a later time, and demanded that the audit [overlooks that](../bugs/295-recover-drops-a-surviving-leg.md).
 Its legs now share their times, but for one payment, which must be listed too. The three that lack a leg, and the capacities, are the same.
+## Full disks without early expiry
+
+[Want of room no longer expires anything](../135-expiry-needs-a-majority.md). The tests that counted on a delete or an overwrite to free a disk now begin with `history keep 1s`, as an operator would.
+Their sizes, faults, timeouts and demands are the same. They have had no second reader.
+
+| File | Tests |
+|---|---|
+| `full_disk.rs` | Those that use `fill_and_overwrite` or `fill_and_delete`, and the two whose names end in `is_emptied_by_deletes` |
+| `space.rs` | `the_largest_account_is_refused_first_and_until_some_of_it_is_deleted` |
+| `surrender.rs` | Both |

@@ -10,6 +10,8 @@ pub const REFUSAL_TRAILER: &str = "quillmark-refusal";
 const FRESH_ID_TRAILER: &str = "quillmark-fresh-id-bin";
 
 const FULL_DISK: &str = "the disk of node";
+const EXPIRY: &str =
+    "history and deleted data expire (`history expire`, or a shorter `history keep`)";
 const SUPERSEDED: &str = "its group has seen the restore epoch ";
 const HELD: &str = "it conflicts with a transaction that is not yet decided";
 const OUTRANKED: &str = "it gave way to a transaction with an earlier deadline";
@@ -68,13 +70,22 @@ impl Refusal {
     /// For a write that `node`, a member of its group, has no room for.
     pub fn disk_full(node: u32) -> Refusal {
         let message = format!(
-            "{FULL_DISK} {node} is full: writes resume when data is deleted, groups are moved \
-             away, or the disk is enlarged"
+            "{FULL_DISK} {node} is full: writes resume when {EXPIRY}, groups are moved away, \
+             or the disk is enlarged"
         );
         Refusal { message, ..Refusal::busy(250_000) }
     }
 
-    /// Whether it is [`Refusal::disk_full`] or [`Refusal::account_too_large`].
+    /// For a delete whose values `node` has no room to move to history.
+    pub fn deletes_too_much(node: u32) -> Refusal {
+        let message = format!(
+            "{FULL_DISK} {node} is full for a request that deletes so much: delete fewer keys at \
+             once, or wait until {EXPIRY}"
+        );
+        Refusal { message, ..Refusal::busy(250_000) }
+    }
+
+    /// Whether it is [`Refusal::disk_full`], [`Refusal::deletes_too_much`] or [`Refusal::account_too_large`].
     pub fn is_disk_full(&self) -> bool {
         self.reason() == Reason::Busy && self.message.starts_with(FULL_DISK)
     }
@@ -83,7 +94,7 @@ impl Refusal {
     pub fn account_too_large(node: u32) -> Refusal {
         let message = format!(
             "{FULL_DISK} {node} is full for its largest accounts, of which this is one: its \
-             writes resume when data is deleted, a node is added, or the disk is enlarged"
+             writes resume when {EXPIRY}, a node is added, or the disk is enlarged"
         );
         Refusal { message, ..Refusal::busy(250_000) }
     }

@@ -71,6 +71,11 @@ pub(crate) async fn start_with_flags(
     Some(cluster.await)
 }
 
+/// The remedy for those who prefer room to history.
+pub(crate) async fn keep_little_history(cluster: &Cluster) {
+    cluster.shell("history keep 1s --yes").await.succeeds();
+}
+
 pub(crate) fn unmount(cluster: &Cluster) {
     umount2(&cluster.path("node-3"), MntFlags::MNT_DETACH).unwrap();
     _ = umount2(&cluster.path(""), MntFlags::MNT_DETACH);
@@ -89,6 +94,7 @@ async fn a_disk_of_8_gib_takes_6_and_has_it_overwritten_twice() {
 
 async fn fill_and_overwrite(disk_mib: usize, data_mib: usize) {
     let Some(cluster) = start(disk_mib).await else { return };
+    keep_little_history(&cluster).await;
     let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();
     let rounds = (data_mib << 20).div_ceil(GROUPS as usize * VALUE_BYTES);
     for pass in 0..3 {
@@ -208,6 +214,7 @@ async fn it_does_so_with_the_default_memory_too() {
 
 async fn fill_and_delete(cluster: Option<Cluster>) {
     let Some(cluster) = cluster else { return };
+    keep_little_history(&cluster).await;
     let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();
 
     let mut rounds = 0;
@@ -236,6 +243,7 @@ async fn fill_and_delete(cluster: Option<Cluster>) {
 #[tokio::test]
 async fn a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes() {
     let Some(mut cluster) = start(192).await else { return };
+    keep_little_history(&cluster).await;
     let (account, mut keys) = (account_in(0, "filling"), 0);
     while join_all((keys..keys + 8).map(|key| put(&cluster, &account, key))).await.contains(&true) {
         keys += 8;
@@ -272,6 +280,7 @@ async fn a_full_node_that_has_missed_more_than_it_can_hold_is_emptied_by_deletes
 #[tokio::test]
 async fn a_full_node_that_lags_in_every_group_is_emptied_by_deletes() {
     let Some(mut cluster) = start(192).await else { return };
+    keep_little_history(&cluster).await;
     let accounts: Vec<_> = (0..GROUPS).map(|group| account_in(group, "filling")).collect();
     let mut rounds = 0;
     while join_all(accounts.iter().map(|it| put(&cluster, it, rounds))).await.contains(&true) {

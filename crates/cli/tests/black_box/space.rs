@@ -89,6 +89,7 @@ async fn repair_leaves_groups_with_two_copies_rather_than_fill_a_disk() {
 #[tokio::test]
 async fn the_largest_account_is_refused_first_and_until_some_of_it_is_deleted() {
     let Some(cluster) = full_disk::start(512).await else { return };
+    full_disk::keep_little_history(&cluster).await;
     let (merchant, mut keys) = (account_in(0, "merchant"), 0);
     while !join_all((keys..keys + 4).map(|key| put(&cluster, &merchant, key)))
         .await

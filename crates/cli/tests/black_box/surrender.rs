@@ -1,7 +1,7 @@
 //! A full node deletes a copy that lags, to make room for the snapshot that replaces it.
 
 use crate::{
-    full_disk::{VALUE_BYTES, put, start, unmount},
+    full_disk::{VALUE_BYTES, keep_little_history, put, start, unmount},
     full_disk_snapshots::{KEYS_PER_MIB, count_in_log, free_mib, write},
     harness::{Cluster, account_in, find, until},
     scrub::assert_all_alike,
@@ -19,6 +19,7 @@ const SURRENDER: &str = "deleted to make room";
 /// Returns as soon as node 3 has surrendered its copy of group 0. By then all but the kept keys
 /// of the returned account have been deleted.
 async fn bring_to_surrender(cluster: &mut Cluster) -> String {
+    keep_little_history(cluster).await;
     let (account, mut keys) = (account_in(0, "filling"), 0);
     while join_all((keys..keys + 8).map(|key| put(cluster, &account, key))).await.contains(&true) {
         keys += 8;

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 /// What an operator should know of this node's disks, even while every group serves, and of those
 /// that it waits for.
 pub fn notices(view: &View) -> Vec<String> {
-    let full = "its disk is full, so its groups refuse new data (delete some, or move them away)";
+    let full =
+        "its disk is full, so its groups refuse new data (expire history, or move them away)";
     let mut notices = Vec::from_iter(view.is_disk_full().then(|| full.to_owned()));
     with_mounts(view, |mounts| {
         notices.extend(provisional(view, mounts));

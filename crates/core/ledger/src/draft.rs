@@ -45,6 +45,8 @@ pub struct Findings {
     pub backdate: Option<u64>,
     /// Whether it is without requests, and so ends any plan for a prune.
     pub is_prune: bool,
+    /// Whether the group then has changes that wait only for further entries to settle them.
+    pub owes_settling: bool,
     /// See [`Adoption::trusted`](crate::Adoption::trusted).
     pub trusted: Option<ReplicaId>,
     /// The group's ledger time after it.
@@ -194,6 +196,7 @@ impl Desk<'_> {
         ledger.summary.time = ledger.summary.time.max(heading.time);
         (findings.prune_after, findings.backdate) = (ledger.prune_after, ledger.backdate);
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
+        findings.owes_settling = ledger.owes_settling();
         findings.kept_after = ledger.summary.extent.kept_after;
         let run = ledger.finish();
         // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.

@@ -155,14 +155,13 @@ impl Recorder {
         self.pages.store(overlay);
     }
 
-    /// Must come after each entry. Returns whether it has left changes that could have settled.
-    pub(crate) fn close(&mut self, oldest_vote: Option<u64>, group: &mut Group<'_, '_>) -> bool {
+    /// Must come after each entry.
+    pub(crate) fn close(&mut self, oldest_vote: Option<u64>, group: &mut Group<'_, '_>) {
         let limit = oldest_vote.unwrap_or(u64::MAX);
         if self.has_unsettled(group.settlement) {
             self.settle(limit, group);
         }
         self.end_pages(group.overlay);
-        group.settlement.first_unsettled.is_some_and(|first| first < limit)
     }
 }
 

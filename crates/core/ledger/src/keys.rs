@@ -68,7 +68,7 @@ pub fn entry_key(account: &[u8], key: &[u8]) -> Vec<u8> {
     Account::new(account).key(key)
 }
 
-/// The account that an entry or a number is stored for, unless its key is malformed.
+/// The account that an entry, a number or a record of history is stored for, unless its key is malformed.
 pub fn account_of(stored: &[u8]) -> Option<&[u8]> {
     split(stored).map(|(account, _)| account)
 }

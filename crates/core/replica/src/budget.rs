@@ -285,6 +285,11 @@ impl Budget {
         self.disk.measure(bytes, self.needed_bytes());
     }
 
+    /// The same for the two kinds of entry that may go further: those that hold their groups up, and expiries.
+    pub fn set_last_disk_room(&self, [for_blocking, for_expiry]: [u64; 2]) {
+        self.disk.measure_beneath(for_blocking, for_expiry);
+    }
+
     /// Says how the state store is doing.
     pub fn set_strain(&self, strain: Strain) {
         self.strain.store(strain as usize, Relaxed);

@@ -1,15 +1,28 @@
 //! The history that running backups and other cuts still need.
+//!
+//! No hold is stored. One counts once a majority of the metadata group's nodes have taken it, and before a node
+//! expires anything it hears from a majority that cannot have forgotten one.
 
 use quillmark_model::Moment;
-use std::sync::Mutex;
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
 
-/// A hold that is not renewed lasts for one to two of these.
-const PERIOD_MICROS: u64 = 60_000_000;
+/// The holds that one node has taken.
+#[derive(Debug)]
+pub struct Holds {
+    /// A hold that is not renewed lasts for one to two of these.
+    period: Duration,
+    known: Mutex<Known>,
+}
 
-/// All expiry stops at the earliest time that is held. It is not stored, and no cut rests
-/// on it: one that finds its history gone fails.
 #[derive(Debug, Default)]
-pub struct Holds(Mutex<[Option<Hold>; 2]>);
+struct Known {
+    holds: [Option<Hold>; 2],
+    /// Nothing is known of those that were taken before this.
+    gap_until: Option<Moment>,
+}
 
 /// The earliest time that was held during one period.
 #[derive(Debug, Clone, Copy)]
@@ -18,19 +31,58 @@ struct Hold {
     after: u64,
 }
 
+/// What a node says of its holds.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Held {
+    /// The time beyond which no change should expire, if any is held.
+    pub after: Option<u64>,
+    /// Whether an earlier one may still count though this node does not know it, as after a restart.
+    pub is_incomplete: bool,
+}
+
+impl Default for Holds {
+    fn default() -> Holds {
+        Holds::lasting(Duration::from_secs(60))
+    }
+}
+
 impl Holds {
-    /// Keeps every change with a time beyond `after`, for at least another minute.
+    /// Each will last for at least `period`.
+    pub fn lasting(period: Duration) -> Holds {
+        Holds { period, known: Mutex::default() }
+    }
+
+    /// Keeps every change with a time beyond `after`, for at least another period.
     pub fn renew(&self, after: u64, now: Moment) {
-        let (period, mut holds) = (now.0 / PERIOD_MICROS, self.0.lock().expect("nothing panics"));
-        let hold = &mut holds[period as usize % 2];
+        let (period, mut known) = (self.period_at(now), self.known());
+        let hold = &mut known.holds[period as usize % 2];
         let earlier = hold.filter(|it| it.period == period);
         *hold = Some(Hold { period, after: earlier.map_or(after, |it| it.after.min(after)) });
     }
 
-    /// The time beyond which no change should expire, if any is held.
-    pub fn earliest(&self, now: Moment) -> Option<u64> {
-        let holds = self.0.lock().expect("nothing panics").into_iter().flatten();
-        holds.filter(|it| it.period + 1 >= now.0 / PERIOD_MICROS).map(|it| it.after).min()
+    /// This node cannot answer for the holds that were taken before then.
+    pub fn note_gap(&self, until: Moment) {
+        let gap_until = &mut self.known().gap_until;
+        *gap_until = Some(until).max(*gap_until);
+    }
+
+    /// What counts at present.
+    pub fn held(&self, now: Moment) -> Held {
+        let known = self.known();
+        let lasting =
+            known.holds.iter().flatten().filter(|it| it.period + 1 >= self.period_at(now));
+        Held {
+            after: lasting.map(|it| it.after).min(),
+            is_incomplete: known.gap_until.is_some_and(|until| now - until < self.period),
+        }
+    }
+
+    fn period_at(&self, now: Moment) -> u64 {
+        now.0 / self.period.as_micros() as u64
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("nothing panics")
     }
 }
 
@@ -44,9 +96,9 @@ mod tests {
         holds.renew(5, at(59));
         let earliest = [59, 100, 119, 120].map(|second| {
             holds.renew(9, at(second));
-            holds.earliest(at(second))
+            holds.held(at(second)).after
         });
         assert_eq!(earliest, [5, 5, 5, 9].map(Some));
-        assert_eq!(holds.earliest(at(240)), None);
+        assert_eq!(holds.held(at(240)), Held::default());
     }
 }

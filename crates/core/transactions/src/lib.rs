@@ -33,7 +33,7 @@ mod windows;
 pub use caller::Caller;
 pub use calls::{Calls, Dispatch, Routes};
 pub use clock::Clock;
-pub use holds::Holds;
+pub use holds::{Held, Holds};
 pub use interface::{Action, Event, Surroundings, Token};
 pub use manager::{Manager, Thrift, is_for_manager};
 pub use now::time_for_cut;

@@ -63,6 +63,8 @@ pub(crate) struct Scenario {
     pub(crate) consumers: u64,
     /// The chance in a hundred that some history expires, each time that clients act.
     pub(crate) expiries: u64,
+    /// Whether each node expires history by its own schedule, as the server does.
+    pub(crate) ages_history: bool,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -94,6 +96,8 @@ pub const SEEDS_WITH_ONE_WRONG_CLOCK: Range<u64> = 250_000_000..260_000_000;
 /// In these seeds with payments, coordinators ask the home last: always in even ones, and else only beside other tasks.
 pub const SEEDS_WITH_THRIFT: Range<u64> = 490_000_000..500_000_000;
 pub(crate) const SEEDS_WITH_CONSUMERS_AND_THRIFT: Range<u64> = 290_000_000..300_000_000;
+/// In these seeds with consumers, nodes expire history as it ages, while one clock is wrong and disks fill up.
+pub const SEEDS_WITH_AGING: Range<u64> = 260_000_000..270_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
 pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, leaderships follow load and leader zones.
@@ -181,6 +185,13 @@ impl Scenario {
         }
         self.faults.extend([PowerCut, PowerCut, Trust, Rollback, Starve]);
         self.has_trust = true;
+    }
+
+    pub(crate) fn add_aging(&mut self, rng: &mut Rng) {
+        self.keep_clocks_right(true);
+        (self.ages_history, self.expiries) = (true, 0);
+        self.has_small_disks |= rng.percent(30);
+        self.storms[0] += 10 * SECOND;
     }
 
     pub(crate) fn add_steered_leaders(&mut self, rng: &mut Rng) {
@@ -300,6 +311,7 @@ impl Scenario {
             trade: None,
             consumers: 0,
             expiries: 0,
+            ages_history: false,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),

@@ -7,12 +7,12 @@ use crate::{
     rescue::Stranded,
     rng::Rng,
     scenario::{
-        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_CONSUMERS,
-        SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE, SEEDS_WITH_LARGE_CLUSTERS,
-        SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK, SEEDS_WITH_PAYMENTS,
-        SEEDS_WITH_PAYMENTS_IN_DISASTERS, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS,
-        SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE,
-        Scenario,
+        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_AGING,
+        SEEDS_WITH_CONSUMERS, SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE,
+        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK,
+        SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS, SEEDS_WITH_SMALL_DISKS,
+        SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST,
+        SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -106,6 +106,9 @@ impl Simulation {
             SEEDS_WITH_THRIFT.contains(&seed) || SEEDS_WITH_CONSUMERS_AND_THRIFT.contains(&seed);
         if let Some(trade) = scenario.trade.as_mut().filter(|_| has_thrift) {
             (trade.thrift.tasks, trade.thrift.sharers) = (seed as usize % 2, 0);
+        }
+        if SEEDS_WITH_AGING.contains(&seed) {
+            scenario.add_aging(&mut rng);
         }
         let mut oracle = Oracle::default();
         oracle.history.has_only_probes = scenario.trade.is_some();

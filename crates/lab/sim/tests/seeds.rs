@@ -288,6 +288,18 @@ fn a_node_that_stops_gets_its_mark_though_it_has_just_joined_the_metadata_group(
 }
 
 #[test]
+fn two_hundred_seeds_expire_nothing_early_though_a_clock_is_wrong_and_disks_fill_up() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_AGING.start;
+    let report = quillmark_sim::run_all(first..first + 200, threads);
+    assert_eq!(report.failures, []);
+    for name in ["aging: expiries", "aging: holds", "disks: full", "faults: unseen step of a clock"]
+    {
+        assert!(report.counts.get(name) > 50, "few seeds reached `{name}`");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let others = [quillmark_sim::SEEDS_WITH_DAMAGE, quillmark_sim::SEEDS_WITH_PAYMENTS];
     for seed in (0..10).chain(others.into_iter().flat_map(|seeds| seeds.take(10))) {

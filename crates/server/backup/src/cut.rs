@@ -38,7 +38,7 @@ impl Reader {
         };
         let time = wanted.unwrap_or(now);
         ensure!(time <= now, "that time is yet to come: the ledger's is {now}");
-        // A disk that is short of room keeps no history that is not held, so a new time comes after its hold.
+        // History that is not held may be kept for only a second, so a new time comes after its hold.
         let held = self.client.hold_history(time).await;
         Ok(wanted.or(held.ok().map(|it| it.time)).unwrap_or(now))
     }

@@ -151,6 +151,11 @@ pub trait Backend: Send + Sync + 'static {
         Err(Status::unimplemented(""))
     }
 
+    /// Whether a hold on history counts, once the nodes that gave these answers have taken it.
+    fn confirms_hold(&self, _: &[NodeHorizon]) -> bool {
+        true
+    }
+
     /// Streams the feed. The work must be done on other threads, and end when the stream is dropped.
     fn follow(&self, _: FollowRequest, _: Arc<FeedPeers>) -> Result<ChangeBatches, Status> {
         Err(Status::unimplemented(""))

@@ -42,7 +42,7 @@ impl<B: Backend> Changes for AdminService<B> {
             if !Caller::of(&call).may_go_on_with(call.get_ref()) {
                 return Err(Status::permission_denied("a hold needs the admin role"));
             }
-            self.timekeeper.hold(after).await;
+            self.timekeeper.hold(after).await?;
         }
         self.timekeeper.now().await.map(Response::new)
     }

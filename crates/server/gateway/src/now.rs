@@ -34,10 +34,19 @@ impl<B: Backend> Timekeeper<B> {
         round.await.ok_or_else(stopping)?
     }
 
-    /// Has every node that answers keep the changes with times beyond `after`, for a while.
-    pub(crate) async fn hold(&self, after: u64) {
+    /// Has the cluster keep the changes with times beyond `after`, for a while.
+    pub(crate) async fn hold(&self, after: u64) -> Result<(), Status> {
         let request = GetHorizonRequest { heard: 0, hold_after: Some(after) };
-        self.ask(self.backend.members(), request).await;
+        let began = Instant::now();
+        while !self.backend.confirms_hold(&self.ask(self.backend.members(), request).await) {
+            if began.elapsed() >= PATIENCE {
+                return Err(Status::unavailable(
+                    "most nodes of the metadata group have not taken the hold",
+                ));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     async fn find_time(&self) -> Result<NowReply, Status> {

@@ -148,6 +148,10 @@ impl Backend for Front {
         now::conclude(&self.0, answers)
     }
 
+    fn confirms_hold(&self, answers: &[NodeHorizon]) -> bool {
+        now::confirms_hold(&self.0, answers)
+    }
+
     fn follow(
         &self,
         request: FollowRequest,

@@ -10,7 +10,7 @@ use quillmark_proto::account_hash;
 use quillmark_store::Usage;
 use std::time::Duration;
 
-/// While an account is refused, its deletions wait no longer than this for the flush that makes them count.
+/// While any data is refused, deletions and expiries wait no longer than this for the flush that makes them count.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -22,7 +22,8 @@ impl SpaceGauge {
     /// `None` until the node has a map. It never waits.
     pub(crate) fn measure(&mut self, node: &Node) -> Option<Space> {
         let (view, now) = (node.view.load_full()?, node.clock.now());
-        if !view.refused_accounts().is_empty() && now >= self.next_flush {
+        let is_refusing = view.is_disk_full() || !view.refused_accounts().is_empty();
+        if is_refusing && now >= self.next_flush {
             self.next_flush = now + FLUSH_INTERVAL;
             node.state.engine().after_flush(FLUSH_INTERVAL, || ());
         }
@@ -51,8 +52,8 @@ pub(crate) fn notices(node: &Node, view: &View) -> Vec<String> {
     let refused = accounts(&usage).filter(|(_, it)| view.refused_accounts().contains(&it.hash));
     let refusals = refused.map(|(name, AccountSize { bytes, .. })| {
         format!(
-            "its disk is nearly full, so account \"{}\", which takes {}, may add no data (delete \
-             some of it, add a node, or enlarge the disk)",
+            "its disk is nearly full, so account \"{}\", which takes {}, may add no data (expire \
+             history and deleted data, add a node, or enlarge the disk)",
             name.escape_ascii(),
             ByteSize(bytes)
         )

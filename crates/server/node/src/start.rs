@@ -223,6 +223,9 @@ fn assemble(
         client_ports: Default::default(),
     });
     node.budget.set_disk_headroom(node.state.headroom_bytes());
+    if !node.unloaded.is_empty() {
+        node.budget.holds.note_gap(node.clock.now());
+    }
     snapshots::await_resumption(&node);
     Ok((node, coordinator, mailbox))
 }

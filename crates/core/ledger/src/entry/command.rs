@@ -11,7 +11,7 @@
 //! | | The command |
 
 use super::{Batch, Writes};
-use crate::{Adoption, format};
+use crate::{Adoption, Step, format};
 use bytes::Bytes;
 use quillmark_model::{Entry, EntryKind, Horizon, Membership, Position, Receipt};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -40,7 +40,7 @@ pub struct Heading {
     pub agreed: Option<Receipt>,
     /// The least ledger time of the entry's writes, and of its group afterwards. 0 if it has none.
     pub time: u64,
-    /// Whether a disk of the group is short of room. Large values that a plain write replaces are then not kept.
+    /// Large values that a plain write replaces are then not kept. Only release 0.3.0 proposes it, when short of room.
     pub is_short: bool,
     /// Whether it is applied by the rules of [`Versions::SECOND`](quillmark_model::Versions::SECOND).
     /// A leader whose map is behind may propose one that is not, after one that is.
@@ -200,6 +200,16 @@ impl Command {
             }
             _ => 0,
         }
+    }
+
+    /// Whether an entry holds steps of expiries, and no other request.
+    pub fn only_expires(entry: &Entry) -> bool {
+        let Some(Opened { body: Body::Writes(mut writes), .. }) = Opened::of(entry) else {
+            return false;
+        };
+        writes.all(|write| {
+            write.and_then(|it| Step::of(&it.to_request())).is_some_and(|it| it.is_expiry())
+        })
     }
 
     /// Whether an entry holds neither a request nor a membership, so that it can only free space.

@@ -35,3 +35,10 @@ impl Errand {
         Reply::done(OpResult { value: Some(value.into()), ..OpResult::default() }, time)
     }
 }
+
+impl Step {
+    /// Whether it is an [`Errand::Expire`].
+    pub fn is_expiry(&self) -> bool {
+        matches!(self, Step::Errand(Errand::Expire(_)))
+    }
+}

@@ -17,6 +17,13 @@ pub struct Thresholds {
     pub plain: u64,
 }
 
+impl Thresholds {
+    /// The earlier time for each class.
+    pub fn min(self, other: Thresholds) -> Thresholds {
+        Thresholds { all: self.all.min(other.all), plain: self.plain.min(other.plain) }
+    }
+}
+
 /// The times of a group's settled changes.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Extent {
@@ -36,11 +43,6 @@ impl Extent {
         let has_any = |bare: u64, through: u64| bare < through.min(self.last_change);
         has_any(self.bare_through.all, through.all)
             || has_any(self.bare_through.plain, through.plain)
-    }
-
-    /// About the time of the oldest plain change, and no later. `None` if none is left.
-    pub fn oldest_plain(&self) -> Option<u64> {
-        Some(self.bare_through.plain).filter(|&it| it < self.last_change)
     }
 
     /// Takes in a record of history that is stored just as another group had it.

@@ -4,6 +4,7 @@ use super::Ledger;
 use crate::{
     history::{Group, Label, News, Recorder},
     keys::Account,
+    summary::Summary,
 };
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::limits::RESTORE_ACCOUNT;
@@ -50,8 +51,16 @@ impl<'a> Ledger<'a> {
         if self.recorder.is_some() || self.summary.settlement.first_unsettled.is_some() {
             let oldest_vote = self.summary.tally.oldest_vote();
             let (recorder, mut group) = self.history();
-            self.prune_after = recorder.close(oldest_vote, &mut group).then_some(0);
+            recorder.close(oldest_vote, &mut group);
         }
+    }
+
+    /// Whether changes wait that no intent holds up. Any entry of requests, or a prune, settles some.
+    pub(crate) fn owes_settling(&self) -> bool {
+        let Summary { settlement, tally, .. } = &self.summary;
+        settlement
+            .first_unsettled
+            .is_some_and(|first| first < tally.oldest_vote().unwrap_or(u64::MAX))
     }
 
     /// Has the present entry keep its [`News`].

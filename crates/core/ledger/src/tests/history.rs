@@ -106,7 +106,7 @@ fn a_stuck_intent_holds_up_statements_but_no_payment_and_its_backlog_settles_in_
     group.apply(1, vec![resolve(0, Some(Counted { time: stuck, vote: stuck }))]);
     assert_eq!(balances(group.statement(0, stuck + 1))[1].1, "1000001");
     for _ in 0..2 {
-        assert!(group.statement(0, 0).is_held() && group.findings.prune_after == Some(0));
+        assert!(group.statement(0, 0).is_held() && group.findings.owes_settling);
         group.apply(1, Vec::new());
     }
     let all = told(group.statement(0, 0));
@@ -114,7 +114,7 @@ fn a_stuck_intent_holds_up_statements_but_no_payment_and_its_backlog_settles_in_
         (all.changes.len(), all.more, &all.values[0].value[..]),
         (1000, true, &b"1003000"[..])
     );
-    assert_eq!((group.sections(), group.findings.prune_after), (vec![NUMBERS, HISTORY], None));
+    assert_eq!((group.sections(), group.findings.owes_settling), (vec![NUMBERS, HISTORY], false));
 }
 
 #[test]

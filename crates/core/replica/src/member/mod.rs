@@ -22,6 +22,7 @@ mod repair;
 mod requests;
 mod retention;
 mod roles;
+mod room;
 mod rounds;
 mod senders;
 mod voice;
@@ -87,6 +88,8 @@ struct Lasting {
     prune_at: Option<Moment>,
     /// Whether a draft has said when that is, since the last prune.
     is_prune_planned: bool,
+    /// What the last entry that was stored has found.
+    owes_settling: bool,
     /// The latest that it wakes for a prune.
     vigil_until: Moment,
     /// When a follower that is below its floor is to say so.
@@ -287,11 +290,13 @@ impl<T> Member<T> {
         } else {
             self.follow(reviewing, writes, turn)
         };
-        let was_condemned = self.lasting.is_condemned;
+        let (was_condemned, agreed) = (self.lasting.is_condemned, self.consensus.agreed());
         if self.consensus.is_leader() && !writes.is_restoring() {
             self.work_out(turn);
         }
-        let at_once = (self.lasting.is_condemned != was_condemned).then_some(turn.now);
+        let must_settle = self.lasting.owes_settling && self.consensus.agreed() != agreed;
+        let at_once =
+            (self.lasting.is_condemned != was_condemned || must_settle).then_some(turn.now);
         let ask_at = self.ask_for_receipts(turn);
         self.flush(writes, turn);
         self.trim(turn);

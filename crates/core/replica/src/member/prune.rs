@@ -1,4 +1,4 @@
-//! How a group that has fallen idle comes to forget its outcomes.
+//! How a group that has fallen idle comes to forget its outcomes, and to settle its backlog.
 //!
 //! Only an entry may make it forget them, or replicas would differ. So once their deadlines have
 //! passed, the leader proposes a *prune*: an entry with the time and no requests. Its drafts say
@@ -7,6 +7,8 @@
 //!
 //! A clock that was ahead may have left records with any deadlines. So whatever is left, a leader sets
 //! no timer for later than [`VIGIL`] after its last write or its election. The next write takes the plan up again.
+//!
+//! A backlog needs no plan. Every entry's draft tells from the head whether one is left, and whoever leads then prunes.
 
 use super::{Member, pace::Pace};
 use crate::Turn;
@@ -50,6 +52,7 @@ impl<T> Member<T> {
 
     /// Takes in what an entry that is now stored means for the next prune.
     pub(super) fn plan_prune(&mut self, findings: Findings, turn: &Turn<'_, T>) {
+        self.lasting.owes_settling = findings.owes_settling;
         self.backdate = findings.backdate.or(self.backdate);
         self.lasting.is_prune_planned &= !findings.is_prune;
         let Some(after_unix_micros) = findings.prune_after else { return };
@@ -69,8 +72,11 @@ impl<T> Member<T> {
         if let Some(time) = self.backdate.take() {
             self.consensus.propose(&Command::Prune(time));
         }
-        if self.lasting.prune_at.take_if(|at| *at <= turn.now).is_some() {
-            let time = turn.steady_unix_micros.saturating_sub(LAG_MICROS);
+        let is_idle = || self.consensus.agreed() == self.consensus.last_index();
+        let must_settle = self.lasting.owes_settling && is_idle();
+        if self.lasting.prune_at.take_if(|at| *at <= turn.now).is_some() || must_settle {
+            // A time of 0 would stand for the beginning of a term.
+            let time = turn.steady_unix_micros.saturating_sub(LAG_MICROS).max(1);
             self.consensus.propose(&Command::Prune(time));
         }
         self.lasting.prune_at.filter(|&at| at <= self.lasting.vigil_until)

@@ -1,6 +1,6 @@
 //! What a member does with messages and snapshots from the others.
 
-use super::{Member, Parked, agreement::Source, intake};
+use super::{Member, Parked, agreement::Source, room};
 use crate::{
     Reading, Snapshot, SnapshotOrder, Task, Turn, apply::Question, consensus::Dormant,
     writes::Writes,
@@ -82,9 +82,15 @@ impl<T> Member<T> {
             {
                 return;
             }
-            Body::Append { entries, .. } => {
-                if !intake::takes_entries(entries, turn) {
+            Body::Append { entries, previous, commit, .. } => {
+                let are_uncommitted = previous.index >= *commit;
+                let Some(count) =
+                    room::entries_taken(entries, are_uncommitted, &self.consensus, turn)
+                else {
                     return;
+                };
+                if let Body::Append { entries, .. } = &mut envelope.body {
+                    entries.truncate(count);
                 }
                 self.lasting.pace.note(envelope.cost(), turn.now);
             }

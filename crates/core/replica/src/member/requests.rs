@@ -4,9 +4,9 @@
 //! cannot: if it must be given up, its outcome is unknown.
 
 use super::{
-    intake,
     pace::Pace,
     prune::entry_time,
+    room,
     rounds::{Asking, Rounds},
     waiting::Waiting,
 };
@@ -121,7 +121,7 @@ impl<T> Requests<T> {
             return Some(until);
         }
         let may_read = consensus.has_committed_in_term();
-        let full_voter = intake::full_voter(consensus, turn);
+        let full_voter = room::full_voter(consensus, turn);
         let (mut writes, mut reads, mut bytes, mut weight) = (Vec::new(), Vec::new(), 0, 0);
         // So the number in flight does not cap a group whose pace allows more.
         let quantum = QUANTUM_BYTES * if uncommitted >= IN_FLIGHT / 2 { 2 } else { 1 };
@@ -142,7 +142,8 @@ impl<T> Requests<T> {
                 continue;
             }
             let is_alone = uncommitted == 0 && writes.is_empty();
-            if let Err(refusal) = intake::take_room(&waiting, is_alone, full_voter, turn) {
+            if let Err(refusal) = room::take_for(&waiting, (is_alone, full_voter), consensus, turn)
+            {
                 turn.refuse(waiting.ticket, refusal);
                 continue;
             }
@@ -156,9 +157,7 @@ impl<T> Requests<T> {
         let legs = writes.iter().filter(|it| it.is_paced_at_home());
         let spared = if is_hot { legs.map(|it| it.cost).sum() } else { 0 };
         if !writes.is_empty() {
-            let is_short = intake::is_short(&writes, consensus, turn);
-            let times =
-                (entry_time(pace, turn), Heading { is_short, ..turn.heading(writes.len()) });
+            let times = (entry_time(pace, turn), turn.heading(writes.len()));
             self.propose(writes, consensus, times);
             if let Some(rate) = ceiling {
                 pace.hold_to(rate, weight, turn.now);

@@ -65,6 +65,7 @@ pub(crate) struct Group {
     pub(crate) boots: [Option<BootId>; NODES as usize + 1],
     /// A node whose disk counts as full.
     pub(crate) full: Option<NodeId>,
+    pub(crate) shortage: Shortage,
     /// A node that has restarted, and may not speak yet.
     pub(crate) silent: Option<NodeId>,
     /// How long each read takes that needs the disk.
@@ -84,11 +85,21 @@ pub(crate) struct Group {
     pub(crate) sealed: Vec<(GroupId, MapVersion)>,
 }
 
+/// What else the nodes say of their disks.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Shortage {
+    /// These are full too, and unwilling to lead.
+    pub(crate) without_headroom: &'static [NodeId],
+    /// The hash of an account that all refuse.
+    pub(crate) refused_account: Option<u64>,
+}
+
 struct Surroundings<'a> {
     node: NodeId,
     assignment: &'a Assignment,
     boots: &'a [Option<BootId>],
     full: Option<NodeId>,
+    shortage: Shortage,
     silent: Option<NodeId>,
     floor: VoteFloor,
 }
@@ -120,14 +131,23 @@ impl World for Surroundings<'_> {
 
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {
         let boot = (*self.boots.get(replica.node() as usize)?)?;
-        let is_disk_full = self.full == Some(replica.node());
+        let has_no_headroom = self.shortage.without_headroom.contains(&replica.node());
+        let is_disk_full = has_no_headroom || self.full == Some(replica.node());
         Some(Presence {
             boot,
-            willingness: Willingness::Willing,
+            willingness: if has_no_headroom {
+                Willingness::Unwilling
+            } else {
+                Willingness::Willing
+            },
             is_disk_full,
             is_better_reached: false,
             is_unreachable: false,
         })
+    }
+
+    fn refuses_account(&self, _: ReplicaId, hash: u64) -> bool {
+        self.shortage.refused_account == Some(hash)
     }
 
     fn shuts_out(&self, _: GroupId, _: ReplicaId) -> bool {
@@ -182,6 +202,7 @@ impl Group {
             assignment: Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[]), moving: None },
             boots: [Some(BootId(0)); _],
             full: None,
+            shortage: Shortage::default(),
             silent: None,
             read_micros: 0,
             proofs: Vec::new(),
@@ -208,15 +229,29 @@ impl Group {
     /// The role that a caller would see.
     pub(crate) fn shown(&self, node: NodeId) -> Option<Role> {
         let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
-        let world =
-            &Surroundings { node, assignment, boots, full: self.full, silent: self.silent, floor };
+        let world = &Surroundings {
+            node,
+            assignment,
+            boots,
+            full: self.full,
+            shortage: self.shortage,
+            silent: self.silent,
+            floor,
+        };
         self.nodes[node as usize - 1].replica.shown(GROUP, world).map(|status| status.role)
     }
 
     pub(crate) fn condition(&self, node: NodeId) -> Condition {
         let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
-        let world =
-            &Surroundings { node, assignment, boots, full: self.full, silent: self.silent, floor };
+        let world = &Surroundings {
+            node,
+            assignment,
+            boots,
+            full: self.full,
+            shortage: self.shortage,
+            silent: self.silent,
+            floor,
+        };
         self.nodes[node as usize - 1].replica.condition(GROUP, world, &[], self.now)
     }
 
@@ -349,6 +384,7 @@ impl Group {
             assignment,
             boots,
             full: self.full,
+            shortage: self.shortage,
             silent: self.silent,
             floor: own.floor,
         };

@@ -3,8 +3,10 @@
 
 mod agreement;
 mod answers;
+mod backlog;
 mod fixture;
 mod forgetting;
+mod full_disks;
 mod handover;
 mod pace;
 mod reads;

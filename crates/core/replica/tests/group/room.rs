@@ -8,7 +8,7 @@ use std::time::Duration;
 
 const MIB: usize = 1 << 20;
 
-fn send(group: &mut Group, node: NodeId, id: u128, ops: Vec<Op>) {
+pub(crate) fn send(group: &mut Group, node: NodeId, id: u128, ops: Vec<Op>) {
     let request = Request {
         account: "account".into(),
         ops,
@@ -32,7 +32,7 @@ fn with_a_large_value() -> Group {
     group
 }
 
-fn pass(group: &mut Group, seconds: u64) {
+pub(crate) fn pass(group: &mut Group, seconds: u64) {
     for _ in 0..seconds * 20 {
         group.deliver_all();
         group.wait(Duration::from_millis(50));

@@ -148,6 +148,7 @@ impl Simulation {
         let is_excused = self.machine(node).has_bad_map && !self.oracle.maps.has(view.map());
         if !is_excused && !self.is_ghost(node) && self.oracle.maps.published(&view) {
             trace!(self, "{}", self.describe_map());
+            self.advance_aging();
         }
         if let Some(old) = self.process(node).view.replace(view.clone()) {
             if self.scenario.all_groups().any(|group| view.vouched(group) && !old.vouched(group)) {

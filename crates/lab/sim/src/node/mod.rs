@@ -5,6 +5,7 @@
 mod appliers;
 mod care;
 mod control;
+mod expiry;
 mod feed;
 mod io;
 mod log;
@@ -22,6 +23,7 @@ use crate::{
 use quillmark_coordinator::{Coordinator, Settings, StartError, StopReason, next_boot};
 use quillmark_model::{DiskId, Moment, NodeId};
 use quillmark_replica::Budget;
+use quillmark_transactions::Holds;
 use quillmark_wiring::spool::ended;
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
@@ -73,6 +75,11 @@ impl Simulation {
             data.allow_malformed();
         }
         machine.latest_boot = machine.latest_boot.max(Some(boot));
+        let mut budget = Budget::new(self.scenario.limits);
+        budget.holds = Holds::lasting(Duration::from_micros(crate::aging::HOLD));
+        if !unloaded.is_empty() {
+            budget.holds.note_gap(Moment(0));
+        }
         machine.process = Some(Process {
             boot,
             started_at: self.event_queue.now(),
@@ -84,7 +91,7 @@ impl Simulation {
             addresses: BTreeMap::new(),
             removal_acks: BTreeMap::new(),
             view: None,
-            budget: Rc::new(Budget::new(self.scenario.limits)),
+            budget: Rc::new(budget),
             data,
             care: BTreeMap::new(),
             unloaded,
@@ -100,9 +107,13 @@ impl Simulation {
             is_catching_up: false,
             unanswered: BTreeMap::new(),
             leaving: false,
+            expirer: <_>::default(),
         });
         trace!(self, "node {node} starts");
         self.later(node, SECOND, Step::Flush);
+        if self.scenario.ages_history {
+            self.later(node, MILLISECOND, Step::Expire);
+        }
         if self.scenario.has_damage() {
             self.later(node, SECOND, Step::Scrub);
         }
@@ -156,6 +167,7 @@ impl Simulation {
             Step::SendSnapshot(group, order) => self.send_snapshot(node, group, order),
             Step::StageSnapshot(transfer) => self.stage_snapshot(node, *transfer),
             Step::EndSnapshot(group, to, how) => self.end_snapshot(node, group, to, how),
+            Step::Expire => self.tick_expiry(node),
             Step::Scrub => self.scrub(node),
             Step::Prove(group) => self.prove_own_copy(node, group),
             Step::Care(group, copy, step) => self.take_step_of_care(node, group, copy, step),

@@ -1,6 +1,7 @@
 //! Sees everything, remembers everything, and panics at the first broken promise.
 
 mod account;
+mod aging;
 mod books;
 mod clocks;
 mod consensus;
@@ -39,6 +40,7 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(crate) struct Oracle {
+    pub(crate) aging: aging::Aging,
     pub(crate) books: Books,
     pub(crate) clocks: Clocks,
     pub(crate) ledger_time: ledger_time::LedgerTime,

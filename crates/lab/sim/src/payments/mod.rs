@@ -30,6 +30,7 @@ impl Simulation {
     /// Begins one request, or a burst in which they meet.
     pub(crate) fn next_payments(&mut self, trade: &Trade) {
         self.disturb_consumers();
+        self.disturb_aging();
         let node = self.any_node();
         if self.rng.percent(trade.leaps) && self.is_awake(node) {
             let leap = self.rng.duration(SECOND..SECOND * SECOND);
@@ -64,6 +65,7 @@ impl Simulation {
 
     pub(crate) fn begin_order(&mut self, leg: Leg, patience: Micros) -> usize {
         let deadline = EPOCH + self.event_queue.now() + patience;
+        self.oracle.aging.begin_order(EPOCH + self.event_queue.now());
         self.oracle.books.begin(leg, deadline.saturating_add_signed(self.clients.clock_error))
     }
 
@@ -117,6 +119,7 @@ impl Simulation {
         trace!(self, "node {node} answers request {number}: {reply:?}");
         match reply.refusal().map(|it| (it.reason(), it.leader)) {
             None if self.oracle.books.request(number).writes() => {
+                self.oracle.aging.note_write(number, &reply);
                 // Its coordinator has answered, and may not have had it decided.
                 if self.rng.percent(10) {
                     self.tempt_fate(node);

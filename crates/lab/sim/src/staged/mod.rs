@@ -2,6 +2,7 @@
 //!
 //! `TRACE=1 cargo test -p quillmark-sim NAME` prints all that happens.
 
+mod aging;
 mod clocks;
 mod damage;
 mod detours;

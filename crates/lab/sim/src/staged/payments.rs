@@ -18,7 +18,7 @@ use quillmark_ledger::{Flaw, Step, entry_key};
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId, section};
 use quillmark_proto::{Leg, Op, Statement, group_of, op::Kind, reply::Outcome};
 
-const GROUPS: u64 = 10;
+pub(super) const GROUPS: u64 = 10;
 
 fn account_in(group: GroupId) -> Bytes {
     let mut names = (0..).map(|number| Bytes::from(format!("a{number}")));

@@ -65,6 +65,7 @@ pub(crate) enum Step {
     StageSnapshot(Box<Transfer>),
     EndSnapshot(GroupId, ReplicaId, Ending),
     Scrub,
+    Expire,
     Prove(GroupId),
     Care(GroupId, CopyId, quillmark_copies::care::Step),
     /// After SIGTERM: exit if nothing is led here any more, or if this time has come.

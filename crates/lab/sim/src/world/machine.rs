@@ -7,9 +7,10 @@ use crate::{
 };
 use quillmark_config::ClusterFile;
 use quillmark_coordinator::{Coordinator, FrameFilter, RemovalAck, View};
-use quillmark_ledger::MemoryData;
+use quillmark_ledger::{MemoryData, Thresholds};
 use quillmark_model::{self as model, BootId, CopyId, GroupId, NodeId, Stamp, Stored};
 use quillmark_replica::Budget;
+use quillmark_wiring::expiry::{Permit, Schedule};
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 /// The true wall clock when a simulation begins.
@@ -71,6 +72,16 @@ pub(crate) struct Process {
     /// What has yet to be answered, and since when.
     pub(crate) unanswered: BTreeMap<Ticket, Micros>,
     pub(crate) leaving: bool,
+    pub(crate) expirer: Expirer,
+}
+
+/// The task that expires history.
+#[derive(Default)]
+pub(crate) struct Expirer {
+    pub(crate) schedule: Schedule,
+    /// What the round that is under way goes for, and the groups that it has yet to come to.
+    pub(crate) round: Option<(Thresholds, Vec<GroupId>)>,
+    pub(crate) permit: Option<Permit>,
 }
 
 /// What a process knows of a copy that may be damaged.

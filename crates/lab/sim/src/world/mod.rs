@@ -21,7 +21,7 @@ pub(crate) use event::{Event, Step};
 pub(crate) use fault::Fault;
 pub(crate) use feed::{Consumer, Running};
 pub(crate) use limp::Limp;
-pub(crate) use machine::{Care, EPOCH, Machine, Process, Twin};
+pub(crate) use machine::{Care, EPOCH, Expirer, Machine, Process, Twin};
 pub(crate) use network::{Contents, Network, Packet, Transfer, Weather};
 pub(crate) use payments::{CallId, Caller, ManagerSeat, Payments, StepCall};
 pub(crate) use queues::{ApplierSeat, Job, Log, RECENT_SYNCS, Seat, Spool, Ticket, Waiter};

@@ -105,6 +105,7 @@ impl Driver {
             is_store_strained,
         };
         self.node.budget.set_disk_headroom(headroom_bytes);
+        self.node.budget.set_last_disk_room(self.node.state.last_room_bytes());
         self.node.budget.set_recent_sync(health.recent_sync);
         self.handle(Event::Disk(disk));
         if let Some(space) = self.space.measure(&self.node) {

@@ -59,6 +59,19 @@ async fn ask_with_grace<T, F: Future<Output = Result<Response<T>, Status>>>(
     None
 }
 
+/// Makes a call to a node that need be no neighbour. Its connection is kept only if it answers.
+pub(crate) async fn ask_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+    node: &Node,
+    id: NodeId,
+    call: impl FnOnce(NodeConnection) -> F,
+) -> Option<T> {
+    let (connection, connections) = (connect(node, id).await?, &node.copies.peers.0);
+    let kept = connections.lock().remove_entry(&id);
+    let response = call(connection).await.ok()?;
+    connections.lock().extend(kept);
+    Some(response.into_inner())
+}
+
 pub(super) async fn while_heard<T>(
     is_heard: impl Fn() -> bool,
     grace: Duration,

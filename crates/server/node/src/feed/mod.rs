@@ -3,6 +3,7 @@
 mod answers;
 mod cuts;
 mod expiry;
+mod permits;
 mod streams;
 
 pub(crate) use answers::answer_peer;

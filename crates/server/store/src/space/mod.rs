@@ -7,9 +7,10 @@
 //! | 2 | The spool, lingering copies, and all else that is kept only to save work |
 //! | 1 | Writes that add data, and snapshots for new replicas |
 //! | 1/2 | The widening of merges |
-//! | 3/8 | All entries, deletes included, and compactions that began with more |
+//! | 3/8 | Deletes and most other entries, and compactions that began with more |
 //! | 5/16 | Snapshots whose old copies were deleted to make room |
-//! | 1/4 | Snapshots that replace copies |
+//! | 1/4 | Snapshots that replace copies, and entries that hold their groups up |
+//! | 1/8 | Entries that expire history |
 
 pub(crate) mod capacity;
 pub(crate) mod watch;
@@ -31,6 +32,12 @@ impl Room {
     /// What entries may still take, deletes included, once `buffered_bytes` have been flushed.
     pub(crate) fn headroom_bytes(&self, buffered_bytes: usize) -> u64 {
         self.free_bytes.saturating_sub(self.reserve_bytes / 8 * 3 + buffered_bytes as u64)
+    }
+
+    /// The same for entries that hold their groups up, and for those that expire history.
+    pub(crate) fn last_room_bytes(&self, buffered_bytes: usize) -> [u64; 2] {
+        let free_bytes = self.free_bytes.saturating_sub(buffered_bytes as u64);
+        [4, 8].map(|part| free_bytes.saturating_sub(self.reserve_bytes / part))
     }
 
     /// What a compaction that begins now must leave free, for the entries that have been taken. It

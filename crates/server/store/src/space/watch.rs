@@ -87,8 +87,8 @@ impl RoomWatch {
         match (before.is_full, room.is_full) {
             (false, true) => tracing::warn!(
                 room.free_bytes,
-                "the disk is full, so writes that add data are refused: delete data, move groups \
-                 away, or enlarge the disk"
+                "the disk is full, so writes that add data are refused: expire history, move \
+                 groups away, or enlarge the disk"
             ),
             (true, false) => tracing::info!(room.free_bytes, "the disk has room again"),
             _ => {}

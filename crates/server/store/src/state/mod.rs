@@ -163,6 +163,11 @@ impl State {
         self.room().headroom_bytes(buffered_bytes)
     }
 
+    /// What entries that hold their groups up may still add, and what expiries may.
+    pub fn last_room_bytes(&self) -> [u64; 2] {
+        self.room().last_room_bytes(self.engine().buffer.bytes())
+    }
+
     /// Sets records of a copy beneath the ledger, so that its head stays as it is.
     pub fn patch<'a>(
         &self,

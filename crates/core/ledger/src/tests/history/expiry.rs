@@ -138,7 +138,7 @@ fn a_change_that_is_made_behind_a_running_expiry_is_found_by_the_next() {
     assert_eq!(step(&mut group, second), None);
     assert!(group.extent().is_due(everything));
     group.expire(0, u64::MAX);
-    assert_eq!(group.extent().oldest_plain(), None);
+    assert!(group.extent().bare_through.plain >= group.extent().last_change);
 }
 
 #[test]

@@ -17,10 +17,8 @@ const MAX_ACCOUNTS: usize = 32;
 pub struct Usage {
     /// Of them all.
     pub bytes: u64,
-    /// Of those that hold history.
-    pub history_bytes: u64,
-    /// The accounts that have most in files of their own: a key of each within its copy, and the size
-    /// of those files. That falls short by the files that it shares, which are two in each run at most.
+    /// The accounts that have most in files of their own, history included: a key of each within its copy, and the
+    /// size of those files. That falls short by the files that it shares, which are two for each section of a run at most.
     pub accounts: Vec<(Vec<u8>, u64)>,
 }
 
@@ -30,7 +28,8 @@ impl Usage {
             key.get(..ACCOUNT_END)
         }
         let mut by_hash: BTreeMap<&[u8], (&File, u64)> = BTreeMap::new();
-        for file in [Table::Entries, Table::Numbers].iter().flat_map(|&it| &tables[it as usize]) {
+        let by_account = [Table::Entries, Table::Numbers, Table::History];
+        for file in by_account.iter().flat_map(|&it| &tables[it as usize]) {
             if let Some(own) = account(&file.first).filter(|&it| Some(it) == account(&file.last)) {
                 by_hash.entry(&own[COPY_PREFIX_BYTES + 1..]).or_insert((file, 0)).1 += file.bytes;
             }
@@ -40,7 +39,6 @@ impl Usage {
         let named = |(file, bytes): (&File, u64)| (file.first[COPY_PREFIX_BYTES..].to_vec(), bytes);
         Usage {
             bytes: tables.iter().flatten().map(|file| file.bytes).sum(),
-            history_bytes: tables[Table::History as usize].iter().map(|file| file.bytes).sum(),
             accounts: largest.into_iter().take(MAX_ACCOUNTS).map(named).collect(),
         }
     }

@@ -1,0 +1,91 @@
+//! The task that expires history. It takes a few groups at each tick, so that faults fall within its rounds.
+
+use crate::{
+    event_queue::{MILLISECOND, Micros},
+    simulation::Simulation,
+    world::{Caller, Expirer, Step},
+};
+use quillmark_ledger::{Errand, Expiry, Head, Thresholds};
+use quillmark_model::{Data, Disk, GroupId, NodeId};
+use quillmark_replica::Role;
+use quillmark_wiring::expiry::Permit;
+use std::mem;
+
+const TICK: Micros = 250 * MILLISECOND;
+const GROUPS_AT_ONCE: usize = 2;
+
+impl Simulation {
+    pub(super) fn tick_expiry(&mut self, node: NodeId) {
+        self.later(node, TICK, Step::Expire);
+        if self.is_ghost(node) {
+            return;
+        }
+        self.advance_aging();
+        self.extents_on(node).for_each(|it| self.oracle.aging.check_loss(it.kept_after));
+        // Between storms, the cluster must come to rest.
+        let is_at_work = self.is_raging();
+        let mut expirer = mem::take(&mut self.process(node).expirer);
+        if let Some(through) = self.wire(node, |io| expirer.schedule.tick(io)) {
+            expirer.round.get_or_insert_with(|| (through, self.due_groups(node, through)));
+        }
+        match expirer.round.take() {
+            Some((through, mut groups)) if is_at_work && !groups.is_empty() => {
+                self.go_on_with_round(node, &mut expirer, through, &mut groups);
+                expirer.round = Some((through, groups));
+            }
+            Some(_) => {
+                expirer.permit = None;
+                expirer.schedule.end_round(true, self.clocks(node).0);
+            }
+            None => {}
+        }
+        self.process(node).expirer = expirer;
+    }
+
+    fn due_groups(&mut self, node: NodeId, through: Thresholds) -> Vec<GroupId> {
+        let (groups, process) = (0..self.scenario.groups, self.process(node));
+        let is_due = |group: &GroupId| {
+            let head = process.data.applied(*group).and_then(|it| Head::of(&it));
+            process.replicas.get(group).is_some_and(|it| it.replica.status().role == Role::Leader)
+                && head.is_some_and(|it| it.extent.is_due(through))
+        };
+        groups.filter(is_due).collect()
+    }
+
+    fn go_on_with_round(
+        &mut self,
+        node: NodeId,
+        expirer: &mut Expirer,
+        wanted: Thresholds,
+        groups: &mut Vec<GroupId>,
+    ) {
+        let limit = expirer.permit.as_mut().and_then(|it| self.wire(node, |io| it.limit(io)));
+        let Some(limit) = limit else {
+            return expirer.permit = self.ask_for_permit(node);
+        };
+        for group in groups.split_off(groups.len().saturating_sub(GROUPS_AT_ONCE)) {
+            self.counts.note("aging: expiries");
+            let errand = Errand::Expire(Expiry::through(limit.min(wanted)));
+            self.run_errand(node, (group, errand, 0), Caller::Expiry(group));
+        }
+    }
+
+    fn ask_for_permit(&mut self, node: NodeId) -> Option<Permit> {
+        let (mut permit, nodes) = self.wire(node, |io| Permit::ask(io))?;
+        for other in nodes {
+            if let Some(disk) = self.disk_that_answers(node, other) {
+                let (now, _) = self.clocks(other);
+                permit.hear(disk, self.process(other).budget.holds.held(now));
+            }
+        }
+        Some(permit)
+    }
+
+    /// That of `other`, if it answers a call from `node`.
+    pub(crate) fn disk_that_answers(&self, node: NodeId, other: NodeId) -> Option<Disk> {
+        let now = self.event_queue.now();
+        let is_cut = node != other && self.network.cut_until[node as usize][other as usize] > now;
+        let answers = self.reaches(node, other) && !is_cut && !self.is_ghost(other);
+        self.running(other)?.view.as_ref().filter(|_| answers).map(|view| view.disk())
+    }
+}

@@ -1,0 +1,148 @@
+//! What one node believes, or lacks, costs no history. The oracle judges every loss by the true time.
+
+use super::payments::{GROUPS, on};
+use crate::{
+    aging::HOLD,
+    event_queue::{MILLISECOND, Micros, SECOND},
+    simulation::Simulation,
+    world::Absence,
+};
+use quillmark_ledger::Extent;
+use quillmark_model::METADATA_GROUP;
+use quillmark_placement::Change;
+use quillmark_proto::Op;
+use std::time::Duration;
+
+const DAY: Micros = 86_400 * SECOND;
+
+/// Every group has one plain change.
+fn written() -> Simulation {
+    let mut simulation = Simulation::calm_with(0, 3, GROUPS, |it| it.ages_history = true);
+    (simulation.oracle.history.has_only_probes, simulation.storm_until) = (true, Micros::MAX);
+    simulation.write_everywhere();
+    simulation
+}
+
+impl Simulation {
+    fn write_everywhere(&mut self) {
+        for group in 0..GROUPS {
+            let number = self.begin_order(on(group, Op::add("count", 1, None)), 10 * SECOND);
+            let is_written = self.nodes_of(group).into_iter().cycle().take(200).any(|node| {
+                self.deliver_payment(number, 0, node);
+                self.run_for(30 * MILLISECOND);
+                self.oracle.books.reply(number).is_some()
+            });
+            assert!(is_written, "group {group} takes no write");
+        }
+    }
+
+    fn keep_for(&mut self, time: Micros) {
+        let time = Duration::from_micros(time);
+        self.command_at(1, Change::KeepHistory(time).into());
+        self.await_state("it is set", |it| it.latest_map().retention().keep_for() == time);
+    }
+
+    #[track_caller]
+    fn demand_expiry_within(&mut self, timeout: Micros) {
+        let is_bare = |it: Extent| it.kept_after == it.last_change;
+        let are_gone = |it: &Simulation| {
+            it.nodes().all(|node| {
+                it.extents_on(node).filter(|&it| is_bare(it)).count() == GROUPS as usize
+            })
+        };
+        assert!(self.run_until(timeout, are_gone), "changes outstay their time");
+        self.run_for(SECOND);
+    }
+
+    /// Node 3 stays down, and node 2 comes back with its clock wrong by `error`.
+    fn start_two_after(&mut self, length: Micros, error: i64) {
+        self.nodes().for_each(|node| self.begin_absence(Absence::Down(node)));
+        self.run_for(length);
+        self.machine(2).clock_error = error;
+        [1, 2].into_iter().for_each(|node| self.end_absence(&Absence::Down(node)));
+        self.run_for(5 * SECOND);
+        self.trust_disks();
+    }
+}
+
+#[test]
+fn a_clock_that_starts_far_ahead_expires_nothing() {
+    let mut simulation = written();
+    simulation.start_two_after(SECOND, 3 * DAY as i64);
+    simulation.run_for(HOLD + 30 * SECOND);
+    simulation.end_absence(&Absence::Down(3));
+    simulation.keep_for(SECOND);
+    simulation.demand_expiry_within(40 * SECOND);
+}
+
+#[test]
+fn changes_that_a_clock_has_dated_too_early_are_kept_for_their_full_time() {
+    let mut simulation = written();
+    simulation.keep_for(30 * SECOND);
+    // It goes on from where it stopped.
+    simulation.start_two_after(40 * SECOND, -39 * SECOND as i64);
+    simulation.run_for(2 * SECOND);
+    simulation.write_everywhere();
+    simulation.end_absence(&Absence::Down(3));
+    simulation.demand_expiry_within(80 * SECOND);
+}
+
+#[test]
+fn a_clock_that_steps_while_its_node_is_cut_off_expires_nothing() {
+    let mut simulation = written();
+    let cuts = [1, 2].map(|node| Absence::partition(&[node], simulation.nodes()));
+    cuts.iter().for_each(|cut| simulation.begin_absence(cut.clone()));
+    simulation.run_for(3 * SECOND);
+    simulation.machine(3).clock_error = 3 * DAY as i64;
+    simulation.run_for(60 * SECOND + 300 * MILLISECOND);
+    cuts.iter().for_each(|cut| simulation.end_absence(cut));
+    simulation.run_for(10 * SECOND);
+    simulation.keep_for(SECOND);
+    simulation.demand_expiry_within(10 * SECOND);
+}
+
+#[test]
+fn a_full_disk_expires_nothing_until_the_setting_is_shortened() {
+    let mut simulation = written();
+    simulation.machine(3).disk_bytes = Some(0);
+    simulation.run_for(20 * SECOND);
+    simulation.keep_for(SECOND);
+    simulation.demand_expiry_within(10 * SECOND);
+}
+
+#[test]
+fn nothing_expires_while_no_node_can_tell_that_its_setting_is_the_latest() {
+    let mut simulation = written();
+    simulation.keep_for(20 * SECOND);
+    simulation.run_for(SECOND);
+    simulation.withhold(METADATA_GROUP, |_| true);
+    simulation.run_for(40 * SECOND);
+    assert!(
+        simulation.nodes().all(|node| simulation.extents_on(node).all(|it| it.kept_after == 0))
+    );
+    simulation.network.filters.clear();
+    simulation.demand_expiry_within(20 * SECOND);
+}
+
+#[test]
+fn a_hold_binds_a_node_that_it_did_not_reach_and_outlasts_restarts() {
+    for restarted in [&[][..], &[2], &[1, 2]] {
+        let mut simulation = written();
+        let soon = simulation.event_queue.now() + 1;
+        simulation.network.cut(1, 3, soon);
+        assert!(simulation.hold_history(1, 0));
+        simulation.keep_for(SECOND);
+        for &node in restarted {
+            simulation.halt(node);
+            simulation.start(node);
+        }
+        simulation.demand_expiry_within(2 * HOLD + 10 * SECOND);
+    }
+}
+
+#[test]
+fn a_hold_that_reaches_no_majority_fails() {
+    let mut simulation = written();
+    simulation.begin_absence(Absence::partition(&[1], simulation.nodes()));
+    assert!(!simulation.hold_history(1, 0));
+}

@@ -1,0 +1,59 @@
+//! Gets the permits that a round of expiry needs.
+
+use crate::{Node, copies::peers};
+use futures::{StreamExt, stream::FuturesUnordered};
+use quillmark_ledger::Thresholds;
+use quillmark_model::{Disk, DiskId, NodeId};
+use quillmark_proto::GetHorizonRequest;
+use quillmark_wiring::expiry::{Held, Permit};
+use std::time::Duration;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A majority is enough, but the others have this long to add what only they know.
+const FOR_ALL_ANSWERS: Duration = Duration::from_millis(250);
+const POLL: Duration = Duration::from_millis(10);
+
+/// The latest, which the groups of one round share.
+#[derive(Default)]
+pub(super) struct Permits(Mutex<Option<Permit>>);
+
+impl Permits {
+    /// See [`Permit::limit`]. It asks for a new one if it must.
+    pub(super) async fn limit(&self, node: &Node) -> Option<Thresholds> {
+        let mut latest = self.0.lock().await;
+        if let Some(limit) = latest.as_mut().and_then(|it| it.limit(node)) {
+            return Some(limit);
+        }
+        let ((permit, nodes), began) = (Permit::ask(node)?, Instant::now());
+        let permit = latest.insert(permit);
+        let mut calls = FuturesUnordered::from_iter(nodes.into_iter().map(|id| held_at(node, id)));
+        while began.elapsed() < PATIENCE {
+            tokio::select! {
+                Some(Some((disk, held))) = calls.next() => permit.hear(disk, held),
+                () = sleep(POLL) => {}
+            }
+            if (calls.is_empty() || began.elapsed() >= FOR_ALL_ANSWERS)
+                && let Some(limit) = permit.limit(node)
+            {
+                return Some(limit);
+            }
+        }
+        None
+    }
+}
+
+async fn held_at(node: &Node, id: NodeId) -> Option<(Disk, Held)> {
+    if id == node.settings.id {
+        return Some((Disk { node: id, id: node.disk }, node.budget.holds.held(node.clock.now())));
+    }
+    let request = GetHorizonRequest::default();
+    let answer =
+        peers::ask_node(node, id, |it| async move { it.admin().get_horizon(request).await })
+            .await?;
+    let held = Held { after: answer.held_after, is_incomplete: answer.may_lack_holds };
+    Some((Disk { node: id, id: DiskId(answer.disk?.id) }, held))
+}
