@@ -5,7 +5,7 @@ use crate::{
     room::{pass, send},
 };
 use quillmark_ledger::{Answer, Attempt, Counted, Head, Prepare, Role, Step, Work};
-use quillmark_model::{Data, NodeId};
+use quillmark_model::{Body, Data, NodeId};
 use quillmark_proto::{Leg, Op, Request, Transact};
 use quillmark_replica::Input;
 use std::time::Duration;
@@ -53,9 +53,23 @@ fn has_settled(group: &mut Group, node: NodeId) -> bool {
 #[test]
 fn a_new_leader_settles_the_backlog_that_it_finds() {
     let mut group = with_backlog(|group, _| group.write(1));
-    group.deliver(|it| it.from.node() == 1);
-    group.restart(1);
+    let before = group.status(2).applied;
+    // The followers store the end of the intent, and get no entry beyond that.
+    while let Some(mut envelope) = group.in_flight.pop_front() {
+        if let Body::Append { previous, entries, .. } = &mut envelope.body {
+            entries.truncate((before + 1).saturating_sub(previous.index) as usize);
+        }
+        group.receive(envelope);
+    }
+    assert!([2, 3].map(|node| group.status(node).applied) == [before + 1; 2]);
+    group.boots[1] = None;
     group.review();
+    let pass = |group: &mut Group, seconds: u64| {
+        for _ in 0..seconds * 20 {
+            group.deliver(|it| it.from.node() != 1 && it.to.node() != 1);
+            group.wait(Duration::from_millis(50));
+        }
+    };
     pass(&mut group, 5);
     assert!(has_settled(&mut group, 2) && has_settled(&mut group, 3));
     let applied = group.status(3).applied;
