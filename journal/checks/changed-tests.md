@@ -1867,3 +1867,7 @@ Their sizes, faults, timeouts and demands are the same. They have had no second 
 | `full_disk.rs` | Those that use `fill_and_overwrite` or `fill_and_delete`, and the two whose names end in `is_emptied_by_deletes` |
 | `space.rs` | `the_largest_account_is_refused_first_and_until_some_of_it_is_deleted` |
 | `surrender.rs` | Both |
+### A ledger time that is ahead
+
+`writes_after_a_restore_have_later_times_whatever_the_new_clocks_show` and `a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_group_has_a_later_time` put one node an hour ahead with `GetHorizon`, which [now refuses that](../bugs/282-one-number-ends-ledger-time.md). They inject it as a fault, and demand the same.
+The planted bugs `ceiling-forgotten`, `cut-asks-a-minority` and `refuse-writes-on-arrival` were written anew for the changed lines.

@@ -4,7 +4,7 @@ use crate::harness::{Cluster, GROUPS, account_in, until};
 use crate::revival::destroy;
 use crate::transactions::{post, transact};
 use quillmark_client::Op;
-use quillmark_proto::{GetHorizonRequest, ListSurvivorsRequest};
+use quillmark_proto::ListSurvivorsRequest;
 
 /// An account in a group that these nodes hold, and that the first of them leads.
 fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String) {
@@ -17,7 +17,7 @@ fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String)
 #[tokio::test]
 async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_group_has_a_later_time()
 {
-    let mut cluster = Cluster::start(5).await;
+    let mut cluster = Cluster::start_with(5, &["--allow-fault-injection"]).await;
     let [(_, payer), (_, shop)] =
         [([2, 3, 4], "payer"), ([4, 5, 1], "shop")].map(|it| account_on(&cluster, it.0, it.1));
     let client = cluster.client.clone();
@@ -38,12 +38,7 @@ async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_grou
     cluster.pause(5).await;
     cluster.restart(1).await;
     destroy(&mut cluster, [4, 5]).await;
-    _ = cluster
-        .connect(2)
-        .await
-        .admin()
-        .get_horizon(GetHorizonRequest { heard, ..<_>::default() })
-        .await;
+    cluster.push_ledger_time(2, heard).await;
     assert!(cluster.shell("cluster recover --yes").await.succeeds().contains("`quillmark audit`"));
     let read = client.execute(shop.clone(), [Op::get("balance")]).await.unwrap();
     assert!(read.results[0].value == Some("5".into()) && read.time > heard, "{read:?}");

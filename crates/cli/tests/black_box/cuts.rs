@@ -6,7 +6,7 @@ use crate::transactions::{post, result, transact};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use quillmark_client::{Error, Leg, Op};
-use quillmark_proto::{Cut, GetHorizonRequest, ReadGroupsRequest, WantedGroup};
+use quillmark_proto::{Cut, ReadGroupsRequest, WantedGroup};
 use std::sync::Arc;
 use tokio::task::JoinSet;
 
@@ -119,12 +119,12 @@ async fn the_books_balance_under_payments_and_kills_and_are_restored_with_their_
 
 #[tokio::test]
 async fn writes_after_a_restore_have_later_times_whatever_the_new_clocks_show() {
-    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    let (cluster, directory) =
+        (Cluster::start_with(3, &["--allow-fault-injection"]).await, scratch());
     cluster.client.put("shop", "owed", "30").await.unwrap();
     // As if a clock had once been an hour ahead.
     let heard = cluster.client.now().await.unwrap().time + 3_600_000_000_000;
-    let ahead = GetHorizonRequest { heard, ..<_>::default() };
-    cluster.connect(1).await.admin().get_horizon(ahead).await.unwrap();
+    cluster.push_ledger_time(1, heard).await;
     let path = directory.path().display();
     let time = time_in(&cluster.shell(&format!("backup {path}")).await.succeeds());
     let mut cluster = replace(cluster, 5, GROUPS).await;

@@ -127,6 +127,18 @@ impl Seat {
     }
 }
 
+impl Question {
+    /// The asker's ledger time, to which that of the node is to rise.
+    pub fn heard(&self) -> u64 {
+        match *self {
+            Question::Poll(Poll { heard, .. })
+            | Question::Close { heard, .. }
+            | Question::Errand { heard, .. } => heard,
+            Question::Read { .. } => 0,
+        }
+    }
+}
+
 impl Answer {
     /// The result of an errand, if it is done.
     pub fn result<T: DeserializeOwned>(&self) -> Option<T> {

@@ -36,4 +36,4 @@ pub use clock::Clock;
 pub use holds::{Held, Holds};
 pub use interface::{Action, Event, Surroundings, Token};
 pub use manager::{Manager, Thrift, is_for_manager};
-pub use now::time_for_cut;
+pub use now::{KnownVoters, MAX_ASKED_GROUPS, TooFew, time_for_cut};

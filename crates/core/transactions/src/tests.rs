@@ -167,16 +167,37 @@ fn ledger_time_follows_the_clock_and_what_it_hears_but_never_falls() {
 }
 
 #[test]
+fn no_number_of_calls_pushes_ledger_time_far_ahead() {
+    const SECOND: u64 = 1_000_000_000;
+    let (clock, of_day) = (Clock::default(), 5_000_000);
+    assert!(
+        !clock.accept(u64::MAX, of_day, Moment(0)) && clock.accept(6 * SECOND, of_day, Moment(0))
+    );
+    clock.hear(100 * SECOND);
+    assert!(clock.accept(100 * SECOND, of_day, Moment(0)));
+    for millis in 1_000..11_000 {
+        _ = clock.accept(clock.horizon().time + 500_000, of_day, Moment(millis * 1_000));
+    }
+    assert_eq!(clock.horizon().time, 100 * SECOND + 10_000_000);
+}
+
+#[test]
 fn a_cut_needs_all_but_one_replica_of_every_group_and_the_latest_map() {
-    let on = |nodes: &[u64]| {
-        let wanted = nodes.iter().map(|&node| ReplicaId(node)).collect();
+    let on = |nodes: &[u32]| {
+        let wanted = nodes.iter().map(|&node| ReplicaId::new(node, 1)).collect();
         Assignment { wanted, leaving: <_>::default(), moving: None }
     };
     let groups = [on(&[1, 2, 3]), on(&[3, 4, 5, 6])];
-    let cut = |version, silent: &[u64]| {
-        let answer = |id: ReplicaId| Horizon { time: id.0 * 10, map_version: 7, kept_after: 0 };
-        let answer_of = |id: ReplicaId| (!silent.contains(&id.0)).then(|| answer(id));
-        time_for_cut(version, &groups, answer_of, |id| [5, 6].contains(&id.0))
+    let cut = |version, silent: &[u32]| {
+        let answer = |id: ReplicaId| Horizon {
+            time: u64::from(id.node()) * 10,
+            map_version: 7,
+            kept_after: 0,
+        };
+        let answer_of = |id: ReplicaId| (!silent.contains(&id.node())).then(|| answer(id));
+        let spans = [0..1, 1..2].into_iter().zip(&groups);
+        time_for_cut(version, spans, answer_of, |id| [5, 6].contains(&id.node()), &<_>::default())
+            .ok()
     };
     assert_eq!([cut(7, &[]), cut(7, &[1, 6])], [Some(60), Some(50)]);
     assert_eq!([cut(7, &[1, 2]), cut(7, &[4, 5]), cut(6, &[])], [None; 3]);

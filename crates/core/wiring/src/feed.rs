@@ -1,6 +1,10 @@
 //! A node's two parts in the feed: it runs streams, and it answers them.
 
-use crate::{AfterSync, Io, Job, Waiter, Write, clients::submit_to_replicas};
+use crate::{
+    AfterSync, Io, Job, Waiter, Write,
+    clients::{reply, submit_to_replicas},
+    time,
+};
 use quillmark_coordinator::{View, ceiling_value};
 use quillmark_feed::{
     Call, Cursor, Lead, Poll, Question, Refused, Report, Seat, Stance, Stream, Surroundings,
@@ -9,7 +13,7 @@ use quillmark_ledger::{Errand, Excerpt, Head, Stretch};
 use quillmark_model::{
     Applied, Data, GroupId, LogSummary, Moment, Position, ReplicaId, Urgency, World,
 };
-use quillmark_proto::{FollowRequest, group_of_hash};
+use quillmark_proto::{FollowRequest, Refusal, group_of_hash};
 use quillmark_replica::{Replica, Role};
 use std::{ops::Range, time::Duration};
 
@@ -61,20 +65,22 @@ pub fn calls(
             .for_each(|span| nodes.extend(span.assignment.replicas().map(ReplicaId::node)));
         nodes
     };
-    let ledger_time = io.budget().clock.next(steady_unix_micros(io, &view));
-    Ok(stream.calls(&Surroundings {
+    let (calls, timer) = stream.calls(&Surroundings {
         now: io.now(),
-        ledger_time,
+        ledger_time: time::next(io),
         map_version: map.version(),
         holders,
-    }))
+    });
+    // The stream passes on what nodes have reported, and this node must be able to bear that out.
+    calls.iter().for_each(|it| io.budget().clock.hear(it.question.heard()));
+    Ok((calls, timer))
 }
 
-/// The latest time that this node may close, once it has `heard` that one. Less than that means a sync is under way.
+/// The latest time that this node may close, if it [accepts](time::accept) the one that it has `heard`.
+/// Less than that means a sync is under way.
 pub fn closing(io: &impl Io, heard: u64) -> Option<u64> {
     let budget = io.budget();
-    budget.clock.hear(heard);
-    let time = budget.clock.next(steady_unix_micros(io, &*io.view()?));
+    let time = (io.view().is_some() && time::accept(io, heard)).then(|| time::next(io))?;
     Some(budget.bulletin.close(time, |ceiling| {
         let write = Write::Values(vec![ceiling_value(ceiling)]);
         io.write([Job { write, urgency: Urgency::Hot, then: AfterSync::Ceiling(ceiling) }]);
@@ -168,15 +174,12 @@ pub fn run_errand<I: Io>(
     heard: u64,
     waiter: Waiter<I::Ticket>,
 ) {
-    io.budget().clock.hear(heard);
+    if !time::accept(io, heard) {
+        return reply(io, [(waiter, Refusal::busy(0).into())]);
+    }
     let time_of_day = io.view().map(|view| view.time_of_day()).unwrap_or_default();
     let mut request = errand.into_request();
     request.deadline_unix_micros =
         time_of_day.unix_micros(io.now(), io.unix_micros()) + ERRAND_TIMEOUT.as_micros() as u64;
     submit_to_replicas(io, [(group, request, waiter)]);
-}
-
-pub(crate) fn steady_unix_micros(io: &impl Io, view: &View) -> u64 {
-    let (time_of_day, now) = (view.time_of_day(), io.now());
-    time_of_day.steady_unix_micros(now, time_of_day.unix_micros(now, io.unix_micros()))
 }

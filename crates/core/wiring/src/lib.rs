@@ -14,7 +14,7 @@
 //! Beside the sync, each entry is drafted in [`apply`], and comes back as mail. So does a read that needs the disk.
 //!
 //! Off to the side are the coordinator's [`control`], the [`loading`] of replicas at start-up,
-//! [`transactions`], [`cuts`], the [`feed`], [`snapshots`], and the [`custody`] of copies.
+//! ledger [`time`], [`transactions`], [`cuts`], the [`feed`], [`snapshots`], and the [`custody`] of copies.
 
 mod appliers;
 mod census;
@@ -32,6 +32,7 @@ mod replicas;
 pub mod revival;
 pub mod snapshots;
 pub mod spool;
+pub mod time;
 pub mod transactions;
 mod waiting;
 

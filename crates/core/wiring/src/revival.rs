@@ -71,7 +71,9 @@ pub fn revive(io: &impl Io, order: ReviveRequest, log_of: impl Fn(GroupId) -> Op
         |view: &View| order.boot == io.boot().0 && view.map().version() >= order.map_version;
     let Some(view) = io.view().filter(|view| is_meant(view)) else { return };
     let (view, version) = (&*view, view.map().version());
-    io.budget().clock.hear(order.time);
+    if !crate::time::accept(io, order.time) {
+        return;
+    }
     if order.confirm {
         io.tell(Event::Newest(order.map_version));
     }
@@ -134,7 +136,7 @@ fn is_stuck(
 }
 
 /// The replica that the map places on this disk, and its log if it has one yet.
-fn own_log(
+pub(crate) fn own_log(
     view: &View,
     group: GroupId,
     log_of: impl Fn(GroupId) -> Option<Log>,
@@ -180,7 +182,7 @@ fn describe(view: &View, group: GroupId, own: ReplicaId, log: Option<LogSummary>
     }
 }
 
-fn voters(membership: &Membership) -> Voters {
+pub(crate) fn voters(membership: &Membership) -> Voters {
     let numbers = |replicas: &Replicas| replicas.iter().map(|id| id.0).collect();
     Voters { voters: numbers(&membership.voters), outgoing: numbers(&membership.outgoing) }
 }

@@ -3,12 +3,16 @@
 use crate::{
     Io, Waiter,
     clients::{is_withdrawn, reply, submit_to_replicas},
-    revival::is_destroyed,
+    revival::{Log, is_destroyed, own_log, voters},
+    time,
 };
 use quillmark_ledger::Attempt;
 use quillmark_model::{Disk, GroupId, Horizon, Moment, World};
-use quillmark_proto::{Refusal, Request};
-use quillmark_transactions::{Action, Event, Manager, Surroundings, Token, time_for_cut};
+use quillmark_proto::{Request, limits::check_time};
+use quillmark_transactions::{
+    Action, Event, KnownVoters, MAX_ASKED_GROUPS, Manager, Surroundings, Token, TooFew,
+    time_for_cut,
+};
 use std::{collections::BTreeMap, time::Duration};
 
 /// What only the manager needs from its process. No method may block.
@@ -66,10 +70,8 @@ pub fn take_turn<I: Io>(
 
 /// What this node answers when a cut is asked for. `None` while it may have forgotten a time.
 ///
-/// The asker then tells every node the time, as `heard`, so that no leader takes it to be ahead.
 /// The [`loading`](crate::loading) must be over, and no copy may have a bad head.
-pub fn horizon(io: &impl Io, heard: u64) -> Option<(Disk, Horizon)> {
-    io.budget().clock.hear(heard);
+pub fn horizon(io: &impl Io) -> Option<(Disk, Horizon)> {
     let view = io.view().filter(|view| view.vouches_for_all())?;
     let own = Horizon {
         time: 0,
@@ -79,18 +81,37 @@ pub fn horizon(io: &impl Io, heard: u64) -> Option<(Disk, Horizon)> {
     Some((view.disk(), io.budget().clock.horizon().max(own)))
 }
 
-/// A time that no write exceeds which was answered before the nodes were asked for their `answers`.
-pub fn now(io: &impl Io, answers: &BTreeMap<Disk, Horizon>) -> Result<u64, Refusal> {
-    let time = io.view().and_then(|view| {
-        let (map, now) = (view.map(), io.now());
-        let answer_of = |replica| answers.get(&map.disk_of(replica)?).copied();
-        let assignments = map.spans().map(|it| &it.assignment);
-        let latest =
-            time_for_cut(map.version(), assignments, answer_of, |it| is_destroyed(&view, it))?;
-        // It moves on even if nothing is written.
-        let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
-        io.budget().clock.hear(latest);
-        Some(io.budget().clock.next(view.time_of_day().steady_unix_micros(now, unix_micros)))
+/// The voters of those `groups` whose logs here have no change of them under way, and lack nothing that they once had.
+pub fn known_voters(
+    io: &impl Io,
+    groups: &[GroupId],
+    log_of: impl Fn(GroupId) -> Option<Log>,
+) -> KnownVoters {
+    let Some(view) = io.view() else { return KnownVoters::new() };
+    let known = groups.iter().take(MAX_ASKED_GROUPS).filter_map(|&group| {
+        let (own, Some(log)) = own_log(&view, group, &log_of)? else { return None };
+        let is_whole = view.vouched(group) && !log.last.is_behind(view.floor(group).last);
+        let committed = voters(&log.committed);
+        (is_whole && committed == voters(&log.latest)).then_some(((group, own), committed))
     });
-    time.ok_or_else(|| Refusal::unanswered(false, "a majority of some group has not answered"))
+    known.collect()
+}
+
+/// A time that no write exceeds which was answered before the nodes were asked for their `answers`.
+pub fn now(
+    io: &impl Io,
+    answers: &BTreeMap<Disk, Horizon>,
+    voters: &KnownVoters,
+) -> Result<u64, TooFew> {
+    let view = io.view().ok_or_else(TooFew::default)?;
+    let map = view.map();
+    let answer_of = |replica| answers.get(&map.disk_of(replica)?).copied();
+    let spans = map.spans().map(|it| (it.groups.clone(), &it.assignment));
+    let is_destroyed = |replica| is_destroyed(&view, replica);
+    io.budget().clock.hear(time_for_cut(map.version(), spans, answer_of, is_destroyed, voters)?);
+    // It moves on even if nothing is written.
+    let time = time::next(io);
+    // Until its nodes have compared clocks, a new cluster has only counted. A node that is left alone never will.
+    let is_dated = time > 1 && check_time(time).is_ok();
+    (is_dated || answers.len() == 1).then_some(time).ok_or_else(TooFew::default)
 }

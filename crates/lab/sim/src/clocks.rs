@@ -7,6 +7,7 @@ use crate::{
     world::EPOCH,
 };
 use quillmark_model::{Moment, NodeId, ReplicaId, World};
+use quillmark_wiring::time;
 
 impl Simulation {
     /// The victim's clock steps, mostly ahead, while that node is down or cut off, or while all are down.
@@ -27,6 +28,18 @@ impl Simulation {
     pub(crate) fn push_ledger_time(&mut self, node: NodeId, time: u64) {
         self.oracle.ledger_time.note_push(time, EPOCH + self.event_queue.now());
         self.process(node).budget.clock.hear(time);
+    }
+
+    /// What a node does first with a time that a call names.
+    pub(crate) fn reach_time(&mut self, node: NodeId, named: u64) {
+        for other in self.nodes() {
+            if self.wire(node, |io| time::accept(io, named)) {
+                return;
+            } else if self.is_awake(other) && !self.is_ghost(other) && self.reaches(other, node) {
+                let latest = self.wire(other, |io| time::latest(io));
+                self.process(node).budget.clock.hear(latest);
+            }
+        }
     }
 
     pub(crate) fn check_ledger_time(&self, node: NodeId) {

@@ -107,6 +107,7 @@ impl Simulation {
 
     pub(crate) fn deliver_order(&mut self, disk: DiskName, order: ReviveRequest) {
         if self.takes_calls(disk.node) {
+            self.reach_time(disk.node, order.time);
             self.wire(disk.node, |io| revival::revive(io, order, |group| io.log_of(group)));
         }
     }

@@ -257,6 +257,7 @@ fn five_hundred_seeds_with_payments_keep_the_rules_of_ledger_time_and_balance_th
         "payments: reads of several accounts",
         "payments: statements",
         "payments: times for a cut",
+        "payments: times for a cut amid a move",
         "removals: acknowledged",
         "steps: inquiries that found a decision",
         "steps: inquiries that found an intent",

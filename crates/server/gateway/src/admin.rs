@@ -271,6 +271,7 @@ impl<B: Backend> Admin for AdminService<B> {
 
     async fn revive(&self, call: Request<ReviveRequest>) -> Outcome<ReviveReply> {
         let order = self.require_admin(call)?;
+        self.backend.reach_time(order.time).await?;
         self.describe(move |backend, _| backend.revive(order)).await??;
         Ok(Response::new(ReviveReply {}))
     }
@@ -315,12 +316,14 @@ impl<B: Backend> Admin for AdminService<B> {
     ) -> Outcome<ReadMembershipReply> {
         let request = call.into_inner();
         let _room = self.room_for_command()?;
+        self.backend.reach_time(request.through).await?;
         let reply = self.backend.read_membership(request).await;
         reply.map(Response::new).ok_or_else(|| Status::failed_precondition("it does not lead"))
     }
 
     async fn get_horizon(&self, call: Request<GetHorizonRequest>) -> Outcome<NodeHorizon> {
         let request = call.into_inner();
+        self.timekeeper.pass(request.heard).await?;
         let horizon = self.describe(move |backend, _| backend.horizon(request)).await?;
         horizon.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
     }

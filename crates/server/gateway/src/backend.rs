@@ -141,14 +141,24 @@ pub trait Backend: Send + Sync + 'static {
         0
     }
 
+    /// Raises that to a time which a caller names, or refuses one that is yet to come.
+    fn reach_time(&self, _time: u64) -> impl Future<Output = Result<(), Status>> + Send {
+        async { Ok(()) }
+    }
+
+    /// Whether the node has stored, within `patience`, that a time which it has reached is past.
+    fn store_time(&self, _time: u64, _patience: Duration) -> impl Future<Output = bool> + Send {
+        async { true }
+    }
+
     /// The latest that the node has heard of, unless it may have forgotten a time. May block.
     fn horizon(&self, _: GetHorizonRequest) -> Option<NodeHorizon> {
         None
     }
 
-    /// A time for a cut, if these answers are enough. May block.
-    fn now(&self, _: &[NodeHorizon]) -> Result<NowReply, Status> {
-        Err(Status::unimplemented(""))
+    /// A time for a cut, if these answers are enough. Or else any groups whose voters may make them so. May block.
+    fn now(&self, _: &[NodeHorizon]) -> Result<NowReply, Vec<u64>> {
+        Err(Vec::new())
     }
 
     /// Whether a hold on history counts, once the nodes that gave these answers have taken it.

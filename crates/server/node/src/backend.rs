@@ -140,11 +140,19 @@ impl Backend for Front {
         self.0.budget.clock.horizon().time
     }
 
+    async fn reach_time(&self, time: u64) -> Result<(), Status> {
+        crate::ledger_time::reach(&self.0, time).await
+    }
+
+    async fn store_time(&self, time: u64, patience: Duration) -> bool {
+        crate::ledger_time::store(&self.0, time, patience).await
+    }
+
     fn horizon(&self, request: GetHorizonRequest) -> Option<NodeHorizon> {
         now::horizon(&self.0, request)
     }
 
-    fn now(&self, answers: &[NodeHorizon]) -> Result<NowReply, Status> {
+    fn now(&self, answers: &[NodeHorizon]) -> Result<NowReply, Vec<u64>> {
         now::conclude(&self.0, answers)
     }
 

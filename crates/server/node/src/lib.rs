@@ -14,6 +14,7 @@ mod error;
 mod feed;
 mod gauges;
 mod governor;
+mod ledger_time;
 mod loading;
 mod manager;
 mod membership;

@@ -1,6 +1,7 @@
 //! Nodes whose wall clocks a test can set.
 
 use super::{Cluster, run, scratch};
+use quillmark_proto::InjectFaultRequest;
 use std::{fs, os::unix::fs::symlink};
 use tokio::process::Command;
 
@@ -18,6 +19,12 @@ impl Cluster {
             options.node_environment = vec![("LD_PRELOAD".into(), library.into())];
         })
         .await
+    }
+
+    /// Raises the ledger time of a `node` that allows faults to be injected.
+    pub(crate) async fn push_ledger_time(&self, node: u32, ledger_time: u64) {
+        let fault = InjectFaultRequest { ledger_time, ..<_>::default() };
+        self.connect(node).await.admin().inject_fault(fault).await.unwrap();
     }
 
     /// Makes the clock of `node` wrong by so many `seconds`, at once.

@@ -104,7 +104,12 @@ impl<T> Requests<T> {
         let consensus = &mut *asking.consensus;
         let is_revived = consensus.membership().has_sole_voter() && turn.group != METADATA_GROUP;
         if is_revived {
-            self.refuse_writes_to_sole_voter(turn);
+            // One disk is no majority.
+            let why = "this group was revived, and takes writes once it has other copies";
+            self.refuse_writes(why, turn);
+        }
+        if turn.budget.clock.is_spent() && turn.group != METADATA_GROUP {
+            self.refuse_writes("ledger time has run out, so no write can get a time", turn);
         }
         let uncommitted = (consensus.last_index() - consensus.handed()) as usize;
         if self.queue.is_empty() || uncommitted + self.rounds.len() >= IN_FLIGHT {
@@ -177,16 +182,14 @@ impl<T> Requests<T> {
             && self.queue.iter().all(|it| it.is_small() && it.request.writes())
     }
 
-    /// One disk is no majority. The writes leave the queue, so that they hold up no read.
+    /// The writes leave the queue, so that they hold up no read.
     /// Steps that begin nothing still pass, or a group that can get no other copy could not be backed up.
-    fn refuse_writes_to_sole_voter(&mut self, turn: &mut Turn<'_, T>) {
+    fn refuse_writes(&mut self, why: &str, turn: &mut Turn<'_, T>) {
         let mut queue = Vec::from(mem::take(&mut self.queue));
         for Waiting { ticket, .. } in
             queue.extract_if(.., |it| it.request.writes() && !it.request.ends_work())
         {
-            let message =
-                "this group was revived, and takes writes once it has other copies".into();
-            turn.refuse(ticket, Refusal { message, ..Refusal::busy(100_000) });
+            turn.refuse(ticket, Refusal { message: why.into(), ..Refusal::busy(100_000) });
         }
         self.queue = queue.into();
     }

@@ -44,6 +44,7 @@ impl Simulation {
         if !process.loading.iter().all(|group| process.replicas[group].has_had_turn) {
             return None;
         }
+        self.reach_time(node, question.heard());
         self.wire(node, |io| {
             let glimpse =
                 |group| Glimpse::of(&io.simulation().process(node).replicas.get(&group)?.replica);
@@ -65,6 +66,7 @@ impl Simulation {
             Errand::Read(_) => "feed: reads of history",
             Errand::Pass => "feed: entries asked for",
         });
+        self.reach_time(node, heard);
         let ticket = self.issue_ticket(caller);
         self.open_ticket(node, Ticket::Client(ticket));
         self.wire(node, |io| wiring::run_errand(io, group, errand, heard, Waiter::Client(ticket)));

@@ -60,6 +60,7 @@ impl Simulation {
 
     fn make_barrier(&mut self, node: NodeId, group: GroupId, time: u64) {
         if self.is_awake(node) && !self.is_ghost(node) {
+            self.reach_time(node, time);
             let stored = self.process(node).data.applied(group);
             let (deadline, waiter) =
                 (EPOCH + self.event_queue.now() + SECOND, Waiter::Local(Box::new(drop)));

@@ -1,6 +1,7 @@
 //! Clients that make payments, resend them, and read the books.
 
 mod backups;
+mod now;
 mod trade;
 
 pub(crate) use trade::{Trade, whole};
@@ -12,11 +13,10 @@ use crate::{
     world::{Caller, EPOCH, Event, Packet, Process},
 };
 use quillmark_ledger::Head;
-use quillmark_model::{Data, GroupId, NodeId, World};
+use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_proto::{Leg, Op, Reply, Statement, group_of, op::Kind, refusal::Reason};
 use quillmark_replica::Role;
-use quillmark_wiring::transactions::{horizon, now};
-use std::{cell::Cell, collections::BTreeMap};
+use std::cell::Cell;
 use trade::Sort;
 
 const RESENDS: u8 = 6;
@@ -141,24 +141,6 @@ impl Simulation {
         }
     }
 
-    /// The time for a cut, if the answers of `nodes` are enough.
-    pub(crate) fn ask_for_time(&mut self, nodes: &[NodeId]) -> Option<u64> {
-        let ask = |&node: &NodeId| self.wire(node, |io| horizon(io, 0));
-        let answers: BTreeMap<_, _> = nodes.iter().filter_map(ask).collect();
-        let asker = self.rng.pick_from(nodes.iter().copied())?;
-        let time = self.wire(asker, |io| now(io, &answers)).ok()?;
-        self.counts.note("payments: times for a cut");
-        let view = self.process(asker).view.clone()?;
-        let is_destroyed = |&id: &_| view.map().disk_of(id).is_some_and(|it| view.is_destroyed(it));
-        self.oracle.books.check_cut(time, |account, at| {
-            let group = group_of(account, self.scenario.groups);
-            let replicas = view.assignment(group).into_iter().flat_map(|it| it.replicas());
-            let (lost, left): (Vec<_>, Vec<_>) = replicas.partition(is_destroyed);
-            lost.len() > 1 && self.oracle.is_beyond(group, &left, at)
-        });
-        Some(time)
-    }
-
     fn make_cut(&mut self, trade: &Trade) {
         let may_answer = |it: &Simulation, node| {
             it.is_awake(node)
@@ -166,13 +148,14 @@ impl Simulation {
                 && it.running(node).is_some_and(has_read_its_heads)
         };
         let mut nodes: Vec<_> = self.nodes().filter(|&node| may_answer(self, node)).collect();
+        self.try_every_few(&nodes);
         nodes.retain(|_| self.rng.percent(80));
         let Some(through) = self.ask_for_time(&nodes) else { return };
         if self.rng.percent(15) {
             self.begin_backup(through);
         }
         if self.rng.percent(20) {
-            nodes.iter().for_each(|&node| _ = self.wire(node, |io| horizon(io, through)));
+            nodes.iter().for_each(|&node| self.reach_time(node, through));
             let statement =
                 Statement { through, keys: MONEY.map(Into::into).into(), ..<_>::default() };
             for account in &trade.accounts {

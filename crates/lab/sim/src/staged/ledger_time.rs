@@ -85,3 +85,15 @@ fn a_node_that_restarts_at_once_is_not_ahead_by_its_ceiling() {
         simulation.demand_true_time(1);
     }
 }
+
+#[test]
+fn the_first_time_that_a_new_cluster_gives_is_the_true_one() {
+    let mut simulation = Simulation::founded_with(0, 3, 1, |_| {});
+    let has_view = |it: &Simulation, node| it.running(node).is_some_and(|it| it.view.is_some());
+    simulation.await_state("all have views", |it| it.nodes().all(|node| has_view(it, node)));
+    let first = (0..1_000).find_map(|_| {
+        simulation.run_for(50);
+        simulation.ask_for_time(&[1, 2, 3])
+    });
+    assert!(first > Some(1_000 * EPOCH), "{first:?}");
+}

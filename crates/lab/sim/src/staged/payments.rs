@@ -1,6 +1,7 @@
 //! Payments beside hot accounts, and beside failures at the worst moments.
 
 mod cancellations;
+mod cuts;
 mod restores;
 mod revivals;
 

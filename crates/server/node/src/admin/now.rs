@@ -2,27 +2,30 @@
 
 use crate::Node;
 use quillmark_ledger::Head;
-use quillmark_model::{Data, Disk, DiskId, Horizon};
-use quillmark_proto::{DiskName, GetHorizonRequest, NodeHorizon, NowReply};
+use quillmark_model::{Data, Disk, DiskId, Horizon, ReplicaId};
+use quillmark_proto::{DiskName, GetHorizonRequest, NodeHorizon, NowReply, ReplicaVoters};
 use quillmark_wiring::{
     Io,
     expiry::{Held, is_hold_taken},
-    transactions,
+    revival::Log,
+    time, transactions,
 };
 use std::sync::atomic::Ordering::SeqCst;
-use tonic::Status;
 
 pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHorizon> {
+    if request.only_time {
+        return Some(NodeHorizon { time: time::latest(node), ..<_>::default() });
+    }
     request.hold_after.inspect(|&after| node.budget.holds.renew(after, node.now()));
     let is_bad = |group| node.state.applied(group).is_some_and(|it| Head::of(&it).is_none());
     let has_read_heads =
         node.loaded.load(SeqCst) && !node.state.marks().troubled_groups().into_iter().any(is_bad);
-    let (disk, Horizon { time, map_version, kept_after }) =
-        transactions::horizon(node, request.heard)?;
+    let (disk, Horizon { time, map_version, kept_after }) = transactions::horizon(node)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
     let Held { after: held_after, is_incomplete: may_lack_holds } =
         node.budget.holds.held(node.now());
-    has_read_heads.then_some(NodeHorizon {
+    has_read_heads.then(|| NodeHorizon {
+        voters: voters(node, &request.voters_of),
         disk,
         time,
         map_version,
@@ -32,19 +35,28 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
     })
 }
 
-pub(crate) fn conclude(node: &Node, answers: &[NodeHorizon]) -> Result<NowReply, Status> {
+fn voters(node: &Node, groups: &[u64]) -> Vec<ReplicaVoters> {
+    let log_of = |group| node.replicas.inspect(group, Log::of).flatten();
+    let known = transactions::known_voters(node, groups, log_of).into_iter();
+    known
+        .map(|((group, id), it)| ReplicaVoters { group, replica: id.0, voters: Some(it) })
+        .collect()
+}
+
+pub(crate) fn conclude(node: &Node, answers: &[NodeHorizon]) -> Result<NowReply, Vec<u64>> {
     let kept_after = answers.iter().map(|it| it.kept_after).max().unwrap_or(0);
-    let answers = answers.iter().filter_map(
-        |&NodeHorizon { disk, time, map_version, kept_after, .. }| {
-            Some((
-                Disk { node: disk?.node, id: DiskId(disk?.id) },
-                Horizon { time, map_version, kept_after },
-            ))
-        },
-    );
-    let time = transactions::now(node, &answers.collect());
-    let time = time.map_err(|refusal| Status::unavailable(refusal.message))?;
-    Ok(NowReply { time, kept_after })
+    let horizon = |&NodeHorizon { disk, time, map_version, kept_after, .. }| {
+        Some((
+            Disk { node: disk?.node, id: DiskId(disk?.id) },
+            Horizon { time, map_version, kept_after },
+        ))
+    };
+    let voters = answers.iter().flat_map(|it| &it.voters);
+    let voters =
+        voters.filter_map(|it| Some(((it.group, ReplicaId(it.replica)), it.voters.clone()?)));
+    let time =
+        transactions::now(node, &answers.iter().filter_map(horizon).collect(), &voters.collect());
+    Ok(NowReply { time: time.map_err(|it| it.moving)?, kept_after })
 }
 
 pub(crate) fn confirms_hold(node: &Node, answers: &[NodeHorizon]) -> bool {

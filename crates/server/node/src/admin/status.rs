@@ -81,6 +81,7 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
     let mut census = quillmark_wiring::census(&view, stopping, condition_of);
     census.notices.extend(view.symptom().map(|it| it.complaint().into()));
     census.notices.extend(space::notices(node, &view));
+    census.notices.extend(crate::ledger_time::notice(node));
     census.notices.extend(crate::copies::notices(node));
     let damaged =
         [node.state.marks().groups_marked(Mark::Damaged), node.copies.adoptions.disputed()];

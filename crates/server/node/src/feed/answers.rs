@@ -45,6 +45,7 @@ pub(crate) async fn answer_peer(
     if is_too_long {
         return Err(Status::invalid_argument("the question names too many groups"));
     }
+    crate::ledger_time::reach(node, question.heard()).await?;
     let shared = node.clone();
     let task = node.feed.runtime.spawn(async move { encode(&answer(&shared, question).await) });
     AbortOnDropHandle::new(task).await.map_err(|_| Status::unavailable("the node is stopping"))

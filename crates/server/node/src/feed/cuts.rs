@@ -5,20 +5,15 @@ use crate::{Node, copies::peers};
 use futures::future::join_all;
 use quillmark_feed::{Answer, Question, Report, is_closed};
 use quillmark_model::{Data, GroupId, ReplicaId, World};
-use quillmark_wiring::feed::closing;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::Ordering::SeqCst,
     time::Duration,
 };
-use tokio::{
-    task::block_in_place,
-    time::{sleep, timeout},
-};
+use tokio::{task::block_in_place, time::timeout};
 
 /// After this, barriers are the quicker way.
 const PATIENCE: Duration = Duration::from_secs(1);
-const PAUSE: Duration = Duration::from_millis(2);
 
 /// Those of `groups` whose copies here are members', and have all that they will ever have up to `time`.
 pub(crate) async fn closed(
@@ -64,10 +59,5 @@ async fn ask(node: &Node, holder: ReplicaId, groups: Vec<GroupId>, heard: u64) -
 
 /// Waits for a while until the node's stored ceiling is past `time`.
 pub(super) async fn await_closing(node: &Node, time: u64) {
-    let stored = async {
-        while closing(node, time).is_some_and(|it| it < time) {
-            sleep(PAUSE).await;
-        }
-    };
-    _ = timeout(PATIENCE, stored).await;
+    crate::ledger_time::store(node, time, PATIENCE).await;
 }
