@@ -4,7 +4,7 @@
 //! followed each piece brings them all to the same map.
 
 use crate::{Delta, Invalid, Map, NodeRecord, Span, invalid::require};
-use quillmark_model::{GroupId, MapVersion, NodeId};
+use quillmark_model::{ClusterId, GroupId, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -21,6 +21,11 @@ impl Head {
     /// The version that it was taken from.
     pub fn version(&self) -> MapVersion {
         self.0.version
+    }
+
+    /// Whose map it is.
+    pub fn cluster(&self) -> ClusterId {
+        self.0.cluster()
     }
 
     /// What it says about a node.

@@ -28,7 +28,9 @@ impl Coordinator {
             Some(other) if own_cluster.is_some_and(|own| own != other) => {
                 return self.meet_stranger(from, other, &body);
             }
-            Some(_) => self.unbootstrapped.iter_mut().for_each(|it| it.hear_of_cluster(self.now)),
+            Some(cluster) => {
+                self.unbootstrapped.iter_mut().for_each(|it| it.hear_of_cluster(cluster, self.now))
+            }
             None if matches!(body, Body::Fetch(_) | Body::FetchPages { .. }) => {}
             None if matches!(body, Body::Survey(..) | Body::Blank(_)) => {}
             None => return,
@@ -67,10 +69,10 @@ impl Coordinator {
         let (now, outbox) = (self.now, &mut self.outbox);
         match (body, &mut self.unbootstrapped) {
             (Body::Head(pending_id, head, sum), unbootstrapped) => {
-                if unbootstrapped
-                    .as_mut()
-                    .is_none_or(|it| it.pending_id() == pending_id && it.may_take(&head, now))
-                {
+                if unbootstrapped.as_mut().is_none_or(|it| {
+                    it.pending_id() == pending_id
+                        && it.may_take((from, &head), &self.settings.file, now)
+                }) {
                     self.gossip.begin_transfer(
                         (from, pending_id),
                         (head, sum),

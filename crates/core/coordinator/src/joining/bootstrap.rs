@@ -7,9 +7,11 @@
 
 use crate::{
     Settings,
+    joining::offers::Offers,
     message::{Blank, Body, PendingId, Terms},
     outbox::Actions,
 };
+use quillmark_config::ClusterFile;
 use quillmark_model::{BootId, ClusterId, ClusterVersion, DiskId, Moment, NodeId, Versions};
 use quillmark_placement::{Head, InitialNode, Invalid, Location, Map};
 use std::{
@@ -39,6 +41,9 @@ pub(crate) struct Unbootstrapped {
     /// The boot that last asked whether this node has a cluster.
     surveyed_by: Option<BootId>,
     heard_of_cluster: Option<Moment>,
+    offers: Offers,
+    /// Who last offered a map, if that did not seem to be the right cluster's.
+    doubted: Option<NodeId>,
     survey: Option<Survey>,
     /// The peer address at which the cluster had this id running, and when it last said so.
     holder: Option<(String, Moment)>,
@@ -80,6 +85,8 @@ impl Unbootstrapped {
             pending_id: PendingId { boot: settings.boot, number: 0 },
             surveyed_by: None,
             heard_of_cluster: None,
+            offers: Offers::default(),
+            doubted: None,
             survey: None,
             holder: None,
         }
@@ -89,13 +96,24 @@ impl Unbootstrapped {
         self.pending_id
     }
 
-    pub(crate) fn hear_of_cluster(&mut self, now: Moment) {
+    pub(crate) fn hear_of_cluster(&mut self, cluster: ClusterId, now: Moment) {
+        self.offers.hear(cluster, now);
         (self.heard_of_cluster, self.survey) = (Some(now), None);
     }
 
     /// Whether this empty disk may take the map of `head`, and so its node's place. Not while that node
     /// runs at another address: this may be a second one with its id, and would end it.
-    pub(crate) fn may_take(&mut self, head: &Head, now: Moment) -> bool {
+    pub(crate) fn may_take(
+        &mut self,
+        (from, head): (NodeId, &Head),
+        file: &ClusterFile,
+        now: Moment,
+    ) -> bool {
+        let is_meant = self.offers.is_meant((self.own.node, file), (from, head), now);
+        self.doubted = (!is_meant).then_some(from);
+        if !is_meant {
+            return false;
+        }
         let running = head.node(self.own.node).filter(|it| !it.is_missing() && !it.is_gone());
         let other = running.filter(|it| it.state(self.own.disk).is_none());
         let elsewhere = other.filter(|it| it.location.peer != self.own.location.peer);
@@ -191,6 +209,11 @@ impl Unbootstrapped {
                 "the cluster has a node {} already, at {address}; if this one is new, give it \
                  another id with `quillmark cluster add`; if it is to replace that one, stop that one",
                 self.own.node
+            )
+        } else if let Some(node) = self.doubted.filter(|_| self.knows_of_cluster(now)) {
+            format!(
+                "the cluster of node {node} does not match this node's file, and may be another; if \
+                 this lasts, bring the file's addresses up to date, and restart this node"
             )
         } else if self.knows_of_cluster(now) {
             "fetching the map of the cluster that already exists".into()

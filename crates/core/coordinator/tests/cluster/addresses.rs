@@ -5,7 +5,7 @@ use crate::{
     host::Disk,
 };
 use quillmark_config::ClusterFile;
-use quillmark_coordinator::Health;
+use quillmark_coordinator::{Event, Health};
 use quillmark_model::NodeId;
 use std::sync::Arc;
 
@@ -79,4 +79,40 @@ fn a_call_at_an_old_address_ends_as_soon_as_the_node_is_heard() {
     cluster.run_until(10 * SECOND, calls);
     cluster.cuts.clear();
     cluster.run_until(SECOND / 4, |cluster| !calls(cluster));
+}
+
+#[test]
+fn an_empty_disk_does_not_join_another_cluster_that_has_an_address_in_its_file() {
+    let mut own = Cluster::bootstrapped(4);
+    // Only its node 1 is where the first cluster's once was.
+    let mut listing = ClusterFile::clone(&file(3, 60));
+    for entry in &mut listing.nodes[1..] {
+        (entry.client, entry.peer) = (format!("b{}:1", entry.id), format!("b{}:2", entry.id));
+    }
+    let mut other = Cluster::new(Arc::new(listing), 1);
+    (1..=3).for_each(|node| other.start(node));
+    other.init();
+    other.settle();
+
+    let name = own.view(4).unwrap().map().cluster();
+    own.kill(1);
+    own.start_on(4, Disk::default());
+    own.cuts.extend([(2, 4), (3, 4)]);
+    for step in 0..200 {
+        // Each finds dead the node that belongs to the other.
+        own.run_for(SECOND / 10);
+        for (from, bytes) in own.notes_for_the_dead.drain(..).filter(|it| it.0 == 4) {
+            other.give(1, Event::ControlMessage { from, bytes });
+        }
+        other.run_for(SECOND / 10);
+        for (from, bytes) in other.notes_for_the_dead.drain(..) {
+            own.give(4, Event::ControlMessage { from, bytes });
+        }
+        if step == 100 {
+            assert!(own.waiting(4).contains("does not match"), "{}", own.waiting(4));
+            own.cuts.clear();
+        }
+    }
+    assert_eq!(own.view(4).unwrap().map().cluster(), name);
+    assert!(other.view(1).unwrap().map().node(4).is_none());
 }
