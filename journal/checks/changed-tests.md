@@ -1871,3 +1871,9 @@ Their sizes, faults, timeouts and demands are the same. They have had no second 
 
 `writes_after_a_restore_have_later_times_whatever_the_new_clocks_show` and `a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_group_has_a_later_time` put one node an hour ahead with `GetHorizon`, which [now refuses that](../bugs/282-one-number-ends-ledger-time.md). They inject it as a fault, and demand the same.
 The planted bugs `ceiling-forgotten`, `cut-asks-a-minority` and `refuse-writes-on-arrival` were written anew for the changed lines.
+### Restore epochs outside a restore
+
+`a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out`, and the simulator's `a_backup_beside_a_hot_account_restores_to_zero_and_now_is_later_though_a_node_dies`, wrote with a restore epoch
+while no restore was under way, which [is now refused](../bugs/289-load-rewrites-a-live-past.md). Each now records the beginning of a restore first. Their faults and demands are the same.
+`a_bookmark_that_was_made_too_late_does_not_let_a_restore_into_a_live_cluster` and `a_restore_overwrites_no_key_even_if_those_before_it_are_missing` name version 0.3.0 in their bookmarks, as the command still does.
+The helper `interrupted_restore` watched a restore by exporting it, which is now refused. It scans for any key of the filling, and demands that a late one is still missing.

@@ -62,7 +62,7 @@ class TooOld(Error):
 
 
 class CursorVoid(Error):
-    """The cursor is another cluster's, or `quillmark cluster recover` has run since it was made."""
+    """The cursor is another cluster's, or an operator has changed the ledger's past."""
 
 
 class OtherCluster(NotRun):

@@ -19,6 +19,7 @@ impl At {
         read: impl AsyncFnOnce(u64) -> Result<T>,
     ) -> Result<T> {
         let time = reader.time_for_cut(self.at).await?;
+        quillmark_backup::ensure_no_restore(reader).await?;
         eprintln!("The ledger is {}.", describe(time));
         reader.holding(time, read(time)).await
     }

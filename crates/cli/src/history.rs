@@ -2,8 +2,7 @@
 
 use crate::{cluster, confirm::confirm, target::Target, time};
 use anyhow::{Result, ensure};
-use quillmark_client::Client;
-use quillmark_proto::{ExpireRequest, InspectRequest, change_request::Change};
+use quillmark_proto::{ExpireRequest, Retention, change_request::Change};
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -48,6 +47,7 @@ async fn expire(through: u64, yes: bool, target: &Target) -> Result<()> {
     let (client, date) = (target.connect().await?, time::date(through));
     let now = client.now().await?.time;
     ensure!(through <= now, "{date} is in the future: the ledger's time is {}", time::date(now));
+    report_doubt(target.reader().await?.retention().await?);
     let stakes = format!(
         "Every account's changes up to {date} will be deleted, payments too. No statement, feed or later backup will \
          have them, and no cut can be made before then. Keys and balances stay as they are."
@@ -62,9 +62,11 @@ async fn expire(through: u64, yes: bool, target: &Target) -> Result<()> {
 }
 
 async fn keep(duration: Option<Duration>, yes: bool, target: &Target) -> Result<()> {
-    let present = kept_for(target, &target.connect().await?).await?;
+    let retention = target.reader().await?.retention().await?;
+    let present = retention.keep_history_seconds;
     let Some(seconds) = duration.map(|it| it.as_secs()) else {
         println!("{}", shown(present));
+        report_doubt(retention);
         return Ok(());
     };
     ensure!(seconds > 0, "history must be kept for at least a second");
@@ -79,22 +81,28 @@ async fn keep(duration: Option<Duration>, yes: bool, target: &Target) -> Result<
     cluster::record(target, Change::KeepHistorySeconds(seconds)).await.map(drop)
 }
 
-/// Has the cluster keep plain changes for that long, unless it keeps them for longer.
-pub(crate) async fn keep_at_least(seconds: u64, target: &Target) -> Result<()> {
-    let client = target.connect().await?;
-    if seconds > kept_for(target, &client).await? {
-        cluster::record_quietly(target, Change::KeepHistorySeconds(seconds)).await?;
-        // Until every node has that map.
-        client.hold_history(0).await?;
-        eprintln!("Plain changes are now kept for {}.", shown(seconds));
+/// Says what a restored cluster, which had its `own` retention, has taken from the one that was `saved`.
+pub(crate) fn report_inherited(own: Retention, saved: Retention) {
+    let keep_history_seconds = own.keep_history_seconds.max(saved.keep_history_seconds);
+    if keep_history_seconds > own.keep_history_seconds {
+        eprintln!("Plain changes are now kept for {}.", shown(keep_history_seconds));
     }
-    Ok(())
+    report_doubt(Retention { keep_history_seconds, ..saved });
 }
 
-async fn kept_for(target: &Target, client: &Client) -> Result<u64> {
-    let inspection =
-        target.ask_any(client, async |it| it.admin().inspect(InspectRequest::default()).await);
-    Ok(inspection.await?.keep_history_seconds)
+pub(crate) fn report_doubt(retention: Retention) {
+    doubt(retention).inspect(|doubt| eprintln!("{doubt}"));
+}
+
+/// What an operator must do before history expires again, if anything.
+pub(crate) fn doubt(retention: Retention) -> Option<String> {
+    let setting = shown(retention.keep_history_seconds);
+    retention.is_in_doubt.then(|| {
+        format!(
+            "No history expires, since the latest setting may have been lost with the metadata group. \
+             The one that survives is {setting}. Confirm or correct it: `quillmark history keep DURATION`."
+        )
+    })
 }
 
 fn shown(seconds: u64) -> String {

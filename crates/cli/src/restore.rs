@@ -57,11 +57,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     if Bookmark::glance(&reader, &backup.id).await?.is_resumed() {
         eprintln!("Going on with an unfinished restore of this backup.");
     }
-    let kept_for = backup.keep_history_seconds;
+    let (own, saved) = (reader.retention().await?, backup.retention);
     let (verified, _) = check(backup).await.context("nothing was written")?;
-    history::keep_at_least(kept_for, &target).await.context("nothing was restored")?;
     let (restored, done) =
         follow("Restoring", &tally, restore(&reader, &verified, take_over, &tally)).await?;
+    history::report_inherited(own, saved);
     if let Some(warning) = &restored.warning {
         eprintln!("{warning}");
     }

@@ -25,7 +25,7 @@ pub enum FeedError {
     /// Changes that it has yet to give may have expired.
     #[error("{0}")]
     TooOld(String),
-    /// The cursor is another cluster's, or `quillmark cluster recover` has run since it was made.
+    /// The cursor is another cluster's, or an operator has changed the ledger's past.
     #[error("{0}")]
     CursorVoid(String),
     /// The cursor or the hashes are malformed.

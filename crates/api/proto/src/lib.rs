@@ -52,6 +52,13 @@ impl FollowRequest {
     }
 }
 
+impl Retention {
+    /// Whether a restore is unfinished.
+    pub fn is_restoring(&self) -> bool {
+        self.restore_edits % 2 == 1
+    }
+}
+
 /// The wall clock, in the unit of `Request::deadline_unix_micros`.
 pub fn unix_micros() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)

@@ -5,15 +5,20 @@
 use super::{intents, mend, reach::reach};
 use crate::{
     confirm::confirm,
+    history,
     progress::Progress,
     target::{Refused, Target},
 };
 use anyhow::{Result, bail, ensure};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    StreamExt,
+    future::{join_all, select_ok},
+    stream,
+};
 use quillmark_client::Client;
 use quillmark_proto::{
-    ChangeRequest, InspectCopyRequest, ListSurvivorsRequest, Survivors, change_request::Change,
-    copy_report::Finding, inspect_copy_request::Depth,
+    ChangeRequest, InspectCopyRequest, InspectRequest, ListSurvivorsRequest, Retention, Survivors,
+    change_request::Change, copy_report::Finding, inspect_copy_request::Depth,
 };
 use quillmark_revival::{Obstacle, Recovery, Step};
 use std::{
@@ -43,7 +48,6 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     let (mut recovery, mut has_acted) = (Recovery::new(without_metadata), false);
     let mut addresses = find(target, &client).await;
     let (mut obstacles, mut progress_at) = (Vec::new(), Instant::now());
-    let (mut are_cursors_ended, mut has_revived) = (false, false);
     // The revived groups, and where each has been seen to survive.
     let mut revived = BTreeMap::<u64, BTreeSet<String>>::new();
     let (beyond_help, condemned, is_map_gone) = loop {
@@ -78,18 +82,18 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
             Step::Wait(obstacle) => (Vec::new(), obstacle),
             Step::Order(orders, obstacle) => (orders, obstacle),
         };
-        // A leap has ended them already, and there may be no metadata group to ask.
-        are_cursors_ended |= orders.iter().any(|(_, order)| order.leap);
-        let revives = orders.iter().any(|(_, order)| !order.survivors.is_empty());
-        if !are_cursors_ended && revives && !std::mem::replace(&mut has_revived, true) {
-            are_cursors_ended = end_cursors(target, &client).await.is_ok();
-        }
         for (disk, order) in orders {
             let sender = answers.iter().position(|answer| answer.disk == Some(disk));
             let address = senders[sender.expect("an order is for a disk that answered")];
             unless_refused(
                 target.ask_at(address, async |it| it.admin().revive(order).await).await,
             )?;
+        }
+        if obstacle == Obstacle::Cursors
+            && let Some(version) = unless_refused(end_cursors(target, &senders).await)?
+        {
+            recovery.note_cursors_ended(version);
+            continue;
         }
         if !obstacles.contains(&obstacle) {
             obstacles.push(obstacle.clone());
@@ -102,15 +106,6 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
             addresses = find(target, &client).await;
         }
     };
-    if has_acted
-        && !are_cursors_ended
-        && !is_map_gone
-        && let Err(error) = end_cursors(target, &client).await
-    {
-        eprintln!(
-            "warning: the feed's consumers have not been told, and must reconcile too: {error}"
-        );
-    }
     println!(
         "{}",
         match has_acted {
@@ -121,6 +116,9 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
                 "No group can be revived. Only disks that were declared destroyed count as lost.",
         }
     );
+    if !is_map_gone && let Some(retention) = newest_retention(target, &addresses).await {
+        history::report_doubt(retention);
+    }
     for (&group, &node) in &condemned {
         eprintln!("{}", advice_on_condemned(group, node));
     }
@@ -159,9 +157,23 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
 }
 
 /// Tells the feed's consumers that changes which they were sent may be lost.
-async fn end_cursors(target: &Target, client: &Client) -> Result<()> {
-    let request = ChangeRequest { change: Some(Change::NoteRecovery(true)), ..Default::default() };
-    target.ask_any(client, async |node| node.admin().change(request.clone()).await).await.map(drop)
+/// Returns the version of the map that does so.
+async fn end_cursors(target: &Target, addresses: &[&String]) -> Result<u64> {
+    let (change, id) =
+        (Some(Change::NoteRecovery(true)), rand::random::<[u8; 16]>().to_vec().into());
+    let request = &ChangeRequest { change, id, ..Default::default() };
+    let calls = addresses.iter().map(|address| {
+        Box::pin(target.ask_at(address, async |it| it.admin().change(request.clone()).await))
+    });
+    Ok(select_ok(calls).await?.0.map_version)
+}
+
+/// Only for telling the operator. The metadata group may not be able to confirm it yet.
+async fn newest_retention(target: &Target, addresses: &[String]) -> Option<Retention> {
+    let calls = addresses.iter().map(|address| {
+        target.ask_at(address, async |it| it.admin().inspect(InspectRequest {}).await)
+    });
+    join_all(calls).await.into_iter().flatten().max_by_key(|it| it.map_version)?.retention
 }
 
 /// Those of `groups` of which no address proves a copy. One that has no sums yet passes if it can be read.
@@ -217,6 +229,7 @@ fn advice_on_condemned(group: u64, node: u32) -> String {
 fn patience(obstacle: &Obstacle, has_acted: bool) -> Duration {
     match obstacle {
         Obstacle::Groups(_) | Obstacle::Unrecorded(_) => STALL_TIMEOUT,
+        Obstacle::Cursors => AGREEMENT_TIMEOUT,
         _ if has_acted => STALL_TIMEOUT,
         Obstacle::Away(_) | Obstacle::Twins(_) => AWAY_TIMEOUT,
         _ => AGREEMENT_TIMEOUT,

@@ -1,7 +1,7 @@
 //! What every node says of itself and of the others, put together.
 
 use super::health::{self, Health};
-use crate::{output::shown, target::Target};
+use crate::{history, output::shown, target::Target};
 use anyhow::Result;
 use futures::future::join_all;
 use quillmark_client::Client;
@@ -27,6 +27,8 @@ pub(super) struct Overview {
     pub(super) rebalancer_paused: bool,
     pub(super) leader_zones: Vec<String>,
     pub(super) metadata: Vec<u32>,
+    /// What the ledger as a whole needs an operator to finish.
+    pub(super) unfinished: Vec<String>,
     pub(super) nodes: Vec<Node>,
     pub(super) hottest: Vec<HotSpot>,
 }
@@ -114,9 +116,26 @@ pub(super) async fn survey(target: &Target, client: &Client) -> Overview {
         rebalancer_paused: newest.rebalancer_paused,
         nodes: map.nodes().iter().zip(&samples).map(node).collect(),
         hottest: hottest(&answered),
+        unfinished: unfinished(&newest),
         metadata: newest.metadata,
         leader_zones: newest.leader_zones,
     }
+}
+
+fn unfinished(newest: &Inspection) -> Vec<String> {
+    let retention = newest.retention.unwrap_or_default();
+    let restore = retention.is_restoring().then(|| {
+        "A restore is unfinished, so cuts and the feed are refused. If it was interrupted, run \
+         `quillmark restore` again."
+            .into()
+    });
+    let acceptances = newest.accepting.iter().map(|group| {
+        format!(
+            "A damaged copy of group {group} is being accepted, so its feed is refused. If that was \
+             interrupted, run `quillmark cluster mend {group} --accept` again."
+        )
+    });
+    restore.into_iter().chain(acceptances).chain(history::doubt(retention)).collect()
 }
 
 async fn sample(target: &Target, client: &Client, node: u32) -> Result<Sample> {

@@ -64,6 +64,7 @@ impl Display for Overview {
             let zones: Vec<_> = self.leader_zones.iter().map(|it| format!("{it:?}")).collect();
             writeln!(out, "Leaders prefer zone {}.", zones.join(" or "))?;
         }
+        self.unfinished.iter().try_for_each(|it| writeln!(out, "{it}"))?;
         writeln!(out, "{}\n", versions(self))?;
         writeln!(out, "{}\n", table(&NODE_COLUMNS, self.nodes.iter().map(node_row)))?;
         if !self.hottest.is_empty() {

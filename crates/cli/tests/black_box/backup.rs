@@ -187,7 +187,7 @@ async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
     populate(&cluster).await;
     // History names the keys, and is sent before them. It leaves out so long a value.
     let (filling, mark) = (Filling::write(&cluster, 1, 12).await, "near-the-end-of-the-filling");
-    cluster.client.put(filling.account, "entry/0000018", mark).await.unwrap();
+    cluster.client.put(filling.account.clone(), "entry/0000018", mark).await.unwrap();
     let said = cluster.shell(&format!("backup {path}")).await.succeeds();
     let (id, expected) = (said.split(' ').nth(1).unwrap().to_owned(), export(&cluster).await);
     cluster.shell(&format!("backup {path}")).await.succeeds();
@@ -195,13 +195,18 @@ async fn interrupted_restore(path: &Path) -> (Cluster, String, String) {
 
     // The filling then takes seconds.
     let cluster = Cluster::start_with(3, &["--hot-bandwidth=1"]).await;
-    // However slow an export is, the restore cannot end first: it stops short of the filling's end.
+    // However slow a read is, the restore cannot end first: it stops short of the filling's end.
     let backstop = FsyncFault::new("stop-at-send", mark).await;
     let mut restore = cluster.command(&format!("restore --no-wait --id {id} {path}"));
     let restore = Running::start(restore.envs(backstop.environment.clone()));
-    until("some of the filling is in", async || export(&cluster).await.contains("filling")).await;
+    let has_begun = async || {
+        let read = cluster.client.execute(filling.account.clone(), [Op::scan("", "", 1)]).await;
+        !read.unwrap().results[0].entries.is_empty()
+    };
+    until("some of the filling is in", has_begun).await;
     restore.kill().await;
-    assert!(export(&cluster).await.len() < expected.len(), "it was over too soon");
+    let marked = cluster.client.get(filling.account, "entry/0000018").await.unwrap();
+    assert_eq!(marked, None, "it was over too soon");
     (cluster, id, expected)
 }
 
@@ -237,7 +242,7 @@ async fn a_restore_overwrites_no_key_even_if_those_before_it_are_missing() {
     cluster.client.execute("shop", [Op::put("a", "old"), Op::put("b", "old")]).await.unwrap();
     let said = cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
     let (id, cluster) = (said.split(' ').nth(1).unwrap(), replace(cluster, 3, GROUPS).await);
-    let bookmark = format!("{id} (by version {})", env!("CARGO_PKG_VERSION"));
+    let bookmark = format!("{id} (by version 0.3.0)");
     cluster.client.put("quillmark/unfinished-restore", bookmark, "").await.unwrap();
     cluster.client.put("shop", "b", "newer").await.unwrap();
     let restore = format!("restore --no-wait {}", directory.path().display());

@@ -4,7 +4,7 @@ use crate::backup::{export, replace};
 use crate::backup_faults::Running;
 use crate::harness::{Cluster, GROUPS, request, scratch, until};
 use quillmark_client::Op;
-use quillmark_proto::{Request, unix_micros};
+use quillmark_proto::{Request, change_request::Change, unix_micros};
 use std::{
     fs,
     path::Path,
@@ -13,7 +13,7 @@ use std::{
 
 /// Backs up the account that this returns. Then pauses a restore at the worst moment: the write of
 /// that account has its deadline, and is about to be sent.
-async fn paused_restore(path: &Path) -> (Cluster, Running, &'static str) {
+pub(crate) async fn paused_restore(path: &Path) -> (Cluster, Running, &'static str) {
     paused_restore_into(path, async |old| replace(old, 3, GROUPS).await).await
 }
 
@@ -130,7 +130,7 @@ async fn a_bookmark_that_was_made_too_late_does_not_let_a_restore_into_a_live_cl
     cluster.client.put("other", "owed", "5").await.unwrap();
     cluster.client.execute("shop", [Op::delete("owed")]).await.unwrap();
     let (id, expected) = (said.split(' ').nth(1).unwrap(), export(&cluster).await);
-    let name = format!("{id} (by version {})", env!("CARGO_PKG_VERSION"));
+    let name = format!("{id} (by version 0.3.0)");
     let claim = [Op::put(name, "unchecked"), Op::put("owner", "dead")];
     cluster.client.execute("quillmark/unfinished-restore", claim).await.unwrap();
     cluster.shell(&format!("restore --no-wait {path}")).await.fails_with("is not empty");
@@ -143,6 +143,7 @@ async fn a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out() {
     cluster.client.put("shop", "owed", "30").await.unwrap();
     cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
     let cluster = replace(cluster, 3, GROUPS).await;
+    crate::rewrites::record(&cluster, Change::BeginRestore(0)).await;
     let aborted = [Op::expect("k", "v"), Op::delete("k")];
     let write = Request { restore_epoch: u64::MAX, ..request("shop", aborted) };
     assert_eq!(cluster.client.request(write).await.refusal(), None);

@@ -1,7 +1,7 @@
 //! Where a consumer has got to, and whether it may go on from there.
 
 use bytes::Bytes;
-use quillmark_model::ClusterId;
+use quillmark_model::{ClusterId, GroupId};
 use quillmark_proto::{FollowRequest, follow_request::Start};
 use serde::{Deserialize, Serialize};
 use std::{cmp::Ordering, ops::RangeInclusive};
@@ -35,10 +35,20 @@ pub enum Refused {
     #[error("the cursor is another cluster's; a restored cluster takes none from the old one")]
     OtherCluster,
     #[error(
-        "`quillmark cluster recover` has run since, so changes that were sent may have been lost; \
-         reconcile, and begin again after a time"
+        "`quillmark cluster recover`, `cluster mend --accept` or `restore` has run since, so the \
+         ledger may differ from the changes that were sent; reconcile, and begin again after a time"
     )]
     Recovered,
+    #[error(
+        "the cluster is being restored, so it holds only part of the ledger; finish that with \
+         `quillmark restore`, and then begin again without a cursor"
+    )]
+    Restoring,
+    #[error(
+        "a damaged copy of group {0} is being accepted; if that was interrupted, finish it with \
+         `quillmark cluster mend {0} --accept`"
+    )]
+    Accepting(GroupId),
     #[error("changes after {0} may have expired; load an export, and begin again after its time")]
     Expired(u64),
     #[error("this node does not have the latest map yet")]

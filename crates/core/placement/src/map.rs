@@ -137,6 +137,11 @@ impl Map {
         self.disk_of(replica).and_then(|disk| self.state_of(disk)) == Some(DiskState::Destroyed)
     }
 
+    /// Whether every disk of the metadata group is destroyed, so that it will never answer again.
+    pub fn is_metadata_destroyed(&self) -> bool {
+        self.metadata.replicas().all(|id| self.is_destroyed(id))
+    }
+
     /// Whether the disk of `replica` is its node's current one.
     pub fn is_current(&self, replica: ReplicaId) -> bool {
         self.node(replica.node()).is_some_and(|it| it.disk_at(replica.version()) == Some(it.disk()))

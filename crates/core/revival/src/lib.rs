@@ -7,12 +7,14 @@
 //! 2. The map records the destroyed disks, so that no move can drop a survivor any more. If the
 //!    metadata group is lost, that takes a *leap*, which leaves behind every edit that no survivor saw.
 //! 3. Nodes that have restarted are told that their map is current, if the metadata group cannot.
-//! 4. In each group that can elect nobody, the survivor with the best log becomes the only voter.
+//! 4. The map voids the feed's cursors, unless the leap has.
+//! 5. In each group that can elect nobody, the survivor with the best log becomes the only voter.
 //!    That log holds whatever any other survivor holds of what was committed.
 //!
 //! Ordinary repair then gives each group its three copies again. [`Undecided`] sees to the transactions that no
 //! group can end by then.
 
+mod cursors;
 mod fate;
 mod recovery;
 mod stranded;

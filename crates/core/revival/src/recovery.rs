@@ -2,6 +2,7 @@
 
 use crate::{
     Obstacle,
+    cursors::Cursors,
     fate::{Fate, Group, condemned_last},
     survey::Survey,
 };
@@ -38,6 +39,7 @@ pub struct Recovery {
     boots: BTreeSet<(Disk, u64)>,
     /// The survivors of each group that seemed lost in the last round.
     lost: BTreeMap<GroupId, Vec<Survivor>>,
+    cursors: Cursors,
 }
 
 /// What to do before the next round.
@@ -49,6 +51,7 @@ pub enum Step {
     /// There are none if the map is only to go on without a metadata group that has no copy.
     Ask(BTreeSet<GroupId>),
     /// Send these orders, each to the process that answered for that disk. They may be lost.
+    /// If the obstacle is [`Obstacle::Cursors`], ask for `note_recovery` too: see [`Recovery::note_cursors_ended`].
     Order(Vec<(DiskName, ReviveRequest)>, Obstacle),
     /// There is no next round. So many groups have no copy left.
     Done {
@@ -75,6 +78,11 @@ impl Recovery {
     /// Takes the whole answer of every node that gave one, all asked for since the last step.
     pub fn step(&mut self, answers: &[Survivors]) -> Step {
         Survey::new(answers).and_then(|survey| self.decide(&survey)).unwrap_or_else(Step::Wait)
+    }
+
+    /// The metadata group has recorded a `note_recovery` that was sent after the last step, by this version.
+    pub fn note_cursors_ended(&mut self, version: MapVersion) {
+        self.cursors.note_end(version);
     }
 
     fn decide(&mut self, survey: &Survey) -> Result<Step, Obstacle> {
@@ -168,6 +176,7 @@ impl Recovery {
             let first = survey.answers.keys().next().expect("a node has answered");
             let leaper = keeper.map_or(*first, |(disk, _)| disk);
             self.leap_from = Some(newest);
+            self.cursors.note_leap(survey);
             let leap =
                 ReviveRequest { leap: true, without_metadata: given_up.is_some(), ..blank() };
             return Ok(Step::Order(vec![order(leaper, leap)], left));
@@ -183,6 +192,14 @@ impl Recovery {
         if let Err(obstacle) = survey.require_recorded() {
             return Ok(Step::Order(orders, obstacle));
         }
+        let Some(cursors_ended_in) =
+            self.cursors.ended_in(survey, has_leapt.then_some(self.barrier))
+        else {
+            return Ok(Step::Order(
+                orders,
+                if steady.is_empty() { left } else { Obstacle::Cursors },
+            ));
+        };
         let mut chosen = BTreeMap::<_, Vec<_>>::new();
         for (disk, survivor) in steady.iter().filter_map(|&it| revival(survey, it, fates[&it])) {
             chosen.entry(disk).or_default().push(survivor);
@@ -190,8 +207,12 @@ impl Recovery {
         for (disk, survivors) in chosen {
             // Any map from the barrier on lists the same survivors, and more edits may follow each round.
             let map_version = self.barrier;
-            let revive =
-                |part: &[_]| ReviveRequest { survivors: part.to_vec(), map_version, ..blank() };
+            let revive = |part: &[_]| ReviveRequest {
+                survivors: part.to_vec(),
+                map_version,
+                cursors_ended_in,
+                ..blank()
+            };
             orders.extend(survivors.chunks(GROUPS_PER_ORDER).map(|part| order(disk, revive(part))));
         }
         Ok(Step::Order(orders, left))

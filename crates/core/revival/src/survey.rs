@@ -26,6 +26,11 @@ pub enum Obstacle {
     Behind(NodeId),
     #[error("the map of node {0} does not record the destroyed disks; see `quillmark status`")]
     Unrecorded(NodeId),
+    #[error(
+        "the metadata group has not voided the feed's cursors, and no group is revived before that; \
+         check the links between the nodes, and give this command again"
+    )]
+    Cursors,
     #[error("{0} groups were not revived; see `quillmark status`")]
     Groups(usize),
 }
@@ -35,7 +40,7 @@ pub(crate) struct Survey<'a> {
     pub(crate) answers: BTreeMap<Disk, &'a Survivors>,
     /// One with the newest map.
     pub(crate) newest: &'a Survivors,
-    destroyed: BTreeSet<Disk>,
+    pub(crate) destroyed: BTreeSet<Disk>,
     /// Each with the disk that holds it.
     pub(crate) groups: BTreeMap<GroupId, Vec<(Disk, &'a Survivor)>>,
 }

@@ -3,13 +3,15 @@
 use crate::{Handling, Io, Mail, Waiter};
 use quillmark_coordinator::Event;
 use quillmark_ledger::Load;
-use quillmark_model::{GroupId, World};
-use quillmark_proto::{Refusal, Reply, Request};
+use quillmark_model::{GroupId, METADATA_GROUP, World};
+use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use quillmark_replica::{Input, redirect};
 use quillmark_transactions::{Event as Managed, is_for_manager};
 
 /// Queueing a request is cheap whatever its size. The work is paced when it is proposed.
 const REQUEST_COST: u32 = 256;
+const NO_RESTORE: &str = "no restore is under way, so no write may have a restore_epoch; \
+                          restore with the `quillmark` command of the nodes' own release";
 
 /// Takes requests, each of which gets exactly one reply. The caller bounds how many are unanswered.
 pub fn submit<I: Io>(
@@ -17,8 +19,14 @@ pub fn submit<I: Io>(
     requests: impl IntoIterator<Item = (GroupId, Request, Waiter<I::Ticket>)>,
 ) {
     let is_here = |group| io.view().is_some_and(|view| view.own_replica(group).is_some());
+    let mut refused = Vec::new();
     let for_replicas = requests.into_iter().filter_map(|(group, request, ticket)| {
         if request.restore_epoch != 0 {
+            if !may_restore(io, group) {
+                let refusal = Refusal::new(Reason::Invalid, NO_RESTORE);
+                refused.push((ticket, refusal.into()));
+                return None;
+            }
             io.budget().clock.hear(Load::time_in(&request).unwrap_or(0));
         }
         if (is_for_manager(&request) || io.is_shut(group) && request.writes()) && is_here(group) {
@@ -28,6 +36,15 @@ pub fn submit<I: Io>(
         Some((group, request, ticket))
     });
     submit_to_replicas(io, for_replicas);
+    if !refused.is_empty() {
+        reply(io, refused);
+    }
+}
+
+/// A write with a restore epoch can alter the past. No client reaches the metadata group, which has none.
+#[cold]
+fn may_restore(io: &impl Io, group: GroupId) -> bool {
+    group == METADATA_GROUP || io.view().is_some_and(|view| view.map().is_restoring())
 }
 
 pub(crate) fn submit_to_replicas<I: Io>(

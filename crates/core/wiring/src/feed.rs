@@ -41,13 +41,17 @@ impl Glimpse {
 pub fn admit(io: &impl Io, request: &FollowRequest) -> Result<(Cursor, Range<GroupId>), Refused> {
     let view = io.view().ok_or(Refused::NotReady)?;
     let (map, retention) = (view.map(), view.map().retention());
+    if map.is_restoring() {
+        return Err(Refused::Restoring);
+    }
     let cursor = Cursor::at_start(request, map.cluster(), retention.recoveries)?;
     if cursor.watermark < retention.expired_through {
         return Err(Refused::Expired(cursor.watermark));
     }
     let [first, last] =
         [cursor.hashes.start(), cursor.hashes.end()].map(|&it| group_of_hash(it, map.groups()));
-    Ok((cursor, first..last + 1))
+    let accepting = map.accepting(first..last + 1).next();
+    accepting.map_or(Ok((cursor, first..last + 1)), |group| Err(Refused::Accepting(group)))
 }
 
 /// See [`Stream::calls`]. The stream must end if its `cursor` is no longer good.

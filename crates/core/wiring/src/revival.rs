@@ -88,6 +88,9 @@ pub fn revive(io: &impl Io, order: ReviveRequest, log_of: impl Fn(GroupId) -> Op
     if known_disks(view).iter().any(|disk| disk.destroyed && !disk.recorded) {
         return;
     }
+    if !(1..=version).contains(&order.cursors_ended_in) || view.map().retention().recoveries == 0 {
+        return;
+    }
     io.post(order.survivors.into_iter().filter_map(|survivor| {
         let Survivor { group, term, last_term, last_index, .. } = survivor;
         let (own, log) = own_log(view, group, &log_of)?;

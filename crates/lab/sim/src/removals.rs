@@ -32,6 +32,7 @@ impl Simulation {
 
     pub(crate) fn answer_call(&mut self, token: u64, result: Result<Committed, CommandError>) {
         self.accepted.extend(result.is_ok().then_some(token));
+        self.accepted_by = self.accepted_by.max(result.as_ref().map_or(0, |it| it.version));
         let Some(index) = self.calls.iter().position(|call| call.token == token) else { return };
         match result {
             Ok(Committed { outcome: Outcome::Moving(pending), version }) => {

@@ -53,6 +53,7 @@ impl Simulation {
     pub(crate) fn declare_destroyed(&mut self, disk: Disk) {
         assert!(self.is_lost(disk), "an operator is as good as their word");
         self.oracle.restarts.destroyed.insert(disk);
+        self.oracle.note_loss();
         for node in self.nodes() {
             if self.is_awake(node) {
                 self.command_at(node, Command::Destroy(vec![disk]));

@@ -7,6 +7,7 @@ use crate::{
     world::Event,
 };
 use quillmark_model::{Data, GroupId, NodeId};
+use quillmark_placement::Change;
 use quillmark_proto::{DiskName, ReviveRequest, Survivor, Survivors};
 use quillmark_revival::{Obstacle, Recovery, Step};
 use quillmark_wiring::revival::{self, Log};
@@ -88,7 +89,21 @@ impl Simulation {
                 self.event_queue.after(delay, Event::Revive(disk, Box::new(order)));
             }
         }
+        if let Step::Order(_, Obstacle::Cursors) = step {
+            self.end_cursors(recovery);
+        }
         step
+    }
+
+    fn end_cursors(&mut self, recovery: &mut Recovery) {
+        let node = self.any_node();
+        if self.takes_calls(node) {
+            let token = self.command_at(node, Change::NoteRecovery.into());
+            if self.run_until(2 * SECOND, |it| it.accepted.contains(&token)) {
+                self.counts.note("recover: cursors ended");
+                recovery.note_cursors_ended(self.accepted_by);
+            }
+        }
     }
 
     fn list_survivors(&mut self, node: NodeId, recovery: &Recovery) -> Option<Survivors> {

@@ -48,6 +48,8 @@ pub(crate) struct Simulation {
     pub(crate) damages: Damages,
     /// The operator's commands that were accepted, by token.
     pub(crate) accepted: BTreeSet<u64>,
+    /// A version of the map that has all of those.
+    pub(crate) accepted_by: u64,
     /// When the latest storm ends.
     pub(crate) storm_until: Micros,
     /// Whether the last storm and its lull are behind.
@@ -137,6 +139,7 @@ impl Simulation {
             disaster: Disaster::default(),
             damages: Damages::default(),
             accepted: BTreeSet::new(),
+            accepted_by: 0,
             storm_until: 0,
             is_over: false,
             last_activity: 0,

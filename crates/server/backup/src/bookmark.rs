@@ -15,8 +15,8 @@ use quillmark_client::{Op, Page};
 use std::{collections::BTreeMap, time::Instant};
 
 pub(crate) const ACCOUNT: &str = quillmark_proto::limits::RESTORE_ACCOUNT;
-/// Another version might divide a backup into other writes.
-const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The release since which a backup has been divided into the same writes.
+const VERSION: &str = "0.3.0";
 pub(crate) const ALL_PAGES: u32 = u32::MAX;
 
 /// Where the restore of one backup begins, or goes on.
@@ -120,7 +120,8 @@ pub(crate) async fn ensure_unused(reader: &Reader) -> Result<()> {
     )
 }
 
-pub(crate) async fn ensure_no_restore(reader: &Reader) -> Result<()> {
+/// Fails if the cluster has a bookmark. That alone shows a restore which began before cluster version 10.
+pub async fn ensure_no_restore(reader: &Reader) -> Result<()> {
     let Some((key, _)) = read_keys(reader).await?.pop_first() else { return Ok(()) };
     bail!(
         "the cluster is being restored, as its account `{ACCOUNT}` shows, so it holds only part of \

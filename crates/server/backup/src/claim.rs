@@ -18,7 +18,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use quillmark_client::{Committed, Error, Op};
-use quillmark_proto::{Refusal, Reply, Request, limits::OPERATIONS, unix_micros};
+use quillmark_proto::{Refusal, Reply, Request, Retention, limits::OPERATIONS, unix_micros};
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
@@ -31,6 +31,8 @@ const LEASE_END: &str = "writes until";
 /// What the bookmark's first key holds, until and after the cluster was found empty under a claim.
 const UNCHECKED: &str = "unchecked";
 const BEGUN: &str = "begun";
+/// What it holds once the cluster has all of the backup. That key is the last to go.
+const LOADED: &str = "loaded";
 
 const LEASE_MICROS: u64 = 10_000_000;
 const CLAIM_ATTEMPTS: u32 = 8;
@@ -57,6 +59,8 @@ pub(crate) struct Claim<'a> {
     /// As it was just after the claim.
     pub(crate) bookmark: Bookmark,
     owner: Bytes,
+    /// The map's count of them while this restore is unfinished.
+    restore_edits: u32,
     lease: Mutex<Lease>,
     /// No write is sent in this epoch any more, or in an earlier one.
     spent_epoch: AtomicU64,
@@ -79,16 +83,47 @@ impl<'a> Claim<'a> {
             None => unix_micros() + LEASE_MICROS,
         };
         let (lease, spent_epoch, strays_end) = (Mutex::default(), 0.into(), strays_end.into());
-        let claim = Claim { reader, bookmark, owner, lease, spent_epoch, strays_end };
-        if stage == UNCHECKED {
-            // A whole restore may have come between the first look and the claim.
-            if let Err(error) = ensure_unused(reader).await {
-                claim.release().await?;
-                return Err(error);
-            }
+        let own @ Retention { restore_edits, .. } = reader.retention().await?;
+        // Nothing is written without a lease.
+        let has_begun = own.is_restoring() || bookmark.keys.contains_key(LEASE_END.as_bytes());
+        let is_new = stage == UNCHECKED || stage == BEGUN && !has_begun;
+        reader.expect_restore_edits(restore_edits);
+        let mut claim =
+            Claim { reader, bookmark, owner, restore_edits, lease, spent_epoch, strays_end };
+        // A whole restore may have come between the first look and the claim.
+        if is_new && let Err(error) = ensure_unused(reader).await {
+            claim.release().await?;
+            return Err(error);
+        }
+        if stage != LOADED {
+            // It is still the owner, so no other command had ended this restore when those edits were counted.
             claim.change([Op::put(claim.bookmark.name.clone(), BEGUN)]).await?;
+            let begun = reader.begin_restore(restore_edits).await;
+            if is_new && begun.is_err() {
+                claim.release().await?;
+            }
+            claim.restore_edits =
+                begun.context("the nodes, which must be of this release, began no restore")?;
         }
         Ok(claim)
+    }
+
+    /// Whether an earlier command had found that the cluster has all of the backup.
+    pub(crate) fn was_loaded(&self) -> bool {
+        self.bookmark.keys[&self.bookmark.name] == LOADED
+    }
+
+    pub(crate) async fn note_loaded(&self) -> Result<()> {
+        self.change([Op::put(self.bookmark.name.clone(), LOADED)]).await.map(drop)
+    }
+
+    /// Ends the restore in the map, which takes the retention that was `saved`, and then deletes the bookmark.
+    pub(crate) async fn finish(&self, saved: Retention) -> Result<()> {
+        // Every node then knows that the saved expiry is in the past.
+        self.reader.time_for_cut(None).await?;
+        let ended = self.reader.end_restore(self.restore_edits, saved).await;
+        ended.context("cannot record the restore's end")?;
+        self.release().await
     }
 
     /// Runs a write of the backup's keys under the lease, until it is done or aborted.
@@ -108,8 +143,10 @@ impl<'a> Claim<'a> {
                 self.spent_epoch.fetch_max(lease.epoch, Relaxed);
             }
             match outcome {
+                // A leader whose map does not show the restore yet calls the write invalid.
                 Err(
                     Error::Busy
+                    | Error::Invalid(_)
                     | Error::DiskFull(_)
                     | Error::Expired
                     | Error::Unavailable
@@ -171,7 +208,7 @@ impl<'a> Claim<'a> {
     }
 
     /// Deletes the bookmark. The slices go first and the rest at once, so that this too may be interrupted.
-    pub(crate) async fn release(&self) -> Result<()> {
+    async fn release(&self) -> Result<()> {
         let last = [self.bookmark.name.clone(), OWNER.into(), LEASE_END.into()];
         let slices = read_keys(self.reader).await?.into_keys().filter(|key| !last.contains(key));
         for ops in slices.map(Op::delete).collect::<Vec<_>>().chunks(OPERATIONS - 1) {

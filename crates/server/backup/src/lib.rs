@@ -15,6 +15,7 @@
 //! save -> slice
 //! save -> series -> repository
 //! save, restore -> succession -> repository
+//! save, restore, claim, walk -> retention
 //! bookmark <- claim <- restore <- verify <- repository
 //! ```
 //!
@@ -43,6 +44,7 @@ mod patience;
 mod reader;
 mod repository;
 mod restore;
+mod retention;
 mod save;
 mod scan;
 mod series;
@@ -57,7 +59,7 @@ mod verify;
 mod walk;
 
 pub use audit::{Audited, audit};
-pub use bookmark::Bookmark;
+pub use bookmark::{Bookmark, ensure_no_restore};
 pub use export::{export, export_copy};
 pub use freezer::Room;
 pub use listing::{list_accounts, list_accounts_until};

@@ -33,14 +33,16 @@ pub struct Reader {
     /// The nodes that were waited for until the time was up, in place of a copy that could not be
     /// proved. For any other such group they are asked only once.
     pub(crate) awaited_in_vain: Mutex<BTreeSet<u32>>,
+    /// How often a restore had begun or ended when its cuts were read.
+    pub(crate) restore_edits: Mutex<Option<u32>>,
 }
 
 impl Reader {
     /// `timeout` bounds the wait for each answer. With millions of groups, this takes a second.
     pub fn new(client: Client, timeout: Duration) -> Reader {
         let probes = probes(client.map().groups());
-        let (failures, relayed, awaited_in_vain) = Default::default();
-        Reader { client, timeout, probes, failures, relayed, awaited_in_vain }
+        let (failures, relayed, awaited_in_vain, restore_edits) = Default::default();
+        Reader { client, timeout, probes, failures, relayed, awaited_in_vain, restore_edits }
     }
 
     /// The nodes that could not write to the repository, so that their share came by way of this

@@ -76,10 +76,13 @@ pub async fn restore(
     let Verified { ref backup, resendable_until_unix_micros, .. } = *verified;
     let claim = Claim::take(reader, &backup.id).await?;
     let whole = async {
-        load(reader, &claim, verified, tally).await?;
+        if !claim.was_loaded() {
+            load(reader, &claim, verified, tally).await?;
+            claim.note_loaded().await?;
+        }
         // Before the bookmark goes, since until then an interrupted command is run again.
         let warning = hand_over(backup, reader.client.map().cluster(), takes_over).await;
-        claim.release().await.map(|()| warning)
+        claim.finish(backup.retention).await.map(|()| warning)
     };
     match whole.await {
         Ok(warning) => Ok(Restored { resendable_until_unix_micros, warning }),

@@ -9,10 +9,11 @@ use crate::{
     succession::{Candidate, ensure_may_add, ensure_not_overtaken},
 };
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use quillmark_proto::{
     BackupIndex, BackupManifest, BackupPlan, BeginBackupReply, BeginBackupRequest, HashRange,
-    UnprovedGroup, unix_micros,
+    Retention, UnprovedGroup, unix_micros,
 };
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tonic::Code;
@@ -53,11 +54,12 @@ pub async fn back_up(
     mode: Mode,
     tally: &Tally,
 ) -> Result<Saved> {
-    let origin = announce(reader, repository).await?;
-    let cluster = origin.cluster.clone();
+    let retention = reader.retention().await?;
+    let cluster = announce(reader, repository).await?.cluster;
     // In this order, since a restore makes its bookmark before it writes any account.
     let was_empty = bookmark::other_account(reader, bookmark::ALL_PAGES).await?.is_none();
     bookmark::ensure_no_restore(reader).await?;
+    ensure!(!retention.is_restoring(), "the cluster is being restored. Finish that restore first");
     let map = reader.client.map();
     let candidate = Candidate { id: &cluster, name: map.cluster(), is_empty: was_empty };
     ensure_may_add(repository, &candidate).await?;
@@ -65,13 +67,18 @@ pub async fn back_up(
     let place = &match mode {
         Mode::Resume => Place::resume(repository, &cluster).await?,
         _ => {
-            let plan = async || plan(reader, origin.clone(), mode, was_empty).await;
+            let plan = async || plan(reader, (cluster.clone(), retention), mode, was_empty).await;
             Place::begin(repository, plan).await?
         }
     };
     tally.update(|counts| counts.slices = place.plan.slices.len() as u64);
-    let was_empty = was_empty || place.plan.was_empty();
-    let saver = Saver { reader, repository, place, mode, was_empty, tally };
+    ensure!(
+        place.plan.retention.is_some() || !place.plan.was_empty(),
+        "the cluster was empty when backup {} began, so a restore may have filled it. Begin a new one",
+        place.id
+    );
+    reader.expect_restore_edits(place.plan.retention.unwrap_or_default().restore_edits);
+    let saver = Saver { reader, repository, place, mode, tally };
     let index_checksums =
         reader.holding(place.plan.time, saver.save_all(&place.plan.slices)).await?;
     bookmark::ensure_no_restore(reader).await?;
@@ -85,11 +92,10 @@ pub async fn back_up(
 
 async fn plan(
     reader: &Reader,
-    origin: BeginBackupReply,
+    (cluster, retention): (Bytes, Retention),
     mode: Mode,
     was_empty: bool,
 ) -> Result<BackupPlan> {
-    let BeginBackupReply { cluster, keep_history_seconds } = origin;
     let size = reader.groups().div_ceil(USUAL_SLICES).min(MAX_SLICE_GROUPS);
     let slices = (0..).map_while(|slice| reader.first_hash(slice * size)).collect();
     let (began_unix_micros, full) = (unix_micros(), mode == Mode::Full);
@@ -103,7 +109,8 @@ async fn plan(
         floor,
         was_empty,
         time,
-        keep_history_seconds,
+        keep_history_seconds: retention.keep_history_seconds,
+        retention: Some(retention),
         ..BackupPlan::default()
     })
 }
@@ -131,8 +138,6 @@ struct Saver<'a> {
     repository: &'a Repository,
     place: &'a Place,
     mode: Mode,
-    /// Whether the cluster had no account at first, so that a restore could begin at any moment.
-    was_empty: bool,
     tally: &'a Tally,
 }
 
@@ -213,10 +218,6 @@ impl Saver<'_> {
             tally,
         )
         .await?;
-        ensure!(
-            !self.was_empty || ranges.iter().all(|range| range.extents.is_empty()),
-            "the cluster was empty when this backup began, so a restore may be filling it. Back up again"
-        );
         repository.write_once(&name, &BackupIndex { ranges }).await
     }
 

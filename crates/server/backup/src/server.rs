@@ -186,6 +186,7 @@ impl Server {
             looks_ahead_after,
             inspects,
             cut,
+            checks_restore: _,
         } = request;
         if cut.is_some() && (names_only || shelved > 0) {
             return Err(Status::invalid_argument("a cut goes with neither names_only nor shelved"));

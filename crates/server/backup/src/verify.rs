@@ -29,8 +29,8 @@ pub struct Backup {
     pub began_unix_micros: u64,
     /// That of its cut. One of format 1 is no cut, and has 0.
     pub time: u64,
-    /// How long its cluster kept plain changes. One of format 1 has 0.
-    pub keep_history_seconds: u64,
+    /// What its cluster's map said of history. One of format 1 has the default.
+    pub retention: quillmark_proto::Retention,
     /// The groups for which it may hold wrong values: no copy could be proved, or in format 1, they differed.
     pub unproved: Vec<UnprovedGroup>,
     /// In format 1, the groups for which it rests on one copy, since no other could be compared with that.
@@ -85,7 +85,10 @@ impl Backup {
             cluster: plan.cluster,
             began_unix_micros,
             time: plan.time,
-            keep_history_seconds: plan.keep_history_seconds,
+            retention: quillmark_proto::Retention {
+                keep_history_seconds: plan.keep_history_seconds,
+                ..plan.retention.unwrap_or_default()
+            },
             unproved: manifest.unproved,
             uncompared: manifest.uncompared,
             repository,

@@ -83,6 +83,7 @@ impl<'a> Walk<'a> {
         repository: Option<Repository>,
     ) -> Walk<'a> {
         let groups = mem::take(&mut request.groups).into_iter().map(|it| (it, None)).collect();
+        request.checks_restore = reader.is_restoring();
         let (excluded, is_hasty, calls, parts, direct, trouble) = Default::default();
         Walk {
             reader,
@@ -142,6 +143,12 @@ impl<'a> Walk<'a> {
             }
         };
         self.trouble.has_advanced = true;
+        if let Kind::End(it) | Kind::Unchanged(it) | Kind::Refuted(it) = &kind
+            && self.request.cut.is_some()
+            && !self.request.checks_restore
+        {
+            self.reader.check_restore_edits(it.restore_edits)?;
+        }
         Ok(Some(match kind {
             Kind::Block(block) => Step::Block(block),
             Kind::Extent(extent) => Step::Extent(extent),

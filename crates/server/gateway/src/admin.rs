@@ -20,11 +20,11 @@ use quillmark_proto::{
     BackupNote, Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply,
     CondemnRequest, CopyReport, EndIntentReply, EndIntentRequest, FeedMessage, Figures,
     GetCensusRequest, GetFiguresRequest, GetHealthRequest, GetHorizonRequest, GetMapRequest,
-    GetStatusRequest, InitReply, InitRequest, InjectFaultReply, InjectFaultRequest,
-    InspectCopyRequest, InspectRequest, Inspection, Intents, ListIntentsRequest,
-    ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus,
-    NoteBackupReply, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records,
-    Refusal, ReviveReply, ReviveRequest, Survivors,
+    GetRetentionRequest, GetStatusRequest, InitReply, InitRequest, InjectFaultReply,
+    InjectFaultRequest, InspectCopyRequest, InspectRequest, Inspection, Intents,
+    ListIntentsRequest, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon,
+    NodeStatus, NoteBackupReply, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest,
+    Records, Refusal, Retention, ReviveReply, ReviveRequest, Survivors,
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
@@ -240,6 +240,10 @@ impl<B: Backend> Admin for AdminService<B> {
 
     async fn get_figures(&self, _: Request<GetFiguresRequest>) -> Outcome<Figures> {
         self.figures().await.map(Response::new)
+    }
+
+    async fn get_retention(&self, _: Request<GetRetentionRequest>) -> Outcome<Retention> {
+        self.backend.retention().await.map(Response::new)
     }
 
     async fn note_backup(&self, call: Request<BackupNote>) -> Outcome<NoteBackupReply> {

@@ -81,7 +81,7 @@ impl<B: Backend> Archive for AdminService<B> {
         let cluster = self.describe(|backend, _| backend.init(InitRequest::default())).await?;
         let cluster =
             cluster.map_err(|_| Status::unavailable("this node has no cluster yet"))?.cluster;
-        let keep_history_seconds = self.inspection().await?.keep_history_seconds;
+        let keep_history_seconds = self.backend.retention().await?.keep_history_seconds;
         Ok(Response::new(BeginBackupReply { cluster, keep_history_seconds }))
     }
 

@@ -176,6 +176,11 @@ pub trait Backend: Send + Sync + 'static {
         async { Err(Status::unimplemented("")) }
     }
 
+    /// What the map says of history, once it is known to be current.
+    fn retention(&self) -> impl Future<Output = Result<quillmark_proto::Retention, Status>> + Send {
+        async { Err(Status::unimplemented("")) }
+    }
+
     /// Lets the changes up to a time go, which has passed.
     fn expire(&self, _through: u64) -> impl Future<Output = Result<(), Status>> + Send {
         async { Err(Status::unimplemented("")) }

@@ -1,6 +1,6 @@
 //! The node as its client port sees it.
 
-use crate::admin::{changes, faults, init, moves, now, revival, status};
+use crate::admin::{changes, faults, init, moves, now, retention, revival, status};
 use crate::{Node, copies, feed, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, ChangeBatches, FeedPeers, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
@@ -116,6 +116,10 @@ impl Backend for Front {
         changes::record(&self.0, request).await
     }
 
+    async fn retention(&self) -> Result<quillmark_proto::Retention, Status> {
+        Ok(retention::describe(self.0.current_view().await?.map()))
+    }
+
     fn survivors(&self, request: ListSurvivorsRequest) -> Option<Survivors> {
         revival::survivors(&self.0, request)
     }
@@ -177,7 +181,7 @@ impl Backend for Front {
     }
 
     fn read_groups(&self, request: ReadGroupsRequest, room: Room) -> Result<Pieces, Status> {
-        self.0.archive.read_groups(self.0.clone(), request, room)
+        retention::read_groups(&self.0, request, room)
     }
 
     async fn list_accounts(

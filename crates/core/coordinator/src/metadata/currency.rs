@@ -3,7 +3,6 @@
 //! The metadata group answers a question with its version, once a majority has confirmed that. A map of
 //! that version has every edit that was committed before the question was asked.
 
-use super::vouchers::Vouchers;
 use quillmark_model::{MapVersion, Moment};
 use quillmark_placement::Map;
 
@@ -30,7 +29,7 @@ impl Currency {
 
     /// The latest moment at which no later map than this one, the node's own, is known to have existed.
     pub(crate) fn judge(&mut self, map: &Map, now: Moment) -> Option<Moment> {
-        if self.is_wanted && Vouchers::are_gone(map) {
+        if self.is_wanted && map.is_metadata_destroyed() {
             // Nothing can commit an edit any more.
             (self.is_wanted, self.answer) = (false, Some((map.version(), now)));
         }

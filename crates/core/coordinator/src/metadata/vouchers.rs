@@ -5,7 +5,7 @@
 //! that names it, and the original stops before it acts on that verdict.
 
 use quillmark_model::{GroupId, ReadRound};
-use quillmark_placement::{DiskState, Map};
+use quillmark_placement::Map;
 use std::{collections::BTreeMap, mem};
 
 #[derive(Debug, Default)]
@@ -19,8 +19,7 @@ impl Vouchers {
     /// Whether every disk of the metadata group is destroyed. It can then let no clone speak, and a
     /// read that waited for it would leave the group's last copy unreadable for ever.
     pub(super) fn are_gone(map: &Map) -> bool {
-        let state = |id| map.state_of(map.disk_of(id)?);
-        map.metadata().replicas().all(|id| state(id) == Some(DiskState::Destroyed))
+        map.is_metadata_destroyed()
     }
 
     pub(crate) fn wait(&mut self, group: GroupId, round: ReadRound) {

@@ -51,6 +51,8 @@ pub(crate) struct Oracle {
     groups: BTreeMap<GroupId, Group>,
     /// The index at which each revived replica has made itself the only voter.
     revivals: BTreeMap<(GroupId, ReplicaId), u64>,
+    /// What the map had counted when the first disk was declared destroyed.
+    recoveries_at_loss: Option<u32>,
 }
 
 impl Oracle {

@@ -5,6 +5,14 @@ use quillmark_model::{Entry, EntryKind, GroupId, LogRecord, METADATA_GROUP, Repl
 use quillmark_replica::{LogWrite, Role, Status};
 
 impl Oracle {
+    pub(crate) fn note_loss(&mut self) {
+        self.recoveries_at_loss = self.recoveries_at_loss.or(self.recoveries());
+    }
+
+    fn recoveries(&self) -> Option<u32> {
+        Some(self.maps.latest()?.retention().recoveries)
+    }
+
     /// Takes in the `entries` that a replica commits by its revival, and not by a majority.
     /// Returns whether they have displaced any that were committed.
     pub(crate) fn follow_revival(
@@ -18,6 +26,10 @@ impl Oracle {
         if let Some(index) = writes.iter().find_map(|it| revival_in(it, own))
             && status.role != Role::Leader
         {
+            assert!(
+                self.recoveries() > self.recoveries_at_loss,
+                "group {group} is revived while the feed's cursors from before the loss are good"
+            );
             self.revivals.insert((group, own), index);
         }
         let Some(&revived_at) = self.revivals.get(&(group, own)) else { return false };

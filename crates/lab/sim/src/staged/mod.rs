@@ -25,6 +25,7 @@ mod payments;
 mod reports;
 mod resignations;
 mod revivals;
+mod rewrites;
 mod senders;
 mod service;
 mod silences;

@@ -2,8 +2,10 @@
 
 use crate::Node;
 use quillmark_coordinator::{Event, objection_to_destroying};
-use quillmark_model::{BootId, Disk, DiskId};
-use quillmark_placement::{Change, Command, CommandId, MAX_NAME_BYTES, Refused, holder_at};
+use quillmark_model::{BootId, Disk, DiskId, Versions};
+use quillmark_placement::{
+    Change, Command, CommandId, MAX_NAME_BYTES, Refused, Retention, holder_at,
+};
 use quillmark_proto::{
     ChangeReply, ChangeRequest, DiskName, LeaderZones, Reservation, change_request::Change as Asked,
 };
@@ -38,6 +40,19 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
             once(Change::KeepHistory(Duration::from_secs(seconds)))
         }
         Asked::NoteRecovery(_) => once(Change::NoteRecovery),
+        Asked::BeginRestore(edits) => {
+            ensure_may_restore(node).await?;
+            once(Change::BeginRestore(edits))
+        }
+        Asked::EndRestore(saved) => {
+            ensure_may_restore(node).await?;
+            if saved.expired_through > node.budget.clock.horizon().time {
+                return Err(Status::unavailable("that expiry is ahead of this node's ledger time"));
+            }
+            let kept_for = Duration::from_secs(saved.keep_history_seconds);
+            let retention = Retention::saved(saved.expired_through, kept_for, saved.is_in_doubt);
+            once(Change::EndRestore(saved.restore_edits, retention))
+        }
         Asked::Upgrade(version) => match version.try_into() {
             Ok(version) => once(Change::Upgrade(version)),
             Err(_) => return Err(Status::invalid_argument("there is no such version")),
@@ -63,6 +78,16 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
     commit(node, command).await
 }
 
+/// A metadata group of an earlier version could not even read the command.
+async fn ensure_may_restore(node: &Node) -> Result<(), Status> {
+    if node.current_view().await?.map().cluster_version() < Versions::SECOND {
+        return Err(Status::failed_precondition(
+            Refused::NeedsUpgrade(Versions::SECOND).to_string(),
+        ));
+    }
+    Ok(())
+}
+
 /// `Changes.Expire`, for a time that has passed.
 pub(crate) async fn expire(node: &Node, through: u64) -> Result<(), Status> {
     let ChangeReply { map_version } = commit(node, Change::ExpireHistory(through).into()).await?;
@@ -72,7 +97,7 @@ pub(crate) async fn expire(node: &Node, through: u64) -> Result<(), Status> {
     Ok(())
 }
 
-async fn commit(node: &Node, command: Command) -> Result<ChangeReply, Status> {
+pub(crate) async fn commit(node: &Node, command: Command) -> Result<ChangeReply, Status> {
     let recorded = node.control.command(command).await?;
     let committed = recorded.map_err(|refused| match refused {
         _ if refused.is_retryable() => Status::unavailable(refused.to_string()),

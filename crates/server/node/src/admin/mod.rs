@@ -8,6 +8,7 @@ pub(crate) mod intents;
 pub(crate) mod moves;
 pub(crate) mod now;
 pub(crate) mod removals;
+pub(crate) mod retention;
 pub(crate) mod revival;
 pub(crate) mod status;
 pub(crate) mod watches;

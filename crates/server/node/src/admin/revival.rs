@@ -46,6 +46,12 @@ pub(crate) fn revive(node: &Node, mut order: ReviveRequest) -> Result<(), Status
     if order.survivors.iter().any(|survivor| survivor.term > Revival::MAX_TERM) {
         return Err(Status::invalid_argument("a term may be at most 2^60"));
     }
+    if order.cursors_ended_in == 0 && !order.survivors.is_empty() {
+        return Err(Status::failed_precondition(
+            "no group is revived until the feed's cursors are void; recover with the `quillmark` \
+             command of the nodes' own release",
+        ));
+    }
     order.without_metadata &= node.state.marks().holds_condemned(METADATA_GROUP);
     if node.loaded.load(Relaxed) {
         revival::revive(node, order, |group| log_of(node, group));

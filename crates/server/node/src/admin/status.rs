@@ -158,6 +158,8 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
         groups_moving: groups_moving(map),
         rebalancer_paused: map.is_paused(),
         keep_history_seconds: map.retention().keep_for().as_secs(),
+        retention: Some(super::retention::describe(map)),
+        accepting: map.accepting(0..map.groups()).collect(),
         leader_zones: map.leader_zones().iter().cloned().collect(),
         groups_unranked: map.groups_unranked(),
         metadata: map.metadata().wanted.iter().map(|replica| replica.node()).collect(),

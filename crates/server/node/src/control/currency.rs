@@ -10,7 +10,6 @@ const PATIENCE: Duration = Duration::from_secs(4);
 
 impl Node {
     /// A view whose map has every edit that was committed before this call.
-    #[allow(dead_code)]
     pub(crate) async fn current_view(&self) -> Result<Arc<View>, Status> {
         let asked_at = Some(self.clock.now());
         self.control.tell(Event::ConfirmMap);

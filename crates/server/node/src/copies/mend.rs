@@ -42,8 +42,19 @@ pub(crate) async fn answer(node: &Arc<Node>, request: MendRequest) -> Result<Men
                 .await?;
             Ok(MendReply::default())
         }
-        step => in_background(node, async move { mend(&shared, group, step).await }).await,
+        step => {
+            in_background(node, async move { mend_and_record(&shared, group, step).await }).await
+        }
     }
+}
+
+async fn mend_and_record(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Status> {
+    let reply = mend(node, group, step).await?;
+    if step == Step::Accept && reply.copy.as_ref().is_some_and(|it| it.finding() == Finding::Sound)
+    {
+        super::acceptance::end_earlier(node, group).await?;
+    }
+    Ok(reply)
 }
 
 async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Status> {
@@ -78,6 +89,7 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
     if let Some(objection) = survey.decide(node, rule).await.flatten() {
         return Err(refusal(group, objection));
     }
+    super::acceptance::begin(node, group).await?;
     tracing::warn!(group, "an operator has this node's copy accepted as it is");
     // The leader has the copies proved once more.
     let until = Instant::now() + PATIENCE + 2 * began.elapsed();
@@ -85,6 +97,9 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
     let own = prove().await?;
     let is_accepted = has_taken && own.copy == survey.own.copy && own.finding() == Finding::Sound;
     survey::expose(node, group, survey.others.iter().map(|it| ReplicaId(it.replica)).collect());
+    if has_taken {
+        super::acceptance::end(node, group).await?;
+    }
     Ok(MendReply { copy: Some(own), borrowed: 0, is_accepted })
 }
 

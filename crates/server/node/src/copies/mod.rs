@@ -6,6 +6,7 @@
 //!
 //! None of this wakes a group, unless something is wrong with it.
 
+mod acceptance;
 pub(crate) mod adoption;
 pub(crate) mod borrow;
 pub(crate) mod care;

@@ -1,6 +1,6 @@
 //! Answers what streams ask of this node, its own among them.
 
-use super::{cuts::await_closing, decode, encode};
+use super::{cuts::await_closing, decode, encode_answer};
 use crate::{Node, path::Waiter};
 use quillmark_feed::{Answer, Question, Report, read_in_bulk};
 use quillmark_ledger::{Errand, Stretch};
@@ -47,7 +47,10 @@ pub(crate) async fn answer_peer(
     }
     crate::ledger_time::reach(node, question.heard()).await?;
     let shared = node.clone();
-    let task = node.feed.runtime.spawn(async move { encode(&answer(&shared, question).await) });
+    let task = node
+        .feed
+        .runtime
+        .spawn(async move { encode_answer(&shared, &answer(&shared, question).await) });
     AbortOnDropHandle::new(task).await.map_err(|_| Status::unavailable("the node is stopping"))
 }
 

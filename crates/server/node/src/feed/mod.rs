@@ -70,7 +70,14 @@ pub(crate) fn start(node: &Arc<Node>) {
 }
 
 fn encode(message: &impl Serialize) -> FeedMessage {
-    FeedMessage { encoded: postcard::to_stdvec(message).expect("plain data always encodes").into() }
+    let encoded = postcard::to_stdvec(message).expect("plain data always encodes").into();
+    FeedMessage { encoded, recoveries: 0 }
+}
+
+/// The asker's own map may be stale, and its stream must not go on over a past that has changed here.
+fn encode_answer(node: &Node, answer: &impl Serialize) -> FeedMessage {
+    let recoveries = node.view.load().as_ref().map_or(0, |it| it.map().retention().recoveries);
+    FeedMessage { recoveries, ..encode(answer) }
 }
 
 fn decode<T: DeserializeOwned>(message: &FeedMessage) -> Option<T> {

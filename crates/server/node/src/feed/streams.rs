@@ -2,7 +2,7 @@
 
 use super::{answers::answer, decode, encode};
 use crate::Node;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
 use quillmark_gateway::{ChangeBatches, FeedPeers};
 use quillmark_proto::{ChangeBatch, FollowRequest};
@@ -31,7 +31,22 @@ struct Follower {
     batches: mpsc::Sender<ChangeBatch>,
 }
 
+/// What a stale map shows as unfinished may be over, so that refuses a consumer only once the map is confirmed.
 pub(crate) fn follow(
+    node: &Arc<Node>,
+    request: &FollowRequest,
+    peers: Arc<FeedPeers>,
+) -> Result<ChangeBatches, Status> {
+    let Err(Refused::Restoring | Refused::Accepting(_)) = wiring::admit(&**node, request) else {
+        return begin(node, request, peers);
+    };
+    let (node, request) = (node.clone(), request.clone());
+    let begun =
+        async move { node.current_view().await.and_then(|_| begin(&node, &request, peers)) };
+    Ok(stream::once(begun).try_flatten().boxed())
+}
+
+fn begin(
     node: &Arc<Node>,
     request: &FollowRequest,
     peers: Arc<FeedPeers>,
@@ -85,7 +100,10 @@ impl Follower {
                         return Ok(());
                     }
                 }
-                Some(Ok((token, answer))) = calls.join_next() => {
+                Some(Ok((token, answer, recoveries))) = calls.join_next() => {
+                    if recoveries > self.cursor.recoveries {
+                        return Err(status(Refused::Recovered));
+                    }
                     stream.hear(token, answer, node.clock.now()).map_err(status)?;
                 }
                 () = sleep_until(wake) => if sent_at.elapsed() >= PATIENCE {
@@ -102,25 +120,29 @@ impl Follower {
     }
 }
 
+/// Also returns the recoveries that another node has counted.
 async fn carry(
     node: Arc<Node>,
     peers: Arc<FeedPeers>,
     Call { token, question }: Call,
-) -> (Token, Answer) {
+) -> (Token, Answer, u32) {
     if token.node == node.settings.id {
-        return (token, answer(&node, question).await);
+        return (token, answer(&node, question).await, 0);
     }
     let asked = async {
         let peer = (token.node, node.client_address(token.node)?);
-        decode(&peers.ask(peer, encode(&question), CALL_TIMEOUT).await?)
+        let message = peers.ask(peer, encode(&question), CALL_TIMEOUT).await?;
+        Some((token, decode(&message)?, message.recoveries))
     };
-    (token, asked.await.unwrap_or(Answer::Again(0)))
+    asked.await.unwrap_or((token, Answer::Again(0), 0))
 }
 
 fn status(refused: Refused) -> Status {
     let status = match refused {
         Refused::Malformed | Refused::NoHashes | Refused::OtherHashes => Status::invalid_argument,
-        Refused::OtherCluster | Refused::Recovered => Status::failed_precondition,
+        Refused::OtherCluster | Refused::Recovered | Refused::Restoring | Refused::Accepting(_) => {
+            Status::failed_precondition
+        }
         Refused::Expired(_) => Status::out_of_range,
         Refused::NotReady => Status::unavailable,
     };

@@ -1,0 +1,106 @@
+//! What the cluster's map says of history and of restores, as its metadata group confirms it.
+
+use crate::Reader;
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, stream};
+use quillmark_client::NodeConnection;
+use quillmark_proto::{
+    ChangeRequest, GetRetentionRequest, InspectRequest, Retention, change_request::Change,
+};
+use std::time::Instant;
+use tonic::{Code, Response, Status};
+
+/// So that a node which is cut off holds nothing up.
+const NODES_AT_ONCE: usize = 3;
+
+impl Reader {
+    /// It has every edit that was acknowledged before this call. Nodes of 0.3.0 cannot confirm their maps,
+    /// so if there are no others, this is one node's word.
+    pub async fn retention(&self) -> Result<Retention> {
+        let confirmed =
+            self.ask_any(async |it| it.admin().get_retention(GetRetentionRequest {}).await);
+        if let Some(retention) = confirmed.await? {
+            return Ok(retention);
+        }
+        let inspected = self.ask_any(async |it| it.admin().inspect(InspectRequest {}).await);
+        let Some(inspection) = inspected.await? else { bail!("no node can be inspected") };
+        Ok(Retention { keep_history_seconds: inspection.keep_history_seconds, ..<_>::default() })
+    }
+
+    /// Has the map say that a restore is unfinished, unless that has changed since `edits` were counted.
+    /// Returns the count that this makes.
+    pub(crate) async fn begin_restore(&self, edits: u32) -> Result<u32> {
+        self.record(Change::BeginRestore(edits)).await?;
+        self.expect_restore_edits(edits | 1);
+        Ok(edits | 1)
+    }
+
+    pub(crate) async fn end_restore(&self, restore_edits: u32, saved: Retention) -> Result<()> {
+        self.record(Change::EndRestore(Retention { restore_edits, ..saved })).await
+    }
+
+    /// From now on, a cut fails unless the nodes count so many. With an odd count it may be of an unfinished restore.
+    pub(crate) fn expect_restore_edits(&self, edits: u32) {
+        *self.restore_edits.lock() = Some(edits);
+    }
+
+    pub(crate) fn is_restoring(&self) -> bool {
+        self.restore_edits.lock().is_some_and(|edits| edits % 2 == 1)
+    }
+
+    /// Takes the count that came with one group of a cut.
+    pub(crate) fn check_restore_edits(&self, edits: u32) -> Result<()> {
+        ensure!(
+            *self.restore_edits.lock().get_or_insert(edits) == edits,
+            "the cluster is not as it was when this began: a restore may be filling it, or has done so. Begin anew"
+        );
+        Ok(())
+    }
+
+    /// The change must do no harm if it is made twice.
+    async fn record(&self, change: Change) -> Result<()> {
+        let id = rand::random::<[u8; 16]>().to_vec().into();
+        let request = ChangeRequest { change: Some(change), id, ..<_>::default() };
+        let recorded = self.ask_any(async |it| it.admin().change(request.clone()).await).await?;
+        ensure!(recorded.is_some(), "no node takes changes");
+        Ok(())
+    }
+
+    /// The first answer, or `None` if no node that can be reached knows the call.
+    async fn ask_any<T>(
+        &self,
+        call: impl AsyncFn(NodeConnection) -> Result<Response<T>, Status>,
+    ) -> Result<Option<T>> {
+        let ask = async |node| {
+            let connection = self.client.node(node).await.ok()?;
+            let answer = tokio::time::timeout(self.timeout, call(connection)).await;
+            Some(answer.unwrap_or_else(|_| Err(Status::unavailable("no answer came in time"))))
+        };
+        let began = Instant::now();
+        loop {
+            let nodes = Vec::from_iter(self.client.map().nodes().iter().map(|it| it.id));
+            let mut answers = stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
+            let (mut failure, mut is_unknown) = (None, false);
+            while let Some(answer) = answers.next().await {
+                match answer.map(|it| it.map_err(|status| (status.code(), status))) {
+                    Some(Ok(answer)) => return Ok(Some(answer.into_inner())),
+                    Some(Err((Code::Unimplemented, _))) => is_unknown = true,
+                    Some(Err((
+                        Code::PermissionDenied | Code::FailedPrecondition | Code::InvalidArgument,
+                        status,
+                    ))) => bail!("{}", status.message()),
+                    Some(Err((_, status))) => failure = Some(status),
+                    None => {}
+                }
+            }
+            if is_unknown && failure.is_none() {
+                return Ok(None);
+            }
+            ensure!(
+                self.pause_to_retry(began).await,
+                "the metadata group cannot be reached: {}. `quillmark status` says which nodes are missing",
+                failure.as_ref().map_or("no node answered", Status::message)
+            );
+        }
+    }
+}
