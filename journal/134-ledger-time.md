@@ -45,6 +45,7 @@ That leaves a group which serves while its newcomer and a voter that stays are b
 
 ## Wrong guesses
 
+- That trying every subset of the nodes tests that rule. Some other group nearly always refused first, and a planted bug went unseen. Each group is now judged by itself.
 - That a node which has heard no clock gives out nothing. In seed 250000053 `Now` gave 2, in a new cluster's first milliseconds. It now tries again.
   That was first blamed on a write, but a leader takes none until it hears a majority, and with it their clocks.
 - That both of two nodes would keep the true time beside a clock that is behind. The one with that clock still goes by it, and only hears the other's times.

@@ -15,7 +15,7 @@ Every group served, but `Now`, `backup`, `export` and `trial-balance` failed for
 ## Fix
 
 Two silent replicas matter only if they can have been voters together. Those on one node cannot, nor can a leaver and the replica that the last change added.
-If the map leaves it open, a second round asks the replicas for their voters, and a majority that names one set is enough. The simulator tries every subset of the nodes amid moves.
+If the map leaves it open, a second round asks the replicas for their voters, and a majority that names one set is enough. The simulator tries every subset of a moving group's replicas.
 A round also stops waiting for silent nodes after 300 ms, if the others are enough.
 
 ## Cost

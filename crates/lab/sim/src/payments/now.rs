@@ -6,11 +6,11 @@ use quillmark_model::{Disk, GroupId, Horizon, NodeId, ReplicaId, World};
 use quillmark_proto::group_of;
 use quillmark_transactions::{KnownVoters, time_for_cut};
 use quillmark_wiring::transactions::{horizon, known_voters, now};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 type Answers = BTreeMap<Disk, Horizon>;
 
-/// Beyond so many nodes, the rest always answer.
+/// Beyond so many replicas, the rest always answer.
 const MOST_VARIED: usize = 7;
 
 impl Simulation {
@@ -25,45 +25,47 @@ impl Simulation {
         });
         let (time, view) = (time.ok()?, self.process(asker).view.clone()?);
         self.counts.note("payments: times for a cut");
-        self.check_cut(&view, time);
+        self.check_cut(&view, time, 0..self.scenario.groups);
         Some(time)
     }
 
-    /// Amid a move, has the oracle judge the time that each subset of `nodes` would give, with no help from a clock.
+    /// For each group that is moving, has the oracle judge the time that every subset of its replicas on `nodes`
+    /// would give, with no help from a clock or from another group.
     pub(crate) fn try_every_few(&mut self, nodes: &[NodeId]) {
-        let (answers, groups) = (self.answers_of(nodes), Vec::from_iter(0..self.scenario.groups));
-        let views = answers.keys().filter_map(|disk| self.running(disk.node)?.view.clone());
-        let is_moving = |view: &View| view.map().spans().any(|it| it.assignment.moving.is_some());
-        let Some(view) = views.max_by_key(|it| it.map().version()).filter(|it| is_moving(it))
-        else {
-            return;
-        };
-        let (map, voters) = (view.map(), self.voters_of(&answers, &groups));
-        let times = (0..1_u32 << answers.len().min(MOST_VARIED)).filter_map(|silent| {
-            let few = answers.iter().enumerate().filter(|(place, _)| silent >> place & 1 == 0);
-            let few = Answers::from_iter(few.map(|(_, (&disk, &answer))| (disk, answer)));
-            let answer_of = |id| few.get(&map.disk_of(id)?).copied();
-            let mut voters = voters.clone();
-            voters.retain(|&(_, id), _| answer_of(id).is_some());
-            let spans = map.spans().map(|it| (it.groups.clone(), &it.assignment));
-            time_for_cut(map.version(), spans, answer_of, |id| is_destroyed(&view, id), &voters)
-                .ok()
-        });
-        if let Some(earliest) = times.min() {
-            self.counts.note("payments: times for a cut amid a move");
-            self.check_cut(&view, earliest);
+        for group in 0..self.scenario.groups {
+            if let Some(earliest) = self.times_amid_move(group, nodes).into_iter().min() {
+                self.counts.note("payments: times for a cut amid a move");
+                let view = self.newest_view(nodes).expect("it gave the time");
+                self.check_cut(&view, earliest, group..group + 1);
+            }
         }
     }
 
-    /// Whether the answers of `nodes` are enough as far as `group` goes.
-    #[cfg(test)]
-    pub(crate) fn suffices_for(&mut self, group: GroupId, nodes: &[NodeId]) -> bool {
-        let (answers, view) =
-            (self.answers_of(nodes), self.process(nodes[0]).view.clone().unwrap());
-        let (map, voters) = (view.map(), self.voters_of(&answers, &[group]));
-        let answer_of = |id| answers.get(&map.disk_of(id)?).copied();
-        let span = view.assignment(group).map(|it| (group..group + 1, it));
-        time_for_cut(map.version(), span, answer_of, |_| false, &voters).is_ok()
+    /// Those times. There are none if all the answers together are not enough.
+    pub(crate) fn times_amid_move(&mut self, group: GroupId, nodes: &[NodeId]) -> Vec<u64> {
+        let Some(view) = self.newest_view(nodes) else { return Vec::new() };
+        let Some(assignment) = view.assignment(group).filter(|it| it.moving.is_some()) else {
+            return Vec::new();
+        };
+        let (map, answers) = (view.map(), self.answers_of(nodes));
+        let voters = self.voters_of(&answers, &[group]);
+        let varied = Vec::from_iter(assignment.replicas().take(MOST_VARIED));
+        let times = (0..1 << varied.len()).filter_map(|silent: u32| {
+            let is_silent = |id| {
+                varied.iter().zip(0..).any(|(&it, place)| it == id && silent >> place & 1 == 1)
+            };
+            let answer_of = |id| answers.get(&map.disk_of(id)?).copied().filter(|_| !is_silent(id));
+            let mut voters = voters.clone();
+            voters.retain(|&(_, id), _| answer_of(id).is_some());
+            let span = [(group..group + 1, assignment)];
+            time_for_cut(map.version(), span, answer_of, |id| is_destroyed(&view, id), &voters).ok()
+        });
+        times.collect()
+    }
+
+    fn newest_view(&self, nodes: &[NodeId]) -> Option<Arc<View>> {
+        let views = nodes.iter().filter_map(|&node| self.running(node)?.view.clone());
+        views.max_by_key(|it| it.map().version())
     }
 
     fn answers_of(&mut self, nodes: &[NodeId]) -> Answers {
@@ -76,12 +78,12 @@ impl Simulation {
         answers.keys().flat_map(ask).collect()
     }
 
-    fn check_cut(&self, view: &View, time: u64) {
+    fn check_cut(&self, view: &View, time: u64, groups: Range<GroupId>) {
         self.oracle.books.check_cut(time, |account, at| {
             let group = group_of(account, self.scenario.groups);
             let replicas = view.assignment(group).into_iter().flat_map(|it| it.replicas());
             let (lost, left): (Vec<_>, Vec<_>) = replicas.partition(|&id| is_destroyed(view, id));
-            lost.len() > 1 && self.oracle.is_beyond(group, &left, at)
+            !groups.contains(&group) || lost.len() > 1 && self.oracle.is_beyond(group, &left, at)
         });
     }
 }

@@ -48,9 +48,9 @@ fn a_cut_can_do_without_a_newcomer_that_has_no_copy_and_any_one_voter() {
         simulation.outcome_within(SECOND, write);
         simulation.try_every_few(&all_but(&[]));
         for voter in [leader, stayer, leaver] {
-            assert!(simulation.suffices_for(group, &all_but(&[voter, newcomer])));
+            assert!(!simulation.times_amid_move(group, &all_but(&[voter, newcomer])).is_empty());
         }
-        assert!(!simulation.suffices_for(group, &all_but(&[stayer, leaver])));
+        assert!(simulation.times_amid_move(group, &all_but(&[stayer, leaver])).is_empty());
     }
 }
 
