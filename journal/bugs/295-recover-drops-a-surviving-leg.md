@@ -1,6 +1,6 @@
 # 295. A recovery dropped legs that the surviving copy held
 
-**Status:** fixed. The tests are `a_revived_group_ends_its_intents_as_the_other_groups_did_though_they_have_forgotten`, `a_revived_group_that_holds_two_attempts_at_one_payment_makes_its_leg_once` and `seeds_with_payments_in_a_disaster_keep_every_surviving_leg_at_its_time`. The fix takes cluster version 10.
+**Status:** fixed. The tests are `a_revived_group_ends_its_intents_as_the_other_groups_did_though_they_have_forgotten`, `a_revived_group_that_holds_two_attempts_at_one_payment_makes_its_leg_once`, `a_revived_home_commits_at_the_first_time_though_a_late_prepare_has_brought_a_new_vote` and `seeds_with_payments_in_a_disaster_keep_every_surviving_leg_at_its_time`. The fix takes cluster version 10.
 
 **Found by:** an independent test of the operator's tools. The leg at another time was known from [reading](../95-audit.md).
 

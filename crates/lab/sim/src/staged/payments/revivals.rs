@@ -5,10 +5,12 @@ use crate::{
     event_queue::{MILLISECOND, SECOND},
     payments::whole,
     simulation::Simulation,
+    world::Packet,
 };
 use quillmark_ledger::Step;
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Leg, Op, reply::Outcome};
+use std::sync::mpsc;
 
 /// Group 0 is to lose all but its last replica. Two others will keep their majorities.
 struct Stage {
@@ -27,8 +29,13 @@ impl Stage {
         Stage { sound: [sound[0], sound[1]], simulation, nodes }
     }
 
-    /// The survivor gets the intents of what `begin` sends. All others end them, and forget the decisions.
     fn revive_after(&mut self, begin: impl FnOnce(&mut Simulation)) {
+        self.lose_after(begin);
+        self.revive();
+    }
+
+    /// The survivor gets the intents of what `begin` sends. All others end them, and forget the decisions.
+    fn lose_after(&mut self, begin: impl FnOnce(&mut Simulation)) {
         let Stage { simulation, nodes, .. } = self;
         simulation.withhold_steps(|_, it| !matches!(it, Step::Prepare(..)));
         begin(simulation);
@@ -41,6 +48,10 @@ impl Stage {
         simulation.lose(&nodes[..2]);
         simulation.run_for(SECOND);
         simulation.network.filters.clear();
+    }
+
+    fn revive(&mut self) {
+        let simulation = &mut self.simulation;
         simulation.recover_once();
         simulation.replace_and_repair();
         simulation.oracle.check_legs(GROUPS, &mut simulation.counts);
@@ -105,4 +116,24 @@ fn an_intent_whose_commit_would_have_left_no_change_elsewhere_is_left_to_the_ope
     let legs = vec![on(stage.sound[0], Op::expect_missing("note")), on(0, Op::put("note", "1"))];
     stage.revive_after(|it| _ = it.ask(whole(legs, "")));
     assert!(stage.simulation.counts.get("recover: intents in doubt") > 0);
+}
+
+#[test]
+fn a_revived_home_commits_at_the_first_time_though_a_late_prepare_has_brought_a_new_vote() {
+    let (mut stage, (sender, steps)) = (Stage::new(), mpsc::channel());
+    let payee = stage.sound[0];
+    stage.lose_after(|it| {
+        it.network.filters.push(Box::new(move |_, _, packet| {
+            matches!(packet, Packet::Step(.., step) if sender.send(step.clone()).is_err())
+        }));
+        it.ask(transfer(0, payee, 7, None));
+    });
+    let (simulation, prepare) = (&mut stage.simulation, steps.recv().unwrap());
+    simulation.run_for(3 * SECOND);
+    let leader = simulation.guess_leader(payee);
+    simulation.receive_step(leader, leader, 0, payee, *prepare);
+    simulation.run_for(100 * MILLISECOND);
+    assert!(simulation.oracle.has_unfinished(payee), "it has not voted again");
+    stage.revive();
+    assert_eq!(stage.revived_balance(), -7);
 }
