@@ -38,4 +38,4 @@ Only the last was built. The others were judged by reading.
 ## How it is checked
 
 Seeds from 9,400 million lose disks amid payments. Every seed with payments ends with `oracle/books/legs.rs`, which holds even where entries were lost.
-In the first 300, 120 traces found a commit, and intents were reported in doubt 8 times.
+In the first 300, 120 traces found a commit, and intents were reported in doubt 8 times. With the mark left out, seed 9400000073 loses a leg, and a staged test gets two times for one payment.
