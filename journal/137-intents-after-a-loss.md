@@ -22,17 +22,18 @@ Only the last was built. The others were judged by reading.
 
 **The mark is the revival's time, after the cohorts of intents.** That record is read and written with each intent anyway, and goes with the last. The head has no new field.
 
-**A trace reads history and the backlog, and waits for nothing.** It covers the times from the intent's vote to the revival, 256 KiB a step. A home asks about every account that the transaction changes elsewhere. Any other group asks about the first leg's account, or about one that the coordinator has named if that leg changes nothing.
+**A trace reads history and the backlog, and waits for nothing.** It covers the times from the intent's vote to the revival, 256 KiB a step. A home asks about every account that the transaction changes elsewhere. Any other group asks about its *witnesses*: one changed account in each other group, which the coordinator names unless that is just the first leg's.
 
 **The ledger refuses to make an inherited leg twice.** Two attempts at one request find the same commit. While either intent is there, that change cannot settle, so the second finds it in the backlog.
 
 **A leg has the time of the others, or is not made.** The revival bars every earlier attempt, so the group cannot vote a second time. A home that finds a commit takes its time, whatever votes it is offered.
 
-**What cannot be told is left to the operator,** since either guess can be wrong. The command proposes to complete: a credit that was acknowledged must not vanish by default.
+**What cannot be told is left to the operator,** since either guess can be wrong. The command proposes to complete: a credit that was acknowledged must not vanish by default. It undoes a leg whose witness has surely never voted.
 
 ## Wrong guesses
 
 - That the home's history always has the commit. A first leg that only checks a condition leaves no change.
+- That one witness is enough. On real nodes, with a lost payer, the command completed 10 fees of payments that the merchant's group had never voted on.
 - That the clamp in `Books::commit` moves a leg to a later time. By reading, no step reaches it, since a commit is never before the vote that it counts. The second time comes from a second vote.
 
 ## How it is checked

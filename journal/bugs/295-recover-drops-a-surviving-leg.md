@@ -20,6 +20,6 @@ A revival [marks the intents that it inherits](../137-intents-after-a-loss.md), 
 
 ## Cost
 
-Ending an inherited intent reads one account's history in each group that is asked. A transaction whose first leg changes nothing sends one more account's name to each group. A revival before `cluster upgrade` behaves as in 0.3.0.
+Ending an inherited intent reads one account's history in each group that is asked. A transaction of three groups or more, or whose first leg changes nothing, tells each group one account in each of the others. A revival before `cluster upgrade` behaves as in 0.3.0.
 
-If the home too is revived, and its copy has nothing of the payment, the other groups undo the intents that they still hold. With two groups the payment is then lost whole. With more, a group that had committed keeps its leg, and `audit` lists that.
+If the home too is revived, and its copy has nothing of the payment, a payment that no surviving history shows is undone whole. A group that was not revived undoes its intent even if a third has committed, which takes a loss between two of the resolutions. `audit` lists that.

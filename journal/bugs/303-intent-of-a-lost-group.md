@@ -23,4 +23,4 @@ A leg is quoted for the shell and otherwise left alone. If a name is not plain t
 
 ## Cost
 
-`recover` waits for inherited intents to end, and two seconds more if any is stranded. Ending those reads the history of every group that has changed since. `--yes` completes a transaction that may have been refused. It needs no new cluster version, but every leader must run 0.3.1.
+`recover` waits for inherited intents to end, and two seconds more if any is stranded. Ending those reads the history of every group that has changed since. `--yes` completes a transaction that may have been refused. If no leg was made, its time may be earlier than the one that was acknowledged, since the lost vote is not known. Every leader must run 0.3.1. Before cluster version 10 an intent does not know the third group of a payment, and is completed even if that never voted.

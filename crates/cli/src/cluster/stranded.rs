@@ -161,10 +161,9 @@ impl Nodes<'_> {
         if let Some(group) = Undecided::new(groups, &round.pages).unheard {
             return Err(round.lacks(group));
         }
-        let commits = Vec::from_iter(round.pages.into_iter().flat_map(|it| it.commits));
         println!("No group that is left can tell how these undecided transactions ended:");
         let order = |intent: &&Intent| {
-            let mut order = all.ending(intent, &commits);
+            let mut order = all.ending(intent, &round.pages);
             if undo.contains(&hex(&intent.request_id)) {
                 order.votes.clear();
             }

@@ -33,6 +33,8 @@ pub struct Head {
     pub has_unsettled: bool,
     /// Whether a restore has yet to say that all its history is in. Nothing expires until then.
     pub is_loading: bool,
+    /// It prepares no attempt that was born by this time. A revival raises that, and so does an inquiry.
+    pub bar: u64,
 }
 
 /// A head that is malformed, or that does not match its own receipt.
@@ -78,6 +80,7 @@ impl Head {
             extent,
             has_unsettled: summary.settlement.first_unsettled.is_some(),
             is_loading: summary.settlement.loading != 0,
+            bar: summary.tally.bar,
         })
     }
 

@@ -5,8 +5,7 @@
 
 use quillmark_model::GroupId;
 use quillmark_proto::{
-    EndIntentRequest, Intent, Intents, ListIntentsRequest, group_of, intents::Commit,
-    limits::DEADLINE_AHEAD_MICROS,
+    EndIntentRequest, Intent, Intents, ListIntentsRequest, group_of, limits::DEADLINE_AHEAD_MICROS,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,17 +69,21 @@ impl Undecided {
         }
     }
 
-    /// The order that completes a stranded intent, given those `commits`, or that undoes it if it must not commit.
-    pub fn ending(&self, intent: &Intent, commits: &[Commit]) -> EndIntentRequest {
+    /// The order that completes a stranded intent, given the `answers` to that, or that undoes it if it must not commit.
+    pub fn ending(&self, intent: &Intent, answers: &[Intents]) -> EndIntentRequest {
         let &Intent { group, born, coordinator, ref request_id, .. } = intent;
-        let votes = self.votes(intent, commits).unwrap_or_default();
+        let votes = self.votes(intent, answers).unwrap_or_default();
         EndIntentRequest { group, request_id: request_id.clone(), born, coordinator, votes }
     }
 
-    fn votes(&self, intent: &Intent, commits: &[Commit]) -> Option<Vec<u64>> {
+    fn votes(&self, intent: &Intent, answers: &[Intents]) -> Option<Vec<u64>> {
         let (id, after) = (&intent.request_id, intent.born.saturating_sub(RESENT_WITHIN_NANOS));
-        let commits =
-            Vec::from_iter(commits.iter().filter(|it| it.request_id == id && it.time > after));
+        let commits = Vec::from_iter(
+            answers
+                .iter()
+                .flat_map(|it| &it.commits)
+                .filter(|it| it.request_id == id && it.time > after),
+        );
         let has_committed = |group| commits.iter().any(|it| it.group == group);
         let first = self.intents.partition_point(|it| it.request_id < id);
         let alike = || self.intents[first..].iter().take_while(|it| it.request_id == id);
@@ -93,7 +96,13 @@ impl Undecided {
         };
         chosen(intent.group).filter(|it| it.vote == intent.vote)?;
         if !intent.home.is_empty() {
-            return Some(vec![time]);
+            let may_have_voted = |group: GroupId| {
+                self.lost.contains(&group)
+                    || chosen(group).is_some()
+                    || answers.iter().any(|it| it.unsure_through.get(&group) >= Some(&intent.born))
+            };
+            let mut witnesses = intent.witnesses.iter().map(|it| group_of(it, self.groups));
+            return (!commits.is_empty() || witnesses.all(may_have_voted)).then(|| vec![time]);
         }
         let vote = |group| {
             let is_its =
@@ -113,7 +122,7 @@ impl Undecided {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quillmark_proto::intents::Remnant;
+    use quillmark_proto::intents::{Commit, Remnant};
 
     const LOST: GroupId = 0;
 
@@ -146,7 +155,8 @@ mod tests {
             &[Intents { intents: intents.into(), led: vec![1, 2], remnants, ..<_>::default() }],
         );
         let commit = commit.map(|(group, time)| Commit { group, time, ..<_>::default() });
-        all.stranded().map(|it| all.ending(it, commit.as_slice()).votes).collect()
+        let answers = [Intents { commits: Vec::from_iter(commit), ..<_>::default() }];
+        all.stranded().map(|it| all.ending(it, &answers).votes).collect()
     }
 
     #[test]
@@ -156,6 +166,23 @@ mod tests {
         assert_eq!(endings(&[away(1, (1, 5)), away(1, (6, 7))], None), [vec![], vec![7]]);
         assert_eq!(endings(&[away(1, (1, 5)), away(1, (10, 11))], Some((2, 9))), [vec![9], vec![]]);
         assert_eq!(endings(&[away(1, (1, 5))], Some((1, 9))), [[0; 0]]);
+    }
+
+    #[test]
+    fn a_leg_is_undone_if_a_group_that_is_left_has_surely_never_voted() {
+        let witnesses = intent(1, (0, 0), &[LOST, 2]).others;
+        let lone = Intent { witnesses, ..away(1, (3, 5)) };
+        assert_eq!(endings(&[lone.clone(), away(2, (3, 7))], None), [[7], [7]]);
+        let all = Undecided {
+            groups: 3,
+            intents: vec![lone.clone()],
+            lost: [LOST].into(),
+            unheard: None,
+        };
+        for (unsure_through, votes) in [(2, vec![]), (3, vec![5])] {
+            let answer = Intents { unsure_through: [(2, unsure_through)].into(), ..<_>::default() };
+            assert_eq!(all.ending(&lone, &[answer]).votes, votes);
+        }
     }
 
     #[test]

@@ -33,17 +33,15 @@ impl Part {
         Transact { legs, memo: whole.memo.clone() }
     }
 
-    /// Its share of the home's `work`. After a revival it must be able to find the commit in another
-    /// group's history. So if the first leg makes no change, it is told of an account that has one.
-    pub(crate) fn share_of<T>(&self, work: &Work, turn: &Turn<'_, T>) -> Work {
+    /// Its share of the home's `work`, which has `all` these parts, with its [witnesses](Work::witnesses).
+    pub(crate) fn share_of<T>(&self, work: &Work, all: &[Part], turn: &Turn<'_, T>) -> Work {
         let mut share = Work { transact: self.cut_from(&work.transact), own: u16::MAX, ..*work };
-        let mut legs = work.transact.legs.iter().enumerate();
-        if let Some((1.., leg)) =
-            legs.find(|(place, leg)| leg.writes() && !self.legs.contains(place))
-            && turn.outside.cluster_version >= Versions::SECOND
-        {
+        let (legs, others) = (&work.transact.legs, all.iter().filter(|it| it.group != self.group));
+        let witnesses =
+            others.filter_map(|it| it.legs.iter().copied().find(|&place| legs[place].writes()));
+        if turn.outside.cluster_version >= Versions::SECOND && !witnesses.clone().eq([0]) {
             share.own = (1 << self.legs.len()) - 1;
-            share.transact.legs.push(Leg::new(leg.account.clone(), []));
+            share.transact.legs.extend(witnesses.map(|it| Leg::new(legs[it].account.clone(), [])));
         }
         share
     }

@@ -108,12 +108,14 @@ pub fn visit_intents_from(
             return true;
         };
         let Prepare { mut work, role } = record.prepare;
+        let witnesses = work.witnesses().cloned().collect();
         work.transact.legs.retain(|leg| !leg.ops.is_empty());
         visit(Intent {
             request_id: work.attempt.id.to_vec().into(),
             born: work.attempt.born,
             coordinator: work.attempt.coordinator,
             vote,
+            witnesses,
             transact: Some(work.transact),
             others: role.others().to_vec(),
             home: if let Role::Away { home, .. } = role { home } else { <_>::default() },

@@ -35,7 +35,7 @@ pub(crate) struct Tally {
     /// No intent's is earlier.
     oldest_vote: u64,
     /// No attempt that was born by this time is prepared any more.
-    pub(super) bar: u64,
+    pub(crate) bar: u64,
     #[serde(skip)]
     has_released: bool,
     /// Whether the present entry has held a step.

@@ -41,7 +41,7 @@ impl Record {
     pub(super) fn traces(&self, revived_at: u64) -> Option<Vec<Trace>> {
         let vote = self.undecided().filter(|&vote| vote <= revived_at)?;
         let Prepare { work, role } = &self.prepare;
-        let mut foreign =
+        let foreign =
             (0..u16::BITS).zip(&work.transact.legs).filter(|it| work.own >> it.0 & 1 == 0);
         let written = work.legs().filter(|it| it.1.writes()).count() as u32;
         let accounts = match role {
@@ -50,7 +50,8 @@ impl Record {
             }
             Role::Away { .. } if written == 0 => return None,
             Role::Away { .. } if written == work.accounts => Vec::new(),
-            Role::Away { home, .. } => vec![foreign.next().map_or(home, |it| &it.1.account)],
+            Role::Away { home, .. } if work.witnesses().next().is_none() => vec![home],
+            Role::Away { .. } => work.witnesses().collect(),
         };
         let trace = |account: &Bytes| Trace::new(work, account.clone(), vote..=revived_at);
         Some(accounts.into_iter().map(trace).collect())

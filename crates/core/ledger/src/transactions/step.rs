@@ -30,8 +30,8 @@ pub struct Work {
     pub attempt: Attempt,
     /// The request's. The earliest goes first.
     pub deadline: u64,
-    /// The memo and the group's legs. At home it has all the others too. Elsewhere, if the first leg changes nothing,
-    /// a leg without operations may name an account that the transaction does change, for a [`Trace`].
+    /// The memo and the group's legs. At home it has all the others too. Elsewhere it may have
+    /// [witnesses](Work::witnesses), as legs without operations.
     #[serde(with = "encoded")]
     pub transact: Transact,
     /// A bit for each of those legs that is this group's.
@@ -145,6 +145,12 @@ impl Work {
     /// The group's legs, each with its place in `transact`.
     pub fn legs(&self) -> impl Iterator<Item = (u32, &Leg)> {
         (0..u16::BITS).zip(&self.transact.legs).filter(|(place, _)| self.own >> place & 1 == 1)
+    }
+
+    /// An account in each other group that the transaction changes, where its end can be looked up after a loss.
+    /// There are none at home, before the second cluster version, or if that would be just the first leg's.
+    pub fn witnesses(&self) -> impl Iterator<Item = &Bytes> {
+        self.transact.legs.iter().filter(|it| it.ops.is_empty()).map(|it| &it.account)
     }
 
     /// Of two that conflict, the lower goes first.

@@ -67,7 +67,7 @@ impl<T> Coordination<T> {
     ) -> Coordination<T> {
         let account_of = |part: &Part| work.transact.legs[part.legs[0]].account.clone();
         for (place, part) in (0..).zip(&parts).skip(1) {
-            let work = part.share_of(&work, turn);
+            let work = part.share_of(&work, &parts, turn);
             let role = Role::Away { home: account_of(&parts[HOME]), place };
             let step = Step::Prepare(Prepare { work, role }, Vec::new());
             turn.call(part.group, &step, Token { owner, part: place });

@@ -50,6 +50,11 @@ fn page(
         }
         page.led.push(group);
         let Some(head) = node.state.applied(group).and_then(|it| Head::of(&it)) else { continue };
+        let unsure_through = head.bar.max(head.extent.kept_after);
+        if !ids.is_empty() && unsure_through > after {
+            page.unsure_through.insert(group, unsure_through);
+            bytes += size_of::<(GroupId, u64)>();
+        }
         if ids.is_empty() && head.final_through < head.time {
             let born = if group == start.group { start.born } else { 0 };
             let add = |intent: Intent| {

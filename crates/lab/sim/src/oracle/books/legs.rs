@@ -1,7 +1,8 @@
 //! What holds of transactions even after `cluster recover` has lost entries.
 //!
 //! An attempt commits at one time in all the logs that are left. If it has in any, then every group whose log
-//! has its vote has each of its legs once, at that time. The exception is an attempt of which its home has nothing left.
+//! has its vote has each of its legs once, at that time. A group that was not revived is
+//! excused if the home has nothing left of the attempt, since it cannot tell that from an abort.
 
 use crate::{
     Counts,
@@ -27,9 +28,12 @@ impl Oracle {
         for (attempt, Logged { votes, commits }) in self.logged_attempts(groups) {
             assert!(commits.len() <= 1, "{attempt:?} has committed at the times {commits:?}");
             let has_home = votes.iter().any(|it| matches!(it.2.role, Role::Home { .. }));
-            let is_judged = has_home && !self.books.undone.contains(&attempt);
+            let is_judged = !self.books.undone.contains(&attempt);
             let Some(&time) = commits.first().filter(|_| is_judged) else { continue };
             for (group, _, Prepare { work, .. }) in votes.iter().filter(|it| it.1 <= time) {
+                if !has_home && !self.revivals.keys().any(|it| it.0 == *group) {
+                    continue;
+                }
                 for (_, leg) in work.legs().filter(|it| it.1.writes()) {
                     let span =
                         Statement { after: time - 1, through: time, limit: 1, ..<_>::default() };

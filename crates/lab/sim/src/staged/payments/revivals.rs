@@ -41,7 +41,7 @@ impl Stage {
         begin(simulation);
         simulation.run_for(100 * MILLISECOND);
         assert!(simulation.oracle.has_unfinished(0));
-        simulation.network.filters.clear();
+        drop(simulation.network.filters.remove(0));
         simulation.starve(0, nodes[2]);
         simulation.run_for(15 * SECOND);
         assert!(!(0..GROUPS).any(|group| simulation.oracle.has_unfinished(group)));
@@ -136,4 +136,20 @@ fn a_revived_home_commits_at_the_first_time_though_a_late_prepare_has_brought_a_
     assert!(simulation.oracle.has_unfinished(payee), "it has not voted again");
     stage.revive();
     assert_eq!(stage.revived_balance(), -7);
+}
+
+#[test]
+fn a_revived_group_finds_the_commit_in_a_third_group_if_the_home_has_lost_it_all() {
+    let mut stage = Stage::new();
+    let (nodes, fees) = (stage.nodes.clone(), stage.sound[0]);
+    let loses_too =
+        |&it: &_| nodes[..2].iter().all(|node| stage.simulation.nodes_of(it).contains(node));
+    let home = (1..GROUPS).find(loses_too).unwrap();
+    stage.revive_after(|it| {
+        let survivor = it.nodes_of(home).into_iter().find(|it| !nodes[..2].contains(it)).unwrap();
+        it.starve(home, survivor);
+        it.ask(whole(vec![post(home, -8), post(0, 7), post(fees, 1)], ""));
+    });
+    assert_eq!(stage.revived_balance(), 7);
+    assert_eq!(stage.simulation.counts.get("recover: commits traced"), 1);
 }
