@@ -140,7 +140,9 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     if is_map_gone {
         eprintln!("{WITHOUT_METADATA}");
     }
-    let settled = super::stranded::settle(yes, target).await.inspect_err(|it| eprintln!("{it:#}"));
+    let settled = super::stranded::settle(yes, has_acted && condemned.is_empty(), target)
+        .await
+        .inspect_err(|it| eprintln!("{it:#}"));
     ensure!(lost == 0, "{lost} groups have no copy left, and need a backup");
     ensure!(condemned.is_empty(), "{} groups have only a condemned copy left", condemned.len());
     ensure!(

@@ -39,12 +39,19 @@ pub(crate) struct Arguments {
 }
 
 /// Waits for the intents that revived groups held to end, and offers to end those that no group can.
-pub(super) async fn settle(yes: bool, target: &Target) -> Result<()> {
-    let ended = run(Arguments { undo: Vec::new(), yes }, target).await;
+/// If any group `was_revived`, all must answer, since repair leaves one without a leader for a moment.
+pub(super) async fn settle(yes: bool, was_revived: bool, target: &Target) -> Result<()> {
+    let ended = end(Arguments { undo: Vec::new(), yes }, was_revived, target).await;
     ended.context("transactions may still be undecided, so run `quillmark cluster intents`")
 }
 
-pub(super) async fn run(Arguments { undo, yes }: Arguments, target: &Target) -> Result<()> {
+pub(super) async fn run(arguments: Arguments, target: &Target) -> Result<()> {
+    end(arguments, true, target).await?;
+    eprintln!("No transaction waits for an operator.");
+    Ok(())
+}
+
+async fn end(Arguments { undo, yes }: Arguments, needs_all: bool, target: &Target) -> Result<()> {
     let client = target.connect().await?;
     let addresses = reach(target, &client).await.into_iter().map(|it| it.0).collect();
     let (nodes, groups) = (Nodes { target, addresses }, client.map().groups());
@@ -61,7 +68,7 @@ pub(super) async fn run(Arguments { undo, yes }: Arguments, target: &Target) -> 
         }
         let lasting = all.stranded().filter(|it| earlier.contains(&(it.group, it.vote)));
         let stranded = Vec::from_iter(lasting.take(INTENTS_AT_ONCE));
-        let is_needed = !all.lost.is_empty() || !stranded.is_empty();
+        let is_needed = needs_all || !all.lost.is_empty() || !stranded.is_empty();
         let obstacle = if let Some(group) = all.unheard.filter(|_| is_needed) {
             round.lacks(group)
         } else if !stranded.is_empty() {
@@ -94,7 +101,6 @@ pub(super) async fn run(Arguments { undo, yes }: Arguments, target: &Target) -> 
     if let Some(id) = unmatched.first() {
         bail!("no transaction with the id {id} waits for an operator");
     }
-    eprintln!("No transaction waits for an operator.");
     Ok(())
 }
 
