@@ -105,6 +105,7 @@ mod transaction_faults;
 mod transactions;
 mod transfers;
 mod trust;
+mod unknown_past;
 mod upgrades;
 mod withdrawn_rights;
 mod wrong_values;

@@ -14,7 +14,7 @@ pub(crate) const SIGNATURE_BYTES: usize = 16;
 const PLACE_CHECK_BYTES: usize = 2;
 
 /// What a copy says of itself.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Head {
     /// `None` until the group's first entry of the present format.
     pub receipt: Option<Receipt>,

@@ -11,6 +11,7 @@
 //! A [cut] undoes the changes after its time, and a restore [loads](load) the others.
 
 mod audit;
+mod beginning;
 mod cut;
 mod cutoff;
 mod errand;
@@ -18,6 +19,7 @@ mod expiry;
 mod extent;
 mod load;
 mod news;
+mod oldest;
 mod page;
 mod portable;
 mod preimages;
@@ -30,6 +32,7 @@ mod trail;
 mod walk;
 
 pub use audit::{Audit, Remains};
+pub use beginning::Beginning;
 pub use cut::{CutReader, NoCut};
 pub use errand::Errand;
 pub use expiry::Expiry;
@@ -37,6 +40,7 @@ pub use extent::{Extent, Thresholds};
 pub use load::Load;
 pub(crate) use load::Unloaded;
 pub use news::News;
+pub use oldest::UsedHead;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};
 pub use trace::{Trace, Traced, visit_commits};

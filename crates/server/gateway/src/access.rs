@@ -34,9 +34,11 @@ impl Access {
             | "Admin/InjectFault"
             | "Archive/BeginBackup"
             | "Changes/Expire" => Access::Admin,
-            "Admin/ReadRecords" | "Admin/ReadMembership" | "Admin/GetHorizon" | "Admin/AskFeed" => {
-                Access::Node
-            }
+            "Admin/ReadRecords"
+            | "Admin/ReadMembership"
+            | "Admin/GetHorizon"
+            | "Admin/AskFeed"
+            | "Admin/GetBeginning" => Access::Node,
             _ => return None,
         })
     }

@@ -19,9 +19,9 @@ use prost::Message;
 use quillmark_proto::{
     BackupNote, Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply,
     CondemnRequest, CopyReport, EndIntentReply, EndIntentRequest, FeedMessage, Figures,
-    GetCensusRequest, GetFiguresRequest, GetHealthRequest, GetHorizonRequest, GetMapRequest,
-    GetRetentionRequest, GetStatusRequest, InitReply, InitRequest, InjectFaultReply,
-    InjectFaultRequest, InspectCopyRequest, InspectRequest, Inspection, Intents,
+    GetBeginningRequest, GetCensusRequest, GetFiguresRequest, GetHealthRequest, GetHorizonRequest,
+    GetMapRequest, GetRetentionRequest, GetStatusRequest, HistoryBeginning, InitReply, InitRequest,
+    InjectFaultReply, InjectFaultRequest, InspectCopyRequest, InspectRequest, Inspection, Intents,
     ListIntentsRequest, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon,
     NodeStatus, NoteBackupReply, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest,
     Records, Refusal, Retention, ReviveReply, ReviveRequest, Survivors,
@@ -334,6 +334,11 @@ impl<B: Backend> Admin for AdminService<B> {
 
     async fn ask_feed(&self, call: Request<FeedMessage>) -> Outcome<FeedMessage> {
         self.backend.ask_feed(call.into_inner()).await.map(Response::new)
+    }
+
+    async fn get_beginning(&self, _: Request<GetBeginningRequest>) -> Outcome<HistoryBeginning> {
+        let beginning = self.backend.beginning();
+        beginning.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
     }
 
     async fn condemn(&self, call: Request<CondemnRequest>) -> Outcome<CondemnReply> {

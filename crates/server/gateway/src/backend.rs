@@ -166,6 +166,11 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
+    /// What the node knows of where history begins, once it has looked. It must not block.
+    fn beginning(&self) -> Option<quillmark_proto::HistoryBeginning> {
+        None
+    }
+
     /// Streams the feed. The work must be done on other threads, and end when the stream is dropped.
     fn follow(&self, _: FollowRequest, _: Arc<FeedPeers>) -> Result<ChangeBatches, Status> {
         Err(Status::unimplemented(""))

@@ -1,7 +1,7 @@
 //! The node as its client port sees it.
 
 use crate::admin::{changes, faults, init, moves, now, retention, revival, status};
-use crate::{Node, copies, feed, path::Waiter};
+use crate::{Node, beginning, copies, feed, path::Waiter};
 use quillmark_gateway::{Admitted, Backend, ChangeBatches, FeedPeers, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
@@ -24,7 +24,9 @@ impl Backend for Front {
         let untagged = |Admitted { group, request, ticket }| {
             (group, Request { tag: 0, ..request }, Waiter::Client(ticket))
         };
-        quillmark_wiring::submit(&*self.0, batch.into_iter().map(untagged));
+        let screened =
+            batch.into_iter().filter_map(|it| beginning::statements::screen(&self.0, it));
+        quillmark_wiring::submit(&*self.0, screened.map(untagged));
     }
 
     fn note_round_trip(&self, round_trip: Duration) {
@@ -117,7 +119,11 @@ impl Backend for Front {
     }
 
     async fn retention(&self) -> Result<quillmark_proto::Retention, Status> {
-        Ok(retention::describe(self.0.current_view().await?.map()))
+        let mapped = retention::describe(self.0.current_view().await?.map());
+        Ok(quillmark_proto::Retention {
+            history_begins: beginning::agreed_time(&self.0).await?,
+            ..mapped
+        })
     }
 
     fn survivors(&self, request: ListSurvivorsRequest) -> Option<Survivors> {
@@ -153,7 +159,15 @@ impl Backend for Front {
     }
 
     fn horizon(&self, request: GetHorizonRequest) -> Option<NodeHorizon> {
-        now::horizon(&self.0, request)
+        let horizon = now::horizon(&self.0, request)?;
+        Some(NodeHorizon {
+            kept_after: horizon.kept_after.max(beginning::time(&self.0)),
+            ..horizon
+        })
+    }
+
+    fn beginning(&self) -> Option<quillmark_proto::HistoryBeginning> {
+        beginning::answer(&self.0)
     }
 
     fn now(&self, answers: &[NodeHorizon]) -> Result<NowReply, Vec<u64>> {
@@ -181,7 +195,9 @@ impl Backend for Front {
     }
 
     fn read_groups(&self, request: ReadGroupsRequest, room: Room) -> Result<Pieces, Status> {
-        retention::read_groups(&self.0, request, room)
+        let time = request.cut.as_ref().map(|cut| cut.time);
+        let pieces = retention::read_groups(&self.0, request, room)?;
+        Ok(beginning::screen_cut(self.0.clone(), time, pieces))
     }
 
     async fn list_accounts(

@@ -6,6 +6,7 @@
 mod admin;
 mod archive;
 mod backend;
+mod beginning;
 mod clock;
 mod control;
 mod copies;
@@ -75,6 +76,7 @@ struct Node {
     snapshots: snapshots::Snapshots,
     copies: copies::Copies,
     feed: feed::Feed,
+    beginning: beginning::Knowledge,
     vigil: custody::Vigil,
     archive: quillmark_backup::Server,
     manager: Arc<manager::Handle>,

@@ -147,6 +147,7 @@ fn assemble(
         versions: settings.versions,
     };
     let last_backup = crate::admin::figures::LastBackup::recover(&values);
+    let beginning = crate::beginning::recover(&values);
     let coordinator = Coordinator::start(coordinator_settings, values, clock.now())?;
     let frame_filter = coordinator.frame_filter();
 
@@ -177,6 +178,7 @@ fn assemble(
     let is_inherited = store.state().legacy().is_inherited();
     let inherited = groups.iter().filter(|_| is_inherited);
     let copies = Copies::new(Adoptions::new(&store.state(), inherited, unproved));
+    let material = crate::beginning::Material::recovered(&groups, settings.cluster.groups);
     let node = Arc::new_cyclic(|this| Node {
         this: this.clone(),
         budget: Budget::new(Limits {
@@ -209,6 +211,7 @@ fn assemble(
         snapshots,
         copies,
         feed,
+        beginning: Default::default(),
         vigil: Default::default(),
         archive: quillmark_backup::Server::new(bulk_runtime),
         settings,
@@ -227,6 +230,7 @@ fn assemble(
         node.budget.holds.note_gap(node.clock.now());
     }
     snapshots::await_resumption(&node);
+    crate::beginning::start(&node, material, beginning);
     Ok((node, coordinator, mailbox))
 }
 

@@ -50,7 +50,7 @@ impl<'a> Load<'a> {
         Some(Load::decode(Load::bytes_in(request)?)?.time)
     }
 
-    fn bytes_in(request: &Request) -> Option<&[u8]> {
+    pub(super) fn bytes_in(request: &Request) -> Option<&[u8]> {
         let [Op { kind: Some(Kind::Load(load)) }] = &request.ops[..] else { return None };
         Some(load)
     }

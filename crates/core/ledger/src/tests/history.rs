@@ -1,5 +1,6 @@
 //! Ledger time, history and statements.
 
+mod beginning;
 mod expiry;
 mod replay;
 

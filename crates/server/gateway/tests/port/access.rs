@@ -31,7 +31,10 @@ const METHODS: [(&str, &str); 3] = [
          Admin/InspectCopy Admin/Mend Admin/Condemn Admin/InjectFault Archive/BeginBackup \
          Changes/Expire",
     ),
-    ("node", "Admin/ReadRecords Admin/ReadMembership Admin/GetHorizon Admin/AskFeed"),
+    (
+        "node",
+        "Admin/ReadRecords Admin/ReadMembership Admin/GetHorizon Admin/AskFeed Admin/GetBeginning",
+    ),
 ];
 
 /// A connection for each role, to a port whose node runs every request.

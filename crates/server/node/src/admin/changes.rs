@@ -46,11 +46,12 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         }
         Asked::EndRestore(saved) => {
             ensure_may_restore(node).await?;
-            if saved.expired_through > node.budget.clock.horizon().time {
+            if saved.expired_through.max(saved.history_begins) > node.budget.clock.horizon().time {
                 return Err(Status::unavailable("that expiry is ahead of this node's ledger time"));
             }
             let kept_for = Duration::from_secs(saved.keep_history_seconds);
             let retention = Retention::saved(saved.expired_through, kept_for, saved.is_in_doubt);
+            crate::beginning::note_restored(node, saved.history_begins);
             once(Change::EndRestore(saved.restore_edits, retention))
         }
         Asked::Upgrade(version) => match version.try_into() {

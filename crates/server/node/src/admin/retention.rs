@@ -11,6 +11,7 @@ use tonic::Status;
 pub(crate) fn describe(map: &Map) -> Retention {
     let retention = map.retention();
     Retention {
+        history_begins: 0,
         keep_history_seconds: retention.keep_for().as_secs(),
         is_in_doubt: retention.is_in_doubt(),
         expired_through: retention.expired_through,

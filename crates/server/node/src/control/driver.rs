@@ -168,6 +168,7 @@ impl ControlIo for Driver {
             identity.note_retired(retired.map(|it| *it.0));
         }
         node.view.store(Some(view));
+        node.beginning.views.notify_one();
         self.loader.get_or_insert_with(|| loading::start(node.clone()));
     }
 

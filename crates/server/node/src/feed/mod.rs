@@ -26,7 +26,7 @@ const READERS: usize = 4;
 const ERRANDS_AT_ONCE: usize = 32;
 
 pub(crate) struct Feed {
-    runtime: Handle,
+    pub(crate) runtime: Handle,
     /// In KiB.
     stream_memory: Arc<Semaphore>,
     stream_bytes: usize,

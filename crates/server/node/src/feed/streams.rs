@@ -1,7 +1,7 @@
 //! `Changes.Follow`: carries a stream's calls, and passes its batches on.
 
 use super::{answers::answer, decode, encode};
-use crate::Node;
+use crate::{Node, beginning};
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
 use quillmark_gateway::{ChangeBatches, FeedPeers};
@@ -78,8 +78,12 @@ fn begin(
 impl Follower {
     async fn run(&mut self, mut stream: Stream) -> Result<(), Status> {
         let (node, batches) = (self.node.clone(), self.batches.clone());
+        let start = self.cursor.watermark;
+        beginning::check(start, beginning::agreed_time(&node).await?)?;
         let (mut calls, mut next, mut sent_at) = (JoinSet::new(), None, Instant::now());
         loop {
+            // A node that was away may know of a later beginning.
+            beginning::check(start, beginning::time(&node))?;
             let is_owed = sent_at.elapsed() >= HEARTBEAT || self.cursor.watermark >= self.through;
             next = next
                 .or_else(|| stream.next_batch(node.clock.now()))
