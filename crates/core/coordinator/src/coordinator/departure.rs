@@ -4,7 +4,10 @@
 //! where every `Move` finds it, however much later and on whichever node.
 
 use super::Coordinator;
-use crate::{RemovalAck, message::Body};
+use crate::{
+    RemovalAck,
+    message::{Body, MetadataRequest},
+};
 use quillmark_model::NodeId;
 use quillmark_placement::{Command, Map, NodeState};
 use std::sync::Arc;
@@ -14,6 +17,21 @@ impl Coordinator {
         if let Some(enforced) = self.view().map(|view| view.enforced_map_version()) {
             self.outbox.send(to, Body::RemovalAck(RemovalAck { disk: self.disk.id, enforced }));
         }
+    }
+
+    /// Whether `from` has retired, and so may not ask this. It may still fetch the map, and give its word.
+    pub(super) fn is_beyond_retired(&self, from: NodeId, body: &Body) -> bool {
+        let record = self.map_store.durable().and_then(|map| map.node(from));
+        record.filter(|it| it.standing == NodeState::Retired).is_some_and(|record| match body {
+            Body::MetadataRequest(_, MetadataRequest::Command(Command::Depart { node, .. })) => {
+                *node != from
+            }
+            Body::MetadataRequest(_, MetadataRequest::Confirm(_)) => false,
+            Body::MetadataRequest(..) | Body::RelayedReport(..) => true,
+            // Until it exits, it may be the only one that an operator has told, or the only way round a cut link.
+            Body::Destroyed(_) | Body::Relayed(_) => record.departed,
+            _ => false,
+        })
     }
 
     /// The durable map, if it has retired this node.

@@ -58,6 +58,9 @@ impl Coordinator {
         if is_member && had_map && !self.read_roll(from, &roll) {
             return;
         }
+        if self.is_beyond_retired(from, &body) {
+            return self.announce(from);
+        }
         self.act_on(from, way, header.version, body);
         if is_member && !had_map && self.map_store.latest().is_some() {
             self.read_roll(from, &roll);

@@ -86,3 +86,18 @@ fn an_empty_disk_does_not_speak_for_the_old_one() {
     let mut repeat = watch(&mut cluster, 2, &command);
     assert_eq!(follow(&mut cluster, 2, &mut repeat), (1, 0));
 }
+
+#[test]
+fn a_retired_node_cannot_edit_the_map() {
+    let (mut cluster, _) = prepare();
+    cluster.pause(SOURCE);
+    cluster.cuts.extend((1..SOURCE).map(|node| (node, SOURCE)));
+    cluster.command(1, Change::Retire(SOURCE).into()).unwrap();
+    let standing = |it: &Cluster| it.view(1).unwrap().map().nodes()[&SOURCE].standing;
+    cluster.run_until(60 * SECOND, |it| standing(it) == NodeState::Retired);
+    cluster.resume(SOURCE);
+    cluster.command(SOURCE, Change::PauseRebalancer(true).into()).unwrap_err();
+    assert!(!cluster.view(1).unwrap().map().is_paused());
+    cluster.cuts.clear();
+    cluster.run_until(30 * SECOND, |it| it.hosts[&SOURCE].stopped == Some(StopReason::Retired));
+}
