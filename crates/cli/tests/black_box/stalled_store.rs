@@ -1,6 +1,6 @@
-//! A state store stops flushing, while the log beside it goes on.
+//! A state store stops flushing or reading, while the log beside it goes on.
 
-use crate::harness::{Cluster, Filling, Load, UNTHROTTLED, scratch, until};
+use crate::harness::{Cluster, Filling, Load, UNTHROTTLED, account_in, scratch, until};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -41,5 +41,36 @@ async fn a_node_whose_store_has_stalled_hands_its_groups_over_and_health_says_so
 
     fs::remove_file(flag).unwrap();
     until("it leads again", async || cluster.status(1, &[]).await.leaders > 0).await;
+    cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_node_whose_reads_hang_hands_its_groups_over_and_no_other_is_safe_to_stop() {
+    let directory = scratch();
+    let shim = build_shim(directory.path());
+    let cluster = Cluster::launch(3, |options| {
+        options.node_environment = vec![("LD_PRELOAD".into(), shim.into())];
+    })
+    .await;
+    let account = account_in(cluster.group_led_by(1), "cold");
+    let put = |key: u32| cluster.client.put(account.clone(), key.to_string(), vec![7; 16 << 10]);
+    for key in 0..100 {
+        put(key).await.unwrap();
+    }
+    cluster.flush(1).await;
+    let flag = cluster.nodes.data_directory(1).with_extension("hung");
+    fs::write(&flag, "").unwrap();
+
+    until("it leads nothing", async || {
+        let key = rand::random_range(0..100).to_string();
+        _ = cluster.client.get(account.clone(), key).await;
+        cluster.status(1, &[]).await.leaders == 0
+    })
+    .await;
+    Load::everywhere(&cluster).finish().await;
+    assert!(cluster.status(1, &[]).await.waiting.concat().contains("its state store"));
+    cluster.shell("cluster safe-to-stop 2").await.fails_with("not safe to stop");
+
+    fs::remove_file(flag).unwrap();
     cluster.shell("cluster wait").await.succeeds();
 }

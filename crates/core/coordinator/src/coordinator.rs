@@ -31,7 +31,7 @@ use bytes::Bytes;
 use quillmark_liveness::{Duty, FrameFilter, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, Disk, Horizon, METADATA_GROUP, Moment, NodeId, World};
 use quillmark_placement::{Command, CommandClock, HeatGauge, Refused, Swings};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A node's control plane. After each [`handle`](Self::handle), and after
 /// [`start`](Self::start), call [`poll`](Self::poll) until it returns `None`.
@@ -176,6 +176,11 @@ impl Coordinator {
             self.placement_driver.next_wake().filter(|_| !self.boots.is_storing());
         let wakes = [self.publisher.next_wake(), metadata_client, placement_driver];
         wakes.into_iter().flatten().fold(self.monitor.next_wake(), Moment::min)
+    }
+
+    /// How long recent syncs took, here and on the neighbours that are present.
+    pub fn recent_syncs(&self) -> BTreeMap<NodeId, Duration> {
+        self.monitor.recent_syncs()
     }
 
     /// The frame filter for the network threads.

@@ -11,7 +11,7 @@ const STALL: Duration = Duration::from_millis(700);
 /// merely slow must keep its vote: elections would only write more, and make others look stalled too.
 const STALL_SYNCS: u32 = 3;
 /// However slow they have been.
-const LONGEST_STALL: Duration = Duration::from_secs(10);
+pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(10);
 /// Syncs faster than this are never slow, however fast the peers' are.
 const SLOW_SYNC: Duration = Duration::from_millis(8);
 /// How many times the peers' median a slow sync takes. If all disks are slow, none gives way.
@@ -22,6 +22,10 @@ const SLOW_FOR: Duration = Duration::from_secs(2);
 const GOOD_FOR: Duration = Duration::from_secs(20);
 /// How long the state store must keep up again before the node leads.
 const RELIEVED_FOR: Duration = Duration::from_secs(5);
+/// A node leads nothing for [`GOOD_FOR`] after a group has made no progress under it. Only leading shows
+/// whether that is over, so the time doubles, up to this often, when it soon happens again.
+const RELAPSE_DOUBLINGS: u8 = 4;
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 
 /// The state of the local log.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -36,6 +40,10 @@ pub struct DiskReport {
     pub is_catching_up: bool,
     /// Whether the state store does not keep up. The log may be sound, so the node still votes.
     pub is_store_strained: bool,
+    /// Whether that has gone so far that the node can answer nothing.
+    pub is_store_stalled: bool,
+    /// Whether a leader here has given way for lack of progress since the last report.
+    pub has_given_way: bool,
 }
 
 /// What the operator wants of a node.
@@ -93,6 +101,8 @@ pub(crate) struct Condition {
     lagging_since: Option<Moment>,
     slow_until: Moment,
     settling_until: Moment,
+    /// Until when it last stood back for lack of progress, and how often that time had doubled.
+    stood_back: Option<(Moment, u8)>,
 }
 
 impl Condition {
@@ -106,6 +116,7 @@ impl Condition {
             lagging_since: None,
             slow_until: Moment(0),
             settling_until: Moment(0),
+            stood_back: None,
         }
     }
 
@@ -119,10 +130,17 @@ impl Condition {
         if disk.is_store_strained {
             self.slow_until = self.slow_until.max(now + RELIEVED_FOR);
         }
+        if disk.has_given_way && self.stood_back.is_none_or(|(until, _)| until <= now) {
+            let recent = self.stood_back.filter(|&(until, _)| now - until < RELAPSE_WITHIN);
+            let doublings = recent.map_or(0, |(_, it)| RELAPSE_DOUBLINGS.min(it + 1));
+            let until = now + GOOD_FOR * (1 << doublings);
+            self.stood_back = Some((until, doublings));
+            self.slow_until = self.slow_until.max(until);
+        }
         let lagging = peers.is_some_and(|median| lags(disk.recent_sync, median));
         self.lagging_since = lagging.then(|| self.lagging_since.unwrap_or(now));
         if self.lagging_since.is_some_and(|since| now - since >= SLOW_FOR || self.stall() > STALL) {
-            self.slow_until = now + GOOD_FOR;
+            self.slow_until = self.slow_until.max(now + GOOD_FOR);
         }
     }
 

@@ -6,7 +6,7 @@ use crate::{
     ClockTrouble, DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
     Probation, SUSPICION, Sighting, TimeOfDay,
     clocks::{Clocks, PeerClock},
-    fitness::{Condition, Fitness, lags},
+    fitness::{Condition, Fitness, LONGEST_STALL, lags},
     heartbeat::Report,
     peer::Peer,
     round_trips::Times,
@@ -202,6 +202,13 @@ impl Monitor {
         self.condition.observe(disk, peers.get(peers.len() / 2).copied(), self.now);
     }
 
+    /// How long recent syncs took, here and on the neighbours that are present.
+    pub fn recent_syncs(&self) -> BTreeMap<NodeId, Duration> {
+        let others = self.present().map(|(node, latest)| (node, latest.recent_sync));
+        let all = others.chain([(self.disk.node, self.condition.disk.recent_sync)]);
+        all.map(|(node, time)| (node, time.min(LONGEST_STALL))).collect()
+    }
+
     /// The hashes of the accounts that the local disk has no more room for.
     pub fn refused_accounts(&self) -> &[u64] {
         &self.refused_accounts
@@ -343,6 +350,7 @@ impl Monitor {
                 is_disk_full,
                 is_better_reached: false,
                 is_unreachable: self.is_unreachable(),
+                is_store_stalled: self.condition.disk.is_store_stalled,
             }),
             health: fitness.into(),
             is_waiting,

@@ -243,6 +243,7 @@ impl Peer {
                 is_better_reached: own_port.is_worse_than_that_of(self.node)
                     && latest.report.fitness != Fitness::Leaving,
                 is_unreachable: false,
+                is_store_stalled: false,
             })
         });
         Sighting {

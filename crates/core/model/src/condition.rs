@@ -21,7 +21,8 @@ pub enum Condition {
     Recovering,
     /// The map has put it here, but it has no copy or no vote yet.
     Joining,
-    /// It votes, but its node's state store takes no writes, so it can answer nothing.
+    /// It votes, but its node's state store has stalled, so it can answer nothing. Or it leads, and its
+    /// work has long got no further.
     Stalled,
 }
 
@@ -34,13 +35,16 @@ pub enum Strain {
     Late,
     /// Compaction is so far behind that writes which add data are refused.
     Overrun,
-    /// It takes no writes, and all requests are refused.
+    /// A read has long been waiting for the disk.
+    SlowToRead,
+    /// It takes no writes or a read hangs, and all requests are refused.
     Stalled,
 }
 
 impl Strain {
     /// Every strain, in the order of its number.
-    pub const ALL: [Strain; 4] = [Strain::None, Strain::Late, Strain::Overrun, Strain::Stalled];
+    pub const ALL: [Strain; 5] =
+        [Strain::None, Strain::Late, Strain::Overrun, Strain::SlowToRead, Strain::Stalled];
 
     /// What an operator is told.
     pub fn complaint(self) -> Option<&'static str> {
@@ -48,6 +52,7 @@ impl Strain {
             Strain::None => None,
             Strain::Late => Some("its state store is slow to flush"),
             Strain::Overrun => Some("its state store is too far behind with compaction"),
+            Strain::SlowToRead => Some("its state store is slow to read"),
             Strain::Stalled => Some("its state store has stalled"),
         }
     }

@@ -97,6 +97,8 @@ pub struct Presence {
     pub is_better_reached: bool,
     /// Whether nobody reaches its client port. A node knows this only of itself.
     pub is_unreachable: bool,
+    /// Whether its state store has stalled. A node knows this only of itself.
+    pub is_store_stalled: bool,
 }
 
 /// How fit a live node is to lead.

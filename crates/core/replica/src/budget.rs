@@ -1,7 +1,7 @@
 //! What all the replicas of a node share: memory, room on the disk, bandwidth for hot groups, and
 //! time for background tasks.
 
-use crate::{Bookings, headroom::Headroom};
+use crate::{Bookings, Stalls, headroom::Headroom};
 use quillmark_model::{GroupId, Moment, Strain};
 use quillmark_transactions::{Clock, Holds};
 use std::{
@@ -151,6 +151,8 @@ pub struct Budget {
     hot_micros: AtomicU64,
     /// Which groups the hot work was for.
     pub bookings: Bookings,
+    /// How long work has had to wait.
+    pub stalls: Stalls,
     /// What the feed is told.
     pub bulletin: quillmark_feed::Bulletin,
     /// The last group to book a large slot.

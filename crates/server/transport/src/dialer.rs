@@ -57,8 +57,13 @@ async fn run(link: Arc<Link>, shared: Arc<Shared>) {
         shared.metrics.dials.add(1);
         match dial(&link, &shared).await {
             Ok(stream) => {
+                let hung_up = link.hang_up.notified();
                 link.note_connected();
-                let outcome = carry(&link, stream, &shared).await;
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = carry(&link, stream, &shared) => outcome,
+                    () = hung_up => Err(io::Error::other("its messages got no answer")),
+                };
                 link.note_disconnected();
                 if let Err(error) = outcome {
                     recover(&link, &error, true, &shared).await;

@@ -100,6 +100,12 @@ impl Transport {
         self.0.links.load().get(&peer).is_some_and(|link| link.address == address)
     }
 
+    /// Drops the hot link and the append link to `peer`, with all that they hold. Messages take the main
+    /// link until those have been dialed afresh.
+    pub fn drop_side_links(&self, peer: NodeId) {
+        self.0.links.load().get(&peer).into_iter().for_each(|link| link.hang_up_sides());
+    }
+
     /// A [`queue`](Self::queue) and a [`flush`](Self::flush).
     pub fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
         self.queue(messages);

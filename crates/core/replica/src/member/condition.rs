@@ -74,6 +74,9 @@ impl Glance<'_> {
             if lasting.agreement.as_ref().and_then(|it| it.redraft).is_some_and(|it| it.count > 0) {
                 return Condition::NoQuorum;
             }
+            if lasting.stall.as_ref().is_some_and(|it| it.is_overdue(now)) {
+                return Condition::Stalled;
+            }
             let stays = |id: ReplicaId| !stopping.contains(&id.node());
             let staying = || others().filter(|&id| stays(id));
             let are_enough = !membership.has_sole_voter() && membership.has_quorum(stays);

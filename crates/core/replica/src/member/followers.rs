@@ -38,6 +38,11 @@ impl Followers {
         self.laggards.iter().any(Laggard::awaits_transfer)
     }
 
+    /// Whether a snapshot has been ordered for `member`.
+    pub(super) fn awaits_snapshot(&self, member: ReplicaId) -> bool {
+        self.laggard(member).is_some_and(Laggard::awaits_snapshot)
+    }
+
     /// How many bytes a second the group may write, if a follower needs it to go slowly.
     pub(super) fn ceiling(&self) -> Option<u64> {
         self.laggards.iter().filter_map(Laggard::ceiling).min()

@@ -25,12 +25,14 @@ impl<T> Member<T> {
         {
             // It may take this member's election to free that memory, so the client counts as waiting.
             self.has_turned_away = !self.consensus.is_leader();
+            self.suspect_stall(turn.now);
             return turn.refuse(waiting.ticket, Refusal::busy(100_000));
         }
         if let Some(refusal) = room::lacking_for(&waiting, &self.consensus, turn) {
             return turn.refuse(waiting.ticket, refusal);
         }
         if let Some(complaint) = self.strain_against(&waiting, turn) {
+            self.suspect_stall(turn.now);
             let message = format!("the leader cannot take this now: {complaint}");
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }

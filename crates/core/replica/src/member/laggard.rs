@@ -122,6 +122,10 @@ impl Laggard {
         matches!(self.wait, Wait::Entries { .. } | Wait::Receipt { .. } | Wait::Snapshot { .. })
     }
 
+    pub(super) fn awaits_snapshot(&self) -> bool {
+        matches!(self.wait, Wait::Snapshot { .. })
+    }
+
     /// How many bytes a second the group may write, if this follower needs it to go slowly.
     pub(super) fn ceiling(&self) -> Option<u64> {
         let for_snapshots = self.refill.as_ref().and_then(|refill| refill.ceiling);
@@ -234,6 +238,9 @@ impl Laggard {
                 until <= turn.now || (is_reviewing && self.retries > 0)
             }
         };
+        if is_due && self.retries == MUTE_RETRIES - 1 {
+            turn.budget.stalls.doubt_links_to(self.id.node(), turn.now);
+        }
         if is_due && self.has_no_room(turn) {
             self.order_snapshot(consensus, turn);
         } else if !consensus.is_beyond_reach(self.id) {

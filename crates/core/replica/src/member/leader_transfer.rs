@@ -192,14 +192,14 @@ fn successor<T>(
     let willing = |other: &ReplicaId| {
         ready(other) && willingness(*other) == Some(Willingness::Willing) && could_win(*other)
     };
+    let live = |other: &ReplicaId| ready(other) && willingness(*other).is_some();
+    let in_turn = |other: &ReplicaId| (Some(*other) <= tried, *other);
 
     if !voters.contains(&id) || is_condemned {
         // Neither a move nor a repair can finish under the leader that it replaces, so anyone will do.
-        let live = |other: &ReplicaId| ready(other) && willingness(*other).is_some();
-        if let Some(tried) = tried.filter(|_| is_condemned) {
+        if is_condemned && tried.is_some() {
             // The group serves nothing meanwhile, and a member that has restarted may stay silent.
-            let others = consensus.membership().members().filter(live);
-            return others.min_by_key(|&other| (other <= tried, other));
+            return consensus.membership().members().filter(live).min_by_key(in_turn);
         }
         return wanted
             .iter()
@@ -207,15 +207,23 @@ fn successor<T>(
             .find(willing)
             .or_else(|| wanted.iter().copied().chain(consensus.membership().members()).find(live));
     }
-    if willingness(id)? == Willingness::Unwilling {
+    let own = turn.world.presence(id)?;
+    if own.willingness == Willingness::Unwilling {
         let better_reached = |other: &ReplicaId| {
             let presence = turn.world.presence(*other);
             ready(other) && presence.is_some_and(|it| it.is_better_reached) && could_win(*other)
         };
         // Under a leader that nobody reaches the group serves nothing, so a voter that is to leave will do.
-        let is_unreachable = turn.world.presence(id)?.is_unreachable;
-        let others = || wanted.iter().chain(voters.iter().filter(|_| is_unreachable)).copied();
-        return others().find(willing).or_else(|| others().find(better_reached));
+        let others = || wanted.iter().chain(voters.iter().filter(|_| own.is_unreachable)).copied();
+        // Nor does it under one that can store nothing, so a voter that would rather not lead will do.
+        let is_better_off = |other: &ReplicaId| {
+            let has_room = || turn.world.presence(*other).is_some_and(|it| !it.is_disk_full);
+            (own.is_store_stalled || own.is_disk_full && turn.budget.disk.is_gone() && has_room())
+                && live(other)
+                && could_win(*other)
+        };
+        return (others().find(willing).or_else(|| others().find(better_reached)))
+            .or_else(|| voters.iter().copied().filter(is_better_off).min_by_key(in_turn));
     }
     // Another leader would have to begin the transfer again, and its spool may lack the entries.
     if followers.is_transferring() {

@@ -25,6 +25,7 @@ mod roles;
 mod room;
 mod rounds;
 mod senders;
+mod stall;
 mod voice;
 mod waiting;
 
@@ -50,6 +51,7 @@ use readings::Readings;
 use requests::Requests;
 use retention::Retention;
 use rounds::{Asking, Outvoted};
+use stall::Stall;
 use std::mem;
 
 pub(crate) struct Member<T> {
@@ -82,6 +84,7 @@ struct Lasting {
     delegations: Option<Box<Delegations>>,
     leader_transfer: LeaderTransfer,
     pace: Pace,
+    stall: Option<Box<Stall>>,
     /// When the move that the map wants may begin.
     move_at: Option<Moment>,
     /// When a leader is to have its group forget outcomes.
@@ -268,7 +271,9 @@ impl<T> Member<T> {
             self.work_out(turn);
         }
         self.tend_delegations(writes.is_restoring(), turn);
-        self.requests.expire(&mut self.consensus, turn);
+        if self.requests.expire(&mut self.consensus, turn) {
+            self.suspect_stall(turn.now);
+        }
         if self.consensus.is_leader() {
             self.tend_rounds(turn);
         }
@@ -276,6 +281,7 @@ impl<T> Member<T> {
         if self.consensus.is_leader() || self.consensus.is_candidate() {
             self.lasting.election.stand();
         }
+        let look_at = if self.lasting.stall.is_some() { self.tend_stall(turn) } else { None };
         let is_shaken = self.consensus.is_leader() && !self.is_well_followed(turn);
         if is_shaken && self.must_resign(turn) {
             self.resign(turn);
@@ -304,6 +310,7 @@ impl<T> Member<T> {
             timer,
             at_once,
             ask_at,
+            look_at,
             self.requests.timer(),
             self.ask_for_snapshot(writes, turn),
         ])

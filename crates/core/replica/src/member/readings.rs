@@ -77,6 +77,7 @@ impl<T> Member<T> {
         let running = &mut self.readings.running;
         if let Some(place) = running.iter().position(|&it| it == readout.question) {
             running.remove(place);
+            self.lasting.stall.iter_mut().for_each(|it| it.has_own_readout = true);
             self.pass_on(readout, turn);
         }
     }

@@ -59,6 +59,9 @@ impl<T> Member<T> {
             }
             &Body::ReadChecksums { number, ref checksums } => {
                 let question = Question { leader: self.id(), term, number };
+                if let Some(stall) = &mut self.lasting.stall {
+                    stall.has_other_readout |= !checksums.is_empty();
+                }
                 return self.requests.rounds.note_other(question, from, checksums.clone());
             }
             &Body::SendSnapshot { to, least, is_urgent } if term == self.consensus.term() => {
@@ -121,6 +124,7 @@ impl<T> Member<T> {
                 }
             }
             Body::TimeoutNow if self.lasting.is_condemned => return,
+            Body::TimeoutNow if self.declines_lead_from(from, turn) => return,
             // The library will not campaign while a committed membership is unapplied.
             Body::TimeoutNow => self.hand_committed(false, turn),
             _ => {}
@@ -155,6 +159,14 @@ impl<T> Member<T> {
             election.follow(from, turn.world);
             self.lasting.retention.settled = self.lasting.retention.settled.max(settled);
         }
+    }
+
+    /// A leader whose store has stalled tries every voter, and cannot see whose has stalled too. And a new
+    /// leader hands back to the preferred node at once.
+    fn declines_lead_from(&self, leader: ReplicaId, turn: &Turn<'_, T>) -> bool {
+        turn.world.presence(self.id()).is_some_and(|it| it.is_store_stalled)
+            && turn.world.assignment(turn.group).is_some_and(|it| it.wanted.contains(&leader))
+            || self.lasting.stall.as_ref().is_some_and(|it| it.has_just_given_way(turn.now))
     }
 
     /// How far `replica` has acknowledged, if it is a follower of this one.

@@ -242,13 +242,15 @@ impl<T> Requests<T> {
         proposal.map_or_else(Vec::new, |proposal| proposal.tickets)
     }
 
-    /// Answers whatever is past its deadline, and repeats the questions that may have been lost.
-    pub(super) fn expire(&mut self, consensus: &mut Consensus, turn: &mut Turn<'_, T>) {
+    /// Answers whatever is past its deadline, and repeats the questions that may have been lost. Returns
+    /// whether it was time for that, which shows that requests have been waiting.
+    pub(super) fn expire(&mut self, consensus: &mut Consensus, turn: &mut Turn<'_, T>) -> bool {
         if self.is_empty() {
             (self.earliest_deadline, self.inspect_at) = (u64::MAX, None);
-            return;
+            return false;
         }
-        if self.inspect_at.take_if(|at| *at <= turn.now).is_some() {
+        let is_due = self.inspect_at.take_if(|at| *at <= turn.now).is_some();
+        if is_due {
             self.drop_overdue(consensus, turn);
         }
         // A millisecond at least, so that a long queue is not searched once for each request in it.
@@ -256,6 +258,7 @@ impl<T> Requests<T> {
             Duration::from_micros(self.earliest_deadline.saturating_sub(turn.unix_micros));
         let next = turn.now + until_deadline.clamp(Duration::from_millis(1), INSPECTION_INTERVAL);
         self.inspect_at = Some(self.inspect_at.map_or(next, |at| at.min(next)));
+        is_due
     }
 
     fn drop_overdue(&mut self, consensus: &mut Consensus, turn: &mut Turn<'_, T>) {

@@ -47,6 +47,11 @@ impl<T> Rounds<T> {
         self.0.first().is_some_and(|it| !it.is_confirmed && now - it.began > UNHEARD_AFTER)
     }
 
+    /// The oldest round that has found no quorum.
+    pub(super) fn first_unconfirmed(&self) -> Option<ReadRound> {
+        self.0.iter().find(|it| !it.is_confirmed).map(|it| it.id)
+    }
+
     /// Whether a round began less than `patience` ago, or still lacks its quorum.
     pub(super) fn has_recent(&self, patience: Duration, now: Moment) -> bool {
         self.0.iter().any(|it| !it.is_confirmed || now - it.began < patience)

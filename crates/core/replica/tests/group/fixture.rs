@@ -143,6 +143,7 @@ impl World for Surroundings<'_> {
             is_disk_full,
             is_better_reached: false,
             is_unreachable: false,
+            is_store_stalled: false,
         })
     }
 

@@ -1,8 +1,13 @@
 //! Each group's applier, which runs behind its replica by any amount.
 
 use super::io::Host;
-use crate::{event_queue::MILLISECOND, simulation::Simulation, world::Step};
-use quillmark_model::{Data, GroupId, NodeId};
+use crate::{
+    event_queue::{MILLISECOND, Micros},
+    simulation::Simulation,
+    world::Step,
+};
+use quillmark_coordinator::StoreReport;
+use quillmark_model::{Data, GroupId, Moment, NodeId, Strain};
 use quillmark_replica::{Applier, Task};
 use quillmark_wiring as wiring;
 use std::mem;
@@ -11,7 +16,7 @@ impl Host<'_> {
     /// Now and then the data is not in memory.
     pub(super) fn lend_applier(&self, group: GroupId, run: impl FnOnce(&mut Applier, &dyn Data)) {
         let (node, mut simulation) = (self.node, self.simulation());
-        if simulation.is_ghost(node) {
+        if simulation.is_ghost(node) || simulation.hang_of_reads(node) > 0 {
             return;
         }
         let is_cached = simulation.rng.percent(70);
@@ -39,7 +44,26 @@ impl Simulation {
         }
     }
 
+    /// How much longer the node's reads hang.
+    fn hang_of_reads(&mut self, node: NodeId) -> Micros {
+        self.machine(node).reads_hang_until.saturating_sub(self.event_queue.now())
+    }
+
+    pub(super) fn gauge_store(&mut self, node: NodeId) -> Strain {
+        let (hangs, time) = (self.hang_of_reads(node) > 0, self.event_queue.now());
+        let process = self.process(node);
+        let is_reading = hangs && process.appliers.values().any(|it| !it.tasks.is_empty());
+        let reads = Vec::from_iter(is_reading.then_some((0, 1)));
+        let report = StoreReport { reads, ..StoreReport::default() };
+        let strain = process.gauge.observe(report, Moment(time - process.started_at));
+        process.budget.set_strain(strain);
+        strain
+    }
+
     pub(super) fn apply(&mut self, node: NodeId, group: GroupId) {
+        if let hang @ 1.. = self.hang_of_reads(node) {
+            return self.later(node, hang, Step::Apply(group));
+        }
         let most_tasks = self.rng.pick(&[1, 3, usize::MAX]);
         let process = self.process(node);
         let mut seat = process.appliers.remove(&group).expect("it has tasks");

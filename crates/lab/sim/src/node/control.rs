@@ -82,6 +82,8 @@ impl Simulation {
             let space = Event::Space(self.space_of(node));
             let (report, (now, unix_micros)) = (self.disk_report(node), self.clocks(node));
             self.process(node).budget.set_recent_sync(report.recent_sync);
+            let syncs = self.process(node).coordinator.recent_syncs();
+            self.process(node).budget.stalls.set_syncs(syncs);
             self.process(node).coordinator.handle(Event::Disk(report), now, unix_micros);
             self.process(node).coordinator.handle(space, now, unix_micros);
             let hot_work = Event::HotWork(self.take_hot_work(node));

@@ -92,6 +92,7 @@ impl Simulation {
             removal_acks: BTreeMap::new(),
             view: None,
             budget: Rc::new(budget),
+            gauge: <_>::default(),
             data,
             care: BTreeMap::new(),
             unloaded,

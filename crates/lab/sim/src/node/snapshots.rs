@@ -32,7 +32,8 @@ impl Simulation {
             let header = self.wire(node, |io| Header::new(io, group, order, applied));
             let transfer = Box::new(Transfer { header: Header { surplus, ..header }, contents });
             if self.transmit(node, order.to.node(), Packet::Snapshot(transfer), duration) {
-                return;
+                let (now, _) = self.clocks(node);
+                return self.process(node).budget.stalls.note_copy_sent(order.to.node(), now);
             }
             if duration > 400 * MILLISECOND {
                 ending = Ending::Resumable;

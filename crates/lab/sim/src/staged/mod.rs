@@ -31,6 +31,7 @@ mod service;
 mod silences;
 mod slow_disks;
 mod space;
+mod stalls;
 mod stops;
 mod surveys;
 mod trust;

@@ -11,7 +11,7 @@ use quillmark_placement::{Change, Command};
 use quillmark_replica::Role;
 
 impl Simulation {
-    fn slow_down(&mut self, nodes: impl IntoIterator<Item = NodeId>, sync: Micros) {
+    pub(super) fn slow_down(&mut self, nodes: impl IntoIterator<Item = NodeId>, sync: Micros) {
         nodes.into_iter().for_each(|node| self.machine(node).slowness = (sync, Micros::MAX));
     }
 

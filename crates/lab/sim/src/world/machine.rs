@@ -6,7 +6,7 @@ use crate::{
     event_queue::{Micros, SECOND},
 };
 use quillmark_config::ClusterFile;
-use quillmark_coordinator::{Coordinator, FrameFilter, RemovalAck, View};
+use quillmark_coordinator::{Coordinator, FrameFilter, RemovalAck, StrainGauge, View};
 use quillmark_ledger::{MemoryData, Thresholds};
 use quillmark_model::{self as model, BootId, CopyId, GroupId, NodeId, Stamp, Stored};
 use quillmark_replica::Budget;
@@ -33,6 +33,8 @@ pub(crate) struct Machine {
     /// How long a sync takes, and until when.
     pub(crate) slowness: (Micros, Micros),
     pub(crate) stalled_until: Micros,
+    /// Until when its appliers wait for reads.
+    pub(crate) reads_hang_until: Micros,
     /// What its disk can hold, unless that is ample.
     pub(crate) disk_bytes: Option<u64>,
     pub(crate) retired: bool,
@@ -57,6 +59,7 @@ pub(crate) struct Process {
     pub(crate) removal_acks: BTreeMap<NodeId, RemovalAck>,
     pub(crate) view: Option<Arc<View>>,
     pub(crate) budget: Rc<Budget>,
+    pub(crate) gauge: StrainGauge,
     pub(crate) data: MemoryData,
     pub(crate) care: BTreeMap<(GroupId, CopyId), Care>,
     pub(crate) unloaded: BTreeMap<GroupId, Stored>,

@@ -80,6 +80,7 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
     let groups_moving = groups_moving(view.map());
     let mut census = quillmark_wiring::census(&view, stopping, condition_of);
     census.notices.extend(view.symptom().map(|it| it.complaint().into()));
+    census.notices.extend(node.budget.stalls.complaint(now));
     census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::ledger_time::notice(node));
     census.notices.extend(crate::copies::notices(node));

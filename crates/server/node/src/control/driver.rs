@@ -92,8 +92,9 @@ impl Driver {
         }
         self.node.client_ports.take_events().for_each(|event| self.handle(event));
         let headroom_bytes = self.node.state.headroom_bytes();
+        let strain = self.gauge_store();
         let is_store_strained =
-            self.gauge_store() != Strain::None || headroom_bytes < MIN_LEADING_HEADROOM_BYTES;
+            strain != Strain::None || headroom_bytes < MIN_LEADING_HEADROOM_BYTES;
         let log = &self.node.log;
         let (health, room) = (log.health(), self.node.state.room());
         let disk = DiskReport {
@@ -103,7 +104,12 @@ impl Driver {
             is_catching_up: self.node.snapshots.was_catching_up()
                 || self.node.state.warming().is_warming(),
             is_store_strained,
+            is_store_stalled: strain == Strain::Stalled,
+            has_given_way: self.node.budget.stalls.take_giving_way(),
         };
+        let Node { budget, transport, .. } = &*self.node;
+        budget.stalls.set_syncs(self.coordinator.recent_syncs());
+        budget.stalls.take_doubted().into_iter().for_each(|peer| transport.drop_side_links(peer));
         self.node.budget.set_disk_headroom(headroom_bytes);
         self.node.budget.set_last_disk_room(self.node.state.last_room_bytes());
         self.node.budget.set_recent_sync(health.recent_sync);
@@ -128,6 +134,7 @@ impl Driver {
             awaited_flush: state.engine().awaited_flush(),
             is_buffer_full: !state.has_buffer_room(),
             is_overrun: state.tables().is_overrun(),
+            reads: quillmark_store::reads_under_way(),
         };
         let strain = self.gauge.observe(report, clock.now());
         budget.set_strain(strain);

@@ -147,6 +147,7 @@ impl Sending {
             let chunk = blocking_if(!reader.is_chunk_at_hand(), || reader.next_chunk(CHUNK_BYTES));
             chunk.map_err(|error| unreadable(node, group, applied, io::Error::other(error)))
         };
+        let note_progress = || node.budget.stalls.note_copy_sent(order.to.node(), node.clock.now());
         let mut sent = 0;
         while sent <= STRIDE_BYTES
             && let Some(chunk) = read()?
@@ -154,6 +155,7 @@ impl Sending {
             pacer.spend_on(&chunk, sent).await;
             sent += chunk.len();
             stream.feed(chunk).await?;
+            note_progress();
         }
         if sent > STRIDE_BYTES {
             (*is_resumable, *has_advanced) = (true, true);
@@ -169,6 +171,7 @@ impl Sending {
                     pacer.spend_on(&chunk, sent).await;
                     sent += chunk.len();
                     stream.send(chunk).await?;
+                    note_progress();
                 }
                 io::Result::Ok(())
             };
@@ -185,6 +188,7 @@ impl Sending {
         }
         check_copy(node, group, order, applied)?;
         let answer = channel.finish(stream).await?;
+        note_progress();
         node.metrics.snapshots_sent.add(1);
         Ok(answer)
     }

@@ -1,6 +1,9 @@
 //! Merges the buffer's changes with what RocksDB holds, in either direction.
 
-use super::changes::{SortKey, Value};
+use super::{
+    changes::{SortKey, Value},
+    disk_reads::watched,
+};
 use rocksdb::{DBRawIterator, PerfContext, PerfMetric};
 use std::cell::Cell;
 
@@ -79,7 +82,7 @@ pub(super) fn merge<'a, C: Cursor>(
             None => COUNTS.with(|(buffered, _)| buffered.update(|count| count + 1)),
         }
         if stored.is_some_and(|(stored, _)| stored == key) {
-            cursor.advance(direction);
+            watched(|| cursor.advance(direction));
         }
     }
 }

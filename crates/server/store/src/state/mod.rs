@@ -14,6 +14,7 @@ mod changes;
 mod chunk;
 mod data;
 mod database;
+pub(crate) mod disk_reads;
 mod engine;
 mod faults;
 mod file;

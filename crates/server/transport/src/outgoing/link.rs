@@ -34,6 +34,8 @@ pub(crate) struct Link {
     pub(crate) loan: Loan,
     state: Mutex<State>,
     wake_task: Notify,
+    /// Ends the present connection.
+    pub(crate) hang_up: Notify,
     /// Lets the sweep pass over a link without locking it.
     may_hold_lazy: AtomicBool,
     is_connected: AtomicBool,
@@ -64,6 +66,7 @@ impl Link {
                 loan,
                 state,
                 wake_task,
+                hang_up: Notify::new(),
                 may_hold_lazy,
                 is_connected,
                 misses,
@@ -75,6 +78,10 @@ impl Link {
 
     pub(crate) fn side(&self, purpose: Purpose) -> Option<&Arc<Link>> {
         self.sides.iter().find(|side| side.purpose == purpose)
+    }
+
+    pub(crate) fn hang_up_sides(&self) {
+        self.sides.iter().for_each(|side| side.hang_up.notify_waiters());
     }
 
     pub(crate) fn is_connected(&self) -> bool {

@@ -135,3 +135,16 @@ fn a_node_with_one_poller_accepts_an_append_link() {
     assert!((0..100).all(|_| !takes_side_link(&nodes, Quiet)));
     assert_eq!(nodes.0.count("link_failures"), 0);
 }
+
+#[test]
+fn a_side_link_that_is_dropped_is_dialed_afresh() {
+    let hot = side_runtime();
+    let nodes = pair(on(&hot), on(&hot));
+    eventually(|| takes_side_link(&nodes, Hot));
+    let failures = || nodes.0.count("link_failures");
+    let before = failures();
+    nodes.0.transport.drop_side_links(2);
+    eventually(|| failures() > before);
+    assert!(!takes_side_link(&nodes, Hot));
+    eventually(|| takes_side_link(&nodes, Hot));
+}

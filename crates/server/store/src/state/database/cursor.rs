@@ -3,7 +3,10 @@
 #![expect(unsafe_code, reason = "it goes through the C interface")]
 
 use super::table_writer::checked;
-use crate::state::merge::{Cursor, Direction, Pair};
+use crate::state::{
+    disk_reads::watched,
+    merge::{Cursor, Direction, Pair},
+};
 use librocksdb_sys as sys;
 use std::{marker::PhantomData, ops::Range, slice};
 
@@ -32,10 +35,10 @@ impl<'a> RawCursor<'a> {
             sys::rocksdb_readoptions_set_iterate_upper_bound(options, upper, end.len());
             sys::rocksdb_readoptions_set_total_order_seek(options, 1);
             let iterator = create(options);
-            match direction {
+            watched(|| match direction {
                 Direction::Ascending => sys::rocksdb_iter_seek(iterator, lower, start.len()),
                 Direction::Descending => sys::rocksdb_iter_seek_to_last(iterator),
-            }
+            });
             RawCursor { iterator, options, bounds: PhantomData }
         }
     }

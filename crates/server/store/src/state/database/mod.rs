@@ -11,6 +11,7 @@ pub(crate) mod version;
 use super::{
     READ,
     changes::{Changes, SortKey},
+    disk_reads::watched,
     merge::{Direction, Visit, merge, with_second_try},
 };
 use crate::{
@@ -62,11 +63,11 @@ impl Database {
         let [start, end] = [range.start, range.end].map(|key| SortKey::from(key.to_vec()));
         let changes = changes.range(start..end);
         options.set_iterate_range(range.clone());
-        let mut cursor = self.db.raw_iterator_opt(options);
-        match direction {
+        let mut cursor = watched(|| self.db.raw_iterator_opt(options));
+        watched(|| match direction {
             Direction::Ascending => cursor.seek(range.start),
             Direction::Descending => cursor.seek_to_last(),
-        }
+        });
         let first = |visit: Visit| merge(direction, changes.clone(), cursor, visit);
         // The bad block may lie outside the range. What is within it has not changed meanwhile.
         with_second_try(visit, first, |error, visit| {

@@ -10,6 +10,7 @@ use crate::{
         caches::{sieve::accounts::Account, uncached},
         changes::{Changes, SortKey},
         decode,
+        disk_reads::watched,
         keys::{Table, is_number},
         merge::{Direction, Visit, merge, with_second_try},
     },
@@ -69,7 +70,7 @@ impl Engine {
             return Ok(append(value, out));
         }
         self.look_beneath_buffer(key, out, |out| {
-            let value = self.tables.database.db.get_pinned_opt(key, options())?;
+            let value = watched(|| self.tables.database.db.get_pinned_opt(key, options()))?;
             if let Some(value) = value.as_ref().filter(|_| is_number(key)) {
                 self.tables.caches.balances.set(key, Some(value));
             }

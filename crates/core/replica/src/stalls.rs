@@ -1,0 +1,119 @@
+//! What a node's replicas know together about slow work, and what they ask of the node when theirs has stalled.
+//!
+//! Only a replica that has already waited comes here, so the lock is on no quiet write's path.
+
+use quillmark_model::{GroupId, METADATA_GROUP, Moment, NodeId};
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
+
+/// A leader waits at least this long for its work to get any further.
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+/// And for this many of the slowest syncs. An entry may need two on each of two nodes, and be resent.
+const PATIENT_SYNCS: u32 = 10;
+/// And for this many times the longest wait that has lately ended by itself, as those of an overload do.
+const PATIENT_WAITS: u32 = 4;
+/// For how long such a wait counts, and an operator is told of a stall.
+const MEMORY: Duration = Duration::from_secs(20);
+/// Thousands of groups may doubt the same links, each at its own moment.
+const DOUBT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// One node's record of waits.
+#[derive(Debug, Default)]
+pub struct Stalls(Mutex<Record>);
+
+#[derive(Debug, Default)]
+struct Record {
+    syncs: BTreeMap<NodeId, Duration>,
+    longest_wait: (Duration, Moment),
+    copy_sent_at: BTreeMap<NodeId, Moment>,
+    doubted_at: BTreeMap<NodeId, Moment>,
+    doubted: Vec<NodeId>,
+    has_given_way: bool,
+    latest: Option<(GroupId, &'static str, Moment)>,
+}
+
+impl Stalls {
+    /// Says how long recent syncs took, here and on the neighbours that are present.
+    pub fn set_syncs(&self, syncs: BTreeMap<NodeId, Duration>) {
+        self.lock().syncs = syncs;
+    }
+
+    pub(crate) fn sync_of(&self, node: NodeId) -> Duration {
+        self.lock().syncs.get(&node).copied().unwrap_or_default()
+    }
+
+    /// How long work that needs `nodes` may get no further, before slowness no longer explains it.
+    pub(crate) fn patience(&self, nodes: impl Iterator<Item = NodeId>, now: Moment) -> Duration {
+        let sync = nodes.map(|node| self.sync_of(node)).max().unwrap_or_default();
+        LEAST_PATIENCE.max(sync * PATIENT_SYNCS).max(self.lock().recent_wait(now) * PATIENT_WAITS)
+    }
+
+    /// Notes that some work has gone on after all.
+    pub(crate) fn note_wait(&self, wait: Duration, now: Moment) {
+        let mut record = self.lock();
+        // A somewhat shorter one takes its place, so that a lasting overload is never forgotten.
+        if wait >= record.recent_wait(now) / 2 {
+            record.longest_wait = (wait, now);
+        }
+    }
+
+    /// Notes that a part of some snapshot has left for `node`.
+    pub fn note_copy_sent(&self, node: NodeId, now: Moment) {
+        self.lock().copy_sent_at.insert(node, now);
+    }
+
+    pub(crate) fn copy_sent_at(&self, node: NodeId) -> Option<Moment> {
+        self.lock().copy_sent_at.get(&node).copied()
+    }
+
+    /// Notes that `node` is present, and does not answer.
+    pub(crate) fn doubt_links_to(&self, node: NodeId, now: Moment) {
+        let mut record = self.lock();
+        if record.doubted_at.get(&node).is_none_or(|&at| now - at >= DOUBT_INTERVAL) {
+            record.doubted_at.insert(node, now);
+            record.doubted.push(node);
+        }
+    }
+
+    /// The nodes whose side links should be dialed afresh, since no heartbeat proves those.
+    pub fn take_doubted(&self) -> Vec<NodeId> {
+        mem::take(&mut self.lock().doubted)
+    }
+
+    pub(crate) fn note_stall(&self, group: GroupId, why: &'static str, now: Moment) {
+        self.lock().latest = Some((group, why, now));
+    }
+
+    pub(crate) fn note_giving_way(&self) {
+        self.lock().has_given_way = true;
+    }
+
+    /// Whether a leader here has given way since the last call.
+    pub fn take_giving_way(&self) -> bool {
+        mem::take(&mut self.lock().has_given_way)
+    }
+
+    /// What an operator is told of the latest stall, if that is recent.
+    pub fn complaint(&self, now: Moment) -> Option<String> {
+        let (group, why, _) = self.lock().latest.filter(|it| now - it.2 < MEMORY)?;
+        Some(match group {
+            METADATA_GROUP => format!("the metadata group made no progress under it: {why}"),
+            _ => format!("group {group} made no progress under it: {why}"),
+        })
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Record> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+impl Record {
+    fn recent_wait(&self, now: Moment) -> Duration {
+        let (wait, at) = self.longest_wait;
+        if now - at < MEMORY + wait { wait } else { Duration::ZERO }
+    }
+}
