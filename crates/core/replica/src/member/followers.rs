@@ -43,9 +43,14 @@ impl Followers {
         self.laggard(member).is_some_and(Laggard::awaits_snapshot)
     }
 
-    /// How many bytes a second the group may write, if a follower needs it to go slowly.
-    pub(super) fn ceiling(&self) -> Option<u64> {
-        self.laggards.iter().filter_map(Laggard::ceiling).min()
+    /// When the group may next write, if a follower needs it to wait.
+    pub(super) fn slowed_until(&self, now: Moment) -> Option<Moment> {
+        self.laggards.iter().filter_map(Laggard::slowed_until).max().filter(|&until| until > now)
+    }
+
+    /// Counts a new entry's weight for the followers that need the group to go slowly.
+    pub(super) fn charge(&mut self, bytes: usize, now: Moment) {
+        self.laggards.iter_mut().for_each(|it| it.charge(bytes, now));
     }
 
     pub(super) fn visit_memory(&self, visit: &impl Visit) {

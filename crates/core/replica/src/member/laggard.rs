@@ -127,9 +127,20 @@ impl Laggard {
     }
 
     /// How many bytes a second the group may write, if this follower needs it to go slowly.
-    pub(super) fn ceiling(&self) -> Option<u64> {
+    fn ceiling(&self) -> Option<u64> {
         let for_snapshots = self.refill.as_ref().and_then(|refill| refill.ceiling);
         for_snapshots.or_else(|| self.pursuit.as_ref()?.ceiling)
+    }
+
+    /// When the group may next write, as far as this follower is concerned.
+    pub(super) fn slowed_until(&self) -> Option<Moment> {
+        self.refill.as_ref().map(|it| it.debt.0).max(self.pursuit.as_ref().map(|it| it.debt.0))
+    }
+
+    pub(super) fn charge(&mut self, bytes: usize, now: Moment) {
+        let ceiling = self.ceiling();
+        self.refill.iter_mut().for_each(|it| it.debt.charge(ceiling, bytes, now));
+        self.pursuit.iter_mut().for_each(|it| it.debt.charge(ceiling, bytes, now));
     }
 
     /// Whether to keep in memory the entries that it lacks. As memory runs short, those that do not

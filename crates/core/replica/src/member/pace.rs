@@ -59,11 +59,6 @@ impl Pace {
         self.paid_until = (self.paid_until.max(now) + duration).min(now + BURST + MEMORY);
     }
 
-    /// Puts off the group's next work until `bytes` would have been done at the given rate.
-    pub(super) fn hold_to(&mut self, bytes_per_second: u64, bytes: usize, now: Moment) {
-        self.resume_at = self.resume_at.max(now + time_for(bytes, bytes_per_second));
-    }
-
     /// Counts work just started here. If the group is hot, its next work waits for that.
     pub(super) fn spend<T>(&mut self, bytes: usize, turn: &Turn<'_, T>) {
         self.spend_sparing(bytes, 0, turn);
@@ -79,6 +74,6 @@ impl Pace {
     }
 }
 
-fn time_for(bytes: usize, bytes_per_second: u64) -> Duration {
+pub(super) fn time_for(bytes: usize, bytes_per_second: u64) -> Duration {
     Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_second)
 }

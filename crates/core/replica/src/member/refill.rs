@@ -4,7 +4,9 @@
 //! arrival, and so on for ever. The spool nearly always has room. Once it has not, the group is
 //! slowed until its writes fit in memory.
 
+use super::pace::time_for;
 use quillmark_model::Moment;
+use std::time::Duration;
 
 /// A group is slowed for the sake of a snapshot, but never stopped.
 const LEAST_BYTES_PER_SECOND: u64 = 16_000;
@@ -13,12 +15,27 @@ const FIRST_PURSUIT_CEILING: u64 = 12_000_000;
 const MIN_PURSUIT_CEILING: u64 = 750_000;
 /// A follower that lacks no more entries than this is not being outrun.
 const MAX_HARMLESS_GAP: u64 = 256;
+/// One entry puts off the next no longer than this, however much it weighs.
+const MAX_DEBT: Duration = Duration::from_secs(2);
+
+/// When a group may write again, for one follower's sake. It is kept with its cause, and so ends with that.
+#[derive(Default)]
+pub(super) struct Debt(pub(super) Moment);
+
+impl Debt {
+    pub(super) fn charge(&mut self, ceiling: Option<u64>, bytes: usize, now: Moment) {
+        if let Some(rate) = ceiling {
+            self.0 = now + time_for(bytes, rate).min(MAX_DEBT);
+        }
+    }
+}
 
 /// A follower's gain on its leader, from one transfer of spooled entries to the next.
 #[derive(Default)]
 pub(super) struct Pursuit {
     /// How many entries it still lacked after the last.
     gap: u64,
+    pub(super) debt: Debt,
     pub(super) ceiling: Option<u64>,
 }
 
@@ -37,6 +54,7 @@ impl Pursuit {
 pub(super) struct Refill {
     ordered_at: Moment,
     matched_before: u64,
+    pub(super) debt: Debt,
     pub(super) ceiling: Option<u64>,
 }
 
@@ -55,7 +73,7 @@ impl Refill {
             let slower = last.ceiling.unwrap_or(u64::MAX).min(fitting as u64) / 2;
             Some(slower.max(LEAST_BYTES_PER_SECOND))
         });
-        Refill { ordered_at: now, matched_before: matched, ceiling }
+        Refill { ordered_at: now, matched_before: matched, debt: Debt::default(), ceiling }
     }
 }
 

@@ -4,6 +4,8 @@
 //! cannot: if it must be given up, its outcome is unknown.
 
 use super::{
+    earliest,
+    followers::Followers,
     pace::Pace,
     prune::entry_time,
     room,
@@ -98,9 +100,13 @@ impl<T> Requests<T> {
         &mut self,
         asking: &mut Asking<'_>,
         pace: &mut Pace,
-        ceiling: Option<u64>,
+        followers: &mut Followers,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
+        if let Some(until) = followers.slowed_until(turn.now) {
+            let resume = self.serve_only_reads(asking, pace, turn);
+            return earliest([resume, (!self.queue.is_empty()).then_some(until)]);
+        }
         let consensus = &mut *asking.consensus;
         let is_revived = consensus.membership().has_sole_voter() && turn.group != METADATA_GROUP;
         if is_revived {
@@ -164,9 +170,7 @@ impl<T> Requests<T> {
         if !writes.is_empty() {
             let times = (entry_time(pace, turn), turn.heading(writes.len()));
             self.propose(writes, consensus, times);
-            if let Some(rate) = ceiling {
-                pace.hold_to(rate, weight, turn.now);
-            }
+            followers.charge(weight, turn.now);
         }
         if !reads.is_empty() {
             self.rounds.begin(reads, (is_revived, pace.urgency(turn.now)), asking, turn);
@@ -174,6 +178,21 @@ impl<T> Requests<T> {
         pace.spend_sparing(bytes, spared, turn);
         (weight >= quantum && !self.queue.is_empty())
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
+    }
+
+    /// They add nothing to what a follower lacks, and so pass the writes that wait for its sake.
+    #[cold]
+    fn serve_only_reads(
+        &mut self,
+        asking: &mut Asking<'_>,
+        pace: &mut Pace,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        let mut writes;
+        (writes, self.queue) = self.queue.drain(..).partition(|it| it.request.writes());
+        let resume = self.serve(asking, pace, &mut Followers::default(), turn);
+        self.queue.append(&mut writes);
+        resume
     }
 
     /// Whether the queue holds only a few small writes.

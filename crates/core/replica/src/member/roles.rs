@@ -47,7 +47,7 @@ impl<T> Member<T> {
             let Lasting { pace, round: number, followers, .. } = &mut self.lasting;
             let (consensus, readings) = (&mut self.consensus, &mut self.readings);
             let asking = &mut Asking { consensus, readings, number };
-            resume = self.requests.serve(asking, pace, followers.ceiling(), turn);
+            resume = self.requests.serve(asking, pace, followers, turn);
         }
         self.prolong_vigil(turn);
 

@@ -66,3 +66,42 @@ fn an_append_that_overtakes_another_waits_for_no_timer_in_whatever_order_the_ans
         assert_eq!(group.versions().pop(), Some(Some(3)));
     }
 }
+
+#[test]
+fn a_heavy_write_during_a_catch_up_holds_up_no_read_and_no_write_for_long() {
+    use crate::{fixture::id, room::pass};
+    use quillmark_model::Ending;
+    use quillmark_replica::Input;
+    for is_cause_over in [false, true] {
+        let mut group = Group::with_limits(Limits { group_log_bytes: 50_000, ..<_>::default() });
+        group.move_away(3);
+        group.deliver_all();
+        let snapshot = group.take_snapshot();
+        for _ in 0..5 {
+            group.write_bytes(1, 20_000);
+            pass(&mut group, 1);
+        }
+        group.deliver_snapshot(snapshot);
+        group.deliver_all();
+        group.turn(1, Some(Input::SnapshotEnded(id(4), Ending::Final)));
+        pass(&mut group, 1);
+        group.replies.clear();
+
+        let heavy = vec![Op::put("key", vec![0; 60_000]); 3];
+        read_together(&mut group, vec![(heavy, 60_000_000)]);
+        pass(&mut group, 1);
+        group.write_bytes(1, 1);
+        group.read(1);
+        group.deliver_all();
+        assert_eq!(group.versions(), [Some(6), Some(6)], "the second write waits");
+        if is_cause_over {
+            group.boots[4] = None;
+            group.review();
+            group.wait(Duration::from_millis(200));
+            group.deliver_all();
+        } else {
+            pass(&mut group, 2);
+        }
+        assert_eq!(group.versions(), [Some(6), Some(6), Some(7)]);
+    }
+}
