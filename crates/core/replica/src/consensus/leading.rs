@@ -30,6 +30,11 @@ impl Consensus {
         self.probe(follower).matched = 0;
     }
 
+    /// Whether all that `follower` has yet to acknowledge is in memory.
+    pub(crate) fn is_within_reach(&self, follower: ReplicaId) -> bool {
+        self.matched(follower) >= self.engine.log().base.index
+    }
+
     pub(crate) fn is_nearby(&self, follower: ReplicaId) -> bool {
         let matched = self.matched(follower);
         matched >= self.engine.log().base.index && matched + NEARBY_ENTRIES >= self.last_index()

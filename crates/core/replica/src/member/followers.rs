@@ -3,6 +3,7 @@
 use super::laggard::{Laggard, Situation};
 use crate::{Budget, Turn, Visit, consensus::Consensus};
 use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Replicas, Urgency};
+use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Followers {
@@ -21,6 +22,19 @@ impl Followers {
     /// Whether `member` holds every entry but those that are in flight.
     pub(super) fn is_caught_up(&self, member: ReplicaId, now: Moment) -> bool {
         self.laggard(member).is_none_or(|it| it.is_caught_up(now))
+    }
+
+    /// How long `member` would need to catch up if writes paused, provided that it keeps up with them.
+    pub(super) fn time_to_catch_up<T>(
+        &self,
+        member: ReplicaId,
+        consensus: &Consensus,
+        turn: &Turn<'_, T>,
+    ) -> Option<Duration> {
+        match consensus.is_nearby(member) {
+            true => Some(Duration::ZERO),
+            false => self.laggard(member)?.time_to_catch_up(consensus, turn),
+        }
     }
 
     /// Whether `member`, if it is present, can be expected to store a new entry soon.

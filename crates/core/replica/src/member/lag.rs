@@ -15,22 +15,30 @@ pub(super) struct Lag {
     marked_at: Moment,
     /// Whether it was slow to reach the last mark, or is already slow to reach this one.
     is_late: bool,
+    /// How long it took to reach the last mark, or the most that this holds if it has reached none.
+    lap_millis: u16,
 }
 
 impl Lag {
     /// For a follower that has just been found to lack something.
     pub(super) fn new(consensus: &Consensus, follower: ReplicaId, now: Moment) -> Lag {
         let is_late = consensus.matched(follower) < consensus.committed();
-        Lag { mark: consensus.last_index(), marked_at: now, is_late }
+        Lag { mark: consensus.last_index(), marked_at: now, is_late, lap_millis: u16::MAX }
     }
 
     pub(super) fn update(&mut self, matched: u64, last_index: u64, now: Moment) {
         let is_slow = now - self.marked_at > MAX_FLIGHT;
         if matched >= self.mark {
-            *self = Lag { mark: last_index, marked_at: now, is_late: is_slow };
+            let lap_millis = (now - self.marked_at).as_millis().try_into().unwrap_or(u16::MAX);
+            *self = Lag { mark: last_index, marked_at: now, is_late: is_slow, lap_millis };
         } else {
             self.is_late |= is_slow;
         }
+    }
+
+    /// How long an entry takes to reach it, as far as is known.
+    pub(super) fn delay(self, now: Moment) -> Duration {
+        Duration::from_millis(self.lap_millis.into()).max(now - self.marked_at)
     }
 
     /// This goes by the time, since the leader may have had no turn in which to `update`.

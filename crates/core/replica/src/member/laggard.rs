@@ -26,6 +26,9 @@ const MUTE_RETRIES: u8 = 5;
 const STALLS_PER_SNAPSHOT: u8 = 3;
 /// Ample time to sync spooled entries that have arrived.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A follower keeps up if entries reach it within this time and these many of its syncs.
+const TRAVEL_TIME: Duration = Duration::from_secs(1);
+const TRAVEL_SYNCS: u32 = 4;
 
 /// A follower that lacks something.
 pub(super) struct Laggard {
@@ -111,6 +114,18 @@ impl Laggard {
     pub(super) fn is_responsive(&self, now: Moment) -> bool {
         let is_overdue = matches!(self.wait, Wait::Answer(until) if now - until > MAX_OVERDUE);
         !self.awaits_transfer() && !is_overdue && self.retries <= MAX_RESPONSIVE_RETRIES
+    }
+
+    /// How long it would need to catch up if writes paused, provided that it keeps up with them. The number
+    /// of entries that it lacks cannot tell, since that grows with the group's rate.
+    pub(super) fn time_to_catch_up<T>(
+        &self,
+        consensus: &Consensus,
+        turn: &Turn<'_, T>,
+    ) -> Option<Duration> {
+        let most = TRAVEL_TIME + turn.budget.stalls.sync_of(self.id.node()) * TRAVEL_SYNCS;
+        let is_fed = self.takes_appends() && consensus.is_within_reach(self.id);
+        Some(self.lag.delay(turn.now)).filter(|&delay| is_fed && delay <= most)
     }
 
     pub(super) fn is_mute(&self) -> bool {
@@ -214,7 +229,10 @@ impl Laggard {
     ) -> Option<Moment> {
         let Situation { is_reviewing, is_at_leisure, has_clients, .. } = situation;
         self.note_progress(consensus, turn.now);
-        if consensus.is_nearby(self.id) || !turn.is_present(self.id) {
+        if consensus.is_nearby(self.id)
+            || !turn.is_present(self.id)
+            || self.ceiling().is_some() && self.time_to_catch_up(consensus, turn).is_some()
+        {
             (self.pursuit, self.refill) = (None, None);
         }
         if self.wait == Wait::Return && is_at_leisure && turn.is_present(self.id) {

@@ -13,7 +13,7 @@ const TIMEOUT: Duration = Duration::from_millis(400);
 /// that it has not sufficed for that, or for a transfer that a move or a repair cannot do without.
 const MAX_DOUBLINGS: u8 = 5;
 /// A successor asks for votes only after the sync under way and that of its own vote, and would lose if
-/// anything were proposed meanwhile. So it is given this many, at the pace of the leader's disk.
+/// anything were proposed meanwhile. So it is given this many, at the pace of its disk or the leader's.
 const SUCCESSOR_SYNCS: u32 = 3;
 const BACKOFF: Duration = Duration::from_secs(2);
 
@@ -100,7 +100,8 @@ impl LeaderTransfer {
                     *self = LeaderTransfer::Booked { task, at, doublings };
                     return Some(at);
                 }
-                let until = turn.now + TIMEOUT * (1 << doublings);
+                let behind = followers.time_to_catch_up(to?, consensus, turn).unwrap_or_default();
+                let until = turn.now + behind + TIMEOUT * (1 << doublings);
                 *self = LeaderTransfer::Draining { to: to?, doublings, until };
                 self.tend(consensus, followers, is_condemned, requests_in_flight, urgency, turn)
             }
@@ -118,7 +119,8 @@ impl LeaderTransfer {
                     for body in [consensus.notice(to, 0), Body::TimeoutNow] {
                         turn.send(consensus.id(), to, consensus.term(), body, Urgency::Quiet);
                     }
-                    let syncs = turn.budget.recent_sync() * SUCCESSOR_SYNCS;
+                    let sync = turn.budget.recent_sync().max(turn.budget.stalls.sync_of(to.node()));
+                    let syncs = sync * SUCCESSOR_SYNCS;
                     let until = until.max(turn.now + syncs.min(TIMEOUT * (1 << MAX_DOUBLINGS)));
                     *self = LeaderTransfer::Asked { to, doublings, until };
                     return Some(until);
@@ -179,7 +181,9 @@ fn successor<T>(
     let voters = &consensus.membership().voters;
     let willingness = |id| turn.world.presence(id).map(|presence| presence.willingness);
     let ready = |other: &ReplicaId| {
-        *other != id && may_succeed(*other, consensus, is_condemned) && consensus.is_nearby(*other)
+        *other != id
+            && may_succeed(*other, consensus, is_condemned)
+            && followers.time_to_catch_up(*other, consensus, turn).is_some()
     };
     // One that is cut off from most voters would depose this leader, and then lose its election.
     let could_win = |other: ReplicaId| {

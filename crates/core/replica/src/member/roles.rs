@@ -226,8 +226,9 @@ impl<T> Member<T> {
                 turn.effects.sealed.push((turn.group, epoch));
             }
         } else if self.consensus.may_reconfigure() {
-            let ready =
-                |id| id == self.id() || (turn.is_present(id) && self.consensus.is_nearby(id));
+            let keeps_up =
+                |id| self.lasting.followers.time_to_catch_up(id, &self.consensus, turn).is_some();
+            let ready = |id| id == self.id() || (turn.is_present(id) && keeps_up(id));
             let step = |is_stuck: &dyn Fn(ReplicaId) -> bool| {
                 let progress = |id| match ready(id) {
                     true => Readiness::CaughtUp,

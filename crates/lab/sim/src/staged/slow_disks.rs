@@ -142,3 +142,47 @@ fn the_lead_is_handed_back_in_one_election_on_slow_disks_while_a_client_writes()
         assert_eq!((after.role, after.term), (Role::Leader, before.term + 1), "seed {seed}");
     }
 }
+
+#[test]
+fn a_busy_group_is_moved_to_a_node_whose_syncs_are_slower() {
+    for seed in 0..4 {
+        let mut simulation = Simulation::calm(seed, 4, 1);
+        let nodes = simulation.nodes_of(0);
+        let (from, to) = (nodes[seed as usize % 2], 10 - nodes.iter().sum::<NodeId>());
+        simulation.slow_down([to], 250 * MILLISECOND);
+        simulation.command_at(from, Command::Move { groups: vec![0], from, to, move_id: None });
+        let has_moved = (0..2_500).any(|_| {
+            let leads = |&it: &NodeId| {
+                simulation.replica(it, 0).is_some_and(|it| it.status().role == Role::Leader)
+            };
+            let leader = (1..=4).find(leads).unwrap_or(to);
+            simulation.begin_write(0, leader);
+            simulation.run_for(4 * MILLISECOND);
+            simulation.latest_map().replica_on(0, from).is_none()
+        });
+        assert!(has_moved, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_lead_is_handed_back_in_one_election_to_a_disk_that_is_slower_than_the_leaders() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 1);
+        let [first, second, third] = simulation.nodes_of(0)[..] else { panic!("it has three") };
+        let status = |it: &Simulation| it.replica(first, 0).unwrap().status();
+        simulation.slow_down(1..=5, 250 * MILLISECOND);
+        simulation.slow_down([second, third], 30 * MILLISECOND);
+        // The other two nodes show how slow they are only by storing edits of the map.
+        for change in [Change::Resume, Change::Drain].repeat(10) {
+            simulation.command_at(second, change(first).into());
+            simulation.run_for(2 * SECOND);
+        }
+        simulation.run_for(25 * SECOND);
+        let before = status(&simulation);
+        assert_eq!(before.role, Role::Follower);
+        simulation.command_at(second, Change::Resume(first).into());
+        (0..150).for_each(|_| simulation.demand_slow_writes());
+        let after = status(&simulation);
+        assert_eq!((after.role, after.term), (Role::Leader, before.term + 1), "seed {seed}");
+    }
+}
