@@ -2,7 +2,11 @@
 
 use super::Member;
 use crate::{SnapshotOrder, Task, Turn};
-use quillmark_model::{Body, Ending, ReplicaId, Urgency};
+use quillmark_model::{Body, Ending, Moment, ReplicaId, Strain, Urgency};
+use std::time::Duration;
+
+/// An order may wait its turn for any time, but is given up once nothing has left for its receiver's node for so long.
+const MAX_STANDSTILL: Duration = Duration::from_secs(10);
 
 /// One order at most for each receiver. A restart forgets them, and their transfers too.
 #[derive(Default)]
@@ -12,6 +16,7 @@ struct Delegation {
     order: SnapshotOrder,
     /// The entry that the copy must reach first, until the order has gone to the applier.
     awaited: Option<u64>,
+    taken_at: Moment,
 }
 
 impl<T> Member<T> {
@@ -20,10 +25,20 @@ impl<T> Member<T> {
         let delegations = &mut self.lasting.delegations.get_or_insert_default().0;
         delegations.retain(|it| it.order.term == order.term);
         let Some(place) = delegations.iter().position(|it| it.order.to == order.to) else {
-            return delegations.push(Delegation { order, awaited: Some(least) });
+            return delegations.push(Delegation {
+                order,
+                awaited: Some(least),
+                taken_at: turn.now,
+            });
         };
-        let Delegation { order: earlier, awaited } = &mut delegations[place];
-        if order.is_urgent && !earlier.is_urgent {
+        let Delegation { order: earlier, awaited, taken_at } = &mut delegations[place];
+        // If one read hangs, other copies may still be leaving.
+        let sent_at = turn.budget.stalls.copy_sent_at(order.to.node());
+        let sent_at =
+            sent_at.filter(|_| turn.budget.strain() != Strain::Stalled).unwrap_or_default();
+        if turn.now - sent_at.max(*taken_at) > MAX_STANDSTILL {
+            report(delegations.remove(place).order, Some(Ending::Final), turn);
+        } else if order.is_urgent && !earlier.is_urgent {
             (*earlier, *awaited) = (order, awaited.or(Some(0)));
         } else if awaited.is_none() {
             // One that lags says nothing, and is passed over unless it catches up soon.
@@ -36,7 +51,7 @@ impl<T> Member<T> {
         let Some(delegations) = &mut self.lasting.delegations else { return };
         // The applier forgets its orders then.
         let (consensus, is_unfit) = (&self.consensus, self.lasting.is_condemned || is_restoring);
-        delegations.0.retain_mut(|Delegation { order, awaited }| {
+        delegations.0.retain_mut(|Delegation { order, awaited, .. }| {
             if order.term != consensus.term() {
                 return false;
             }

@@ -15,6 +15,7 @@ mod rejoining;
 mod room;
 mod scrubbing;
 mod second_failure;
+mod standstills;
 mod steady;
 mod traps;
 mod wire;
