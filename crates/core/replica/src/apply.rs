@@ -118,6 +118,7 @@ impl Applier {
                 }
             }
             Task::Discard => self.discard(),
+            Task::DropIndex => self.cache = Cache::default(),
             Task::Read(reading) => {
                 let mut readout = None;
                 if self.is_in_service(context, emit) {

@@ -273,8 +273,12 @@ impl Budget {
     fn is_within(&self, limit: usize) -> bool {
         let most = self.limits.entry_bytes.saturating_add(self.limits.entry_bytes / 2);
         let excused = self.stranded_bytes.load(Relaxed).min(most).saturating_sub(limit - limit / 8);
-        let held: usize = self.held_bytes.iter().map(|it| it.load(Relaxed)).sum();
-        (self.needed_bytes() + held).saturating_sub(excused) < limit
+        (self.needed_bytes() + self.reply_bytes()).saturating_sub(excused) < limit
+    }
+
+    /// Memory held by large replies that wait for a second copy.
+    pub fn reply_bytes(&self) -> usize {
+        self.held_bytes.iter().map(|it| it.load(Relaxed)).sum()
     }
 
     /// Whether to take a write that stores a large reply, which is copied several times on its way.

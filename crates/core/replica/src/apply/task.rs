@@ -23,6 +23,8 @@ pub enum Task {
     },
     /// Drop the drafts that were not to be stored.
     Discard,
+    /// Drop the index of outcomes, which the next draft rebuilds.
+    DropIndex,
     /// Have this message sent, with the receipt of the last draft.
     Tell(Box<Envelope>, Urgency),
     /// Work out some reads.

@@ -125,6 +125,12 @@ impl Agreement {
         }
     }
 
+    /// Frees the replies of the drafts that no client waits for.
+    pub(super) fn drop_replies(&mut self, is_awaited: impl Fn(Position) -> bool) {
+        let unwanted = self.slots.iter_mut().filter(|it| !is_awaited(it.position));
+        unwanted.flat_map(|it| &mut it.drafted).for_each(|it| it.answers = <_>::default());
+    }
+
     /// Forgets the drafts, and keeps the opinions.
     pub(super) fn start_over(&mut self) {
         self.slots = SmallVec::new();

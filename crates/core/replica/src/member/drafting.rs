@@ -84,10 +84,12 @@ impl<T> Member<T> {
         self.owes_receipt |= drafted.beside == Beside::Nothing
             && drafted.findings.receipt.is_some()
             && !agreement.is_settled_elsewhere(drafted.index);
-        if drafted.answers.bytes > PREPAID_REPLY_BYTES {
-            self.lasting.pace.spend(drafted.answers.bytes, turn);
-        }
+        let reply_bytes = drafted.answers.bytes;
         agreement.fill(drafted);
+        if reply_bytes > PREPAID_REPLY_BYTES {
+            self.lasting.pace.spend(reply_bytes, turn);
+            self.drop_unwanted_replies();
+        }
     }
 
     /// Has a leader ask for the receipts that its committed entries lack. Returns when to look again.

@@ -89,6 +89,11 @@ impl Election {
         self.attempts > 3
     }
 
+    /// Whether it has no leader, and no election of its own could give it one.
+    pub(super) fn is_hopeless<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> bool {
+        !self.has_leader() && !self.could_win(consensus, turn)
+    }
+
     pub(super) fn live_leader(&self, world: &dyn World) -> Option<ReplicaId> {
         let (leader, boot) = self.leader?;
         (world.presence(leader)?.boot == boot).then_some(leader)

@@ -26,6 +26,7 @@ mod room;
 mod rounds;
 mod senders;
 mod stall;
+mod standstill;
 mod voice;
 mod waiting;
 
@@ -273,6 +274,7 @@ impl<T> Member<T> {
         self.tend_delegations(writes.is_restoring(), turn);
         if self.requests.expire(&mut self.consensus, turn) {
             self.suspect_stall(turn.now);
+            self.drop_unwanted_replies();
         }
         if self.consensus.is_leader() {
             self.tend_rounds(turn);

@@ -249,6 +249,12 @@ impl<T> Requests<T> {
         self.proposals.iter().rev().any(|proposal| proposal.position == position)
     }
 
+    /// The same, but false once all of them have been refused.
+    pub(super) fn has_clients_for(&self, position: Position) -> bool {
+        let is_wanted = |it: &Proposal<T>| it.tickets.iter().any(Option::is_some);
+        self.proposals.iter().any(|it| it.position == position && is_wanted(it))
+    }
+
     pub(super) fn note_committed(&mut self, position: Position, now: Moment) {
         if let Some(proposal) = self.proposals.iter_mut().find(|it| it.position == position) {
             proposal.committed_at = Some(now);

@@ -38,6 +38,8 @@ impl<T> Member<T> {
             let successor =
                 election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
             self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
+            self.drop_unwanted_replies();
+            self.drop_index_if_scarce(turn);
         } else if !self.lasting.leader_transfer.is_under_way() {
             move_at = self.reconfigure(reviewing, turn);
             prune_at = self.prune(turn);
@@ -93,6 +95,10 @@ impl<T> Member<T> {
                 Some(leader) => self.requests.abandon(leader, turn),
                 None => self.requests.abandon_in_flight(0, turn),
             }
+            self.drop_unwanted_replies();
+        }
+        if timer.is_some() && self.lasting.election.is_hopeless(&self.consensus, turn) {
+            self.drop_index_if_scarce(turn);
         }
         earliest([timer, seek_at])
     }

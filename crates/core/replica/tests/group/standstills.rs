@@ -1,6 +1,11 @@
 //! What stands still holds up nothing else.
 
-use crate::{fixture::written_once, room::pass};
+use crate::{
+    fixture::{Group, written_once},
+    room::{pass, send},
+};
+use quillmark_proto::Op;
+use quillmark_replica::Limits;
 
 #[test]
 fn a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver() {
@@ -18,4 +23,50 @@ fn a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver() {
     pass(&mut group, 50);
     let senders: Vec<_> = group.orders.iter().map(|it| it.from.node()).collect();
     assert_eq!(senders, [sender, 5 - sender, 1]);
+}
+
+#[test]
+fn a_leader_frees_the_replies_of_the_clients_that_it_has_given_up_on() {
+    for is_majority_lost in [true, false] {
+        let mut group = Group::new();
+        group.write_bytes(1, 64 << 10);
+        pass(&mut group, 1);
+        let ops = vec![Op::add("n", 1, None), Op::get("key")];
+        crate::reads::read_together(&mut group, vec![(ops, 1_000_000)]);
+        assert!(group.node(1).budget.reply_bytes() >= 64 << 10);
+        if is_majority_lost {
+            group.boots[2..].fill(None);
+            group.review();
+        } else {
+            group.wait(std::time::Duration::from_secs(1));
+        }
+        assert_eq!(group.versions(), [Some(1), None]);
+        assert_eq!(group.node(1).budget.reply_bytes(), 0);
+    }
+}
+
+#[test]
+fn a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards() {
+    for node in [1, 2] {
+        let fill = |group: &mut Group| {
+            for id in 0..200 {
+                send(group, 1, id, vec![Op::add("n", 1, None)]);
+                group.deliver_all();
+            }
+            group.node(node).budget.index_bytes()
+        };
+        let index_bytes = fill(&mut Group::new()) * 3 / 2;
+        let mut group = Group::with_limits(Limits { index_bytes, ..Limits::default() });
+        assert!(fill(&mut group) > 0);
+        let boots = group.boots;
+        (1..=3).filter(|&it| it != node).for_each(|it| group.boots[it as usize] = None);
+        group.turn(node, Some(quillmark_replica::Input::Review));
+        assert_eq!(group.node(node).budget.index_bytes(), 0);
+
+        group.boots = boots;
+        group.review();
+        send(&mut group, 1, 7, vec![Op::add("n", 1, None)]);
+        pass(&mut group, 1);
+        assert_eq!((group.versions().pop(), group.proofs.len()), (Some(Some(8)), 0));
+    }
 }
