@@ -57,7 +57,8 @@ async fn a_node_whose_reads_hang_hands_its_groups_over_and_no_other_is_safe_to_s
     for key in 0..100 {
         put(key).await.unwrap();
     }
-    cluster.flush(1).await;
+    // It returns after a flush, so that reads need the disk.
+    cluster.shell("cluster discard-shelved 1 --yes").await.succeeds();
     let flag = cluster.nodes.data_directory(1).with_extension("hung");
     fs::write(&flag, "").unwrap();
 

@@ -4,8 +4,10 @@ use crate::{
     fixture::{Group, written_once},
     room::{pass, send},
 };
+use quillmark_model::Body;
 use quillmark_proto::Op;
-use quillmark_replica::Limits;
+use quillmark_replica::{Input, Limits};
+use std::time::Duration;
 
 #[test]
 fn a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver() {
@@ -38,7 +40,7 @@ fn a_leader_frees_the_replies_of_the_clients_that_it_has_given_up_on() {
             group.boots[2..].fill(None);
             group.review();
         } else {
-            group.wait(std::time::Duration::from_secs(1));
+            group.wait(Duration::from_secs(1));
         }
         assert_eq!(group.versions(), [Some(1), None]);
         assert_eq!(group.node(1).budget.reply_bytes(), 0);
@@ -60,7 +62,7 @@ fn a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards(
         assert!(fill(&mut group) > 0);
         let boots = group.boots;
         (1..=3).filter(|&it| it != node).for_each(|it| group.boots[it as usize] = None);
-        group.turn(node, Some(quillmark_replica::Input::Review));
+        group.turn(node, Some(Input::Review));
         assert_eq!(group.node(node).budget.index_bytes(), 0);
 
         group.boots = boots;
@@ -68,5 +70,21 @@ fn a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards(
         send(&mut group, 1, 7, vec![Op::add("n", 1, None)]);
         pass(&mut group, 1);
         assert_eq!((group.versions().pop(), group.proofs.len()), (Some(Some(8)), 0));
+    }
+}
+
+#[test]
+fn a_long_wait_deposes_a_leader_only_if_no_overload_has_led_up_to_it() {
+    for (delays, term) in [(&[2, 5, 12, 12, 12][..], 1), (&[12], 2)] {
+        for ask in [Group::write, Group::read] {
+            let mut group = written_once();
+            for &seconds in delays {
+                ask(&mut group, 1);
+                (0..seconds * 10).for_each(|_| group.wait(Duration::from_millis(100)));
+                // A successor may not hand the lead back.
+                group.deliver(|it| it.from.node() == 1 || it.body != Body::TimeoutNow);
+            }
+            assert_eq!(group.status(3).term, term);
+        }
     }
 }
