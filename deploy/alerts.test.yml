@@ -1,12 +1,29 @@
 # Each alert must fire for the node called `ill`, and stay silent for the one called `well`.
 rule_files: [alerts.yml]
 tests:
+  # One node cannot ask some of the others.
+  - interval: 1m
+    input_series:
+      - series: quillmark_groups_unavailable{job="quillmark",instance="cut-off"}
+        values: 4x30
+      - series: quillmark_groups_under_replicated{job="quillmark",instance="cut-off"}
+        values: 7x30
+      - series: quillmark_groups_unavailable{job="quillmark",instance="well"}
+        values: 0x30
+      - series: quillmark_groups_under_replicated{job="quillmark",instance="well"}
+        values: 0x30
+    alert_rule_test:
+      - alertname: QuillmarkGroupsUnavailable
+        eval_time: 25m
+      - alertname: QuillmarkGroupsUnderReplicated
+        eval_time: 25m
+
   - interval: 1m
     input_series:
       - series: quillmark_groups_unavailable{job="quillmark",instance="ill"}
         values: 0x4 7x25
-      - series: quillmark_groups_unavailable{job="quillmark",instance="well"}
-        values: 0x30
+      - series: quillmark_groups_unavailable{job="quillmark",instance="cut-off"}
+        values: 11x30
     alert_rule_test:
       - alertname: QuillmarkGroupsUnavailable
         eval_time: 5m
@@ -22,8 +39,12 @@ tests:
     input_series:
       - series: quillmark_groups_under_replicated{job="quillmark",instance="ill"}
         values: 0x4 7x25
-      - series: quillmark_groups_under_replicated{job="quillmark",instance="well"}
+      - series: quillmark_groups_under_replicated{job="quillmark",instance="cut-off"}
         values: 0x30
+      - series: quillmark_groups_unavailable{job="quillmark",instance="ill"}
+        values: 0x30
+      - series: quillmark_groups_unavailable{job="quillmark",instance="cut-off"}
+        values: 11x30
     alert_rule_test:
       - alertname: QuillmarkGroupsUnderReplicated
         eval_time: 5m

@@ -2,9 +2,10 @@
 groups:
   - name: quillmark
     rules:
-      # Every node reports these two for the whole cluster, so any node that is up will do.
+      # Every node reports these two for the whole cluster, but one that is cut off
+      # counts what it cannot see as lost. So the node with the best news is right.
       - alert: QuillmarkGroupsUnavailable
-        expr: max(quillmark_groups_unavailable) > 0
+        expr: min(quillmark_groups_unavailable) > 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -12,7 +13,9 @@ groups:
           runbook: docs/operating/monitor.md#is-the-cluster-well
 
       - alert: QuillmarkGroupsUnderReplicated
-        expr: max(quillmark_groups_under_replicated) > 0
+        expr: |
+          max(quillmark_groups_under_replicated) > 0
+            and min(quillmark_groups_under_replicated + quillmark_groups_unavailable) > 0
         for: 15m
         labels: { severity: page }
         annotations:

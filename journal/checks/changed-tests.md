@@ -1877,3 +1877,13 @@ The planted bugs `ceiling-forgotten`, `cut-asks-a-minority` and `refuse-writes-o
 while no restore was under way, which [is now refused](../bugs/289-load-rewrites-a-live-past.md). Each now records the beginning of a restore first. Their faults and demands are the same.
 `a_bookmark_that_was_made_too_late_does_not_let_a_restore_into_a_live_cluster` and `a_restore_overwrites_no_key_even_if_those_before_it_are_missing` name version 0.3.0 in their bookmarks, as the command still does.
 The helper `interrupted_restore` watched a restore by exporting it, which is now refused. It scans for any key of the filling, and demands that a late one is still missing.
+
+## Verdicts and exit codes
+
+These have had no second reader.
+
+| Test | Change |
+|---|---|
+| `a_replica_that_lags_on_a_live_node_is_counted` | Its syncs take 400 ms and not 600, which now [counts against all the node's groups](../bugs/366-stop-beside-a-slow-disk.md). It still demands exactly one group. |
+| `a_retirement_that_the_paused_rebalancer_holds_up_says_so` | It demanded that [a failed command takes effect](../bugs/363-failed-retire-takes-effect.md). It now demands the opposite, and then retires the node with `--no-wait`. |
+| The check of `execute bob put e1` in `commands.rs` | It demands [exit code 2](../bugs/364-wrong-command-line-exits-1.md). |

@@ -1,7 +1,7 @@
 //! `quillmark execute`
 
 use crate::{exit, output::shown, target::Target};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use quillmark_client::Op;
 use quillmark_proto::op::Kind;
 
@@ -28,7 +28,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { account, operations, target }: Arguments) -> Result<()> {
-    let ops = parse(operations)?;
+    let ops = parse(operations).map_err(exit::misused)?;
     let committed = target.connect().await?.execute(account, ops.clone()).await;
     for (op, result) in ops.iter().zip(committed.map_err(exit::of_write)?.results) {
         if matches!(op.kind, Some(Kind::Get(_) | Kind::Add(_))) {
@@ -66,6 +66,7 @@ pub(crate) fn parse_one(
         ("expect", _) => Op::expect(next()?, next()?),
         ("expect-missing", _) => Op::expect_missing(next()?),
         ("floor", Some(Op { kind: Some(Kind::Add(add)) })) => {
+            ensure!(add.floor.is_none(), "an `add` may have only one `floor`");
             add.floor = Some(number(next()?)?);
             return Ok(());
         }

@@ -73,7 +73,9 @@ fn the_reference_of_exit_codes_is_current() {
     let page = format!(
         "{GENERATED}\n\n# Exit codes\n\n| Code | Meaning |\n|---|---|\n{rows}\n\
          A script may repeat a write after code 1, but not after 4 or 6, so never write \
-         `add || add`.\nA `transfer` with `--key` is safe to repeat after any code.\n"
+         `add || add`.\nA `transfer` with `--key` is safe to repeat after any code.\n\n\
+         These commands do what they can, and then exit 1 and say what is left: `move`, `backup`, \
+         `restore`, `cluster recover`,\n`cluster intents`, `cluster mend` and `cluster trust-disks`.\n"
     );
     expect_file![format!("{ROOT}/docs/reference/exit-codes.md")].assert_eq(&page);
 }

@@ -1,6 +1,6 @@
 //! The flags that say which cluster a command talks to.
 
-use crate::{exit, missing_map::explain_missing_map, own_addresses};
+use crate::{exit, missing_map::explain_missing_map, newest_map, own_addresses};
 use anyhow::{Context, Result, anyhow, ensure};
 use quillmark_backup::Reader;
 use quillmark_client::{Client, NodeConnection, Options};
@@ -76,7 +76,25 @@ impl Target {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
-        let seeds = self.seeds()?;
+        self.connect_at(self.seeds()?).await
+    }
+
+    /// Connects, for a command that decides by the map.
+    pub(crate) async fn connect_by_newest_map(&self) -> Result<Client> {
+        let mut client = self.connect().await?;
+        let members = |it: &Client| Vec::from_iter(it.map().nodes().iter().map(|node| node.id));
+        while let Some(address) = newest_map::holder_of_newer(&client).await {
+            let Ok(newer) = self.connect_at(vec![address]).await else { break };
+            // A busy cluster always has a newer map, so only other members are a reason to ask again.
+            if members(&newer) == members(&client) {
+                return Ok(newer);
+            }
+            client = newer;
+        }
+        Ok(client)
+    }
+
+    async fn connect_at(&self, seeds: Vec<String>) -> Result<Client> {
         let tls = self.tls().as_deref().map(credentials).transpose()?;
         let options = Options { timeout: self.timeout, tls, ..Options::default() };
         let error = match Client::connect(&seeds, options.clone()).await {
@@ -107,7 +125,7 @@ impl Target {
 
     /// Connects, for a command that asks particular nodes.
     pub(crate) async fn connect_to_nodes(&self) -> Result<Client> {
-        let client = self.connect().await?;
+        let client = self.connect_by_newest_map().await?;
         own_addresses::require_any(&client, &self.seeds()?).await?;
         Ok(client)
     }

@@ -39,7 +39,8 @@ impl Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let (legs, Arguments { memo, target, .. }) = (arguments.legs()?, arguments);
+    let (legs, Arguments { memo, target, .. }) =
+        (arguments.legs().map_err(exit::misused)?, arguments);
     let done = target.connect().await?.transact(legs.clone(), memo).await;
     let done = done.map_err(|error| explain(error, &legs))?;
     if legs.iter().any(Leg::writes) {

@@ -6,6 +6,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_proto::{CLUSTER_HEADER, ClusterMap, GetMapRequest, GetStatusRequest, NodeStatus};
 use rand::seq::{IndexedRandom, SliceRandom};
 use std::{
+    cmp::Reverse,
     pin::pin,
     sync::{
         Arc,
@@ -121,6 +122,8 @@ async fn first_map(seeds: &[String], options: &Options) -> Result<Map, ConnectEr
                 return Err(ConnectError::new(&seeds.join(", "), reason));
             }
         }
+        // The quickest may be cut off from the others, with a map that is long out of date.
+        answers.sort_by_key(|(_, _, page)| Reverse(page.version));
         for (address, node, page) in answers {
             match complete(address, node, page).await {
                 Ok(map) => return Ok(map),

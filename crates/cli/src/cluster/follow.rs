@@ -1,6 +1,7 @@
 //! Following the cluster until it has carried out a change.
 
 use crate::{
+    exit,
     output::warn,
     progress::Progress,
     survey::{survey, survey_again},
@@ -48,6 +49,10 @@ struct Taken(u32, String);
 )]
 struct Paused(u32);
 
+#[derive(Debug, thiserror::Error)]
+#[error("the retirement of node {0} was called off")]
+struct CalledOff(u32);
+
 /// How far off a goal is.
 struct Distance {
     remaining: u64,
@@ -77,7 +82,12 @@ impl Standstill {
 
     fn note(&mut self, health: &ClusterHealth) {
         let is_healthy = Verdict::of(health) == Verdict::Healthy && health.unreachable.is_empty();
-        self.causes = if is_healthy { String::new() } else { format!(". {}", explain(health)) };
+        self.causes = match is_healthy {
+            true => {
+                health.warnings.iter().chain(&health.notices).map(|it| format!(". {it}")).collect()
+            }
+            false => format!(". {}", explain(health)),
+        };
         self.since = Instant::now();
     }
 }
@@ -89,17 +99,56 @@ pub(super) fn explain(health: &ClusterHealth) -> String {
 
 /// A client with a fresh map, if one can be had.
 pub(super) async fn reconnect(target: &Target, earlier: Client) -> Result<Client> {
-    match target.connect().await {
+    match target.connect_by_newest_map().await {
         Err(error) if error.is::<Supplanted>() => Err(error),
         connected => Ok(connected.unwrap_or(earlier)),
     }
 }
 
+/// Fails if a retirement of `node` would only wait for an operator.
+pub(super) async fn check_not_paused(target: &Target, node: u32) -> Result<()> {
+    let client = target.connect_by_newest_map().await?;
+    // If these few nodes cannot say, the command finds it out as it follows the change.
+    let Ok(cluster) = inspect(target, &client, client.map().version()).await else { return Ok(()) };
+    ensure!(
+        !is_held_by_pause(target, &client, &cluster, node).await,
+        "node {node} would keep its replicas while the rebalancer is paused, so nothing was \
+         changed; first run `quillmark cluster resume-rebalancer`, or add --no-wait"
+    );
+    Ok(())
+}
+
+/// A node that is down is emptied all the same, by a repair.
+async fn is_held_by_pause(
+    target: &Target,
+    client: &Client,
+    cluster: &Inspection,
+    node: u32,
+) -> bool {
+    cluster.rebalancer_paused
+        && view_of(cluster, node).is_ok_and(|it| it.replicas > 0)
+        && status(target, client, node).await.is_ok()
+}
+
+/// Whether `error` means that the change will have no further effect.
+fn is_undone(error: &anyhow::Error) -> bool {
+    error.is::<Taken>() || error.is::<CalledOff>()
+}
+
 /// Returns once `goal` is reached, by the word of a node whose map is at least `version`.
+/// A change that is recorded goes on even if it cannot be followed.
 pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<()> {
+    let is_change = !matches!(goal, Goal::Settled);
+    await_goal(target, goal, version).await.map_err(|error| match is_change && !is_undone(&error) {
+        true => exit::unknown(error.context("the change is recorded, and may yet take effect")),
+        false => error,
+    })
+}
+
+async fn await_goal(target: &Target, goal: Goal, version: u64) -> Result<()> {
     let (mut progress, started) = (Progress::new(), Instant::now());
     let mut client = loop {
-        match target.connect().await {
+        match target.connect_by_newest_map().await {
             Err(_) if started.elapsed() < START_TIMEOUT => {
                 progress.report(1, "waiting for a node to answer".into());
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -115,7 +164,7 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
         let Distance { mut remaining, mut description } =
             match goal.measure(target, &client, version).await {
                 Ok(distance) => distance,
-                Err(error) if error.is::<Taken>() || error.is::<Paused>() => return Err(error),
+                Err(error) if is_undone(&error) || error.is::<Paused>() => return Err(error),
                 Err(error) => {
                     // The map that this client holds may predate the node in question.
                     client = reconnect(target, client).await?;
@@ -160,11 +209,16 @@ pub(super) async fn follow(target: &Target, goal: Goal, version: u64) -> Result<
 
 impl Goal {
     async fn measure(&self, target: &Target, client: &Client, version: u64) -> Result<Distance> {
-        let cluster = inspect(target, client, version).await?;
+        let cluster = inspect(target, client, version.max(client.map().version())).await?;
         let moving = cluster.groups_moving;
         let paused = if cluster.rebalancer_paused { "; rebalancer paused" } else { "" };
         let (remaining, description) = match *self {
-            Goal::Settled => (moving, format!("{moving} groups are moving")),
+            Goal::Settled => match cluster.nodes.iter().find(|it| it.standing == "retiring") {
+                Some(NodeView { id, replicas, .. }) if moving == 0 => {
+                    (*replicas, format!("node {id} is retiring, and holds {replicas} replicas"))
+                }
+                _ => (moving, format!("{moving} groups are moving")),
+            },
             Goal::Joined(node, ref address) => {
                 let NodeView { replicas, .. } = view_of(&cluster, node)?;
                 // Only its own word counts, since others may know it by a proxy.
@@ -197,10 +251,8 @@ impl Goal {
             Goal::Retired(node) => {
                 let NodeView { standing, replicas, replicas_leaving, .. } =
                     view_of(&cluster, node)?;
-                if cluster.rebalancer_paused && standing == "retiring" && *replicas > 0 {
-                    // A node that is down is emptied all the same, by a repair.
-                    ensure!(status(target, client, node).await.is_err(), Paused(node));
-                }
+                ensure!(["retiring", "retired"].contains(&standing.as_str()), CalledOff(node));
+                ensure!(!is_held_by_pause(target, client, &cluster, node).await, Paused(node));
                 let held = replicas + replicas_leaving;
                 let remaining = if standing == "retired" { 0 } else { held.max(1) };
                 (remaining, format!("node {node} is {standing}, and holds {held} replicas{paused}"))

@@ -132,9 +132,11 @@ enum Action {
     /// Check that these nodes, or a whole zone, can be stopped now
     ///
     /// Exits 0 if every group that they hold would keep a majority, and all its other copies have
-    /// caught up. A node that is down elsewhere is no obstacle unless it shares a group with them.
+    /// caught up and hear each other. A node that is down elsewhere is no obstacle unless it shares a group with them.
     SafeToStop(safe_to_stop::Arguments),
     /// Wait until it is safe to stop any node: every group serves, has caught up, and is not moving
+    ///
+    /// It also waits until a node that is retiring has given up its replicas.
     Wait,
 }
 
@@ -148,6 +150,9 @@ pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Res
         Action::Resume { node } => (Some(Change::Resume(node)), Some(Goal::Resumed(node))),
         Action::Retire { node } => {
             shelf::check_empty(&target, node).await?;
+            if !no_wait {
+                follow::check_not_paused(&target, node).await?;
+            }
             (Some(Change::Retire(node)), Some(Goal::Retired(node)))
         }
         Action::PauseRebalancer => (Some(Change::PauseRebalancer(true)), None),

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{progress::Progress, survey::survey_again, target::Target};
 use anyhow::{Context, Result, ensure};
+use quillmark_config::zone_named;
 use quillmark_proto::NodeView;
 
 #[derive(clap::Args)]
@@ -24,7 +25,7 @@ pub(super) struct Arguments {
 }
 
 pub(super) async fn run(arguments: Arguments, target: &Target) -> Result<()> {
-    let mut client = target.connect().await?;
+    let mut client = target.connect_by_newest_map().await?;
     let inspections = reach(target, &client).await.into_iter().map(|(_, it)| it);
     let newest = inspections.max_by_key(|it| it.map_version).context("no node answers")?;
     let stopping = arguments.among(&newest.nodes)?;
@@ -55,7 +56,8 @@ impl Arguments {
         for node in &self.nodes {
             ensure!(known.iter().any(|it| it.id == *node), "the cluster has no node {node}");
         }
-        let is_in_zone = |it: &NodeView| Some(&it.zone) == self.zone.as_ref();
+        let zone = zone_named(self.zone.as_deref());
+        let is_in_zone = |it: &NodeView| zone.is_some() && zone_named(Some(&it.zone)) == zone;
         if let Some(zone) = &self.zone {
             ensure!(known.iter().any(is_in_zone), "no node is in zone {zone:?}");
         }

@@ -13,7 +13,7 @@ async fn inspect(target: &Target, client: &Client, node: u32) -> Option<Inspecti
 
 /// Fails if `node` keeps any, or may and cannot say. Only a cluster that version 0.2 has run can have them.
 pub(super) async fn check_empty(target: &Target, node: u32) -> Result<()> {
-    let client = target.connect().await?;
+    let client = target.connect_by_newest_map().await?;
     let count = |it: &Inspection, name: &str| it.counters.get(name).copied().unwrap_or(0);
     if let Some(own) = inspect(target, &client, node).await {
         return match count(&own, "state_shelved_copies") {

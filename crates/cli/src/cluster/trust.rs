@@ -14,7 +14,7 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const STANDSTILL: Duration = Duration::from_secs(15);
 
 pub(crate) async fn run(yes: bool, no_wait: bool, target: &Target) -> Result<()> {
-    let client = target.connect().await?;
+    let client = target.connect_by_newest_map().await?;
     // The word is about these boots. A node that restarts while the question is open refuses it.
     let mut running = reach(target, &client).await;
     running.sort_by_key(|(_, node)| (node.id, node.boot));

@@ -14,7 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(target: &Target, no_wait: bool) -> Result<()> {
-    let client = target.connect().await?;
+    let client = target.connect_by_newest_map().await?;
     let nodes = inspect_all(target, &client).await.context("the version was not raised")?;
     let from = nodes.iter().map(|node| node.cluster_version).max().unwrap_or(0);
     let to = nodes.iter().map(|node| node.newest_version).min().unwrap_or(0);

@@ -223,7 +223,7 @@ async fn several_operations_take_effect_together_or_not_at_all() {
     assert!(!cluster.shell(&post(5)).await.is_success());
     cluster.shell("delete bob e1").await.succeeds();
     assert_eq!(cluster.shell("execute bob get e1 get sum").await.succeeds(), "\n5\n");
-    cluster.shell("execute bob put e1").await.fails_with("lacks an argument");
+    cluster.shell("execute bob put e1").await.exits_with(2, "lacks an argument");
 }
 
 #[tokio::test]

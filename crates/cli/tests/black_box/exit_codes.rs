@@ -188,3 +188,18 @@ async fn data_that_looks_like_a_request_for_help_does_not_pass_for_success() {
     let line = "-- a put memo -h add balance 5 get memo".split(' ');
     assert_eq!(run(cluster.command("execute").args(line)).await.succeeds(), "5\n-h\n");
 }
+
+#[tokio::test]
+async fn operations_that_cannot_be_read_do_not_pass_for_a_failed_condition() {
+    for (line, words) in [
+        ("execute a frob", "not an operation"),
+        ("execute a put k", "lacks an argument"),
+        ("execute a add n -1 floor 0 floor -5", "only one `floor`"),
+        ("transact on a add n -1 floor 0 floor -5", "only one `floor`"),
+        ("transact on a add n 1.5", "no number"),
+        ("transact add n 1", "begin with"),
+        (r"transact --escaped on a put k \q", "bad escape"),
+    ] {
+        run(quillmark(line).args(["--cluster", "/dev/null"])).await.exits_with(2, words);
+    }
+}

@@ -152,7 +152,8 @@ async fn a_replica_that_lags_on_a_live_node_is_counted() {
     };
     await_counts(&cluster, (0, 0)).await;
     let account = account_in(cluster.group_led_by(1), "a");
-    delay_syncs(600_000).await;
+    // An entry may wait for two syncs. Slower ones would count against all the node's groups.
+    delay_syncs(400_000).await;
     find("one group is short of a copy", async || {
         cluster.client.put(account.clone(), "key", "value").await.unwrap();
         cluster.http_get(1, "/readyz").await.1.contains("and 1 are short of a copy").then_some(())

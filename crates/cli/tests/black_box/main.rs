@@ -107,6 +107,7 @@ mod transfers;
 mod trust;
 mod unknown_past;
 mod upgrades;
+mod verdicts;
 mod withdrawn_rights;
 mod wrong_values;
 mod zones;

@@ -115,6 +115,11 @@ async fn a_retirement_that_the_paused_rebalancer_holds_up_says_so() {
     cluster.shell("cluster wait").await.succeeds();
     cluster.shell("cluster pause-rebalancer").await.succeeds();
     cluster.shell("cluster retire 4").await.fails_with("resume-rebalancer");
+    for node in 1..=4 {
+        assert_eq!(standing(&cluster, node, 4).await, "active");
+    }
+    cluster.shell("cluster retire 4 --no-wait").await.succeeds();
+    crate::health::wait_complains(&cluster, "cannot retire until the rebalancer is resumed").await;
     cluster.shell("cluster resume-rebalancer").await.succeeds();
     assert!(cluster.nodes.await_exit(4, TIMEOUT).await.unwrap().success());
 }

@@ -25,7 +25,7 @@ mod view;
 mod waiting;
 mod warnings;
 
-pub use advice::{notices, objection_to_destroying};
+pub use advice::{Notice, notices, objection_to_destroying};
 pub use ceiling::ceiling_value;
 pub use coordinator::Coordinator;
 pub use error::{CommandError, StartError, StopReason};

@@ -132,6 +132,16 @@ impl View {
         self.facts.liveness_snapshot.get(node).map_or(Health::Unknown, |sighting| sighting.health)
     }
 
+    /// The neighbours that this node takes to be down.
+    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
+        self.facts.liveness_snapshot.iter().filter(|it| it.health == Health::Down).map(|it| it.node)
+    }
+
+    /// Whether this node has given up its leaderships for being slower than its neighbours.
+    pub fn is_slow(&self) -> bool {
+        matches!(self.health(self.disk.node), Health::Slow | Health::Limping)
+    }
+
     /// Why this node limps, if it does.
     pub fn symptom(&self) -> Option<Symptom> {
         self.facts.liveness_snapshot.symptom()

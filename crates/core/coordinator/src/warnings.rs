@@ -1,7 +1,7 @@
 //! What an operator should know of where the groups are, even while every one serves.
 
 use crate::waiting::MAX_NAMED;
-use quillmark_placement::{Exposure, Map};
+use quillmark_placement::{Exposure, Map, NodeState};
 
 /// They speak of the whole cluster, so one node's will do.
 #[derive(Debug)]
@@ -33,7 +33,24 @@ impl Warnings {
         });
         Warnings {
             groups_exposed: exposure.values().map(|it| it.groups + u64::from(it.metadata)).sum(),
-            lines: unrepaired.chain(exposed).chain(map.zone_warnings()).collect(),
+            lines: unrepaired
+                .chain(held_retirements(map))
+                .chain(exposed)
+                .chain(map.zone_warnings())
+                .collect(),
         }
     }
+}
+
+/// The retirements that wait for an operator.
+fn held_retirements(map: &Map) -> impl Iterator<Item = String> {
+    let retiring = map.nodes().iter().filter(|(_, it)| it.standing == NodeState::Retiring);
+    retiring.take(MAX_NAMED).filter_map(|(&node, record)| {
+        let awaited = match map.group_with_nowhere_to_go(node) {
+            Some(_) => "a node is added, or a drained one is resumed",
+            None if map.is_paused() && !record.given_up => "the rebalancer is resumed",
+            None => return None,
+        };
+        Some(format!("Node {node} cannot retire until {awaited}"))
+    })
 }

@@ -6,6 +6,8 @@
 //! leader's claim to one group cannot make up for another that nobody leads.
 
 mod census;
+mod cut_links;
+mod notices;
 mod setbacks;
 mod survey;
 mod verdict;

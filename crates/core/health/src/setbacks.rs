@@ -18,7 +18,8 @@ fn led(census: &Census) -> RoaringTreemap {
     census.leading.values().map(|set| decode(set)).union()
 }
 
-fn taking_part(census: &Census) -> RoaringTreemap {
+/// The groups in which this node has a sound voter that is free to act.
+pub(crate) fn taking_part(census: &Census) -> RoaringTreemap {
     let sets = [&census.leading, &census.following, &census.leaderless];
     let sets = sets.into_iter().flat_map(|it| it.values()).filter(|_| !census.is_strained);
     sets.map(|set| decode(set)).union() - decode(&census.damaged)

@@ -1,6 +1,9 @@
 //! Puts the nodes' censuses together.
 
-use crate::{Verdict, census::decode, setbacks::setbacks, verdict::list};
+use crate::{
+    Verdict, census::decode, cut_links::divided, notices::notices, setbacks::setbacks,
+    verdict::list,
+};
 use bytes::Bytes;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_proto::{Census, ClusterHealth};
@@ -8,7 +11,7 @@ use roaring::{MultiOps, RoaringTreemap};
 use std::collections::BTreeMap;
 
 /// How many groups and reasons a report spells out. Its counts are of all.
-const MAX_EXAMPLES: usize = 8;
+pub(crate) const MAX_EXAMPLES: usize = 8;
 /// A move can change a group's leader twice, and each change can spoil a look or two that overlap.
 const MAX_LOOKS: u8 = 4;
 
@@ -19,8 +22,8 @@ pub struct Survey {
     /// Has a majority that is led, or is ready to elect, by the word of two of its members.
     /// None of its voters has a full disk.
     serving: RoaringTreemap,
-    /// Besides, the leader knows every voter to have caught up, and every one bears it out. If the
-    /// nodes were asked about a stop, that goes for the voters that stay, which are a majority.
+    /// Besides, the leader knows every voter to have caught up, every one bears it out, and they hear each
+    /// other. If the nodes were asked about a stop, that goes for the voters that stay, which are a majority.
     replicated: RoaringTreemap,
     censuses: BTreeMap<NodeId, Census>,
     /// Everything but what those two sets give.
@@ -49,13 +52,13 @@ impl Survey {
                 *rest.conditions.entry(condition.clone()).or_default() += count;
             }
             rest.awaited.extend(&census.awaited);
-            rest.notices.extend(census.notices.iter().map(|what| format!("node {node}: {what}")));
             rest.waiting.extend(census.waiting.iter().map(|why| format!("node {node}: {why}")));
         }
         let newest = censuses.values().max_by_key(|census| census.map_version);
         rest.moving = newest.map_or(0, |census| census.groups_moving);
         rest.exposed = newest.map_or(0, |census| census.groups_exposed);
         rest.warnings = newest.map(|census| census.warnings.clone()).unwrap_or_default();
+        rest.notices = notices(&censuses);
         rest.awaited.sort_unstable();
         rest.awaited.dedup();
         rest.waiting.truncate(MAX_EXAMPLES);
@@ -88,6 +91,7 @@ impl Survey {
         censuses.values().for_each(|census| serving -= decode(&census.without_room));
         let staying = censuses.iter().filter(|(node, census)| !census.stopping.contains(node));
         staying.for_each(|(_, census)| replicated -= decode(&census.damaged));
+        replicated -= divided(&censuses);
         Survey { groups, serving, replicated, censuses, rest, looks: 1 }
     }
 
@@ -100,7 +104,7 @@ impl Survey {
         self.serving |= &earlier.serving;
         let staying = earlier.censuses.iter().filter(|(node, it)| !it.stopping.contains(node));
         let worse = staying.map(|(node, before)| setbacks(before, self.censuses.get(node)));
-        self.replicated |= &earlier.replicated - worse.union();
+        self.replicated |= &earlier.replicated - worse.union() - divided(&self.censuses);
         self.looks = self.looks.saturating_add(earlier.looks);
         self
     }

@@ -208,7 +208,7 @@ pub enum Refused {
     CostsMajority { group: GroupId, other: NodeId },
     #[error("fewer than three nodes would be left")]
     TooFewNodes,
-    #[error("no node can take a replica of group {0}")]
+    #[error("no node can take a replica of group {0}; add one, or resume one that is drained")]
     NowhereToPut(GroupId),
     #[error(
         "group {group} would depend on the provisional disks of nodes {node} and {other}; start one \

@@ -1,7 +1,7 @@
 //! Which groups are placed less safely than they should be, by the map alone.
 
 use crate::{Map, REPLICAS, provisional::first_voters, zones::Zones};
-use quillmark_config::{zone_named, zone_warnings};
+use quillmark_config::zone_warnings;
 use quillmark_model::{Assignment, NodeId, ReplicaId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,7 +39,7 @@ impl Map {
         for zone in before_and_after(&self.metadata).into_iter().flatten() {
             exposed.entry(zone).or_default().metadata = true;
         }
-        let name = |zone| zone_named(self.nodes[&zone].location.zone.as_deref());
+        let name = |zone| self.nodes[&zone].location.zone();
         exposed.into_iter().filter_map(|(zone, it)| Some((name(zone)?, it))).collect()
     }
 

@@ -98,10 +98,12 @@ impl Draft<'_> {
         from: NodeId,
         version: MapVersion,
     ) -> Result<Removal, Refused> {
-        let Assignment { wanted, leaving, .. } = &self.span_of(group).assignment;
+        let Span { assignment: Assignment { wanted, leaving, .. }, pins, .. } = self.span_of(group);
         let removed = |id: &ReplicaId| id.node() == from && id.version() < version;
-        if wanted.iter().any(removed) {
-            return Err(Refused::MoveIdReused(group));
+        if let Some(replica) = wanted.iter().copied().find(removed) {
+            // The move pinned each of its groups. Whoever follows this one finds it called off.
+            let called_off = pins.contains(&from).then_some(Removal { group, replica });
+            return called_off.ok_or(Refused::MoveIdReused(group));
         }
         let replica = leaving.iter().copied().filter(removed).max();
         Ok(Removal { group, replica: replica.unwrap_or(ReplicaId::new(from, version - 1)) })

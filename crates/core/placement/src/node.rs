@@ -15,6 +15,13 @@ pub struct Location {
     pub zone: Option<String>,
 }
 
+impl Location {
+    /// The zone in its one spelling. Compare and show only this: the field is what the node's file says.
+    pub fn zone(&self) -> Option<String> {
+        quillmark_config::zone_named(self.zone.as_deref())
+    }
+}
+
 /// What the operator wants of a node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeState {

@@ -1,7 +1,23 @@
 //! What an operator can do to a node: drain, resume and retire it.
 
-use crate::{NodeState, REPLICAS, Refused, draft::Draft};
-use quillmark_model::{DiskId, NodeId};
+use crate::{Map, NodeState, REPLICAS, Refused, draft::Draft, topology::trio};
+use quillmark_model::{DiskId, GroupId, NodeId};
+
+impl Map {
+    /// A group of the retiring `node` that has more retiring nodes than there are others to take their
+    /// places. One that is drained or given up on takes none.
+    pub fn group_with_nowhere_to_go(&self, node: NodeId) -> Option<GroupId> {
+        let is = |node: &NodeId, standing| self.nodes[node].standing == standing;
+        let takes = |node: &&NodeId| is(node, NodeState::Active) && self.nodes[*node].stays();
+        let takers = self.nodes.keys().filter(takes).count();
+        let is_stuck = |trio: [NodeId; REPLICAS]| {
+            let retiring = trio.iter().filter(|it| is(it, NodeState::Retiring)).count();
+            trio.contains(&node) && retiring > takers - trio.iter().filter(takes).count()
+        };
+        let mut spans = self.spans_of(node).take_while(|_| takers < REPLICAS);
+        spans.find(|span| is_stuck(trio(&span.assignment))).map(|span| span.groups.start)
+    }
+}
 
 impl Draft<'_> {
     pub(crate) fn drain(&mut self, node: NodeId) -> Result<(), Refused> {
@@ -35,6 +51,9 @@ impl Draft<'_> {
                 self.set_state(node, NodeState::Retiring);
                 self.check_enough_stay()?;
                 self.check_can_stop(node)?;
+                if let Some(group) = self.map.group_with_nowhere_to_go(node) {
+                    return Err(Refused::NowhereToPut(group));
+                }
                 self.map.rebalancer.has_work = true;
             }
         }

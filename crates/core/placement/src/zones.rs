@@ -1,7 +1,6 @@
 //! Which nodes may fail together.
 
 use crate::NodeRecord;
-use quillmark_config::zone_named;
 use quillmark_model::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +11,7 @@ impl Zones {
     pub(crate) fn of(nodes: &BTreeMap<NodeId, NodeRecord>) -> Zones {
         let mut first_in = BTreeMap::new();
         let zones = nodes.iter().map(|(&node, record)| {
-            let name = zone_named(record.location.zone.as_deref());
+            let name = record.location.zone();
             (node, name.map_or(node, |name| *first_in.entry(name).or_insert(node)))
         });
         Zones(zones.collect())

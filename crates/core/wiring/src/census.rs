@@ -1,8 +1,8 @@
 //! A look at every replica that the map places on this node.
 
-use quillmark_coordinator::{View, Warnings, notices};
+use quillmark_coordinator::{Notice, View, Warnings, notices};
 use quillmark_model::{Condition, GroupId, METADATA_GROUP, NodeId, World};
-use quillmark_proto::Census;
+use quillmark_proto::{Advice, Census, DiskName};
 use std::ops::RangeInclusive;
 
 /// `condition_of` looks at a replica between its turns, and gives `None` if it has had none. It must
@@ -26,17 +26,27 @@ pub fn census(
     let Warnings { groups_exposed, lines: warnings } = Warnings::of(view.map());
     let nodes = view.map().nodes().keys().filter(|node| stopping.contains(node));
     let concerned = nodes.flat_map(|&node| groups_of(view, node));
+    let (sure, unsure): (Vec<_>, _) =
+        notices(view).into_iter().partition(|it| it.presumed.is_empty());
     Census {
         groups_exposed,
         warnings,
         without_room: quillmark_health::without_room(on_full_disk.map(look_at)),
         awaited: view.awaited().iter().copied().collect(),
-        notices: notices(view),
+        notices: sure.into_iter().map(|it| it.text).collect(),
+        advice: unsure.into_iter().map(advice).collect(),
+        disk: view.disk().id.0,
+        unheard: view.unheard().collect(),
         stopping: stopping.to_vec(),
         concerned: quillmark_health::set_of_ranges(concerned),
         map_version: view.map().version(),
         ..quillmark_health::census(conditions)
     }
+}
+
+fn advice(Notice { text, presumed, otherwise }: Notice) -> Advice {
+    let presumed = presumed.iter().map(|it| DiskName { node: it.node, id: it.id.0 }).collect();
+    Advice { presumed, if_running: text, otherwise }
 }
 
 /// Those that list `node`, the metadata group among them.

@@ -135,7 +135,7 @@ impl Backend for Front {
     }
 
     fn zone(&self, node: u32) -> Option<String> {
-        self.0.view.load().as_ref()?.map().node(node)?.location.zone.clone()
+        self.0.view.load().as_ref()?.map().node(node)?.location.zone()
     }
 
     fn note_backup(&self, backup: quillmark_proto::BackupNote) {

@@ -28,7 +28,8 @@ fn a_restarted_node_waits_for_a_missing_disk_until_that_is_declared_destroyed() 
     assert_waits_only_for(&cluster, 2, 5);
     assert!(cluster.waiting(2).contains(&format!("disk {} of node 5", missing.id)));
     let advice = format!("`quillmark cluster destroyed 5 --yes --disk {}`", missing.id);
-    assert!(quillmark_coordinator::notices(cluster.view(2).unwrap()).concat().contains(&advice));
+    let notices = quillmark_coordinator::notices(cluster.view(2).unwrap());
+    assert!(notices.iter().any(|it| it.presumed.is_empty() && it.text.contains(&advice)));
     cluster.command(3, Command::Destroy(vec![missing])).unwrap();
     cluster.settle();
     cluster.start(5);

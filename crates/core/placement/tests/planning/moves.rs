@@ -167,6 +167,18 @@ fn a_removal_is_gone_once_its_move_is_done_and_called_off_if_its_target_is_lost(
 }
 
 #[test]
+fn a_move_that_was_called_off_for_one_group_is_still_followed_for_the_others() {
+    let mut cluster = Cluster::new(4, 100, 0);
+    let first = cluster.run(named(&[0, 1], 1, 4)).unwrap();
+    cluster.run(Command::Done(vec![(0, cluster.map.version())])).unwrap();
+    cluster.run(Command::GiveUp(4)).unwrap();
+    assert_eq!(cluster.run(named(&[0, 1], 1, 4)).as_ref(), Ok(&first));
+    let Outcome::Moving(removals) = first else { panic!("{first:?}") };
+    let progress = Vec::from_iter(removals.iter().map(|it| it.progress(&cluster.map)));
+    assert_eq!(progress, [Progress::Gone, Progress::CalledOff]);
+}
+
+#[test]
 fn spans_merge_again_as_scattered_reports_arrive() {
     let mut cluster = five_nodes();
     let bootstrapped = cluster.map.clone();

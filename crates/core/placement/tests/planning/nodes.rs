@@ -302,3 +302,21 @@ fn only_groups_that_are_leaving_a_lost_disk_are_under_repair() {
         assert!(!(0..60).any(|group| cluster.map.is_under_repair(group)));
     }
 }
+
+#[test]
+fn a_node_is_not_retired_if_only_a_drained_one_could_take_its_replicas() {
+    let mut cluster = Cluster::new(4, 100, 3);
+    let shares_none = |&[one, other]: &[u32; 2]| {
+        (0..100).all(|it| {
+            cluster.map.replica_on(it, one).and(cluster.map.replica_on(it, other)).is_none()
+        })
+    };
+    let mut pairs = (1..=4).flat_map(|one| (1..one).map(move |other| [one, other]));
+    let [drained, retired] = pairs.find(shares_none).unwrap();
+    cluster.run(Change::Drain(drained).into()).unwrap();
+    assert!(matches!(cluster.run(Change::Retire(retired).into()), Err(Refused::NowhereToPut(_))));
+    cluster.run(Change::Resume(drained).into()).unwrap();
+    cluster.run(Change::Retire(retired).into()).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.map.node(retired).unwrap().standing, NodeState::Retired);
+}

@@ -102,3 +102,21 @@ fn the_next_node_may_stop_before_a_restarted_one_leads_again() {
         assert!(simulation.run_until(SECOND, |it| it.is_safe_to_stop(&[2])), "seed {seed}");
     }
 }
+
+#[test]
+fn the_only_node_that_reaches_both_others_may_not_stop() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 1);
+        let [leader, one, other] = simulation.nodes_of(0).try_into().unwrap();
+        let until = simulation.event_queue.now() + 60 * SECOND;
+        simulation.network.cut(one, other, until);
+        simulation.network.cut(other, one, until);
+        simulation.run_for(10 * SECOND);
+        assert!(simulation.takes_write(0, 0, SECOND));
+        simulation.run_for(SECOND);
+        let survey = simulation.survey();
+        assert!(survey.serves(0) && !survey.is_replicated(0), "seed {seed}");
+        assert!(!simulation.is_safe_to_stop(&[leader]), "seed {seed}");
+        assert!(simulation.survey_before_stopping(&[one]).is_replicated(0), "seed {seed}");
+    }
+}

@@ -1,11 +1,13 @@
 //! Finds out how the whole cluster is doing, for the probes, the metrics and the status page.
 //!
 //! Nothing happens unless somebody asks. A node passes the question to the lowest-numbered node that
-//! answers, so that watching every node costs one survey, and not one for each.
+//! answers, so that watching every node costs one survey, and not one for each. That node may be the one
+//! with the fault, so bad news is checked with two more. A survey counts a group as sound only on its
+//! members' word, so the best of several is the truest.
 
 use crate::{Backend, monitoring::coalesce::Coalesced, peers::Peers};
 use futures::future::join_all;
-use quillmark_health::Survey;
+use quillmark_health::{Survey, Verdict};
 use quillmark_model::Condition;
 use quillmark_proto::{
     Census, ClusterHealth, GetCensusRequest, GetHealthRequest, NamedChannel,
@@ -102,15 +104,29 @@ impl<B: Backend> Surveyor<B> {
     async fn delegate(self: &Arc<Self>, max_age: Duration) -> Option<ClusterHealth> {
         let (own, members) = (self.backend.status(&[]).id, self.backend.members());
         let request = GetHealthRequest { max_age_micros: max_age.as_micros() as u64 };
-        for node in members.into_iter().take(MAX_DELEGATES).take_while(|&node| node != own) {
+        let opinion_of = |node| async move {
             let call = |mut admin: AdminClient<NamedChannel>| async move {
                 admin.get_health(request).await
             };
-            if let Some(health) = self.ask(node, SURVEY_TIMEOUT, call).await {
-                return Some(health);
+            match node == own {
+                true => self.survey(max_age).await,
+                false => self.ask(node, SURVEY_TIMEOUT, call).await,
+            }
+        };
+        let is_delegate = members.iter().take(MAX_DELEGATES).any(|&node| node == own);
+        let (mut delegates, mut opinions) = (members.into_iter().take(MAX_DELEGATES), Vec::new());
+        while opinions.is_empty()
+            && let Some(node) = delegates.next()
+        {
+            opinions.extend(opinion_of(node).await);
+        }
+        if opinions.iter().all(|it| Verdict::of(it) != Verdict::Healthy) {
+            opinions.extend(join_all(delegates.map(opinion_of)).await.into_iter().flatten());
+            if !is_delegate && opinions.iter().all(|it| it.unreachable.contains(&own)) {
+                opinions.extend(self.survey(max_age).await);
             }
         }
-        self.survey(max_age).await
+        opinions.into_iter().min_by_key(|it| (unavailable(it), under_replicated(it)))
     }
 
     async fn ask_everyone(&self) -> Option<ClusterHealth> {
@@ -163,6 +179,14 @@ impl<B: Backend> Surveyor<B> {
     }
 }
 
+fn unavailable(health: &ClusterHealth) -> u64 {
+    health.unavailable + u64::from(!health.metadata_serves)
+}
+
+fn under_replicated(health: &ClusterHealth) -> u64 {
+    health.under_replicated + u64::from(health.metadata_serves && !health.metadata_replicated)
+}
+
 fn export_census(telemetry: &Telemetry, census: &Census) {
     for condition in Condition::NAMES {
         let name = Series::labelled("replica_conditions", "condition", condition);
@@ -177,12 +201,12 @@ fn export_health(telemetry: &Telemetry, health: &ClusterHealth) {
     set(
         "groups_unavailable",
         "Groups in the whole cluster that cannot serve, the metadata group included",
-        health.unavailable + u64::from(!health.metadata_serves),
+        unavailable(health),
     );
     set(
         "groups_under_replicated",
         "Groups in the whole cluster that serve but are short of a copy, the metadata group included",
-        health.under_replicated + u64::from(health.metadata_serves && !health.metadata_replicated),
+        under_replicated(health),
     );
     set(
         "groups_exposed",

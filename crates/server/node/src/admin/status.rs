@@ -10,7 +10,10 @@ use quillmark_proto::{
 };
 use quillmark_replica::Role;
 use quillmark_store::Mark;
-use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
+
+/// A voter that takes longer than this to store an entry leaves its group short of a copy.
+const SLOW_SYNC: Duration = Duration::from_millis(500);
 
 pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
     let view = node.view.load_full();
@@ -76,11 +79,15 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
             Some(if is_bad { condition.with_bad_copy() } else { condition })
         }
     };
-    let is_strained = strain != Strain::None || view.time_of_day().trouble().is_some();
+    // No leader of an idle group can tell. If all disks are as slow, a stop makes nothing worse.
+    let is_log_slow = view.is_slow() && node.log.health().recent_sync > SLOW_SYNC;
+    let is_strained =
+        strain != Strain::None || is_log_slow || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
     let mut census = quillmark_wiring::census(&view, stopping, condition_of);
     census.notices.extend(view.symptom().map(|it| it.complaint().into()));
     census.notices.extend(node.budget.stalls.complaint(now));
+    census.notices.extend(is_log_slow.then(|| "its syncs take over half a second".into()));
     census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::ledger_time::notice(node));
     census.notices.extend(crate::copies::notices(node));
@@ -180,7 +187,7 @@ fn node_views(node: &Node, view: &View) -> Vec<NodeView> {
         NodeView {
             id,
             client_address: node.client_address(id).unwrap_or_default(),
-            zone: record.location.zone.clone().unwrap_or_default(),
+            zone: record.location.zone().unwrap_or_default(),
             standing: match record.standing {
                 NodeState::Active | NodeState::Drained if record.given_up => "given up".into(),
                 standing => format!("{standing:?}").to_lowercase(),
