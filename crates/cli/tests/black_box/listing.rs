@@ -108,3 +108,25 @@ async fn a_reverse_scan_pages_from_the_last_key_to_the_first() {
     let latest = format!("scan {account} --reverse --limit 1");
     assert_eq!(cluster.shell(&latest).await.succeeds(), "2499\t1\n");
 }
+
+#[tokio::test]
+async fn accounts_of_one_hash_are_listed_in_pages_of_bounded_size() {
+    let cluster = Cluster::start(3).await;
+    // The hash ignores the eight bytes that follow these.
+    let front = b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe";
+    let name =
+        |number| Bytes::from([front, format!("{number:08}").as_bytes(), &[b'x'; 224]].concat());
+    let names = Vec::from_iter((0..3_100).map(name));
+    assert!(names.iter().all(|it| account_hash(it) == account_hash(&names[0])));
+    for some in names.chunks(100) {
+        try_join_all(some.iter().map(|it| cluster.client.put(it.clone(), "a", "1"))).await.unwrap();
+    }
+    let (mut listed, mut token) = (Vec::new(), Some(Bytes::new()));
+    while let Some(start) = token {
+        let page = cluster.client.list_accounts(start, 0).await.unwrap();
+        assert!(page.accounts.len() <= 3_000);
+        listed.extend(page.accounts);
+        token = Some(page.next_page_token).filter(|next| !next.is_empty());
+    }
+    assert!(listed == names);
+}

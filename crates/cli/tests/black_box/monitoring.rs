@@ -155,3 +155,16 @@ async fn the_status_page_gets_its_history_from_the_node() {
     .await;
     load.finish().await;
 }
+
+#[tokio::test]
+async fn a_backup_from_the_future_hides_no_later_one() {
+    let cluster = Cluster::start(3).await;
+    let note = async |id: &str, unix_micros| {
+        let note = quillmark_proto::BackupNote { id: id.into(), unix_micros };
+        cluster.connect(1).await.admin().note_backup(note).await.map_err(|it| it.code())
+    };
+    let now = quillmark_proto::unix_micros();
+    assert_eq!(note("future", now * 1_000).await.err(), Some(tonic::Code::InvalidArgument));
+    note("present", now).await.unwrap();
+    assert!(cluster.http_get(1, "/cluster.json").await.1.contains("present"));
+}

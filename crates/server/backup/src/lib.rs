@@ -40,6 +40,7 @@ mod local;
 mod location;
 mod names;
 mod pack;
+mod page_token;
 mod patience;
 mod reader;
 mod repository;

@@ -9,6 +9,7 @@ use crate::{
     list_accounts,
     names::plan_name,
     pack::pack,
+    page_token::PageToken,
     patience::Patience,
     scan::SEEK_BYTES,
 };
@@ -238,23 +239,19 @@ impl Server {
         source: Arc<impl Source>,
         ListAccountsRequest { page_token, limit }: ListAccountsRequest,
     ) -> Result<ListAccountsReply, Status> {
-        let first_hash = match page_token[..].try_into() {
-            Ok(hash) => u64::from_be_bytes(hash),
-            Err(_) if page_token.is_empty() => 0,
-            Err(_) => return Err(Status::invalid_argument("that is not a page token")),
-        };
+        let token = PageToken::decode(&page_token);
+        let token = token.ok_or_else(|| Status::invalid_argument("that is not a page token"))?;
         let limit = if limit == 0 { DEFAULT_PAGE_ACCOUNTS } else { limit.min(MAX_PAGE_ACCOUNTS) };
         let room = self.listings.clone().acquire_owned().await;
         let reader = self.reader.clone();
         let listed = self.runtime.spawn(async move {
             let _held_even_if_the_caller_leaves = room;
             let reader = reader.get(&*source).await?;
-            list_accounts(&reader, first_hash, limit as usize).await
+            list_accounts(&reader, token.hash, limit as usize).await
         });
         let listed = listed.await.map_err(|_| Status::unavailable("the node is stopping"))?;
         let (accounts, next) = listed.map_err(|error| Status::unavailable(format!("{error:#}")))?;
-        let next_page_token = next.iter().flat_map(|hash| hash.to_be_bytes()).collect();
-        Ok(ListAccountsReply { accounts, next_page_token })
+        Ok(token.page(accounts, next, MAX_PAGE_ACCOUNTS as usize))
     }
 }
 

@@ -251,7 +251,7 @@ impl<B: Backend> Admin for AdminService<B> {
             let message = format!("a backup's id has at most {BACKUP_ID_BYTES} bytes");
             return Err(self.shared.refuse(Refusal::new(Reason::Invalid, message)));
         }
-        self.backend.note_backup(self.require_admin(call)?);
+        self.backend.note_backup(self.require_admin(call)?)?;
         Ok(Response::new(NoteBackupReply {}))
     }
 

@@ -257,8 +257,10 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
-    /// Remembers a backup, if it is the latest.
-    fn note_backup(&self, _: quillmark_proto::BackupNote) {}
+    /// Remembers a backup, if it is the latest. One from the future is refused.
+    fn note_backup(&self, _: quillmark_proto::BackupNote) -> Result<(), Status> {
+        Ok(())
+    }
 
     /// Has a damaged replica replaced.
     fn condemn(&self, _: CondemnRequest) -> impl Future<Output = Result<(), Status>> + Send {

@@ -138,8 +138,8 @@ impl Backend for Front {
         self.0.view.load().as_ref()?.map().node(node)?.location.zone()
     }
 
-    fn note_backup(&self, backup: quillmark_proto::BackupNote) {
-        self.0.last_backup.note(backup, &self.0.control);
+    fn note_backup(&self, backup: quillmark_proto::BackupNote) -> Result<(), Status> {
+        self.0.last_backup.note(backup, &self.0)
     }
 
     fn revive(&self, order: ReviveRequest) -> Result<(), Status> {

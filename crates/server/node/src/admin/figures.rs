@@ -1,14 +1,17 @@
 //! What a node adds to the status page of any node.
 
-use crate::{Node, control::Control, space};
+use crate::{Node, space};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
 use quillmark_coordinator::Event;
 use quillmark_proto::{BackupNote, Figures, LargeAccount};
 use std::collections::BTreeMap;
+use tonic::Status;
 
 const KEY: &str = "last-backup";
+/// How far the clock of the machine that made a backup may be ahead.
+const SKEW_MICROS: u64 = 60_000_000;
 
 /// The latest backup that this disk has been told of.
 pub(crate) struct LastBackup(Mutex<Option<BackupNote>>);
@@ -18,12 +21,22 @@ impl LastBackup {
         LastBackup(Mutex::new(values.get(KEY).and_then(|it| BackupNote::decode(&it[..]).ok())))
     }
 
-    pub(crate) fn note(&self, backup: BackupNote, control: &Control) {
-        let mut last = self.0.lock();
-        if last.as_ref().is_none_or(|it| it.unix_micros <= backup.unix_micros) {
-            control.tell(Event::Remember(KEY, last.insert(backup).encode_to_vec().into()));
+    pub(crate) fn note(&self, backup: BackupNote, node: &Node) -> Result<(), Status> {
+        if !is_past(&backup, node) {
+            return Err(Status::invalid_argument("that backup's time is in the future"));
         }
+        let mut last = self.0.lock();
+        let known = last.as_ref().filter(|it| is_past(it, node));
+        if known.is_none_or(|it| it.unix_micros <= backup.unix_micros) {
+            node.control.tell(Event::Remember(KEY, last.insert(backup).encode_to_vec().into()));
+        }
+        Ok(())
     }
+}
+
+/// A stored note may fail this too, if version 0.3.0 took it, or the node's clock was ahead.
+fn is_past(backup: &BackupNote, node: &Node) -> bool {
+    backup.unix_micros.saturating_sub(SKEW_MICROS) <= node.agreed_unix_micros()
 }
 
 pub(crate) fn figures(node: &Node) -> Figures {
@@ -41,6 +54,6 @@ pub(crate) fn figures(node: &Node) -> Figures {
         leaders: node.metrics.leaders.get(),
         hottest: Vec::new(),
         largest: largest.collect(),
-        last_backup: node.last_backup.0.lock().clone(),
+        last_backup: node.last_backup.0.lock().clone().filter(|it| is_past(it, node)),
     }
 }
