@@ -172,17 +172,20 @@ impl Target {
         answer.map_err(|error| if is_open.get() { unknown_unless_refused(error) } else { error })
     }
 
+    /// Connects to whichever node of the cluster is at `address`.
+    pub(crate) async fn open(&self, address: &str) -> Result<NodeConnection> {
+        let tls = self.tls().as_deref().map(credentials).transpose()?;
+        let node = NodeConnection::open(address, tls.as_ref()).await?;
+        Ok(node.only_in(self.reached.get().map_or("", String::as_str)))
+    }
+
     /// Makes one call to whichever node of the cluster is at `address`, within the timeout.
     pub(crate) async fn ask_at<T>(
         &self,
         address: &str,
         call: impl AsyncFnOnce(NodeConnection) -> Result<Response<T>, Status>,
     ) -> Result<T> {
-        let tls = self.tls().as_deref().map(credentials).transpose()?;
-        let exchange = async {
-            let node = NodeConnection::open(address, tls.as_ref()).await?;
-            call(node.only_in(self.reached.get().map_or("", String::as_str))).await.map_err(explain)
-        };
+        let exchange = async { call(self.open(address).await?).await.map_err(explain) };
         let answer = tokio::time::timeout(self.timeout, exchange).await;
         Ok(answer.ok().with_context(|| format!("{address} did not answer"))??.into_inner())
     }

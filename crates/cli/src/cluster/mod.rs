@@ -5,6 +5,7 @@ mod destroyed;
 mod follow;
 mod intents;
 mod mend;
+mod proofs;
 mod reach;
 mod recover;
 mod safe_to_stop;

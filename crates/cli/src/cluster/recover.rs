@@ -2,23 +2,22 @@
 //!
 //! This only carries questions and orders. The crate `revival` decides.
 
-use super::{intents, mend, reach::reach};
+use super::{
+    intents, mend,
+    proofs::{Unproved, prove},
+    reach::reach,
+};
 use crate::{
     confirm::confirm,
     history,
-    progress::Progress,
     target::{Refused, Target},
 };
 use anyhow::{Result, bail, ensure};
-use futures::{
-    StreamExt,
-    future::{join_all, select_ok},
-    stream,
-};
+use futures::future::{join_all, select_ok};
 use quillmark_client::Client;
 use quillmark_proto::{
-    ChangeRequest, InspectCopyRequest, InspectRequest, ListSurvivorsRequest, Retention, Survivors,
-    change_request::Change, copy_report::Finding, inspect_copy_request::Depth,
+    ChangeRequest, InspectRequest, ListSurvivorsRequest, Retention, Survivors,
+    change_request::Change,
 };
 use quillmark_revival::{Obstacle, Recovery, Step};
 use std::{
@@ -34,7 +33,6 @@ const POLL: Duration = Duration::from_millis(200);
 const AWAY_TIMEOUT: Duration = Duration::from_secs(3);
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
-const PROOFS_AT_ONCE: usize = 16;
 const STAKES: &str = "Each will go on from its surviving copy. Its latest writes may be missing, even \
                       acknowledged ones, so reconcile its accounts afterwards.";
 const ONLY_METADATA: &str = "The metadata group has no copy left. The other groups will go on without it \
@@ -127,13 +125,20 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     if !revived.is_empty() {
         println!("{}", intents::AUDIT);
     }
-    let unproved = unproved(target, revived).await;
-    if !unproved.is_empty() {
+    let Unproved { unsound, unchecked } = prove(target, revived).await;
+    if !unchecked.is_empty() {
+        eprintln!(
+            "The surviving copies of these groups were not checked, as their nodes were away, or have \
+             restarted or given them up: {}. `quillmark backup` proves every group.",
+            list(&unchecked)
+        );
+    }
+    if !unsound.is_empty() {
         eprintln!(
             "The surviving copies of these groups could not be proved, and may hold wrong values: {}. No \
              other node takes a damaged copy, so such a group takes no writes. Run `quillmark cluster mend` \
              on each.",
-            list(&unproved)
+            list(&unsound)
         );
     }
     let lost = beyond_help.saturating_sub(is_map_gone.into());
@@ -146,10 +151,11 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     ensure!(lost == 0, "{lost} groups have no copy left, and need a backup");
     ensure!(condemned.is_empty(), "{} groups have only a condemned copy left", condemned.len());
     ensure!(
-        unproved.is_empty(),
+        unsound.is_empty(),
         "{} groups have no copy left that is known to be sound",
-        unproved.len()
+        unsound.len()
     );
+    ensure!(unchecked.is_empty(), "{} revived groups were not checked", unchecked.len());
     ensure!(settled.is_ok(), "some transactions may still be undecided");
     ensure!(
         !is_map_gone,
@@ -176,39 +182,6 @@ async fn newest_retention(target: &Target, addresses: &[String]) -> Option<Reten
         target.ask_at(address, async |it| it.admin().inspect(InspectRequest {}).await)
     });
     join_all(calls).await.into_iter().flatten().max_by_key(|it| it.map_version)?.retention
-}
-
-/// Those of `groups` of which no address proves a copy. One that has no sums yet passes if it can be read.
-async fn unproved(target: &Target, groups: BTreeMap<u64, BTreeSet<String>>) -> BTreeSet<u64> {
-    let (patient, mut progress) = (target.with_timeout(mend::PATIENCE), Progress::new());
-    let is_sound = async |group, address: &str| {
-        let request = InspectCopyRequest { group, depth: Depth::Prove.into() };
-        let until = Instant::now() + AGREEMENT_TIMEOUT;
-        loop {
-            let proof = patient.ask_at(address, async |it| it.admin().inspect_copy(request).await);
-            match proof.await.map(|it| it.finding()) {
-                // Its revival may not have been stored yet.
-                Ok(Finding::Unread) if Instant::now() < until => sleep(POLL).await,
-                found => return matches!(found, Ok(Finding::Sound | Finding::Unadopted)),
-            }
-        }
-    };
-    let check = async |(group, addresses): (u64, BTreeSet<String>)| {
-        for address in &addresses {
-            if is_sound(group, address).await {
-                return None;
-            }
-        }
-        Some(group).filter(|_| !addresses.is_empty())
-    };
-    let (mut left, mut unproved) = (groups.len() as u64, BTreeSet::new());
-    let mut checks = stream::iter(groups).map(check).buffer_unordered(PROOFS_AT_ONCE);
-    while let Some(group) = checks.next().await {
-        progress.report(left, format!("{left} surviving copies are left to prove"));
-        left -= 1;
-        unproved.extend(group);
-    }
-    unproved
 }
 
 fn advice_on_condemned(group: u64, node: u32) -> String {

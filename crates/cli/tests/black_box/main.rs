@@ -85,6 +85,7 @@ mod resumption;
 mod retention;
 mod retirements;
 mod revival;
+mod revival_proofs;
 mod rewrites;
 mod scrub;
 mod second_copy;

@@ -71,7 +71,8 @@ async fn rezone(cluster: &mut Cluster, names: &[(u32, Option<&str>)]) {
         cluster.nodes.terminate(node, TIMEOUT).await.unwrap();
         cluster.restart(node).await;
         until("the map has its zone", async || {
-            cluster.inspect(1).await.nodes[node as usize - 1].zone == name.unwrap_or_default()
+            cluster.inspect(1).await.nodes[node as usize - 1].zone
+                == name.unwrap_or_default().trim().to_lowercase()
         })
         .await;
     }
