@@ -1888,3 +1888,8 @@ These have had no second reader.
 | `a_retirement_that_the_paused_rebalancer_holds_up_says_so` | It demanded that [a failed command takes effect](../bugs/363-failed-retire-takes-effect.md). It now demands the opposite, and then retires the node with `--no-wait`. |
 | `rezone` in `zones.rs` | It waits for the zone in [its one spelling](../bugs/312-zone-spelling.md). |
 | The check of `execute bob put e1` in `commands.rs` | It demands [exit code 2](../bugs/364-wrong-command-line-exits-1.md). |
+### The feed after an expiry
+
+`expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_no_gap` demanded a refusal from just before the time that was let go, though no change lay between. That is [bug 336](../bugs/336-feed-refused-though-nothing-expired.md).
+It now demands one from just before the last change that was lost.
+`one_short_stride_shows_that_a_minute_of_sparse_changes_needs_only_one_more` demanded the leap of [bug 331](../bugs/331-watermark-takes-no-steps.md). `a_minute_of_sparse_changes_takes_few_strides` pins the new count.

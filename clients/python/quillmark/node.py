@@ -37,6 +37,10 @@ class Node:
         if os.getpid() != self._process:
             await asyncio.Event().wait()
 
+    @property
+    def is_connected(self) -> bool:
+        return bool(self._channel and self._channel.get_state() == grpc.ChannelConnectivity.READY)
+
     async def aclose(self) -> None:
         if self._channel:
             await self._channel.close()

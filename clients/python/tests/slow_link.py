@@ -3,7 +3,7 @@
 import asyncio
 import sys
 import time
-from contextlib import suppress
+from contextlib import aclosing, suppress
 
 import grpc
 
@@ -22,6 +22,11 @@ async def serve(batches, context):
             yield wire.ReplyBatch(replies=[wire.Reply(tag=request.tag, done=done)])
 
 
+async def follow(request, context):
+    await context.send_initial_metadata(())
+    yield wire.ChangeBatch(changes=[wire.Change(time=1, memo=bytes(300_000))], watermark=1).SerializeToString()
+
+
 async def start_node() -> tuple[grpc.aio.Server, int]:
     def answer(message):
         return grpc.unary_unary_rpc_method_handler(lambda *_: message.SerializeToString())
@@ -29,6 +34,7 @@ async def start_node() -> tuple[grpc.aio.Server, int]:
     codec = wire.RequestBatch.FromString, wire.ReplyBatch.SerializeToString
     services = {
         "Cluster": {"GetMap": answer(cluster), "GetStatus": answer(wire.NodeStatus(map_version=1))},
+        "Changes": {"Follow": grpc.unary_stream_rpc_method_handler(follow)},
         "Ledger": {"Pipeline": grpc.stream_stream_rpc_method_handler(serve, *codec)},
     }
     server = grpc.aio.server(
@@ -63,7 +69,8 @@ async def start_line(port: int, bytes_per_second: float, handshake_seconds: floa
 
 async def main(case: str) -> None:
     server, port = await start_node()
-    line = await start_line(port, *{"far": (1e9, 1.5), "writes": (100e3, 0), "read": (500e3, 0)}[case])
+    lines = {"far": (1e9, 1.5), "writes": (100e3, 0), "read": (500e3, 0), "feed": (60e3, 0)}
+    line = await start_line(port, *lines[case])
     address = f"127.0.0.1:{line.sockets[0].getsockname()[1]}"
     cluster.nodes.add(id=1, client_address=address)
     async with AsyncClient([address], timeout=45) as client:
@@ -71,6 +78,9 @@ async def main(case: str) -> None:
             await client.put("alice", "key", "value")
         elif case == "writes":
             await asyncio.gather(*(client.put("alice", "key", bytes(60_000)) for _ in range(10)))
+        elif case == "feed":
+            async with aclosing(client.follow(0)) as feed:
+                assert (await anext(feed)).changes
         else:
             assert len(await client.get("alice", "key")) == 900_000
     await server.stop(None)

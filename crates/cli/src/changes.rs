@@ -3,8 +3,9 @@
 use crate::{change, cursor_file::CursorFile, output, target::Target, time};
 use anyhow::{Context, Result, bail, ensure};
 use quillmark_client::FeedError;
-use quillmark_proto::{FollowRequest, follow_request::Start};
+use quillmark_proto::{ChangeBatch, FollowRequest, follow_request::Start};
 use std::path::PathBuf;
+use tokio::task::spawn_blocking;
 
 const HELP: &str = "Each account's changes come in order. A change may come again after a failure or a restart: \
                     its account, time and request_id tell it from any other.";
@@ -61,13 +62,20 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
             Err(error) => bail!(error),
         };
         has_warned = false;
-        if !batch.changes.is_empty() {
-            output::line(Vec::from_iter(batch.changes.iter().map(change::line)).join("\n"))?;
-        }
-        if let Some(file) = &mut cursor_file {
-            file.save(batch.cursor)?;
-        }
+        // While a slow reader holds that up, this thread must answer the node's pings.
+        cursor_file = spawn_blocking(move || deliver(batch, cursor_file)).await??;
     }
+}
+
+/// May block. It gives the file back.
+fn deliver(batch: ChangeBatch, mut cursor_file: Option<CursorFile>) -> Result<Option<CursorFile>> {
+    if !batch.changes.is_empty() {
+        output::line(Vec::from_iter(batch.changes.iter().map(change::line)).join("\n"))?;
+    }
+    if let Some(file) = &mut cursor_file {
+        file.save(batch.cursor)?;
+    }
+    Ok(cursor_file)
 }
 
 fn parse_share(text: &str) -> Result<FollowRequest> {

@@ -114,3 +114,11 @@ async fn all_large_writes_leave_a_node_that_answers_only_probes() {
     });
     assert_eq!(put_large_values(&patient_client(&cluster).await, 50).await, [2; 50]);
 }
+
+#[tokio::test]
+async fn a_batch_of_the_feed_that_takes_seconds_arrives() {
+    let cluster = FakeCluster::start(|node, _| led_by(1, node, Act::Commit));
+    Line::lay(&cluster, 60e3, Duration::ZERO).await;
+    let mut feed = patient_client(&cluster).await.follow(Default::default());
+    assert_eq!(feed.next().await.unwrap().unwrap().changes.len(), 1);
+}

@@ -247,7 +247,8 @@ async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_n
     cluster.shell("history keep 1h").await.succeeds();
     assert_eq!(cluster.client.get_at(plain.clone(), "count", written).await, Ok(Some("1".into())));
     assert_eq!(cluster.client.get_at(plain, "count", written - 1).await, Err(Error::TooOld));
-    assert_eq!(kept(&cluster, "shop").await.1.len() as u64, GROUPS);
+    let payments = kept(&cluster, "shop").await.1;
+    assert_eq!(payments.len() as u64, GROUPS);
     assert!(cluster.client.now().await.unwrap().kept_after >= written);
     let cut = now(&cluster).await;
     assert!(matches!(read_all(&cluster, span(0, cut)).await, Err(FeedError::TooOld(_))));
@@ -264,7 +265,8 @@ async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_n
     until("payments expire", async || kept(&cluster, "shop").await.1.len() == 1).await;
     cluster.restart_all().await;
     assert_eq!(find("it answers", async || cluster.client.now().await.ok()).await.kept_after, cut);
-    assert!(matches!(read_all(&cluster, span(cut - 1, time)).await, Err(FeedError::TooOld(_))));
+    let lost = payments.last().unwrap().time;
+    assert!(matches!(read_all(&cluster, span(lost - 1, time)).await, Err(FeedError::TooOld(_))));
     let rest = read_all(&cluster, span(cut, time)).await.unwrap();
     assert_eq!(rest[&b"shop"[..]][0].keys[0].value, Some((GROUPS + 1).to_string().into()));
     let backup = cluster.path("backup");

@@ -18,8 +18,10 @@ async fn no_caller_can_order_a_group_to_expire_its_history() {
     cluster.await_leader(1, group).await;
     let errand = Errand::Expire(Expiry::through(Thresholds { all: u64::MAX, plain: 0 }));
     let question = quillmark_feed::Question::Errand { group, errand, heard: 0 };
-    let message =
-        FeedMessage { encoded: postcard::to_stdvec(&question).unwrap().into(), recoveries: 0 };
+    let message = FeedMessage {
+        encoded: postcard::to_stdvec(&question).unwrap().into(),
+        ..FeedMessage::default()
+    };
     let answer = cluster.connect(1).await.admin().ask_feed(message).await;
     let all = Statement { limit: 10, ..Statement::default() };
     assert_eq!(cluster.client.statement_page(alice, all).await.unwrap().changes.len(), 1);
@@ -49,8 +51,10 @@ async fn no_caller_can_give_sound_copies_other_sums() {
 async fn a_question_may_name_only_so_many_groups() {
     let cluster = Cluster::start(3).await;
     let question = quillmark_feed::Question::Close { groups: vec![0; 1_000_000], heard: 0 };
-    let message =
-        FeedMessage { encoded: postcard::to_stdvec(&question).unwrap().into(), recoveries: 0 };
+    let message = FeedMessage {
+        encoded: postcard::to_stdvec(&question).unwrap().into(),
+        ..FeedMessage::default()
+    };
     let refusal = cluster.connect(1).await.admin().ask_feed(message).await.unwrap_err();
     assert_eq!(refusal.code(), Code::InvalidArgument);
 }

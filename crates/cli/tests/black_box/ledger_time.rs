@@ -56,7 +56,10 @@ async fn every_call_that_names_a_time_refuses_one_that_is_yet_to_come() {
             admin.get_horizon(GetHorizonRequest { heard: time, ..<_>::default() }).await.err(),
             admin.read_membership(ReadMembershipRequest { group, through: time }).await.err(),
             admin.revive(ReviveRequest { boot, time, ..<_>::default() }).await.err(),
-            admin.ask_feed(FeedMessage { encoded: encoded.into(), recoveries: 0 }).await.err(),
+            admin
+                .ask_feed(FeedMessage { encoded: encoded.into(), ..FeedMessage::default() })
+                .await
+                .err(),
         ];
         assert_eq!(refusals.map(|it| it.map(|it| it.code())), [Some(Code::OutOfRange); 4]);
     }

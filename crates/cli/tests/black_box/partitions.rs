@@ -8,7 +8,7 @@ use quillmark_client::{Client, Op, Options};
 use std::{collections::BTreeSet, net::TcpListener};
 
 /// A cluster in which `node` and the client beside it cannot reach `others`.
-async fn cut(nodes: u32, node: u32, others: &[u32]) -> Cluster {
+pub(crate) async fn cut(nodes: u32, node: u32, others: &[u32]) -> Cluster {
     let mut cluster =
         Cluster::launch(nodes, |it| (it.proxied, it.forwarding_proxied) = (true, true)).await;
     cluster.shell("cluster wait").await.succeeds();

@@ -195,6 +195,11 @@ async fn writes_that_fill_a_slow_link_for_seconds_are_done() {
 }
 
 #[tokio::test]
+async fn a_batch_of_the_feed_that_takes_seconds_arrives() {
+    run(python("clients/python/tests/slow_link.py").arg("feed")).await.succeeds();
+}
+
+#[tokio::test]
 async fn a_reply_that_takes_longer_than_a_probe_may_arrives() {
     run(python("clients/python/tests/slow_link.py").arg("read")).await.succeeds();
 }

@@ -1,6 +1,7 @@
 //! Host names whose lookups take longer than an attempt to connect may.
 
 use crate::{
+    feed_progress::follow_in_python,
     harness::{Cluster, account_in, quillmark, run},
     python::python,
 };
@@ -47,6 +48,16 @@ async fn nodes_commands_and_the_python_client_find_their_way() {
     client.args(["30", &cluster.address(1)]).stdin(fs::File::open(cluster.path("orders")).unwrap());
     client.env("LD_PRELOAD", cluster.path("slow.so")).env("GRPC_DNS_RESOLVER", "native");
     assert_eq!(run(&mut client).await.succeeds().matches("done").count(), 3);
+}
+
+#[tokio::test]
+async fn the_python_client_follows_the_feed() {
+    let (cluster, _nodes) = start().await;
+    let mut client = python("clients/python/tests/follow.py");
+    client.arg(cluster.address(1).replace("127.0.0.1", "localhost")).env("LOOKUP_SECONDS", "4");
+    client.env("LD_PRELOAD", cluster.path("slow.so")).env("GRPC_DNS_RESOLVER", "native");
+    let (_client, mut said) = follow_in_python(client);
+    assert_eq!(said.next_line().await.unwrap().unwrap(), "following");
 }
 
 #[tokio::test]

@@ -48,6 +48,10 @@ impl Bulk {
         self.groups.len() < AT_ONCE * GROUPS as usize
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
     pub(crate) fn has(&self, group: GroupId) -> bool {
         self.groups.contains(&group)
     }

@@ -53,6 +53,8 @@ pub enum Refused {
     Expired(u64),
     #[error("this node does not have the latest map yet")]
     NotReady,
+    #[error("most of the nodes that hold these accounts do not answer this one")]
+    CutOff,
 }
 
 impl Cursor {

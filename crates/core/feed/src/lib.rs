@@ -23,6 +23,7 @@ mod cut;
 mod message;
 mod outlet;
 mod readings;
+mod sent_pages;
 mod sources;
 mod stream;
 mod strides;

@@ -6,9 +6,11 @@ use quillmark_model::Moment;
 use quillmark_proto::{Change, ChangeBatch, account_hash};
 use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
-/// A batch takes no further change once it has this much. No change has over 300 KiB.
-const BATCH_BYTES: usize = 256 << 10;
-const MAX_BATCHES: usize = 8;
+/// A batch takes no further change once it has this much, so that a slow link soon shows progress.
+/// No change has over 300 KiB.
+const BATCH_BYTES: usize = 32 << 10;
+/// What those that wait may take.
+pub(crate) const BUFFER_BYTES: usize = 2 << 20;
 /// One that is not full leaves no sooner after the last. Each may cost its consumer a commit.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -35,23 +37,35 @@ impl Outlet {
         Outlet { hashes, batches: VecDeque::new(), watermark, due: Moment(0) }
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.batches.len() >= MAX_BATCHES
+    pub(crate) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
     }
 
-    /// Takes those of some encoded changes that are in `(after, through]`. Returns how many it was given,
-    /// or `None` if they are malformed.
-    pub(crate) fn add(&mut self, encoded: Bytes, (after, through): (u64, u64)) -> Option<u64> {
-        let changes = ChangeBatch::decode(encoded).ok()?.changes;
-        let count = changes.len() as u64;
-        for change in changes.into_iter().filter(|it| after < it.time && it.time <= through) {
-            if self.hashes.contains(&account_hash(&change.account)) {
-                let batch = self.last_with_room();
-                batch.bytes += change.encoded_len();
-                batch.changes.push(change);
-            }
+    pub(crate) fn is_full(&self) -> bool {
+        self.batches.iter().map(|it| it.bytes).sum::<usize>() >= BUFFER_BYTES
+    }
+
+    /// Those of some encoded changes that are its consumer's and in `(after, through]`, or `None` if they are malformed.
+    pub(crate) fn select(
+        &self,
+        encoded: Bytes,
+        (after, through): (u64, u64),
+    ) -> Option<Vec<Change>> {
+        let mut changes = ChangeBatch::decode(encoded).ok()?.changes;
+        changes.retain(|it| {
+            after < it.time
+                && it.time <= through
+                && self.hashes.contains(&account_hash(&it.account))
+        });
+        Some(changes)
+    }
+
+    pub(crate) fn add(&mut self, changes: Vec<Change>) {
+        for change in changes {
+            let batch = self.last_with_room();
+            batch.bytes += change.encoded_len();
+            batch.changes.push(change);
         }
-        Some(count)
     }
 
     pub(crate) fn raise(&mut self, watermark: u64) {

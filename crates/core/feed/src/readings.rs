@@ -1,7 +1,7 @@
 //! The groups whose history a stream is reading, each from whichever node leads it, since that cannot be done in bulk.
 
 use crate::Answer;
-use quillmark_ledger::{Errand, Excerpt, Stretch};
+use quillmark_ledger::{Errand, Excerpt, Place, Stretch};
 use quillmark_model::{GroupId, Moment, NodeId};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -33,6 +33,11 @@ impl Readings {
 
     pub(crate) fn has(&self, group: GroupId) -> bool {
         self.0.contains_key(&group)
+    }
+
+    /// Whether any has given a page, and has more.
+    pub(crate) fn are_under_way(&self) -> bool {
+        self.0.values().any(|it| it.stretch.from != Place::default())
     }
 
     /// It does nothing if the group is being read already.

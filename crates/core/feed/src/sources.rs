@@ -71,6 +71,10 @@ impl Sources {
         self.nodes.values().all(|it| it.has_failed || it.whole.edition > 0)
     }
 
+    pub(crate) fn are_most_silent(&self) -> bool {
+        2 * self.nodes.values().filter(|it| it.has_failed).count() > self.nodes.len()
+    }
+
     /// Whether the news that `node` has is known to go further.
     pub(crate) fn has_more_news(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|it| it.hasty_polls % MAX_HASTY_POLLS > 0)

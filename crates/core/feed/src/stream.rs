@@ -3,11 +3,20 @@
 mod catching_up;
 
 use crate::{
-    Answer, Batch, Question, Refused, Report, bulk::Bulk, bulletin::bytes_of, coverage::Coverage,
-    outlet::Outlet, readings::Readings, sources::Sources, strides::Strides,
+    Answer, Batch, Question, Refused, Report,
+    bulk::Bulk,
+    bulletin::bytes_of,
+    coverage::Coverage,
+    outlet::{BUFFER_BYTES, Outlet},
+    readings::Readings,
+    sent_pages::SentPages,
+    sources::Sources,
+    strides::Strides,
 };
+use bytes::Bytes;
 use quillmark_ledger::News;
 use quillmark_model::{GroupId, MapVersion, Moment, NodeId};
+use quillmark_proto::Change;
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -19,8 +28,8 @@ use std::{
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Between two of those, so that a dead node's idle groups are not all woken at once.
 const ENTRY_PAUSE: Duration = Duration::from_millis(2);
-/// What the batches that wait for a consumer may take.
-const BUFFER_BYTES: usize = 2 << 20;
+/// A stream that most nodes do not answer ends after so many reviews in a row without progress.
+const REVIEWS_CUT_OFF: u32 = 2;
 
 /// It takes the answers to its [calls](Stream::calls), and gives batches.
 pub struct Stream {
@@ -31,6 +40,7 @@ pub struct Stream {
     coverage: Coverage,
     outlet: Outlet,
     strides: Strides,
+    sent_pages: SentPages,
     bulk: Bulk,
     readings: Readings,
     /// Groups that may have to be read, each after its rank.
@@ -45,6 +55,11 @@ pub struct Stream {
     next_entry: Moment,
     /// When those are next looked for, and the ledger time that will then be overdue.
     review: Option<(Moment, u64)>,
+    /// The watermark at the last review.
+    reviewed: Option<u64>,
+    /// Whether it has stood still since the one before.
+    is_held_up: bool,
+    reviews_cut_off: u32,
     map_version: MapVersion,
     /// By group, and the time that it follows.
     early: BTreeMap<(GroupId, u64), News>,
@@ -107,6 +122,7 @@ impl Stream {
             outlet: Outlet::new(hashes, after),
             strides: Strides::default(),
             readings: Readings::default(),
+            sent_pages: SentPages::default(),
             bulk: Bulk::default(),
             behind: BTreeSet::new(),
             left_to_leaders: BTreeSet::new(),
@@ -115,6 +131,9 @@ impl Stream {
             overdue: 0,
             next_entry: Moment(0),
             review: None,
+            reviewed: None,
+            is_held_up: false,
+            reviews_cut_off: 0,
             map_version: 0,
             early: BTreeMap::new(),
             early_bytes: 0,
@@ -209,11 +228,10 @@ impl Stream {
         }
         if self.coverage.advance(self.through, &self.sources) {
             self.outlet.raise(self.coverage.watermark());
+            (self.is_held_up, self.reviews_cut_off) = (false, 0);
         }
-        if self.strides.go_on_from(self.coverage.watermark(), self.coverage.open().len()) {
-            Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));
-        }
-        Ok(())
+        self.begin_stride();
+        if self.reviews_cut_off < REVIEWS_CUT_OFF { Ok(()) } else { Err(Refused::CutOff) }
     }
 
     fn take_report(&mut self, node: NodeId, mut report: Report, now: Moment) {
@@ -262,9 +280,20 @@ impl Stream {
     /// It must follow on what has been sent.
     fn send(&mut self, group: GroupId, News { through, changes, .. }: News) {
         let sent = self.coverage.sent(group);
-        if through > sent && self.outlet.add(changes, (sent, self.through)).is_some() {
+        if through > sent
+            && let Some(changes) = self.unsent(group, changes)
+        {
+            self.outlet.add(changes);
+            self.sent_pages.forget_through(group, through);
             self.coverage.edit(group, |progress| progress.sent = through);
         }
+    }
+
+    /// `None` if they are malformed.
+    fn unsent(&self, group: GroupId, changes: Bytes) -> Option<Vec<Change>> {
+        let mut changes = self.outlet.select(changes, (self.coverage.sent(group), self.through))?;
+        self.sent_pages.remove_from(&mut changes, group);
+        Some(changes)
     }
 
     fn is_stalled(&self, group: GroupId) -> bool {
@@ -277,9 +306,14 @@ impl Stream {
             self.sources.want(&(outside.holders)(self.coverage.groups.clone()), outside.now);
         }
         let next = if self.sources.are_heard() { self.ledger_time.min(self.through) } else { 0 };
+        let watermark = self.coverage.watermark();
+        self.is_held_up = self.reviewed.replace(watermark) == Some(watermark);
         let Some((_, overdue)) = self.review.replace((outside.now + PATIENCE, next)) else {
             return;
         };
+        let is_cut_off =
+            self.is_held_up && self.outlet.is_empty() && self.sources.are_most_silent();
+        self.reviews_cut_off = if is_cut_off { self.reviews_cut_off + 1 } else { 0 };
         self.coverage.regroup(overdue, &self.sources);
         if self.coverage.watermark() < overdue {
             Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));

@@ -1,36 +1,72 @@
 //! The steps of ledger time in which a stream catches up.
 //!
 //! Each stride reads every group that has changes in it. So long ones are cheaper, but a consumer that reconnects
-//! loses the one that it was in. The first is short, and shows how long one must be to find enough.
+//! loses the one that it was in. The last one suggests how long the next should be, and that is cut short once it
+//! has sent its fill. The fill grows with what the stream has sent, so however soon a consumer leaves, it keeps a part.
 
-const SHORTEST_NANOS: u64 = 250_000_000;
+use prost::Message;
+use quillmark_proto::Change;
+
+const FIRST_NANOS: u64 = 250_000_000;
 /// Beyond this length they grow by steps, since a quiet spell says little of what follows.
 const LONGEST_LEAP_NANOS: u64 = 256_000_000_000;
 const GROWTH: u64 = 8;
 /// A stride should have this many changes, and so many more for each group that is behind.
 const CHANGES: u64 = 4_000;
 const CHANGES_FOR_GROUP: u64 = 32;
+/// But at first it should have this many, and then so many times what has been sent.
+const FIRST_CHANGES: u64 = 64;
+const TIMES_SENT: u64 = 3;
+/// It may have so many times what it should.
+const MARGIN: u64 = 2;
+/// A change counts once more for each so many bytes.
+const CHANGE_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Strides {
     /// Where the present one ends.
     pub(crate) goal: u64,
-    length: u64,
     pub(crate) groups_read: u64,
-    pub(crate) changes_read: u64,
+    /// The earliest time from which a group waits for a further one.
+    pub(crate) awaited: Option<u64>,
+    /// As it was planned.
+    length: u64,
+    /// These count changes.
+    fill: u64,
+    sent: u64,
+    put_off: u64,
+    sent_before: u64,
 }
 
 impl Strides {
-    /// Begins the next, if the watermark has reached the goal.
-    pub(crate) fn go_on_from(&mut self, watermark: u64, groups_behind: usize) -> bool {
-        if watermark < self.goal {
-            return false;
-        }
-        let wanted = CHANGES + CHANGES_FOR_GROUP * groups_behind as u64;
-        let fitting = (self.length / self.changes_read.max(1)).saturating_mul(wanted);
+    /// Begins the next.
+    pub(crate) fn go_on_from(&mut self, time: u64, groups_behind: usize) {
+        let sent_before = self.sent_before + self.sent;
+        let wanted = (TIMES_SENT * sent_before)
+            .clamp(FIRST_CHANGES, CHANGES + CHANGES_FOR_GROUP * groups_behind as u64);
+        let found = (self.sent + self.put_off).max(1);
+        let fitting = u128::from(self.length) * u128::from(wanted) / u128::from(found);
         let longest = self.length.saturating_mul(GROWTH).max(LONGEST_LEAP_NANOS);
-        let length = if self.groups_read == 0 { 0 } else { fitting }.clamp(SHORTEST_NANOS, longest);
-        *self = Strides { goal: watermark.saturating_add(length), length, ..Strides::default() };
+        let length = match self.groups_read {
+            0 => FIRST_NANOS,
+            _ => fitting.clamp(1, longest.into()) as u64,
+        };
+        let (goal, fill) = (time.saturating_add(length), MARGIN * wanted);
+        *self = Strides { goal, length, fill, sent_before, ..Strides::default() };
+    }
+
+    /// Whether a page's `changes` may be sent. If they are too many, the stride ends with the earliest of them.
+    pub(crate) fn admit(&mut self, changes: &[Change]) -> bool {
+        let count = changes.iter().map(|it| 1 + (it.encoded_len() / CHANGE_BYTES) as u64);
+        let (count, mut times) = (count.sum::<u64>(), changes.iter().map(|it| it.time));
+        if self.sent + count > self.fill {
+            self.goal = times.clone().fold(self.goal, u64::min);
+            if times.any(|time| time > self.goal) {
+                self.put_off += count;
+                return false;
+            }
+        }
+        self.sent += count;
         true
     }
 }

@@ -4,6 +4,7 @@ use crate::{
     Answer, Lead, Report, Seat, Stance, Stream, Surroundings, is_closed, strides::Strides,
 };
 use quillmark_model::{Applied, BootId, CopyId, Membership, Moment, NodeId, Position, ReplicaId};
+use quillmark_proto::Change;
 use std::collections::BTreeMap;
 
 const CLOSING: u64 = 100;
@@ -75,10 +76,16 @@ fn no_closing_covers_a_copy_that_lags_or_has_been_voted_out() {
 }
 
 #[test]
-fn one_short_stride_shows_that_a_minute_of_sparse_changes_needs_only_one_more() {
-    let mut strides = Strides::default();
-    strides.go_on_from(0, 90_000);
-    (strides.groups_read, strides.changes_read) = (2_000, 2_100);
-    strides.go_on_from(strides.goal, 90_000);
-    assert!(strides.goal > 60_000_000_000);
+fn a_minute_of_sparse_changes_takes_few_strides() {
+    let (mut strides, mut count) = (Strides::default(), 0);
+    while strides.goal < 60_000_000_000 {
+        let start = strides.goal;
+        strides.go_on_from(start, 90_000);
+        for time in (start / 125_000 + 1..=strides.goal / 125_000).map(|it| it * 125_000) {
+            strides.groups_read += 1;
+            strides.admit(&[Change { time, ..Change::default() }]);
+        }
+        count += 1;
+    }
+    assert_eq!(count, 7);
 }

@@ -37,7 +37,7 @@ impl Glimpse {
     }
 }
 
-/// Where a stream begins, and the groups that it follows.
+/// Where a stream begins, and the groups that it follows. Only they know whether anything that it needs has expired.
 pub fn admit(io: &impl Io, request: &FollowRequest) -> Result<(Cursor, Range<GroupId>), Refused> {
     let view = io.view().ok_or(Refused::NotReady)?;
     let (map, retention) = (view.map(), view.map().retention());
@@ -45,9 +45,6 @@ pub fn admit(io: &impl Io, request: &FollowRequest) -> Result<(Cursor, Range<Gro
         return Err(Refused::Restoring);
     }
     let cursor = Cursor::at_start(request, map.cluster(), retention.recoveries)?;
-    if cursor.watermark < retention.expired_through {
-        return Err(Refused::Expired(cursor.watermark));
-    }
     let [first, last] =
         [cursor.hashes.start(), cursor.hashes.end()].map(|&it| group_of_hash(it, map.groups()));
     let accepting = map.accepting(first..last + 1).next();

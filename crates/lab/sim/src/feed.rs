@@ -112,7 +112,7 @@ impl Simulation {
             Ok(timer)
         });
         match outcome {
-            Ok(_) | Err(Refused::NotReady) => {}
+            Ok(_) | Err(Refused::NotReady | Refused::CutOff) => {}
             Err(Refused::Expired(after)) => {
                 self.counts.note("feed: consumers that fell behind expiry");
                 let kept_after = self.oracle.books.check_expired(after);

@@ -11,8 +11,8 @@ use crate::{
     monitoring::process,
     monitoring::surveyor::Surveyor,
     now::Timekeeper,
-    peers::Peers,
     shared::Shared,
+    shared::pool::Pool,
 };
 use futures::StreamExt;
 use prost::Message;
@@ -59,6 +59,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) timekeeper: Arc<Timekeeper<B>>,
     pub(crate) feed_peers: Arc<FeedPeers>,
+    pub(crate) feed_memory: Arc<Pool>,
     pub(crate) overview: Overview,
     pub(crate) history: LatencyHistory,
     pub(crate) destinations: Destinations,
@@ -80,11 +81,9 @@ impl<B: Backend> AdminService<B> {
     ) -> AdminService<B> {
         let [describers, group_describers] = [DESCRIBERS; 2].map(Semaphore::new).map(Arc::new);
         let open_commands = Arc::new(Semaphore::new(OPEN_COMMANDS));
-        let node = backend.clone();
         AdminService {
-            feed_peers: Arc::new(FeedPeers(Peers::new(options.tls.as_ref(), move || {
-                node.cluster()
-            }))),
+            feed_peers: Arc::new(FeedPeers::new(&backend, options)),
+            feed_memory: Pool::new(options.feed_bytes),
             backend,
             shared,
             surveyor,
@@ -333,7 +332,14 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn ask_feed(&self, call: Request<FeedMessage>) -> Outcome<FeedMessage> {
-        self.backend.ask_feed(call.into_inner()).await.map(Response::new)
+        let answer = match call.into_inner() {
+            FeedMessage { relayed: Some(relayed), .. } => {
+                let answer = self.feed_peers.pass_on(relayed).await;
+                answer.ok_or_else(|| Status::unavailable("that node does not answer this one"))
+            }
+            question => self.backend.ask_feed(question).await,
+        };
+        answer.map(Response::new)
     }
 
     async fn get_beginning(&self, _: Request<GetBeginningRequest>) -> Outcome<HistoryBeginning> {

@@ -22,7 +22,7 @@ pub type Pieces = BoxStream<'static, Result<Piece, Status>>;
 /// The feed.
 pub type ChangeBatches = BoxStream<'static, Result<ChangeBatch, Status>>;
 
-/// Takes so many bytes for a frozen copy, if it can, until what it returns is dropped.
+/// Takes so many bytes for a frozen copy or a stream, if it can, until what it returns is dropped.
 pub type Room = Arc<dyn Fn(usize) -> Option<Box<dyn Send + Sync>> + Send + Sync>;
 
 /// A request that has been let in.
@@ -172,7 +172,12 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// Streams the feed. The work must be done on other threads, and end when the stream is dropped.
-    fn follow(&self, _: FollowRequest, _: Arc<FeedPeers>) -> Result<ChangeBatches, Status> {
+    fn follow(
+        &self,
+        _: FollowRequest,
+        _: Arc<FeedPeers>,
+        _: Room,
+    ) -> Result<ChangeBatches, Status> {
         Err(Status::unimplemented(""))
     }
 

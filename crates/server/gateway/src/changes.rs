@@ -1,37 +1,28 @@
 //! The `Changes` service.
 
 use crate::{
-    Backend, ChangeBatches, admin::AdminService, connection::caller::Caller, peers::Peers,
+    Backend, ChangeBatches, Room, admin::AdminService, connection::caller::Caller,
+    shared::eviction::until_evicted,
 };
 use quillmark_proto::{
-    ExpireRequest, FeedMessage, FollowRequest, NowReply, NowRequest,
+    ExpireRequest, FollowRequest, NowReply, NowRequest,
     changes_server::Changes,
     follow_request::Start,
     limits::{Invalid, check_span, check_time},
     unix_micros,
 };
-use std::time::Duration;
-use tokio::time::timeout;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
 
 /// A consumer that starts at its own time of day may be this far ahead.
 const CLOCK_LEEWAY_NANOS: u64 = 2_000_000_000;
-
-/// How a stream reaches other nodes. No forwarded request shares these connections, or waits behind their answers.
-pub struct FeedPeers(pub(crate) Peers);
-
-impl FeedPeers {
-    /// `None` unless that node answers within `patience`.
-    pub async fn ask(
-        &self,
-        (node, address): (u32, String),
-        question: FeedMessage,
-        patience: Duration,
-    ) -> Option<FeedMessage> {
-        let peer = self.0.reach(node, address, patience).await?;
-        Some(timeout(patience, peer.admin().ask_feed(question)).await.ok()?.ok()?.into_inner())
-    }
-}
+/// A node cannot tell a slow consumer from one that reads nothing, since their libraries read ahead. So a stream
+/// that has run this long may have to give way to a newcomer. Only a consumer that still reads comes back.
+const TURN: Duration = Duration::from_secs(60);
 
 #[tonic::async_trait]
 impl<B: Backend> Changes for AdminService<B> {
@@ -51,7 +42,7 @@ impl<B: Backend> Changes for AdminService<B> {
         &self,
         call: Request<FollowRequest>,
     ) -> Result<Response<ChangeBatches>, Status> {
-        let request = call.into_inner();
+        let (owner, request) = (Caller::of(&call).owner(), call.into_inner());
         if let Some(Start::After(after)) = request.start {
             check_span(after, request.through).map_err(invalid)?;
             // Only a start that seems to be ahead depends on the other nodes.
@@ -63,7 +54,15 @@ impl<B: Backend> Changes for AdminService<B> {
                 }
             }
         }
-        self.backend.follow(request, self.feed_peers.clone()).map(Response::new)
+        let (pool, evicted) = (self.feed_memory.clone(), CancellationToken::new());
+        let token = evicted.clone();
+        let room: Room = Arc::new(move |bytes| {
+            let (lease, bytes) = (pool.lease(owner, &token), pool.limit().min(bytes as u64));
+            lease.try_take_turn(bytes, Instant::now(), TURN).then(|| Box::new(lease) as _)
+        });
+        let batches = self.backend.follow(request, self.feed_peers.clone(), room)?;
+        let status = Status::unavailable("this stream had to give way to another consumer's");
+        Ok(Response::new(until_evicted(batches, (), evicted, status)))
     }
 
     async fn expire(&self, call: Request<ExpireRequest>) -> Result<Response<NowReply>, Status> {

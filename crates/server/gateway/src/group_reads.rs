@@ -5,13 +5,12 @@ use crate::{
     connection::caller::Caller,
     shared::{
         claim::Claim,
+        eviction::until_evicted,
         pool::{Lease, Pool},
     },
 };
-use futures::{StreamExt, stream, task::AtomicWaker};
-use parking_lot::Mutex;
 use std::sync::Arc;
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 /// What a client holds counts so many times, so that it always gives way to a backup.
@@ -68,21 +67,8 @@ impl Place {
 
     /// Passes `pieces` on. An eviction drops them at once, even if the caller is not reading.
     pub(crate) fn relay(self, pieces: Pieces) -> Pieces {
-        let (pieces, evicted) = (Arc::new(Mutex::new(pieces)), self.evicted.clone());
-        let reader = Arc::new(AtomicWaker::new());
-        let (replaced, to_wake) = (pieces.clone(), reader.clone());
-        let watcher = AbortOnDropHandle::new(tokio::spawn(async move {
-            evicted.cancelled().await;
-            let status =
-                Status::resource_exhausted("this read had to give way to another caller's");
-            *replaced.lock() = stream::iter([Err(status)]).boxed();
-            to_wake.wake();
-        }));
-        let relayed = stream::poll_fn(move |cx| {
-            let _kept_until_the_call_ends = (&self, &watcher);
-            reader.register(cx.waker());
-            pieces.lock().poll_next_unpin(cx)
-        });
-        relayed.boxed()
+        let status = Status::resource_exhausted("this read had to give way to another caller's");
+        let evicted = self.evicted.clone();
+        until_evicted(pieces, self, evicted, status)
     }
 }

@@ -17,6 +17,7 @@ mod backend;
 mod calls;
 mod changes;
 mod connection;
+mod feed_peers;
 mod group_reads;
 mod monitoring;
 mod now;
@@ -29,7 +30,7 @@ mod strangers;
 
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
-pub use changes::FeedPeers;
+pub use feed_peers::FeedPeers;
 pub use options::Options;
 pub use replies::ticket::Ticket;
 

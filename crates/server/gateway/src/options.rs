@@ -20,6 +20,8 @@ pub struct Options {
     pub frozen_bytes: u64,
     /// How many such calls there may be. Further ones are treated as further pipelines are.
     pub group_reads: usize,
+    /// The memory for streams of the feed.
+    pub feed_bytes: u64,
     /// A further connection turns out one that has no place yet. It takes the place of one whose caller
     /// has many more, or else its requests are busy.
     pub connections: usize,
@@ -47,6 +49,7 @@ impl Default for Options {
             unsent_bytes: 256 << 20,
             frozen_bytes: 256 << 20,
             group_reads: 256,
+            feed_bytes: 256 << 20,
             connections: 65_536,
             kept_connections: 64,
             pipelines: 4_096,

@@ -182,8 +182,9 @@ impl Backend for Front {
         &self,
         request: FollowRequest,
         peers: Arc<FeedPeers>,
+        room: Room,
     ) -> Result<ChangeBatches, Status> {
-        feed::follow(&self.0, &request, peers)
+        feed::follow(&self.0, &request, peers, room)
     }
 
     async fn ask_feed(&self, question: FeedMessage) -> Result<FeedMessage, Status> {

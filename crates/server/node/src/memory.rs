@@ -13,6 +13,8 @@ const REPLICA_BYTES: u64 = 2 << 10;
 /// A client's connection with one idle pipeline, and a read of whole groups without its frozen copy.
 const CONNECTION_BYTES: u64 = 64 << 10;
 const GROUP_READ_BYTES: u64 = 512 << 10;
+/// However little memory a node has, a few consumers can share a small cluster's feed.
+const MIN_STREAM_BYTES: u64 = 32 * MIB;
 /// Up to this a node may be given more than its machine has, as when settings are shared.
 const MAX_UNBACKED_MEMORY: u64 = 256 << 30;
 /// Every node holds the whole map, which moves can cut into a span for each group, up to [`MAX_SPANS`].
@@ -113,6 +115,8 @@ impl Shares {
             connections,
             pipelines: connections.max(Options::default().pipelines),
             frozen_bytes: self.frozen,
+            feed_bytes: (self.feed - self.entries().news_bytes as u64 / 4 * 5)
+                .max(MIN_STREAM_BYTES),
             group_reads: (self.group_reads / GROUP_READ_BYTES) as usize,
             ..Options::default()
         }
@@ -121,11 +125,6 @@ impl Shares {
     /// For snapshots that broke off, and wait to be resumed.
     pub(crate) fn interrupted_snapshots(self) -> usize {
         self.interrupted as usize
-    }
-
-    /// For the streams of the feed that this node runs.
-    pub(crate) fn streams(self) -> usize {
-        self.feed as usize - self.entries().news_bytes / 4 * 5
     }
 
     /// For the store's buffers and cache.

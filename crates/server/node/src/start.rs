@@ -172,7 +172,7 @@ fn assemble(
     let bulk_runtime = start_runtime("snapshot", threads(2), Some(Priority::Bulk))?;
     // Its priority is the usual one, since a poll holds replicas' locks for a moment.
     let feed_runtime = start_runtime("feed", threads(2), None)?;
-    let feed = Feed::new(feed_runtime, settings.shares().streams(), &telemetry);
+    let feed = Feed::new(feed_runtime, &telemetry);
     let snapshots = Snapshots::new(bulk_runtime.clone());
     let expected_groups = settings.replicas() as usize;
     let is_inherited = store.state().legacy().is_inherited();

@@ -1,5 +1,7 @@
 //! A cluster of scripted nodes that speak real gRPC.
 
+mod feed;
+
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use prost::Message;
@@ -66,6 +68,9 @@ impl FakeCluster {
             let ledger = ledger_server::LedgerServer::new(node.clone());
             let router = Server::builder()
                 .add_service(ledger)
+                .add_service(quillmark_client::proto::changes_server::ChangesServer::new(
+                    feed::OneLargeChange,
+                ))
                 .add_service(cluster_server::ClusterServer::new(node));
             tokio::spawn(router.serve_with_incoming(incoming.with_nodelay(Some(true))));
         }

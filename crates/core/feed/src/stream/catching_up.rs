@@ -10,11 +10,20 @@ impl Stream {
     pub(super) fn take_excerpt(&mut self, group: GroupId, excerpt: Excerpt) -> bool {
         let (Excerpt { changes, through, quiet_through, last_change, rest }, sent) =
             (excerpt, self.coverage.sent(group));
-        let Some(count) = self.outlet.add(changes, (sent, self.through)) else {
+        let Some(changes) = self.unsent(group, changes) else { return false };
+        if !self.strides.admit(&changes) {
+            self.consider(group);
             return false;
-        };
-        self.strides.changes_read += count;
+        }
+        if rest.is_some() {
+            self.sent_pages.note(group, &changes, through);
+        }
+        if !changes.is_empty() {
+            self.reviews_cut_off = 0;
+        }
+        self.outlet.add(changes);
         if rest.is_none() {
+            self.sent_pages.forget_through(group, quiet_through);
             self.coverage.edit(group, |progress| {
                 progress.sent = progress.sent.max(quiet_through);
                 progress.last_change = progress.last_change.max(last_change);
@@ -29,14 +38,32 @@ impl Stream {
         through > sent
     }
 
+    /// Begins the next, once the watermark has reached the goal. While some groups hold that up, it is enough that
+    /// the others have.
+    pub(super) fn begin_stride(&mut self) {
+        let is_read =
+            || self.behind.is_empty() && self.bulk.is_empty() && !self.readings.are_under_way();
+        let start = match self.coverage.watermark() {
+            watermark if watermark >= self.strides.goal => Some(watermark),
+            _ => self.strides.awaited.filter(|_| self.is_held_up && is_read()),
+        };
+        if let Some(start) = start {
+            self.strides.go_on_from(start, self.coverage.open().len());
+            Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));
+        }
+    }
+
     /// Has a group read, if the present stride needs that.
     pub(super) fn consider(&mut self, group: GroupId) {
-        let leader = self.coverage.of(group).leader;
+        let (leader, sent) = (self.coverage.of(group).leader, self.coverage.sent(group));
         match self.needs_reading(group) {
             true if self.sources.has_more_news(leader) => {
                 _ = self.undecided.entry(leader).or_default().insert(group)
             }
             true => _ = self.behind.insert((rank(group), group)),
+            false if self.coverage.is_behind(group) && sent < self.through => {
+                self.strides.awaited = Some(self.strides.awaited.map_or(sent, |it| it.min(sent)));
+            }
             false => {}
         }
     }

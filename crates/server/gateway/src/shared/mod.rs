@@ -1,6 +1,7 @@
 //! What all connections share: the credits, the counters, and the budgets of memory.
 
 pub(crate) mod claim;
+pub(crate) mod eviction;
 pub(crate) mod pool;
 mod tally;
 pub(crate) mod unsent;

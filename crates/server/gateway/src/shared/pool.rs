@@ -12,6 +12,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -37,6 +38,8 @@ struct Branch {
     branches: FxHashMap<u64, Branch>,
     /// Only a lease has one.
     evicted: Option<CancellationToken>,
+    /// From then on, a lease gives way without a margin.
+    turn_ends: Option<Instant>,
 }
 
 /// What one call or connection holds of a pool. It loses all of that at once, or none.
@@ -119,6 +122,22 @@ impl Lease {
         root.change(&self.path, amount as i64)
     }
 
+    /// The same, for a turn of some `length`. It also takes from any caller that holds more than this one
+    /// does, if that has had its turn. The oldest lease goes first.
+    pub(crate) fn try_take_turn(&self, amount: u64, now: Instant, length: Duration) -> bool {
+        while !self.try_grow(amount) {
+            let mut root = self.pool.root.lock();
+            match root.oldest_above(&self.path) {
+                Some((turn_ends, path)) if turn_ends <= now => root.evict(&path),
+                _ => return false,
+            }
+        }
+        let mut root = self.pool.root.lock();
+        let leaf =
+            self.path.iter().try_fold(&mut *root, |branch, key| branch.branches.get_mut(key));
+        leaf.map(|it| it.turn_ends = Some(now + length)).is_some()
+    }
+
     /// Takes what cannot be refused. Whoever then holds the most may be evicted, even this lease.
     pub(crate) fn grow(&self, amount: u64) {
         let mut root = self.pool.root.lock();
@@ -179,6 +198,20 @@ impl Branch {
         way.map(|(key, _)| *key).collect()
     }
 
+    /// Among callers that hold more than the one at `path`, the lease whose turn ends first, and when.
+    fn oldest_above(&self, path: &[u64]) -> Option<(Instant, Vec<u64>)> {
+        let own = path.first().and_then(|key| self.branches.get(key)).map_or(0, |it| it.held);
+        let below = self.branches.iter().filter_map(|(key, branch)| {
+            let (turn_ends, rest) = match path {
+                [_] => None,
+                [first, rest @ ..] if first == key => branch.oldest_above(rest),
+                _ => (branch.held > own).then(|| branch.oldest_above(&[]))?,
+            }?;
+            Some((turn_ends, [vec![*key], rest].concat()))
+        });
+        below.chain(self.turn_ends.map(|it| (it, Vec::new()))).min()
+    }
+
     /// A lease that must give way if the one at `path` wants `amount` more. It is never of the same
     /// connection.
     fn heavier_than(&self, path: &[u64], amount: u64) -> Option<Vec<u64>> {
@@ -224,6 +257,21 @@ mod tests {
         let evicted: Vec<_> = greedy.iter().map(|it| it.1.is_cancelled()).collect();
         assert_eq!(evicted, [true, false, false, false]);
         assert!(!greedy[0].0.try_grow(0) && take(&pool, [1, 1, 1], 1).is_none());
+    }
+
+    #[test]
+    fn equals_give_way_once_they_have_had_their_turn_but_not_to_one_that_holds_as_much() {
+        let (pool, began) = (Pool::new(2), Instant::now());
+        let enter = |owner, second| {
+            let (evicted, now) = (CancellationToken::new(), began + Duration::from_secs(second));
+            let lease = pool.lease(owner, &evicted);
+            lease.try_take_turn(1, now, Duration::from_secs(60)).then_some((lease, evicted))
+        };
+        let (first, second) = (enter([1, 1, 1], 0).unwrap(), enter([2, 1, 2], 1).unwrap());
+        assert!(enter([3, 1, 3], 59).is_none() && enter([2, 1, 2], 99).is_none());
+        let _third = enter([3, 1, 3], 99).unwrap();
+        assert_eq!((first.1.is_cancelled(), second.1.is_cancelled()), (true, false));
+        assert!(enter([3, 1, 4], 99).is_none() && enter([2, 1, 4], 99).is_some());
     }
 
     #[test]

@@ -17,8 +17,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tokio::{runtime::Handle, sync::Semaphore};
 
-/// However little memory a node has, a few consumers can share a small cluster's feed.
-const MIN_STREAM_BYTES: usize = 32 << 20;
 const REPORTS_AT_ONCE: usize = 4;
 /// Each keeps one read of the disk under way.
 const READERS: usize = 4;
@@ -27,9 +25,6 @@ const ERRANDS_AT_ONCE: usize = 32;
 
 pub(crate) struct Feed {
     pub(crate) runtime: Handle,
-    /// In KiB.
-    stream_memory: Arc<Semaphore>,
-    stream_bytes: usize,
     reporters: Arc<Semaphore>,
     readers: Arc<Semaphore>,
     errands: Semaphore,
@@ -41,12 +36,9 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    pub(crate) fn new(runtime: Handle, stream_bytes: usize, telemetry: &Telemetry) -> Feed {
-        let stream_bytes = stream_bytes.max(MIN_STREAM_BYTES);
+    pub(crate) fn new(runtime: Handle, telemetry: &Telemetry) -> Feed {
         Feed {
             runtime,
-            stream_memory: Arc::new(Semaphore::new(stream_bytes >> 10)),
-            stream_bytes,
             reporters: Arc::new(Semaphore::new(REPORTS_AT_ONCE)),
             readers: Arc::new(Semaphore::new(READERS)),
             errands: Semaphore::new(ERRANDS_AT_ONCE),
@@ -71,7 +63,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 
 fn encode(message: &impl Serialize) -> FeedMessage {
     let encoded = postcard::to_stdvec(message).expect("plain data always encodes").into();
-    FeedMessage { encoded, recoveries: 0 }
+    FeedMessage { encoded, ..FeedMessage::default() }
 }
 
 /// The asker's own map may be stale, and its stream must not go on over a past that has changed here.

@@ -4,7 +4,7 @@ use super::{answers::answer, decode, encode};
 use crate::{Node, beginning};
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
-use quillmark_gateway::{ChangeBatches, FeedPeers};
+use quillmark_gateway::{ChangeBatches, FeedPeers, Room};
 use quillmark_proto::{ChangeBatch, FollowRequest};
 use quillmark_wiring::feed as wiring;
 use std::{sync::Arc, time::Duration};
@@ -17,10 +17,6 @@ use tonic::Status;
 
 /// A consumer is promised a batch every second.
 const HEARTBEAT: Duration = Duration::from_millis(700);
-/// For a consumer that takes nothing.
-const PATIENCE: Duration = Duration::from_secs(60);
-/// A node's first report may have to read thousands of heads.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Follower {
     node: Arc<Node>,
@@ -36,13 +32,14 @@ pub(crate) fn follow(
     node: &Arc<Node>,
     request: &FollowRequest,
     peers: Arc<FeedPeers>,
+    room: Room,
 ) -> Result<ChangeBatches, Status> {
     let Err(Refused::Restoring | Refused::Accepting(_)) = wiring::admit(&**node, request) else {
-        return begin(node, request, peers);
+        return begin(node, request, peers, room);
     };
     let (node, request) = (node.clone(), request.clone());
     let begun =
-        async move { node.current_view().await.and_then(|_| begin(&node, &request, peers)) };
+        async move { node.current_view().await.and_then(|_| begin(&node, &request, peers, room)) };
     Ok(stream::once(begun).try_flatten().boxed())
 }
 
@@ -50,11 +47,10 @@ fn begin(
     node: &Arc<Node>,
     request: &FollowRequest,
     peers: Arc<FeedPeers>,
+    room: Room,
 ) -> Result<ChangeBatches, Status> {
     let ((cursor, groups), feed) = (wiring::admit(&**node, request).map_err(status)?, &node.feed);
-    let kibibytes = Stream::memory_for(&groups).min(feed.stream_bytes) >> 10;
-    let memory = feed.stream_memory.clone().try_acquire_many_owned(kibibytes as u32);
-    let memory = memory.map_err(|_| {
+    let memory = room(Stream::memory_for(&groups)).ok_or_else(|| {
         Status::resource_exhausted("this node runs as many streams as it may: ask another")
     })?;
     let through = if request.through == 0 { u64::MAX } else { request.through };
@@ -92,8 +88,9 @@ impl Follower {
             for call in due {
                 calls.spawn(carry(node.clone(), self.peers.clone(), call));
             }
-            let latest = sent_at + if next.is_some() { PATIENCE } else { HEARTBEAT };
-            let wake = timer.map_or(latest, |at| latest.min(node.clock.instant(at).into()));
+            let heartbeat = next.is_none().then_some(sent_at + HEARTBEAT);
+            let wake =
+                timer.map(|at| node.clock.instant(at).into()).into_iter().chain(heartbeat).min();
             tokio::select! {
                 biased;
                 () = batches.closed() => return Ok(()),
@@ -110,9 +107,7 @@ impl Follower {
                     }
                     stream.hear(token, answer, node.clock.now()).map_err(status)?;
                 }
-                () = sleep_until(wake) => if sent_at.elapsed() >= PATIENCE {
-                    return Err(Status::unavailable("the consumer has read nothing for a minute"));
-                }
+                () = sleep_until(wake.unwrap_or(sent_at)), if wake.is_some() => {}
             }
         }
     }
@@ -134,8 +129,7 @@ async fn carry(
         return (token, answer(&node, question).await, 0);
     }
     let asked = async {
-        let peer = (token.node, node.client_address(token.node)?);
-        let message = peers.ask(peer, encode(&question), CALL_TIMEOUT).await?;
+        let message = peers.ask(token.node, encode(&question)).await?;
         Some((token, decode(&message)?, message.recoveries))
     };
     asked.await.unwrap_or((token, Answer::Again(0), 0))
@@ -148,7 +142,7 @@ fn status(refused: Refused) -> Status {
             Status::failed_precondition
         }
         Refused::Expired(_) => Status::out_of_range,
-        Refused::NotReady => Status::unavailable,
+        Refused::NotReady | Refused::CutOff => Status::unavailable,
     };
     status(refused.to_string())
 }
