@@ -1847,7 +1847,7 @@ The raw readings in `custody.rs`, `greed.rs` and `backup_unproved.rs` now set `i
 
 ### The versions in a hello
 
-`a_peer_that_also_speaks_other_versions_is_answered` and `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` assumed that the build speaks only version 9. They now set their node to that, and demand the same bytes.
+`a_peer_that_also_speaks_other_versions_is_answered` and `a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard` assumed that the build speaks only version 9. They now set their node to that, and demand the same bytes. `accept_link` now spells out versions 9 to 10.
 
 ### A cancelled write in the manager
 

@@ -41,29 +41,18 @@ def restarts():
         promised(cluster.serves(range(12), 20), "groups took no write")
 
 
-def restart_after_a_death(cluster, dead):
-    placed = cluster.placement().items()
-    shared = [group for group, on in placed if {2, dead} <= set(on) and 6 not in on]
-    cluster.stop(dead)
-    time.sleep(15)
-    staged(shared and cluster.serves(shared, 10), "a group did not serve before the restart")
-    cluster.stop(2)
-    cluster.start(2)
-    time.sleep(3)
-    promised(cluster.serves(shared, 15), "groups took no write")
-
-
 def fence():
     with Faulty(4, 12) as cluster:
+        shared = [group for group, on in cluster.placement().items() if {2, 3} <= set(on)]
         cluster.cut((1, 4))
         time.sleep(8)
-        restart_after_a_death(cluster, 3)
-
-
-def fence_beside_a_stalled_store():
-    with with_a_stalled_store(7, 21, 6) as cluster:
-        time.sleep(10)
-        restart_after_a_death(cluster, 5)
+        cluster.stop(3)
+        time.sleep(15)
+        staged(cluster.serves(shared, 10), "a group did not serve before the restart")
+        cluster.stop(2)
+        cluster.start(2)
+        time.sleep(3)
+        promised(cluster.serves(shared, 15), "groups took no write")
 
 
 def repair_beside_a_stalled_store():

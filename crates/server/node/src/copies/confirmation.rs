@@ -48,7 +48,7 @@ pub(crate) async fn before_sending(
 ) -> Result<(), &'static str> {
     let view = || node.view.load_full().ok_or("there is no map");
     if order.is_move && retires_shelved_copy(node, &*view()?, group).await {
-        return Err("the node that is being retired has shelved a copy of its group");
+        return Err("the node that is being retired may have shelved a copy of its group");
     }
     let unadopted = || {
         reading_head(&node.state, group, || node.state.applied(group)).filter(|it| !is_adopted(it))
@@ -119,8 +119,10 @@ async fn ask_others(
 async fn retires_shelved_copy(node: &Node, view: &View, group: GroupId) -> bool {
     let assignment = view.assignment(group).filter(|_| group != METADATA_GROUP);
     for &id in assignment.map_or(&[][..], |it| &it.leaving) {
+        // A node that does not answer, as in a restart, has not said that it has none.
+        let may_have_any = node.state.legacy().is_inherited() && !is_gone(view, id);
         if view.map().node(id.node()).is_some_and(|it| it.standing == NodeState::Retiring)
-            && peers::describe(node, group, id).await.is_some_and(|it| it.shelved > 0)
+            && peers::describe(node, group, id).await.map_or(may_have_any, |it| it.shelved > 0)
         {
             return true;
         }

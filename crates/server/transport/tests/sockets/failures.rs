@@ -1,7 +1,8 @@
 //! Links that close, break or go nowhere.
 
 use crate::harness::{
-    Node, TIMEOUT, bound_socket, eventually, hello, last_words, listener, message, plain_pair,
+    Node, TIMEOUT, bound_socket, eventually, hello, hello_speaking, last_words, listener, message,
+    plain_pair,
 };
 use quillmark_model::Urgency::{Hot, Quiet};
 use quillmark_transport::Options;
@@ -30,7 +31,7 @@ fn accept_link(listener: &TcpListener) -> TcpStream {
     let (mut socket, _) = listener.accept().unwrap();
     let mut greeting = hello(0, 0);
     socket.read_exact(&mut greeting).unwrap();
-    assert_eq!(greeting, hello(1, 2));
+    assert_eq!(greeting, hello_speaking(9..=10, 1, 2));
     socket.write_all(&hello(2, 1)).unwrap();
     socket
 }
