@@ -115,6 +115,8 @@ pub(crate) struct Admission {
     /// Of the latest request.
     now: Instant,
     heat: Heat,
+    /// What this node's payments ask of the groups of their further legs, wherever those are led.
+    leg_heat: Heat,
     demand: Demand,
     lightness: Lightness,
     pressure: Pressure,
@@ -131,6 +133,7 @@ impl Admission {
             credits,
             now,
             heat: Heat::new(now),
+            leg_heat: Heat::new(now),
             demand: Demand::new(now),
             lightness: Lightness::new(now),
             pressure: Pressure::new(credits.target_delay, now),
@@ -147,10 +150,19 @@ impl Admission {
         applicants.iter().for_each(|applicant| self.heat.touch(applicant.group));
     }
 
+    /// Counts one of a payment's further legs, and returns the heat that such legs have given its group.
+    pub(crate) fn count_leg(&mut self, group: u64, now: Instant) -> f32 {
+        self.leg_heat.advance(now.max(self.now));
+        self.leg_heat.add(group, &[], weight::LEAST_CHARGE as u32)
+    }
+
     /// Refused requests add heat too, so that a group is judged by what it asks for.
+    ///
+    /// A payment has the `leg_heat` of its hottest further leg. A full node judges it by that, however quiet its payer is.
     pub(crate) fn admit(
         &mut self,
         applicant: Applicant<'_>,
+        leg_heat: f32,
         now: Instant,
     ) -> Result<Grant, Refused> {
         let Applicant { connection, group, account, weight } = applicant;
@@ -161,6 +173,7 @@ impl Admission {
         self.demand.add(connection);
         let heat = self.heat.add(group, account, charge);
         let hot = heat > MAX_QUIET_HEAT;
+        let heat = heat.max(leg_heat);
         let light = self.lightness.add(heat) && !hot;
         let share = hot.then(|| self.share(group, connection));
         let verdict = if !self.group_has_room(group, share.as_ref(), charge.into()) {

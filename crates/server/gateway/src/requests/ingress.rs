@@ -109,7 +109,12 @@ impl<B: Backend> LedgerService<B> {
             }));
         let mut admission = self.shared.admission.lock();
         admission.expect(&applicants);
-        let verdicts = Few::from_iter(applicants.iter().map(|&it| admission.admit(it, now)));
+        let verdicts = Few::from_iter(applicants.iter().zip(requests).map(|(&it, request)| {
+            let mut heat = 0.0_f32;
+            request
+                .visit_payees(|it| heat = heat.max(admission.count_leg(group_of(it, groups), now)));
+            admission.admit(it, heat, now)
+        }));
         drop(admission);
         if verdicts.iter().flatten().any(|grant| !grant.hot) {
             self.backend.note_round_trip(round_trip);

@@ -59,6 +59,24 @@ impl<'a> Outline<'a> {
         Weight::of(self.bytes.len(), self.gets, self.scans)
     }
 
+    /// The accounts of its legs after the first, if it is a transaction that writes.
+    pub(crate) fn visit_payees(&self, mut visit: impl FnMut(&[u8])) {
+        if self.nested.legs < 2 || !self.writes {
+            return;
+        }
+        let mut of_leg = |leg: &[u8]| {
+            for_each(leg, 1, |account| {
+                if account != self.account {
+                    visit(account);
+                }
+                // A leg has only one.
+                None
+            });
+            Some(())
+        };
+        for_each(self.bytes, 3, |op| for_each(op, 7, |it| for_each(it, 1, &mut of_leg)));
+    }
+
     /// The request gets a buffer of its own, since it may long outlive its batch.
     pub(crate) fn decode(&self) -> Result<Request, Undecodable> {
         Request::decode(Bytes::copy_from_slice(self.bytes)).map_err(|_| Undecodable::Malformed)
@@ -181,6 +199,16 @@ mod tests {
                 _ = Outline::of(&bytes);
             }
         }
+    }
+
+    #[test]
+    fn a_payment_shows_its_other_accounts() {
+        let post = |account| quillmark_proto::Leg::new(account, [Op::add("balance", 1, None)]);
+        let ops = vec![Op::transact(["a", "shop", "fees"].map(post), "memo")];
+        let bytes = Request { account: "a".into(), ops, ..Request::default() }.encode_to_vec();
+        let mut found = Vec::new();
+        Outline::of(&bytes).unwrap().visit_payees(|it| found.push(it.to_vec()));
+        assert_eq!(found, [b"shop", b"fees"]);
     }
 
     #[test]
