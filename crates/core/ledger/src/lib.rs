@@ -42,6 +42,6 @@ pub use memory::{Flaw, MemoryData};
 pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
 pub use transactions::{
-    Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Unfinished, Verdict, Work,
+    Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Unfinished, Verdict, Work,
     visit_intents, visit_intents_from,
 };

@@ -2,8 +2,9 @@
 //!
 //! A step goes where the map says, and follows hints from there. No node has two copies of it at once, and it is
 //! not sent again while the node that has it is being heard, so overload makes no more work. A leader that is out
-//! of this node's reach gets it by a *relay*.
+//! of this node's reach gets it by a *relay*: another of its group's nodes, or any node if most of those are out of reach too.
 
+use crate::interface::{LATE_AFTER, LONGEST_STEP};
 use quillmark_model::{GroupId, Moment, NodeId};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use rustc_hash::FxHashMap;
@@ -29,6 +30,9 @@ pub trait Routes {
 
     /// The nodes that hold `group`, the likeliest leader first.
     fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId>;
+
+    /// The nodes that could relay a step to a group that they do not hold.
+    fn relays(&self) -> impl Iterator<Item = NodeId>;
 
     /// Whether `node` should be heard here, and is not.
     fn is_down(&self, node: NodeId) -> bool;
@@ -62,6 +66,7 @@ struct Call<A> {
     group: GroupId,
     step: Request,
     may_relay: bool,
+    began: Moment,
     ends_at: Moment,
     /// The nodes that have yet to answer a copy.
     awaited: SmallVec<[NodeId; 4]>,
@@ -87,6 +92,7 @@ impl<A> Default for Calls<A> {
 
 impl<A> Calls<A> {
     /// Sends `step`, until it is answered or the call `ends_at`. One that is a relay must not ask for another.
+    /// That ends soon, so that another can be tried, but not while a node within its reach has the step.
     pub fn begin(
         &mut self,
         (group, mut step, asker): (GroupId, Request, A),
@@ -103,7 +109,8 @@ impl<A> Calls<A> {
         self.last_tag += 1;
         step.tag = self.last_tag;
         let (awaited, copies, due) = Default::default();
-        let mut call = Call { asker, group, step, may_relay, ends_at, awaited, copies, due };
+        let mut call =
+            Call { asker, group, step, may_relay, began: now, ends_at, awaited, copies, due };
         self.dispatches.extend(call.send(&self.known, routes, now));
         self.open.insert(self.last_tag, call);
     }
@@ -140,12 +147,11 @@ impl<A> Calls<A> {
             return;
         }
         self.next_tick = now + TICK;
-        let ended = self.open.extract_if(|_, call| call.ends_at <= now);
+        let ended = self.open.extract_if(|_, call| call.is_over(&self.known, routes, now));
         self.replies.extend(ended.map(|(_, it)| (it.asker, Refusal::unanswered(true, "").into())));
         for call in self.open.values_mut().filter(|it| it.due <= now) {
             let is_heard = |node: &NodeId| {
-                *node == routes.own_node()
-                    || self.known.heard_at.get(node).is_some_and(|&at| now - at < SILENCE)
+                *node == routes.own_node() || self.known.was_heard(*node, SILENCE, now)
             };
             if !call.awaited.iter().any(is_heard) {
                 let is_news = |node: &&NodeId| !self.known.avoids(**node, routes, now);
@@ -164,6 +170,42 @@ impl<A> Calls<A> {
 }
 
 impl<A> Call<A> {
+    fn is_over(&self, known: &Known, routes: &impl Routes, now: Moment) -> bool {
+        let is_at_work = |node: &NodeId| {
+            *node == routes.own_node()
+                || !routes.is_down(*node) && known.was_heard(*node, LONGEST_STEP, now)
+        };
+        self.ends_at <= now
+            && (self.may_relay
+                || now - self.began >= LONGEST_STEP
+                || !self.awaited.iter().any(is_at_work))
+    }
+
+    /// A relay from outside the group, for every second copy, if this node cannot reach a majority of the group.
+    fn outside_relay(&self, known: &Known, routes: &impl Routes, now: Moment) -> Option<NodeId> {
+        if !self.may_relay || self.copies.is_multiple_of(2) {
+            return None;
+        }
+        let mut holders: SmallVec<[NodeId; 8]> = routes.holders(self.group).collect();
+        holders.sort_unstable();
+        holders.dedup();
+        let avoided = holders.iter().filter(|&&it| known.avoids(it, routes, now));
+        let at_work = self.awaited.iter().filter(|it| !holders.contains(it)).count() as u32;
+        if 2 * avoided.count() < holders.len() || now - self.began < at_work * LATE_AFTER {
+            return None;
+        }
+        let fit = || {
+            routes.relays().filter(|it| {
+                *it != routes.own_node()
+                    && !holders.contains(it)
+                    && !self.awaited.contains(it)
+                    && !routes.is_down(*it)
+            })
+        };
+        let turn = self.step.tag as usize + self.copies as usize / 2;
+        fit().nth(turn % fit().count().max(1))
+    }
+
     fn go_on_without(
         &mut self,
         node: NodeId,
@@ -192,6 +234,7 @@ impl<A> Call<A> {
         let relay = hint
             .filter(|&leader| self.may_relay && !is_in_reach(leader))
             .and_then(|_| in_turn(&|node| node != routes.own_node() && is_in_reach(node)));
+        let relay = self.outside_relay(known, routes, now).or(relay);
         let to = relay
             .or(hint.filter(|it| is_free(it) && !routes.is_down(*it)))
             .or_else(|| in_turn(&is_in_reach))
@@ -210,6 +253,10 @@ impl<A> Call<A> {
 }
 
 impl Known {
+    fn was_heard(&self, node: NodeId, within: Duration, now: Moment) -> bool {
+        self.heard_at.get(&node).is_some_and(|&at| now - at < within)
+    }
+
     fn avoid(&mut self, node: NodeId, group: GroupId, now: Moment) {
         self.avoided_until.insert(node, now + AVOIDANCE);
         self.hints.remove(&group);

@@ -1,16 +1,22 @@
 //! What goes into a manager's turn, and what comes out.
 
-use crate::{Caller, Clock};
+use crate::{Caller, Clock, paces::Paces};
 use bytes::Bytes;
 use quillmark_ledger::{Attempt, Step, Unfinished};
 use quillmark_model::{ClusterVersion, GroupId, Moment};
-use quillmark_proto::{Reply, Request, group_of};
+use quillmark_proto::{Reply, Request, group_of, limits::DEADLINE_AHEAD_MICROS};
 use std::time::Duration;
 
-/// How long a transaction waits for another group's vote, so that a dead merchant holds no payer's money.
-const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
-/// For any other step. It is longer than a read may wait for an intent.
+/// How long a step is given whose answer nobody needs, or can wait for.
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_millis(1_200);
+/// How long a step may take at a replica. No group keeps a leader whose commits are that slow.
+pub(crate) const LONGEST_STEP: Duration = Duration::from_secs(10);
+/// A group that has not answered by then is *late*. Its request goes on waiting, but must hold up no other.
+pub const LATE_AFTER: Duration = Duration::from_millis(500);
+/// No deadline is further away.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_micros(DEADLINE_AHEAD_MICROS);
+/// A client is told this long before its deadline that its request has not run, so that it still hears.
+const LAST_WORD: Duration = Duration::from_millis(300);
 
 /// Something for a manager to act on. Each ticket comes out exactly once, with a reply.
 #[allow(missing_docs)]
@@ -62,6 +68,8 @@ pub struct Surroundings<'a, T> {
     pub groups: u64,
     pub cluster_version: ClusterVersion,
     pub clock: &'a Clock,
+    /// Whether most of a group's members are down, as far as this node knows.
+    pub is_stopped: &'a dyn Fn(GroupId) -> bool,
     /// Whether a request's caller has cancelled it.
     pub is_withdrawn: fn(&T) -> bool,
 }
@@ -71,6 +79,11 @@ pub(crate) struct Turn<'a, T> {
     pub(crate) outside: &'a Surroundings<'a, T>,
     pub(crate) actions: &'a mut Vec<Action<T>>,
     pub(crate) last_owner: &'a mut u64,
+    pub(crate) paces: &'a mut Paces,
+    /// [`LATE_AFTER`], for votes.
+    pub(crate) patience: Duration,
+    /// Whether there is room for more tasks that wait for late groups.
+    pub(crate) may_wait: bool,
 }
 
 impl<T> Turn<'_, T> {
@@ -87,8 +100,35 @@ impl<T> Turn<'_, T> {
         group_of(account, self.outside.groups)
     }
 
+    pub(crate) fn time_until(&self, deadline: u64) -> Duration {
+        Duration::from_micros(deadline.saturating_sub(self.outside.unix_micros)).min(LONGEST_WAIT)
+    }
+
+    /// The timeout for a step that a client with this deadline waits for.
+    pub(crate) fn timeout_by(&self, deadline: u64) -> Duration {
+        if self.may_wait { self.time_until(deadline).max(LATE_AFTER) } else { STEP_TIMEOUT }
+    }
+
+    /// Whether a client should wait no longer for a `group` that is late.
+    pub(crate) fn is_hopeless(&self, group: GroupId, deadline: u64) -> bool {
+        self.time_until(deadline) < LAST_WORD || (self.outside.is_stopped)(group)
+    }
+
     pub(crate) fn call(&mut self, group: GroupId, step: &Step, token: Token) {
-        let timeout = if matches!(step, Step::Prepare(..)) { VOTE_TIMEOUT } else { STEP_TIMEOUT };
+        let timeout = match step {
+            Step::Forget(_) | Step::Look { .. } | Step::Release(_) => STEP_TIMEOUT,
+            _ => LONGEST_STEP,
+        };
+        self.call_for(timeout, group, step, token);
+    }
+
+    pub(crate) fn call_for(
+        &mut self,
+        timeout: Duration,
+        group: GroupId,
+        step: &Step,
+        token: Token,
+    ) {
         self.actions.push(Action::Call { group, request: request_for(step), token, timeout });
     }
 
@@ -100,7 +140,9 @@ impl<T> Turn<'_, T> {
 /// The accounts whose keys a step needs, in its own group.
 pub(crate) fn accounts_of(step: &Step) -> Vec<Bytes> {
     match step {
-        Step::Look { legs, .. } => legs.legs.iter().map(|leg| leg.account.clone()).collect(),
+        Step::Look { legs, .. } | Step::LookAgain { legs, .. } => {
+            legs.legs.iter().map(|leg| leg.account.clone()).collect()
+        }
         _ => step.work().iter().flat_map(|it| it.legs()).map(|it| it.1.account.clone()).collect(),
     }
 }

@@ -1,10 +1,13 @@
 //! The tasks that a manager has under way, and their bounds.
 
-use crate::{interface::Turn, tasks::Task, windows::crowded};
+use crate::{
+    tasks::Task,
+    windows::{Windows, crowded},
+};
 use quillmark_ledger::Attempt;
 use quillmark_model::{GroupId, Moment};
-use quillmark_proto::Refusal;
-use rustc_hash::{FxHashMap, FxHashSet};
+use quillmark_proto::{Refusal, Request};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::{collections::hash_map::Entry, time::Duration};
 
@@ -12,18 +15,24 @@ use std::{collections::hash_map::Entry, time::Duration};
 const TASK_BYTES: usize = 1 << 10;
 /// Clients are refused once a node's tasks take this much. Leftovers may take as much again.
 const MAX_BYTES: usize = 16 << 20;
-/// Or once those with a leg in one of their groups do. So a group that is slow or dead leaves room for the others.
+/// Or once those that wait for one of their groups do. So a group that is slow or dead leaves room for the others.
 const MAX_GROUP_BYTES: usize = MAX_BYTES / 4;
-/// How often the tasks are searched for clients whose deadlines have passed. Nearly all end far sooner.
+/// Once those that wait for late groups take this much, new ones do not wait until their deadlines.
+const MAX_LATE_BYTES: usize = MAX_BYTES / 4;
+/// How often the tasks are searched for late groups, and for deadlines that have passed. Nearly all end far sooner.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) type Groups = SmallVec<[GroupId; 3]>;
 
 pub(crate) struct Jobs<T> {
     by_owner: FxHashMap<u64, Job<T>>,
-    /// The attempts that those see to, each in one group.
-    in_hand: FxHashSet<(GroupId, Attempt)>,
+    /// The attempts that those see to, each in one group, with their owners.
+    in_hand: FxHashMap<(GroupId, Attempt), u64>,
     bytes: usize,
+    /// As of the last inspection.
+    late_bytes: usize,
     group_bytes: FxHashMap<GroupId, usize>,
-    pub(crate) inspect_at: Option<Moment>,
+    inspect_at: Option<Moment>,
 }
 
 pub(crate) struct Job<T> {
@@ -37,14 +46,17 @@ pub(crate) struct Job<T> {
 #[derive(Default)]
 pub(crate) struct Weight {
     pub(crate) request_bytes: usize,
-    pub(crate) deadline: u64,
-    pub(crate) groups: SmallVec<[GroupId; 3]>,
+    pub(crate) groups: Groups,
+    /// A bit for each of those that it counts against now.
+    pub(crate) counted: u16,
+    /// Itself, if it may have to be begun again.
+    pub(crate) request: Option<Request>,
 }
 
 impl<T> Default for Jobs<T> {
     fn default() -> Self {
-        let (by_owner, in_hand, bytes, group_bytes, inspect_at) = Default::default();
-        Jobs { by_owner, in_hand, bytes, group_bytes, inspect_at }
+        let (by_owner, in_hand, bytes, late_bytes, group_bytes, inspect_at) = Default::default();
+        Jobs { by_owner, in_hand, bytes, late_bytes, group_bytes, inspect_at }
     }
 }
 
@@ -60,53 +72,101 @@ impl<T> Jobs<T> {
     /// Why a client's request may not become a task now.
     pub(crate) fn objection(&self, Weight { groups, .. }: &Weight) -> Option<Refusal> {
         let is_full = |group| self.group_bytes.get(group).is_some_and(|&it| it >= MAX_GROUP_BYTES);
-        groups.iter().find(|&group| is_full(group)).copied().map(crowded).or_else(|| {
-            let message = "this node has too many transactions under way";
-            (self.bytes >= MAX_BYTES)
-                .then(|| Refusal { message: message.into(), ..Refusal::busy(100_000) })
-        })
+        groups
+            .iter()
+            .find(|&group| is_full(group))
+            .copied()
+            .map(crowded)
+            .or_else(|| (self.bytes >= MAX_BYTES).then(overloaded))
     }
 
     /// Whether a leftover needs a task, and can have one.
     pub(crate) fn wants(&self, group: GroupId, attempt: Attempt) -> bool {
-        !self.in_hand.contains(&(group, attempt)) && self.bytes < 2 * MAX_BYTES
+        !self.in_hand.contains_key(&(group, attempt)) && self.bytes < 2 * MAX_BYTES
+    }
+
+    /// The task that sees to an attempt in `group`.
+    pub(crate) fn task_for(&self, group: GroupId, attempt: Attempt) -> Option<&Task<T>> {
+        Some(&self.by_owner.get(self.in_hand.get(&(group, attempt))?)?.task)
+    }
+
+    pub(crate) fn may_wait(&self) -> bool {
+        self.late_bytes.min(self.bytes) < MAX_LATE_BYTES
     }
 
     pub(crate) fn insert(&mut self, owner: u64, job: Job<T>) {
-        let bytes = TASK_BYTES + job.weight.request_bytes;
-        self.bytes += bytes;
-        job.weight.groups.iter().for_each(|&it| *self.group_bytes.entry(it).or_default() += bytes);
-        self.in_hand.insert((job.group, job.attempt));
+        self.bytes += TASK_BYTES + job.weight.request_bytes;
+        self.in_hand.insert((job.group, job.attempt), owner);
         self.by_owner.insert(owner, job);
     }
 
-    /// Answers the clients whose deadlines have passed. Their tasks go on, since they hold locks.
-    pub(crate) fn ring(&mut self, turn: &mut Turn<'_, T>) {
-        let (now, unix_micros) = (turn.outside.now, turn.outside.unix_micros);
+    /// The owners of the tasks that are to be inspected now, oldest first.
+    pub(crate) fn take_due(&mut self, now: Moment) -> Vec<u64> {
+        let mut due = Vec::new();
         if self.inspect_at.take_if(|at| *at <= now).is_some() {
-            let overdue = self.by_owner.values_mut().filter(|it| it.weight.deadline <= unix_micros);
-            overdue.for_each(|it| it.task.answer_overdue(turn));
+            let late = self.by_owner.values().filter(|it| it.task.is_late());
+            self.late_bytes = late.map(|it| TASK_BYTES + it.weight.request_bytes).sum();
+            due.extend(self.by_owner.keys());
+            due.sort_unstable();
         }
+        due
+    }
+
+    /// When [`Jobs::take_due`] must next be called.
+    pub(crate) fn timer(&mut self, now: Moment) -> Option<Moment> {
         let next = self.inspect_at.unwrap_or(now + INSPECTION_INTERVAL);
         self.inspect_at = (!self.by_owner.is_empty()).then_some(next);
+        self.inspect_at
     }
 
     pub(crate) fn get_mut(&mut self, owner: u64) -> Option<&mut Job<T>> {
         self.by_owner.get_mut(&owner)
     }
 
-    pub(crate) fn remove(&mut self, owner: u64) -> Weight {
-        let Job { group, attempt, weight, .. } =
-            self.by_owner.remove(&owner).expect("it ends once");
-        let bytes = TASK_BYTES + weight.request_bytes;
-        self.bytes -= bytes;
-        self.in_hand.remove(&(group, attempt));
-        for &group in &weight.groups {
+    /// Has a task count against just the groups that it has `awaited`, so that one which waits for a stopped group
+    /// takes no room in any other. Returns those in whose windows it has left a place.
+    pub(crate) fn recount(
+        &mut self,
+        (owner, awaited): (u64, u16),
+        windows: &mut Windows<T>,
+        now: Moment,
+    ) -> Groups {
+        let Job { task, weight, .. } = self.by_owner.get_mut(&owner).expect("it is under way");
+        let (bytes, mut left) = (TASK_BYTES + weight.request_bytes, Groups::new());
+        let changed = std::mem::replace(&mut weight.counted, awaited) ^ awaited;
+        let has_windows = matches!(task, Task::Coordination(_));
+        for (place, &group) in
+            weight.groups.iter().enumerate().filter(|it| changed >> it.0 & 1 == 1)
+        {
+            if awaited >> place & 1 == 1 {
+                *self.group_bytes.entry(group).or_default() += bytes;
+                if has_windows {
+                    windows.begin(group, now);
+                }
+                continue;
+            }
             match self.group_bytes.entry(group) {
                 Entry::Occupied(last) if *last.get() == bytes => _ = last.remove(),
                 other => _ = other.and_modify(|it| *it -= bytes),
             }
+            if has_windows {
+                windows.end(group);
+                left.push(group);
+            }
         }
-        weight
+        left
     }
+
+    /// It must count against no group.
+    pub(crate) fn remove(&mut self, owner: u64) -> Job<T> {
+        let job = self.by_owner.remove(&owner).expect("it ends once");
+        self.bytes -= TASK_BYTES + job.weight.request_bytes;
+        self.in_hand.remove(&(job.group, job.attempt));
+        job
+    }
+}
+
+pub(crate) fn overloaded() -> Refusal {
+    let message = "this node has too many transactions under way".into();
+    Refusal { message, ..Refusal::busy(100_000) }
 }

@@ -22,7 +22,9 @@ mod interface;
 mod jobs;
 mod manager;
 mod now;
+mod paces;
 mod parts;
+mod results;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -34,6 +36,6 @@ pub use caller::Caller;
 pub use calls::{Calls, Dispatch, Routes};
 pub use clock::Clock;
 pub use holds::{Held, Holds};
-pub use interface::{Action, Event, Surroundings, Token};
+pub use interface::{Action, Event, LATE_AFTER, Surroundings, Token};
 pub use manager::{Manager, Thrift, is_for_manager};
 pub use now::{KnownVoters, MAX_ASKED_GROUPS, TooFew, time_for_cut};

@@ -1,21 +1,25 @@
 //! Hands each event to the task, gate or watch that it is for.
 
 mod intake;
+mod progress;
 
 pub use intake::Thrift;
 
 use crate::{
     Caller,
     gates::{Asker, Gates, Passage},
-    interface::{Action, Event, STEP_TIMEOUT, Surroundings, Token, Turn},
+    interface::{Action, Event, LATE_AFTER, Surroundings, Token, Turn},
     jobs::{Job, Jobs, Weight},
-    tasks::{Coordination, Inquiry, Standing, Task, Tracing},
+    paces::Paces,
+    results::Results,
+    tasks::{Coordination, Inquiry, Task, Tracing},
     watches::{Found, Watches},
-    windows::Windows,
+    windows::{Arrival, Windows},
 };
-use quillmark_ledger::{Answer, Role, Step};
+use quillmark_ledger::{Answer, Attempt, Role, Step};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind};
+use std::time::Duration;
 
 /// Whether a request is a `Transact`, a `Statement` or a step, which no replica takes from anyone else.
 pub fn is_for_manager(request: &Request) -> bool {
@@ -28,6 +32,8 @@ pub fn is_for_manager(request: &Request) -> bool {
 /// One node's transactions. `T` is whatever it takes to answer a request.
 pub struct Manager<T> {
     last_owner: u64,
+    paces: Paces,
+    patience: Duration,
     desk: Desk<T>,
 }
 
@@ -36,6 +42,9 @@ struct Desk<T> {
     thrift: Thrift,
     jobs: Jobs<T>,
     windows: Windows<T>,
+    /// The groups in whose windows a place has been left during this turn.
+    vacated: Vec<GroupId>,
+    results: Results,
     gates: Gates<T>,
     watches: Watches,
 }
@@ -43,8 +52,14 @@ struct Desk<T> {
 impl<T> Manager<T> {
     /// `name` must differ from that of every other process, so draw it at random.
     pub fn new(name: u64, thrift: Thrift) -> Manager<T> {
-        let (jobs, windows, gates, watches) = Default::default();
-        Manager { last_owner: 0, desk: Desk { name, thrift, jobs, windows, gates, watches } }
+        let (jobs, windows, vacated, results, gates, watches) = Default::default();
+        let desk = Desk { name, thrift, jobs, windows, vacated, results, gates, watches };
+        Manager { last_owner: 0, paces: Paces::default(), patience: LATE_AFTER, desk }
+    }
+
+    /// Sets how soon a vote may be late, in place of [`LATE_AFTER`]. That bears on no answer, as the simulator checks.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
     }
 
     /// Handles `events`, and returns when it wants a turn even if no more come.
@@ -54,19 +69,26 @@ impl<T> Manager<T> {
         outside: &Surroundings<'_, T>,
         actions: &mut Vec<Action<T>>,
     ) -> Option<Moment> {
-        let Manager { last_owner, desk } = self;
-        let turn = &mut Turn { outside, actions, last_owner };
-        events.into_iter().for_each(|event| desk.handle(event, turn));
+        let &mut Manager { ref mut last_owner, ref mut paces, patience, ref mut desk } = self;
+        let may_wait = desk.jobs.may_wait();
+        let turn = &mut Turn { outside, actions, last_owner, paces, patience, may_wait };
+        for event in events {
+            desk.handle(event, turn);
+            desk.fill_room(turn);
+        }
         while let Some(group) = desk.gates.timers.take_due(outside.now) {
-            for passage in desk.gates.tend(group, turn) {
+            for passage in
+                desk.gates.tend(group, desk.watches.blocked_for(group, outside.now), turn)
+            {
                 desk.leave_replica(passage, Refusal::held(true).into(), turn);
             }
         }
         desk.watches.ring(turn);
+        desk.inspect_tasks(turn);
         desk.windows.ring(turn);
-        desk.jobs.ring(turn);
+        desk.fill_room(turn);
         let timers = [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers];
-        timers.into_iter().filter_map(|it| it.next()).chain(desk.jobs.inspect_at).min()
+        timers.into_iter().filter_map(|it| it.next()).chain(desk.jobs.timer(outside.now)).min()
     }
 
     /// How many transactions, statements and leftovers it is seeing to.
@@ -81,8 +103,12 @@ impl<T> Manager<T> {
 
     /// Whether it holds nothing at all.
     pub fn is_idle(&self) -> bool {
-        let Desk { jobs, windows, gates, watches, .. } = &self.desk;
-        jobs.is_idle() && windows.is_idle() && gates.is_idle() && watches.is_idle()
+        let Desk { jobs, windows, results, gates, watches, .. } = &self.desk;
+        jobs.is_idle()
+            && results.is_idle()
+            && windows.is_idle()
+            && gates.is_idle()
+            && watches.is_idle()
     }
 }
 
@@ -90,7 +116,8 @@ impl<T> Desk<T> {
     fn handle(&mut self, event: Event<T>, turn: &mut Turn<'_, T>) {
         match event {
             Event::Request { group, request, ticket } => {
-                self.take((group, request, ticket), turn.outside.now, turn)
+                let since = turn.outside.now;
+                self.take(Arrival { group, request, ticket, since, repeat: None }, turn)
             }
             Event::Held { group, request, ticket } => {
                 let passage =
@@ -114,24 +141,38 @@ impl<T> Desk<T> {
     }
 
     /// Takes a step, or a write to a group that is shut.
-    fn pass_on(&mut self, group: GroupId, mut request: Request, ticket: T, turn: &mut Turn<'_, T>) {
+    fn pass_on(&mut self, group: GroupId, request: Request, ticket: T, turn: &mut Turn<'_, T>) {
         let step = Step::of(&request);
         if let Some(step) = &step {
             turn.outside.clock.hear(step.time());
-            // However late it is, and whatever its sender's clock shows.
-            request.deadline_unix_micros =
-                turn.outside.unix_micros + STEP_TIMEOUT.as_micros() as u64;
+        }
+        if let Some(Step::Inquire(attempt)) = step
+            && self.is_under_way(group, attempt, turn)
+        {
+            return turn.reply(Some(ticket), Refusal::held(false));
         }
         if let Some(Step::Release(reader)) = step {
             self.gates.release(group, reader, turn);
             return turn.reply(Some(ticket), Answer::Ended.at(0));
         }
         let asker = Asker::Outside(Caller::new(ticket));
-        self.gates.enter(Passage::new(group, request, step.as_ref(), asker), turn);
+        let mut passage = Passage::new(group, request, step.as_ref(), asker);
+        passage.lacks_deadline = step.is_some();
+        self.gates.enter(passage, turn);
+    }
+
+    /// Whether this node has begun an attempt in its `home`, and will end it unaided. An inquiry would cost an entry,
+    /// and bar others that are only slow. But one that waits at the home's gate must not keep its other groups' keys.
+    fn is_under_way(&self, home: GroupId, attempt: Attempt, turn: &Turn<'_, T>) -> bool {
+        let Some(Task::Coordination(it)) = self.jobs.task_for(home, attempt) else { return false };
+        it.is_under_way(turn) && !self.gates.detains(home, attempt)
     }
 
     fn take_up(&mut self, group: GroupId, (leftover, traces): Found, turn: &mut Turn<'_, T>) {
         let attempt = leftover.attempt;
+        if self.is_under_way(group, attempt, turn) {
+            self.watches.note_under_way(group, attempt);
+        }
         if !self.jobs.wants(group, attempt) {
             return;
         }
@@ -158,9 +199,18 @@ impl<T> Desk<T> {
     }
 
     fn leave_replica(&mut self, passage: Passage<T>, reply: Reply, turn: &mut Turn<'_, T>) {
-        match self.gates.hear(passage, &reply, turn) {
+        let took = turn.outside.now - passage.submitted_at;
+        let blocked_for = self.watches.blocked_for(passage.group, turn.outside.now);
+        match self.gates.hear(passage, &reply, blocked_for, turn) {
             Some(Asker::Outside(caller)) => turn.reply(caller.take(), reply),
-            Some(Asker::Task(token, _)) => self.hear(token, reply, turn),
+            Some(Asker::Task(token, _)) => {
+                if let Some(Job { task: Task::Coordination(it), .. }) =
+                    self.jobs.get_mut(token.owner)
+                {
+                    it.note_commit(took);
+                }
+                self.hear(token, reply, turn)
+            }
             None => {}
         }
     }
@@ -170,40 +220,10 @@ impl<T> Desk<T> {
             leftovers.into_iter().for_each(|leftover| self.take_up(group, leftover, turn));
         }
         let Some(job) = self.jobs.get_mut(token.owner) else { return };
+        if matches!(job.task, Task::Inquiry(_)) && reply.is_held() {
+            self.watches.note_under_way(job.group, job.attempt);
+        }
         let standing = job.task.hear(token, reply, turn);
         self.go_on(token.owner, standing, turn);
-    }
-
-    fn go_on(&mut self, owner: u64, standing: Standing, turn: &mut Turn<'_, T>) {
-        let &mut Job { ref task, group, attempt, .. } =
-            self.jobs.get_mut(owner).expect("it is under way");
-        let (now, asker) = (turn.outside.now, Asker::Task(Token { owner, part: 0 }, task.caller()));
-        let (has_windows, has_committed) =
-            (matches!(task, Task::Coordination(_)), matches!(standing, Standing::Followed));
-        match standing {
-            Standing::Waiting => return,
-            Standing::Asking(request) => {
-                let step = Step::of(&request);
-                return self.gates.enter(Passage::new(group, request, step.as_ref(), asker), turn);
-            }
-            Standing::Preparing(prepare, votes) => {
-                let followed = self.watches.take_followed(group, now);
-                let step = match votes {
-                    Some(votes) => Step::Conclude(*prepare, followed, votes),
-                    None => Step::Prepare(*prepare, followed),
-                };
-                return self.begin_at_home(group, &step, asker, turn);
-            }
-            Standing::Followed => self.watches.note_followed(group, attempt, now),
-            Standing::Over => {}
-        }
-        let groups = self.jobs.remove(owner).groups;
-        let groups = if has_windows { &groups[..] } else { &[] };
-        groups.iter().for_each(|&group| self.windows.end(group, has_committed));
-        for &group in groups {
-            while let Some((request, arrived)) = self.windows.next(group, now) {
-                self.take(request, arrived, turn);
-            }
-        }
     }
 }

@@ -3,7 +3,11 @@
 use crate::interface::Turn;
 use quillmark_ledger::Work;
 use quillmark_model::{GroupId, Versions};
-use quillmark_proto::{Leg, Transact};
+use quillmark_proto::{
+    Leg, Transact,
+    limits::{BATCH_BYTES, VALUE_BYTES},
+    op::Kind,
+};
 use smallvec::{SmallVec, smallvec};
 
 /// The legs that one group has.
@@ -44,6 +48,17 @@ impl Part {
             share.transact.legs.extend(witnesses.map(|it| Leg::new(legs[it].account.clone(), [])));
         }
         share
+    }
+
+    /// About the most that a read of its legs can find.
+    pub(crate) fn most_result_bytes(&self, whole: &Transact) -> usize {
+        let ops = self.legs.iter().flat_map(|&place| &whole.legs[place].ops);
+        let bytes = ops.map(|op| match &op.kind {
+            Some(Kind::Scan(scan)) if scan.limit == 0 => BATCH_BYTES,
+            Some(Kind::Scan(scan)) => scan.limit as usize * VALUE_BYTES,
+            _ => VALUE_BYTES,
+        });
+        bytes.sum::<usize>().min(BATCH_BYTES)
     }
 
     /// A bit for each of its legs.

@@ -28,6 +28,7 @@ fn turn_on(
         groups: 1 << 20,
         cluster_version: quillmark_model::Versions::BUILD.newest,
         clock,
+        is_stopped: &|_| false,
         is_withdrawn,
     };
     manager.turn(events, &outside, &mut actions);
@@ -202,4 +203,41 @@ fn a_cut_needs_all_but_one_replica_of_every_group_and_the_latest_map() {
     assert_eq!([cut(7, &[]), cut(7, &[1, 6])], [Some(60), Some(50)]);
     assert_eq!([cut(7, &[1, 2]), cut(7, &[4, 5]), cut(6, &[])], [None; 3]);
     assert_eq!([cut(7, &[5, 6]), cut(7, &[4, 5, 6])], [Some(40), None], "5 and 6 are destroyed");
+}
+
+/// Reads 15 keys in each of 16 accounts.
+fn wide_read(ticket: u32) -> Event<u32> {
+    let gets = Vec::from_iter((0..15).map(|key| Op::get(key.to_string())));
+    let legs = Vec::from_iter((0..16).map(|it| Leg::new(format!("a{it}"), gets.clone())));
+    let ops = vec![Op::transact(legs, "")];
+    let request = Request { ops, deadline_unix_micros: DEADLINE, ..Request::default() };
+    Event::Request { group: 0, request, ticket }
+}
+
+#[test]
+fn reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass() {
+    use quillmark_proto::{LegResult, OpResult, Reply};
+    let value = OpResult { value: Some(vec![0; 64 << 10].into()), ..OpResult::default() };
+    let legs = vec![LegResult { results: vec![value; 15], time: 1 }];
+    let found = Reply::done(OpResult { legs, ..OpResult::default() }, 1);
+    let manager = &mut Manager::new(1, Thrift::default());
+    let mut actions = turn(manager, (0..3).map(wide_read).collect());
+    for ticket in 0..3 {
+        assert_eq!(actions.len(), 16, "only one pass may be under way");
+        let replies = actions.iter().map(|action| match action {
+            &Action::Call { token, .. } => Event::Reply { token, reply: found.clone() },
+            other => panic!("{other:?}"),
+        });
+        actions = turn(manager, replies.collect());
+        assert_eq!(refusals(vec![actions.remove(0)]), [(ticket, Reason::Invalid)]);
+    }
+    assert!(manager.is_idle());
+}
+
+#[test]
+fn reads_that_wait_for_late_groups_give_up_their_turns_and_are_bounded_too() {
+    let manager = &mut Manager::new(1, Thrift::default());
+    turn(manager, (0..2).map(wide_read).collect());
+    assert_eq!(turn_at(Moment(500_000), manager, Vec::new()).len(), 16);
+    assert_eq!(refusals(turn_at(Moment(1_000_000), manager, Vec::new())), [(1, Reason::Busy)]);
 }

@@ -49,8 +49,10 @@ struct Watch {
     is_searching: bool,
     /// How many in a row have failed, or found something.
     fruitful: u32,
-    /// The first intent that the present search has found, and that the last one did.
+    /// The first intent that the present search has found, and that the last one did, unless that is known to be under way.
     first_intents: [Option<Attempt>; 2],
+    /// Since when those have been the same.
+    blocked_since: Option<Moment>,
     /// Decisions that every group has followed, and when they are to be forgotten at the latest.
     followed: Vec<Attempt>,
     forget_at: Moment,
@@ -65,6 +67,20 @@ impl Watches {
         let watch = self.groups.entry(group).or_default();
         (watch.left, watch.time) = (left, time);
         self.plan(group, now);
+    }
+
+    /// For how long the group has had an intent that nobody is known to be ending.
+    pub(crate) fn blocked_for(&self, group: GroupId, now: Moment) -> Duration {
+        now - self.groups.get(&group).and_then(|it| it.blocked_since).unwrap_or(now)
+    }
+
+    /// Notes that the first coordinator of an attempt which a search has found is still at work on it.
+    pub(crate) fn note_under_way(&mut self, group: GroupId, attempt: Attempt) {
+        if let Some(watch) = self.groups.get_mut(&group)
+            && watch.first_intents.contains(&Some(attempt))
+        {
+            (watch.first_intents, watch.fruitful, watch.blocked_since) = ([None; 2], 0, None);
+        }
     }
 
     pub(crate) fn note_followed(&mut self, group: GroupId, attempt: Attempt, now: Moment) {
@@ -135,7 +151,10 @@ impl Watches {
             watch.fruitful = if is_clear { 0 } else { watch.fruitful.saturating_add(1) };
             let [first, earlier] = watch.first_intents;
             watch.first_intents = [None, first];
-            match first.is_some() && first == earlier && watch.fruitful >= PROMPT_SEARCHES {
+            let is_blocked = first.is_some() && first == earlier;
+            watch.blocked_since =
+                is_blocked.then(|| watch.blocked_since.unwrap_or(turn.outside.now));
+            match is_blocked && watch.fruitful >= PROMPT_SEARCHES {
                 true => self.stuck.insert(group),
                 false => self.stuck.remove(&group),
             };
@@ -149,6 +168,7 @@ impl Watches {
 
     fn plan(&mut self, group: GroupId, now: Moment) {
         let watch = self.groups.get_mut(&group).expect("it has just been used");
+        watch.blocked_since.take_if(|_| watch.left.intents == 0);
         if watch.left.intents == 0 && watch.left.decisions as usize <= watch.followed.len() {
             (watch.planned, watch.fruitful) = (None, 0);
             self.stuck.remove(&group);

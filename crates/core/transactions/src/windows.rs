@@ -1,4 +1,4 @@
-//! How many transactions this node may have open with a leg in one group. Others wait their turn, unbegun.
+//! How many transactions this node may have waiting for the answers of one group. Others wait their turn, unbegun.
 //!
 //! One that is begun and then given up has cost every group its entries, for nothing. If a group's queue grew beyond
 //! the timeout for votes, that would be all of them. So a window follows what its group gets done.
@@ -18,8 +18,16 @@ const INSPECTION_INTERVAL: Duration = Duration::from_millis(50);
 /// For one group. They hold credits of the client port, most of which must be left to other requests.
 const MOST_WAITING: usize = 4_096;
 
-/// A client's request, and its group.
-pub(crate) type Arrival<T> = (GroupId, Request, T);
+/// A client's request.
+pub(crate) struct Arrival<T> {
+    pub(crate) group: GroupId,
+    pub(crate) request: Request,
+    pub(crate) ticket: T,
+    /// Since when it has waited to be begun.
+    pub(crate) since: Moment,
+    /// If it has been begun before, how long the slowest vote then took.
+    pub(crate) repeat: Option<Duration>,
+}
 
 pub(crate) struct Windows<T> {
     /// Only those with something open or waiting.
@@ -32,7 +40,7 @@ struct Window<T> {
     /// In the interval that began at `since`, and in the one before.
     commits: [u32; 2],
     since: Moment,
-    waiting: VecDeque<(Arrival<T>, Moment)>,
+    waiting: VecDeque<Arrival<T>>,
 }
 
 impl<T> Default for Windows<T> {
@@ -60,31 +68,27 @@ impl<T> Windows<T> {
     }
 
     /// [`Windows::next`] must follow, until it has nothing.
-    pub(crate) fn end(&mut self, group: GroupId, has_committed: bool) {
-        let window = self.groups.get_mut(&group).expect("it has something open");
-        window.open -= 1;
-        window.commits[0] += u32::from(has_committed);
+    pub(crate) fn end(&mut self, group: GroupId) {
+        self.groups.get_mut(&group).expect("it has something open").open -= 1;
     }
 
-    /// Keeps a request that `arrived` then, for a `group` that is full.
-    pub(crate) fn hold(
-        &mut self,
-        group: GroupId,
-        request: Arrival<T>,
-        arrived: Moment,
-        turn: &mut Turn<'_, T>,
-    ) {
+    pub(crate) fn note_commit(&mut self, group: GroupId) {
+        self.groups.entry(group).and_modify(|it| it.commits[0] += 1);
+    }
+
+    /// Keeps a request for a `group` that is full.
+    pub(crate) fn hold(&mut self, group: GroupId, arrival: Arrival<T>, turn: &mut Turn<'_, T>) {
         let waiting = &mut self.groups.get_mut(&group).expect("it is full").waiting;
         match waiting.len() {
-            MOST_WAITING.. => return turn.reply(Some(request.2), crowded(group)),
+            MOST_WAITING.. => return turn.reply(Some(arrival.ticket), crowded(group)),
             0 => self.timers.set(group, next_inspection(turn.outside.now)),
             _ => {}
         }
-        waiting.push_back((request, arrived));
+        waiting.push_back(arrival);
     }
 
     /// A request that there is now room for.
-    pub(crate) fn next(&mut self, group: GroupId, now: Moment) -> Option<(Arrival<T>, Moment)> {
+    pub(crate) fn next(&mut self, group: GroupId, now: Moment) -> Option<Arrival<T>> {
         let window = self.groups.get_mut(&group)?;
         let next = if window.is_full(now) { None } else { window.waiting.pop_front() };
         if window.open == 0 && next.is_none() {
@@ -99,13 +103,14 @@ impl<T> Windows<T> {
         let too_late = turn.outside.unix_micros + INTERVAL.as_micros() as u64;
         while let Some(group) = self.timers.take_due(now) {
             let Some(Window { waiting, .. }) = self.groups.get_mut(&group) else { continue };
-            for (request, arrived) in std::mem::take(waiting) {
-                if request.1.deadline_unix_micros <= turn.outside.unix_micros {
-                    turn.reply(Some(request.2), Refusal::new(Reason::Expired, ""));
-                } else if now - arrived >= PATIENCE || request.1.deadline_unix_micros < too_late {
-                    turn.reply(Some(request.2), crowded(group));
+            for it in std::mem::take(waiting) {
+                let deadline = it.request.deadline_unix_micros;
+                if deadline <= turn.outside.unix_micros && it.repeat.is_none() {
+                    turn.reply(Some(it.ticket), Refusal::new(Reason::Expired, ""));
+                } else if now - it.since >= PATIENCE || deadline < too_late {
+                    turn.reply(Some(it.ticket), crowded(group));
                 } else {
-                    waiting.push_back((request, arrived));
+                    waiting.push_back(it);
                 }
             }
             if !waiting.is_empty() {

@@ -6,6 +6,7 @@ use crate::{
     revival::{Log, is_destroyed, own_log, voters},
     time,
 };
+use quillmark_coordinator::{Health, View};
 use quillmark_ledger::Attempt;
 use quillmark_model::{Disk, GroupId, Horizon, Moment, World};
 use quillmark_proto::{Request, limits::check_time};
@@ -46,6 +47,7 @@ pub fn take_turn<I: Io>(
         groups,
         clock,
         cluster_version: view.cluster_version(),
+        is_stopped: &|group| is_stopped(&view, group),
         is_withdrawn: is_withdrawn::<I>,
     };
     let (mut actions, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());
@@ -66,6 +68,13 @@ pub fn take_turn<I: Io>(
     reply(io, replies);
     submit_to_replicas(io, requests);
     timer
+}
+
+fn is_stopped(view: &View, group: GroupId) -> bool {
+    view.assignment(group).is_some_and(|it| {
+        let down = it.replicas().filter(|it| view.health(it.node()) == Health::Down);
+        2 * down.count() > it.replicas().count()
+    })
 }
 
 /// What this node answers when a cut is asked for. `None` while it may have forgotten a time.

@@ -4,7 +4,7 @@ use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
     EncodedReply, Errand, Expiry, Oversized, Stretch, Trace, Traced, Work,
     entry::OpRef,
-    history::Label,
+    history::{Label, has_change_after},
     keys::Account,
     operations::Ending,
     outcomes::Identity,
@@ -15,7 +15,7 @@ use crate::{
 };
 use prost::Message;
 use quillmark_model::METADATA_GROUP;
-use quillmark_proto::{Leg, Refusal, Reply, Request, reply::Outcome};
+use quillmark_proto::{Leg, Refusal, Reply, Request, limits::RESTORE_ACCOUNT, reply::Outcome};
 
 impl Ledger<'_> {
     /// Runs a step of an entry, at a time of its own.
@@ -80,6 +80,11 @@ impl Records for Ledger<'_> {
 
     fn trace(&self, trace: Trace) -> Traced {
         trace.follow(&self.overlay)
+    }
+
+    fn is_unchanged(&self, account: &[u8], time: u64) -> bool {
+        let has_history = time != 0 && account != RESTORE_ACCOUNT.as_bytes();
+        has_history && !has_change_after(Account::new(account), time, &self.summary, &self.overlay)
     }
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {

@@ -1,7 +1,7 @@
 use super::{Group, last_result, request};
 use crate::{
-    Answer, Attempt, Batch, Command, Counted, Heading, Prepare, Role, Step, Trace, Traced, Verdict,
-    Work,
+    Answer, Attempt, Batch, Command, Counted, Heading, Prepare, Role, Seen, Step, Trace, Traced,
+    Verdict, Work,
 };
 use quillmark_model::{Data, Membership, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
@@ -60,6 +60,28 @@ fn a_group_takes_only_so_many_intents_and_bytes_and_takes_more_once_one_ends() {
         assert!(group.run([Op::put("plain", "write")]).refusal().is_none());
         group.step(Step::Resolve(attempt(1), None));
         assert!(matches!(Answer::of(&group.step(next)), Some(Answer::Vote(_))));
+    }
+}
+
+#[test]
+fn a_second_look_overlooks_other_accounts_but_no_change_to_its_own_though_that_was_undone() {
+    for is_unsettled in [false, true] {
+        let mut group = Group::default();
+        let put = |value: &'static str| request([Op::put("key", value)]);
+        let legs =
+            Transact { legs: vec![Leg::new(put("").account, [Op::get("key")])], memo: "".into() };
+        group.step(Step::Forget(Vec::new()));
+        group.apply(0, vec![put("1")]);
+        let Reply { version, time, .. } =
+            group.read_step(Step::Look { legs: legs.clone(), reader: None });
+        let again = Step::LookAgain { legs, reader: None, seen: Seen { version, time } };
+        if is_unsettled {
+            group.step(prepare(1, [Op::add("balance", 1, None)]));
+        }
+        group.apply(0, vec![Request { account: "neighbour".into(), ..put("2") }]);
+        assert_eq!(group.read_step(again.clone()).version, version);
+        group.apply(0, vec![put("2"), put("1")]);
+        assert!(group.read_step(again).version > version);
     }
 }
 

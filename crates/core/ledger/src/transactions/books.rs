@@ -17,6 +17,9 @@ pub(crate) trait Records {
 
     fn trace(&self, trace: Trace) -> Traced;
 
+    /// Whether history shows that an account has no change after `time`.
+    fn is_unchanged(&self, account: &[u8], time: u64) -> bool;
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
     /// Shows `visit` those in `[start, end)`, ascending, until it returns false.

@@ -22,7 +22,7 @@ pub use queries::{visit_intents, visit_intents_from};
 pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub(crate) use revival::note_revival;
-pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Step, Verdict, Work};
+pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Verdict, Work};
 
 use crate::{Errand, Oversized};
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
@@ -61,6 +61,7 @@ pub(crate) fn run(
 pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Reply {
     match Step::decode(step) {
         Some(Step::Look { legs, .. }) => queries::look(&legs, tally, books),
+        Some(Step::LookAgain { legs, seen, .. }) => queries::look_again(&legs, seen, tally, books),
         Some(Step::Search { through, from }) => {
             queries::search(through, from, tally, books).at(books.time())
         }

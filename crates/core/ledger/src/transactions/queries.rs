@@ -1,7 +1,7 @@
 //! The steps that only read.
 
 use super::{
-    Answer, Attempt, Leftover, Prepare, Records, Role, Tally,
+    Answer, Attempt, Leftover, Prepare, Records, Role, Seen, Tally,
     cohorts::Cohorts,
     is_held,
     records::{Record, attempt_key, decode},
@@ -33,6 +33,23 @@ pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records)
         version: books.version(),
         ..Reply::done(OpResult { legs, ..OpResult::default() }, time)
     }
+}
+
+/// The same, but writes to other accounts do not count. No intent was in the way of what was `seen`, so whatever
+/// has changed that since has a later time.
+pub(super) fn look_again(
+    transact: &Transact,
+    seen: Seen,
+    tally: &Tally,
+    books: &mut impl Records,
+) -> Reply {
+    let mut reply = look(transact, tally, books);
+    if reply.version > seen.version
+        && transact.legs.iter().all(|leg| books.is_unchanged(&leg.account, seen.time))
+    {
+        reply.version = seen.version;
+    }
+    reply
 }
 
 pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {

@@ -109,6 +109,22 @@ pub enum Step {
     Conclude(Prepare, Vec<Attempt>, Vec<u64>),
     /// Looks for a commit in history. Only [`Answer::Inherited`] leads to it.
     Trace(Trace),
+    /// A `Look` that answers with the version that was `seen`, if its accounts have not changed since.
+    /// It needs the second cluster version.
+    LookAgain {
+        #[serde(with = "encoded")]
+        legs: Transact,
+        reader: Option<Attempt>,
+        seen: Seen,
+    },
+}
+
+/// A group's version and time, as a read has found them.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Seen {
+    pub version: u64,
+    pub time: u64,
 }
 
 /// What a step finds.
@@ -193,7 +209,7 @@ impl Step {
     /// A request without a deadline, for the group of `account`.
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
-            Step::Trace(_) => (step_class::READS, 0),
+            Step::Trace(_) | Step::LookAgain { .. } => (step_class::READS, 0),
             Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
                 (step_class::JOINS, work.room())
             }

@@ -2,7 +2,7 @@ use super::*;
 
 const TIMEOUT: Moment = Moment(1_200_000);
 
-/// Node 9, which holds nothing and has no neighbours.
+/// Node 9, which holds nothing and knows of no node that is down.
 struct Stranger;
 
 impl Routes for Stranger {
@@ -12,6 +12,10 @@ impl Routes for Stranger {
 
     fn holders(&self, _: GroupId) -> impl Iterator<Item = NodeId> {
         1..=3
+    }
+
+    fn relays(&self) -> impl Iterator<Item = NodeId> {
+        1..=5
     }
 
     fn is_down(&self, _: NodeId) -> bool {
@@ -77,6 +81,33 @@ fn a_leader_that_only_others_reach_gets_its_steps_by_a_relay() {
     let calls = &mut Calls::default();
     assert_eq!(run(calls, 0, fate), (vec![(0, 1), (150, 3), (150, 2)], true));
     assert_eq!(run(calls, 151, fate), (vec![(0, 2)], true));
+}
+
+#[test]
+fn a_group_whose_nodes_are_out_of_reach_gets_its_steps_by_any_node_that_reaches_it() {
+    for (third, relay) in [(true, 4), (true, 5), (false, 4), (false, 5)] {
+        let fate = |copy: &Dispatch| match copy.to {
+            3 if third => Fate::Hint(0),
+            1..=3 => Fate::Lost,
+            node if node == relay && copy.is_relayed => Fate::Done,
+            _ => Fate::Hint(0),
+        };
+        let (sent, is_done) = run(&mut Calls::default(), 0, fate);
+        assert!(is_done, "{sent:?}");
+    }
+}
+
+#[test]
+fn a_relay_waits_for_a_slow_leader_that_it_reaches_and_for_no_other() {
+    for is_in_reach in [false, true] {
+        let mut calls = Calls::default();
+        if is_in_reach {
+            calls.hear(1, Reply::default(), &Stranger, Moment(0));
+        }
+        calls.begin((7, Request::default(), ()), (Moment(500_000), false), &Stranger, Moment(0));
+        calls.tick(&Stranger, TIMEOUT);
+        assert_eq!(calls.replies.is_empty(), is_in_reach);
+    }
 }
 
 #[test]

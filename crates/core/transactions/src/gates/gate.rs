@@ -1,22 +1,30 @@
 //! One group's held requests, and those that are kept back for their sake.
+//!
+//! A gate stays shut until those that it was shut for have had their turn, and then stays open for a while. Later ones
+//! may use the same shutting, but do not prolong it. Only in a group that is *blocked*, by an intent that nobody is
+//! ending, are both the shutting and the wait cut short.
 
 use super::Passage;
-use crate::interface::Turn;
+use crate::interface::{LONGEST_WAIT, Turn};
 use bytes::Bytes;
 use quillmark_ledger::Attempt;
 use quillmark_model::Moment;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-const SHUT_AT_MOST: Duration = Duration::from_millis(100);
-/// Once it has kept something back, it stays open this many times as long as it was shut.
+/// For so long it may stay shut for anyone's sake, and readers may join those that it is shut for.
+const BRIEFLY: Duration = Duration::from_millis(100);
+/// Once it has kept something back, it stays open this many times as long as it was shut briefly. Or just as long, if that is more.
 const OPEN_FACTOR: u32 = 4;
-/// A reader needs several gates shut at once. So it may have one shut this much sooner, which it makes up for later.
-const ADVANCE: Duration = SHUT_AT_MOST.saturating_mul(OPEN_FACTOR);
-/// A reader's time has come by then, unless a clock is wrong.
-const GRACE: Duration = Duration::from_millis(20);
+/// A reader's time comes so soon after it has asked, unless a clock is wrong.
+pub(crate) const LONGEST_NOTICE: Duration = Duration::from_millis(80);
+/// What was born by that time has then arrived.
+const GRACE: Duration = LONGEST_NOTICE.saturating_mul(3);
+/// A reader that has not been heard for this long is taken to be gone.
+const LEASE: Duration = Duration::from_millis(300);
+/// An intent that can end does so within so many of its group's commits, with room to spare.
+const COMMITS_PER_INTENT: u32 = 6;
+/// The least that a request waits in a blocked group.
+const PATIENCE: Duration = Duration::from_secs(1);
 /// A held request is tried this often without news, since it may have to go to another leader.
 const POLL: Duration = Duration::from_millis(100);
 /// Each try at a write is an entry. So it rests for this part of the time that it has waited.
@@ -27,12 +35,24 @@ pub(super) struct Gate<T> {
     behind: Vec<Passage<T>>,
     /// How many requests that have been held, and are not yet answered, want each account.
     wanted: BTreeMap<Bytes, usize>,
-    waiters: usize,
+    /// How many of them each shutting is for, and the number of the present or the last one.
+    waiters: BTreeMap<u64, usize>,
+    shutting: u64,
+    /// When the transactions among them were born.
+    births: Vec<u64>,
     /// Those for whom it is shut to all writes, but for the transactions that were born before them.
-    pub(super) readers: BTreeSet<Attempt>,
+    /// Between its passes, each has a time at which it is taken to be gone.
+    pub(super) readers: BTreeMap<Attempt, Option<Moment>>,
+    /// The reader of each of their requests that is unanswered.
+    looks: Vec<Attempt>,
     /// Since when it has been shut, also in ledger time.
-    shut: Option<(Moment, u64)>,
+    pub(super) shut: Option<(Moment, u64)>,
     may_shut_at: Moment,
+    /// A reader needs several gates shut at once. So it may have one shut sooner, by one rest, which it makes up for later.
+    advance: Duration,
+    /// What the last write has taken, and the last before it opened, when there was no queue.
+    pub(super) commit: Duration,
+    pub(super) calm_commit: Duration,
     /// How often the group has ended intents.
     pub(super) progress: u64,
     /// Whether the node has been told that it is shut to all writes.
@@ -48,31 +68,58 @@ struct Held<T> {
 
 impl<T> Default for Gate<T> {
     fn default() -> Self {
-        let (held, behind, wanted, readers, shut, may_shut_at) = Default::default();
-        let (waiters, progress, is_announced) = (0, 0, false);
-        Gate { held, behind, wanted, waiters, readers, shut, may_shut_at, progress, is_announced }
+        Gate {
+            held: Vec::new(),
+            behind: Vec::new(),
+            wanted: BTreeMap::new(),
+            waiters: BTreeMap::new(),
+            shutting: 0,
+            births: Vec::new(),
+            readers: BTreeMap::new(),
+            looks: Vec::new(),
+            shut: None,
+            may_shut_at: Moment::default(),
+            advance: Duration::ZERO,
+            commit: Duration::ZERO,
+            calm_commit: Duration::ZERO,
+            progress: 0,
+            is_announced: false,
+        }
     }
 }
 
 impl<T> Gate<T> {
     /// Gives a new request back if it may go on.
     pub(super) fn admit(&mut self, passage: Passage<T>, now: Moment) -> Option<Passage<T>> {
-        let wait = (self.may_shut_at - now).saturating_sub(ADVANCE);
+        self.looks.extend(passage.reader);
+        let wait = (self.may_shut_at - now).saturating_sub(self.advance);
         if passage.reader.is_some() && !wait.is_zero() {
             self.held.push(Held { passage, soonest: now + wait, latest: now + wait });
         } else if self.keeps_back(&passage, now) {
-            self.behind.push(passage);
+            // The backlog that it is to join is of the gate's own making.
+            self.behind.push(Passage { is_perishable: false, ..passage });
         } else {
-            self.readers.extend(passage.reader);
+            self.enrol(&passage, now);
             return Some(passage);
         }
         None
     }
 
+    /// Keeps it shut for a reader until `passage` is answered, unless that reader comes too late for this shutting.
+    fn enrol(&mut self, passage: &Passage<T>, now: Moment) {
+        let is_in_time = self.shut.is_none_or(|(since, _)| now - since < BRIEFLY);
+        let reader = passage.reader.filter(|it| is_in_time || self.readers.contains_key(it));
+        self.readers.extend(reader.map(|it| (it, None)));
+    }
+
+    pub(super) fn detains(&self, Attempt { born, .. }: Attempt) -> bool {
+        self.births.contains(&born) || self.behind.iter().any(|it| it.born == Some(born))
+    }
+
     /// An older transaction passes, since an intent that is waited for may be its own, in another group.
     fn keeps_back(&self, passage: &Passage<T>, now: Moment) -> bool {
         let is_wanted = || passage.accounts.iter().any(|it| self.wanted.contains_key(it));
-        self.shut.is_some_and(|(since, time)| match (passage.born, self.readers.first()) {
+        self.shut.is_some_and(|(since, time)| match (passage.born, self.readers.keys().next()) {
             (Some(born), None) => born > time && is_wanted(),
             (Some(born), Some(reader)) => born > reader.born || born > time && now - since > GRACE,
             (None, Some(_)) => passage.request.writes() && !passage.accounts.is_empty(),
@@ -83,7 +130,9 @@ impl<T> Gate<T> {
     /// Keeps a request that an intent is in the way of, until `until` at most.
     pub(super) fn hold(&mut self, mut passage: Passage<T>, until: Moment, now: Moment) {
         if passage.since.is_none() {
-            self.waiters += 1;
+            passage.shutting = self.shutting + 1;
+            *self.waiters.entry(passage.shutting).or_default() += 1;
+            self.births.extend(passage.born);
             passage.accounts.iter().for_each(|it| *self.wanted.entry(it.clone()).or_default() += 1);
         }
         let waited = now - *passage.since.get_or_insert(now);
@@ -91,9 +140,20 @@ impl<T> Gate<T> {
         self.held.push(Held { passage, soonest: latest.min(now + waited / REST_DIVISOR), latest });
     }
 
-    /// Notes that a request which was held has been answered.
-    pub(super) fn dismiss(&mut self, passage: &Passage<T>) {
-        self.waiters -= 1;
+    /// Notes that a request which was held, or a reader's, has been answered.
+    pub(super) fn dismiss(&mut self, passage: &Passage<T>, now: Moment) {
+        if let Some(place) = self.looks.iter().position(|&it| Some(it) == passage.reader) {
+            let reader = self.looks.swap_remove(place);
+            if !self.looks.contains(&reader) {
+                self.readers.entry(reader).and_modify(|it| *it = Some(now + LEASE));
+            }
+        }
+        if passage.since.is_none() {
+            return;
+        }
+        let left = self.waiters.remove(&passage.shutting).expect("it was counted") - 1;
+        self.waiters.extend((left > 0).then_some((passage.shutting, left)));
+        self.births.retain(|&it| Some(it) != passage.born);
         for account in &passage.accounts {
             let left = self.wanted.remove(account).expect("it was counted") - 1;
             self.wanted.extend((left > 0).then(|| (account.clone(), left)));
@@ -101,42 +161,75 @@ impl<T> Gate<T> {
     }
 
     /// Opens or shuts, and returns the requests that are to be tried now.
-    pub(super) fn tend(&mut self, turn: &Turn<'_, T>) -> Vec<Passage<T>> {
+    pub(super) fn tend(&mut self, blocked_for: Duration, turn: &Turn<'_, T>) -> Vec<Passage<T>> {
         let (now, progress) = (turn.outside.now, self.progress);
         let due = self.held.extract_if(.., |it| it.due(progress) <= now);
         let mut due: Vec<_> = due.map(|it| it.passage).collect();
+        self.readers.retain(|_, gone_at| gone_at.is_none_or(|at| now < at));
         if let Some((since, _)) = self.shut
-            && (!self.is_needed() || now - since >= SHUT_AT_MOST)
+            && !self.stays_shut(now - since, blocked_for)
         {
             if !self.behind.is_empty() {
-                self.may_shut_at =
-                    self.may_shut_at.max(now) + (now - since).min(SHUT_AT_MOST) * OPEN_FACTOR;
+                let rest = ((now - since).min(BRIEFLY) * OPEN_FACTOR).max(now - since);
+                self.may_shut_at = self.may_shut_at.max(now) + rest;
+                self.advance = rest.max(BRIEFLY * OPEN_FACTOR);
             }
-            (self.shut, self.readers) = (None, BTreeSet::new());
+            if now - since > BRIEFLY {
+                self.calm_commit = self.commit;
+            }
+            (self.shut, self.readers) = (None, BTreeMap::new());
             due.append(&mut self.behind);
         }
-        if self.may_shut_at - now <= ADVANCE {
-            self.readers.extend(due.iter().filter_map(|it| it.reader));
+        if self.may_shut_at - now <= self.advance {
+            due.iter().for_each(|passage| self.enrol(passage, now));
         }
-        if !self.readers.is_empty() || self.is_needed() && now >= self.may_shut_at {
-            self.shut.get_or_insert_with(|| (now, turn.ledger_time()));
+        if self.shut.is_none()
+            && (!self.readers.is_empty() || self.is_needed() && now >= self.may_shut_at)
+        {
+            (self.shut, self.shutting) = (Some((now, turn.ledger_time())), self.shutting + 1);
         }
         due
     }
 
+    fn stays_shut(&self, so_far: Duration, blocked_for: Duration) -> bool {
+        let is_owed =
+            !self.readers.is_empty() || self.waiters.range(..=self.shutting).next().is_some();
+        let is_in_vain = is_blocked(self.commit, blocked_for) && so_far >= intent_life(self.commit);
+        self.is_needed() && (so_far < BRIEFLY || is_owed && !is_in_vain)
+    }
+
     /// When it must next be tended.
     pub(super) fn timer(&self, now: Moment) -> Option<Moment> {
-        let opens = self.shut.map(|(since, _)| since + SHUT_AT_MOST);
-        let may_shut = Some(self.may_shut_at).filter(|&at| at > now);
-        self.held.iter().map(|it| it.due(self.progress)).chain(opens).chain(may_shut).min()
+        let may_open = self.shut.map(|(since, _)| since + BRIEFLY);
+        let changes = self.readers.values().copied().chain([may_open, Some(self.may_shut_at)]);
+        let changes = changes.flatten().filter(|&at| at > now);
+        self.held.iter().map(|it| it.due(self.progress)).chain(changes).min()
     }
 
     pub(super) fn has_waiters(&self) -> bool {
-        self.waiters > 0
+        !self.waiters.is_empty() || !self.looks.is_empty()
     }
 
     fn is_needed(&self) -> bool {
         !self.wanted.is_empty() || !self.readers.is_empty()
+    }
+}
+
+fn intent_life(commit: Duration) -> Duration {
+    BRIEFLY.max(commit * COMMITS_PER_INTENT)
+}
+
+/// An inquiry that can end the intent would have done so by now.
+fn is_blocked(commit: Duration, blocked_for: Duration) -> bool {
+    blocked_for > commit * COMMITS_PER_INTENT
+}
+
+/// How long a request waits. In a blocked group, that is for the present shutting, the rest after it, and its own.
+pub(super) fn patience(commit: Duration, blocked_for: Duration) -> Duration {
+    if is_blocked(commit, blocked_for) {
+        PATIENCE.max(3 * intent_life(commit))
+    } else {
+        LONGEST_WAIT
     }
 }
 

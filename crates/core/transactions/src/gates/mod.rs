@@ -7,21 +7,20 @@
 mod gate;
 mod passage;
 
+pub(crate) use gate::LONGEST_NOTICE;
 pub(crate) use passage::{Asker, Passage};
 
 use crate::{
-    interface::{Action, Token, Turn},
+    interface::{Action, LONGEST_STEP, Token, Turn},
     timers::Timers,
 };
 use gate::Gate;
 use quillmark_ledger::Attempt;
 use quillmark_model::GroupId;
-use quillmark_proto::{Refusal, Reply};
+use quillmark_proto::{Refusal, Reply, refusal::Reason};
 use rustc_hash::FxHashMap;
 use std::{collections::BTreeMap, time::Duration};
 
-/// How long a request may wait for transactions.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 /// How long a transaction waits for one that outranks it. That breaks deadlocks.
 const DEFERENCE: Duration = Duration::from_millis(10);
 /// With more requests than this at its replica, a Prepare that has queued for [`FRESHNESS`] is dropped. However many
@@ -84,11 +83,27 @@ impl<T> Gates<T> {
         &mut self,
         mut passage: Passage<T>,
         reply: &Reply,
+        blocked_for: Duration,
         turn: &mut Turn<'_, T>,
     ) -> Option<Asker<T>> {
         let (group, now) = (passage.group, turn.outside.now);
+        let reason = reply.refusal().map(Refusal::reason);
+        // It was proposed while it was fresh, so it is the commit that takes long.
+        if reason == Some(Reason::OutcomeUnknown) && std::mem::take(&mut passage.is_perishable) {
+            self.submit(passage, turn);
+            return None;
+        }
+        let mut gate = self.gates.get_mut(&group);
+        if let Some(gate) = &mut gate
+            && passage.request.writes()
+            && (reason.is_none() || reply.is_held())
+        {
+            gate.commit = now - passage.submitted_at;
+        }
         let is_outranked = reply.refusal().is_some_and(Refusal::is_outranked);
-        let until = passage.since.unwrap_or(now) + if is_outranked { DEFERENCE } else { PATIENCE };
+        let commit = gate.map_or(Duration::ZERO, |it| it.commit);
+        let patience = if is_outranked { DEFERENCE } else { gate::patience(commit, blocked_for) };
+        let until = passage.since.unwrap_or(now) + patience;
         if reply.is_held() && now < until {
             let gate = self.gates.entry(group).or_default();
             // A write's reply comes before the news of any later entry. A read's may come after it.
@@ -100,11 +115,22 @@ impl<T> Gates<T> {
             self.timers.set(group, now);
             return None;
         }
-        if passage.since.is_some() {
-            self.gates.get_mut(&group).expect("a gate outlasts its waiters").dismiss(&passage);
+        if (passage.since.is_some() || passage.reader.is_some())
+            && let Some(gate) = self.gates.get_mut(&group)
+        {
+            gate.dismiss(&passage, now);
             self.timers.set(group, now);
         }
         Some(passage.asker)
+    }
+
+    pub(crate) fn is_shut(&self, group: GroupId) -> bool {
+        self.gates.get(&group).is_some_and(|it| it.shut.is_some())
+    }
+
+    /// Whether a step of `attempt` waits at the gate of `group`.
+    pub(crate) fn detains(&self, group: GroupId, attempt: Attempt) -> bool {
+        self.gates.get(&group).is_some_and(|it| it.detains(attempt))
     }
 
     pub(crate) fn note_progress(&mut self, group: GroupId, turn: &Turn<'_, T>) {
@@ -115,18 +141,26 @@ impl<T> Gates<T> {
     }
 
     pub(crate) fn release(&mut self, group: GroupId, reader: Attempt, turn: &Turn<'_, T>) {
-        if self.gates.get_mut(&group).is_some_and(|gate| gate.readers.remove(&reader)) {
+        if self.gates.get_mut(&group).is_some_and(|gate| gate.readers.remove(&reader).is_some()) {
             self.timers.set(group, turn.outside.now);
         }
     }
 
     /// Tends a gate whose timer is due. Returns the requests that give way, since another try would be in vain.
-    pub(crate) fn tend(&mut self, group: GroupId, turn: &mut Turn<'_, T>) -> Vec<Passage<T>> {
+    pub(crate) fn tend(
+        &mut self,
+        group: GroupId,
+        blocked_for: Duration,
+        turn: &mut Turn<'_, T>,
+    ) -> Vec<Passage<T>> {
         let Some(gate) = self.gates.get_mut(&group) else { return Vec::new() };
         let (now, progress) = (turn.outside.now, Some(gate.progress));
-        let (yielding, due): (_, Vec<_>) = gate.tend(turn).into_iter().partition(|it| {
-            it.is_outranked && it.tried_at == progress && now - it.since.unwrap_or(now) >= DEFERENCE
-        });
+        let (yielding, due): (_, Vec<_>) =
+            gate.tend(blocked_for, turn).into_iter().partition(|it| {
+                it.is_outranked
+                    && it.tried_at == progress
+                    && now - it.since.unwrap_or(now) >= DEFERENCE
+            });
         if gate.is_announced == gate.readers.is_empty() {
             gate.is_announced = !gate.is_announced;
             turn.actions.push(Action::Shut(group, gate.is_announced));
@@ -146,8 +180,14 @@ impl<T> Gates<T> {
         let running = self.running_in.entry(group).or_default();
         *running += 1;
         let mut request = passage.request.clone();
+        passage.submitted_at = turn.outside.now;
+        if passage.lacks_deadline {
+            request.deadline_unix_micros =
+                turn.outside.unix_micros + LONGEST_STEP.as_micros() as u64;
+        }
         if *running > BACKLOG && passage.is_perishable {
-            let latest = turn.outside.unix_micros + FRESHNESS.as_micros() as u64;
+            let commit = self.gates.get(&group).map_or(Duration::ZERO, |it| it.calm_commit);
+            let latest = turn.outside.unix_micros + FRESHNESS.max(2 * commit).as_micros() as u64;
             request.deadline_unix_micros = request.deadline_unix_micros.min(latest);
         }
         let (Asker::Outside(caller) | Asker::Task(_, caller)) = &passage.asker;

@@ -17,7 +17,7 @@ pub(crate) enum Asker<T> {
 }
 
 pub(crate) struct Passage<T> {
-    pub(super) group: GroupId,
+    pub(crate) group: GroupId,
     pub(super) request: Request,
     pub(super) asker: Asker<T>,
     /// Those in which it may need a moment with no post pending.
@@ -26,10 +26,16 @@ pub(crate) struct Passage<T> {
     pub(super) born: Option<u64>,
     /// Whether it asks for a vote that its coordinator will not wait long for.
     pub(super) is_perishable: bool,
+    /// Whether it is a step that has been sent here. However late that is, each try gets a deadline of its own.
+    pub(crate) lacks_deadline: bool,
     /// Present if it wants all writes held back.
     pub(super) reader: Option<Attempt>,
     /// When it was first held.
     pub(super) since: Option<Moment>,
+    /// Which of its gate's shuttings is for its sake, once it has been held.
+    pub(super) shutting: u64,
+    /// When it last went to the replica.
+    pub(crate) submitted_at: Moment,
     /// Whether it was last held by a transaction that it must give way to.
     pub(super) is_outranked: bool,
     /// Its gate's count of progress when it was last tried.
@@ -51,7 +57,10 @@ impl<T> Passage<T> {
             None => vec![request.account.clone()],
         };
         let born = step.and_then(Step::work).map(|work| work.attempt.born);
-        let reader = if let Some(Step::Look { reader, .. }) = step { *reader } else { None };
+        let reader = match step {
+            Some(Step::Look { reader, .. } | Step::LookAgain { reader, .. }) => *reader,
+            _ => None,
+        };
         Passage {
             group,
             request,
@@ -63,7 +72,10 @@ impl<T> Passage<T> {
                 Some(Step::Prepare(Prepare { role: Role::Away { .. }, .. }, _))
             ),
             reader,
+            lacks_deadline: false,
             since: None,
+            shutting: 0,
+            submitted_at: Moment::default(),
             is_outranked: false,
             tried_at: None,
         }

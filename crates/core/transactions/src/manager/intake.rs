@@ -5,14 +5,14 @@ use crate::{
     Caller,
     gates::{Asker, Passage},
     interface::{Turn, request_for},
-    jobs::{Job, Weight},
+    jobs::{Job, Weight, overloaded},
     parts::Part,
     tasks::{Coordination, Reading, Standing, Stating, Task},
     windows::Arrival,
 };
 use prost::Message;
 use quillmark_ledger::{Attempt, Step, Work};
-use quillmark_model::{GroupId, Moment};
+use quillmark_model::GroupId;
 use quillmark_proto::{Op, Refusal, Request, op::Kind, refusal::Reason};
 
 /// When a transaction's home is asked last. That spares it one entry in two, and costs the client a second round.
@@ -33,12 +33,9 @@ impl Default for Thrift {
 }
 
 impl<T> Desk<T> {
-    pub(super) fn take(
-        &mut self,
-        (group, mut request, ticket): Arrival<T>,
-        arrived: Moment,
-        turn: &mut Turn<'_, T>,
-    ) {
+    pub(super) fn take(&mut self, arrival: Arrival<T>, turn: &mut Turn<'_, T>) {
+        let Arrival { group, mut request, ticket, since, repeat } = arrival;
+        let is_repeat = repeat.is_some();
         let parts = match &request.ops[..] {
             [Op { kind: Some(Kind::Transact(transact)) }] => Part::all(transact, turn),
             [Op { kind: Some(Kind::Statement(_)) }] => vec![Part { group, legs: <_>::default() }],
@@ -47,16 +44,24 @@ impl<T> Desk<T> {
         let (now, deadline, writes) =
             (turn.outside.now, request.deadline_unix_micros, request.writes());
         if deadline <= turn.outside.unix_micros || (turn.outside.is_withdrawn)(&ticket) {
-            return turn.reply(Some(ticket), Refusal::new(Reason::Expired, ""));
+            let refusal =
+                if is_repeat { Refusal::busy(10_000) } else { Refusal::new(Reason::Expired, "") };
+            return turn.reply(Some(ticket), refusal);
         }
         if let Some(full) = parts.iter().find(|it| writes && self.windows.is_full(it.group, now)) {
-            return self.windows.hold(full.group, (group, request, ticket), arrived, turn);
+            return self.windows.hold(
+                full.group,
+                Arrival { group, request, ticket, since, repeat },
+                turn,
+            );
         }
         let groups = parts.iter().map(|it| it.group).collect();
-        let weight = Weight { request_bytes: request.encoded_len(), deadline, groups };
+        let mut weight =
+            Weight { request_bytes: request.encoded_len(), groups, ..Weight::default() };
         if let Some(refusal) = self.jobs.objection(&weight) {
             return turn.reply(Some(ticket), refusal);
         }
+        weight.request = (writes && parts.len() > 1).then(|| request.clone());
         let id = request.request_id[..].try_into().unwrap_or_default();
         let attempt = Attempt { born: turn.ledger_time(), id, coordinator: self.name };
         let (owner, mut standing) = (turn.new_owner(), Standing::Waiting);
@@ -75,15 +80,20 @@ impl<T> Desk<T> {
                 let is_shared = |it: &Part| self.windows.open_in(it.group) >= self.thrift.sharers;
                 let is_thrifty =
                     self.jobs.len() >= self.thrift.tasks && parts[1..].iter().all(is_shared);
-                parts.iter().for_each(|it| self.windows.begin(it.group, now));
-                let mut coordination = Coordination::begin((work, parts, ticket), owner, turn);
-                if !is_thrifty {
-                    standing = coordination.ask_home();
+                let mut coordination =
+                    Coordination::begin((work, parts, ticket), repeat, owner, turn);
+                if is_repeat || !is_thrifty {
+                    standing = coordination.ask_home(now);
                 }
                 Task::Coordination(coordination)
             }
+            Some(Kind::Transact(_)) if self.results.is_crowded() => {
+                return turn.reply(Some(ticket), overloaded());
+            }
             Some(Kind::Transact(it)) => {
-                Task::Reading(Reading::begin((attempt, it, deadline, ticket), parts, owner, turn))
+                let reading = Reading::new((attempt, it, deadline, ticket), parts);
+                standing = reading.wanting_room();
+                Task::Reading(reading)
             }
             Some(Kind::Statement(it)) => {
                 Task::Stating(Stating::begin((group, request, it, ticket), owner, turn))

@@ -7,6 +7,8 @@
 //! A *thrifty* coordinator asks the home last, which then votes and decides in one entry and takes no locks. To the
 //! other groups that is only a Prepare that reached the home late. The client waits for two rounds.
 
+mod lateness;
+
 use super::Standing;
 use crate::{
     Caller,
@@ -14,8 +16,9 @@ use crate::{
     parts::Part,
 };
 use quillmark_ledger::{Answer, Attempt, Counted, Prepare, Role, Step, Verdict, Work};
-use quillmark_model::GroupId;
+use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{OpResult, Refusal, Reply, refusal::Reason, reply::Outcome};
+use std::time::Duration;
 
 const HOME: usize = 0;
 
@@ -24,18 +27,29 @@ pub(crate) struct Coordination<T> {
     participants: Vec<Participant>,
     phase: Phase,
     is_first: bool,
-    /// What the home has yet to be asked.
+    /// What the home has yet to be asked, and the others.
     withheld: Option<Box<Prepare>>,
+    unsent: Vec<Prepare>,
     /// Until the client is answered.
     pub(super) ticket: Caller<T>,
     /// A group's refusal for want of room, which the client is told if the attempt is given up.
     full_disk: Option<Box<Refusal>>,
+    deadline: u64,
+    /// Going by the home's commit, and by the attempt before.
+    usual_vote: Duration,
+    pub(crate) slowest_vote: Duration,
+    pub(super) is_late: bool,
+    /// Whether the attempt ends only because it took too long, so that the request is to be begun again.
+    may_repeat: bool,
+    /// Whether an earlier attempt ended so.
+    is_repeat: bool,
 }
 
 struct Participant {
     part: Part,
     vote: Option<u64>,
     awaited: Option<Awaited>,
+    asked_at: Moment,
     /// Whether it may hold an intent that it has not been told the end of.
     must_be_told: bool,
     has_followed: bool,
@@ -60,25 +74,43 @@ enum Phase {
 
 impl<T> Coordination<T> {
     /// Asks the other groups for their votes. The home is asked once they are in, unless [`Self::ask_home`] comes first.
+    /// In a `repeat` it must, for they are then asked only once the home has voted.
     pub(crate) fn begin(
         (work, parts, ticket): (Work, Vec<Part>, T),
+        repeat: Option<Duration>,
         owner: u64,
         turn: &mut Turn<'_, T>,
     ) -> Coordination<T> {
         let account_of = |part: &Part| work.transact.legs[part.legs[0]].account.clone();
-        for (place, part) in (0..).zip(&parts).skip(1) {
-            let work = part.share_of(&work, &parts, turn);
+        let unsent = (0..).zip(&parts).skip(1).map(|(place, part)| {
             let role = Role::Away { home: account_of(&parts[HOME]), place };
-            let step = Step::Prepare(Prepare { work, role }, Vec::new());
-            turn.call(part.group, &step, Token { owner, part: place });
-        }
+            Prepare { work: part.share_of(&work, &parts, turn), role }
+        });
+        let (unsent, deadline) = (unsent.collect(), work.deadline);
         let role = Role::Home { others: parts[1..].iter().map(account_of).collect() };
-        let mut it = Coordination::new(work.attempt, parts, Some(ticket));
-        it.participants[1..].iter_mut().for_each(|it| it.awaited = Some(Awaited::Vote));
-        Coordination { withheld: Some(Box::new(Prepare { work, role })), ..it }
+        let it = Coordination::new(work.attempt, parts, Some(ticket));
+        let withheld = Some(Box::new(Prepare { work, role }));
+        let (is_repeat, usual_vote) = (repeat.is_some(), repeat.unwrap_or_default());
+        let mut it = Coordination { withheld, unsent, deadline, is_repeat, usual_vote, ..it };
+        if !is_repeat {
+            it.ask_others(owner, turn);
+        }
+        it
     }
 
-    pub(crate) fn ask_home(&mut self) -> Standing {
+    fn ask_others(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
+        for (part, prepare) in (1..).zip(std::mem::take(&mut self.unsent)) {
+            let it = &mut self.participants[usize::from(part)];
+            (it.awaited, it.asked_at, it.must_be_told) =
+                (Some(Awaited::Vote), turn.outside.now, true);
+            let (step, timeout) =
+                (Step::Prepare(prepare, Vec::new()), turn.timeout_by(self.deadline));
+            turn.call_for(timeout, it.part.group, &step, Token { owner, part });
+        }
+    }
+
+    pub(crate) fn ask_home(&mut self, now: Moment) -> Standing {
+        self.participants[HOME].asked_at = now;
         self.participants[HOME].awaited = Some(Awaited::Vote);
         let prepare = self.withheld.take().expect("the home is asked once");
         Standing::Preparing(prepare, self.participants[1..].iter().map(|it| it.vote).collect())
@@ -109,7 +141,8 @@ impl<T> Coordination<T> {
             part,
             vote: None,
             awaited: None,
-            must_be_told: true,
+            asked_at: Moment::default(),
+            must_be_told: ticket.is_none(),
             has_followed: false,
         };
         let participants = parts.into_iter().map(participant).collect();
@@ -120,16 +153,27 @@ impl<T> Coordination<T> {
             phase,
             is_first,
             withheld: None,
+            unsent: Vec::new(),
             ticket: ticket.map_or(Caller::NOBODY, Caller::new),
             full_disk: None,
+            deadline: 0,
+            usual_vote: Duration::ZERO,
+            slowest_vote: Duration::ZERO,
+            is_late: false,
+            may_repeat: false,
+            is_repeat: false,
         }
     }
 
     pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
         let (place, answer) = (usize::from(token.part), Answer::of(&reply));
+        self.note_pace(place, &reply, answer == Some(Answer::Absent), turn);
         let from = &mut self.participants[place];
         match (from.awaited.take().expect("each request has one reply"), answer) {
-            (Awaited::Vote, Some(Answer::Vote(vote))) => from.vote = Some(vote),
+            (Awaited::Vote, Some(Answer::Vote(vote))) => {
+                from.vote = Some(vote);
+                self.ask_others(token.owner, turn);
+            }
             (Awaited::Vote, answer @ Some(Answer::Committed(_))) if place == HOME => {
                 self.note_decision(answer, turn)
             }
@@ -144,7 +188,7 @@ impl<T> Coordination<T> {
         match self.withheld.as_ref().map(|_| &self.phase) {
             Some(Phase::Voting(None)) if !have_voted() => {}
             Some(Phase::Voting(Some(Verdict::GiveUp))) => self.end_at_home(self.excuse(), turn),
-            Some(_) => return self.ask_home(),
+            Some(_) => return self.ask_home(turn.outside.now),
             None => {}
         }
         self.decide(token.owner, turn);
@@ -159,20 +203,11 @@ impl<T> Coordination<T> {
         }
     }
 
-    /// A home that has not been asked by the deadline will never vote.
-    pub(crate) fn answer_overdue(&mut self, turn: &mut Turn<'_, T>) {
-        if self.withheld.is_some() {
-            return self.end_at_home(Refusal::new(Reason::Expired, "").into(), turn);
-        }
-        let why = "the transaction was not decided by its deadline";
-        turn.reply(self.ticket.take(), Refusal::new(Reason::OutcomeUnknown, why));
-    }
-
     /// The home has not voted. It is asked once at most, so unless it may yet, the attempt can never commit.
     fn end_at_home(&mut self, reply: Reply, turn: &mut Turn<'_, T>) {
         self.withheld = None;
         self.phase = if is_unknown(&reply) { Phase::InDoubt } else { Phase::Decided(None) };
-        turn.reply(self.ticket.take(), reply);
+        self.answer(reply, turn);
     }
 
     fn note_objection(&mut self, place: usize, mut reply: Reply) {
@@ -237,7 +272,7 @@ impl<T> Coordination<T> {
             }
             _ => Phase::InDoubt,
         };
-        turn.reply(self.ticket.take(), reply);
+        self.answer(reply, turn);
     }
 
     /// A group is told only once it has answered, or a Prepare that was overtaken would leave an intent.
@@ -263,6 +298,7 @@ impl<T> Coordination<T> {
         turn: &mut Turn<'_, T>,
     ) {
         self.participants[place].awaited = Some(awaited);
+        self.participants[place].asked_at = turn.outside.now;
         turn.call(self.participants[place].part.group, step, Token { owner, part: place as u8 });
     }
 }

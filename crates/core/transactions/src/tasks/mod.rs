@@ -1,4 +1,4 @@
-//! The work that a manager has under way. Each task always awaits some reply, so none has a timer.
+//! The work that a manager has under way. Each task awaits some reply or room, and all are inspected together, so none has a timer.
 
 mod coordination;
 mod inquiry;
@@ -34,6 +34,12 @@ pub(crate) enum Standing {
     Asking(Request),
     /// The same for its home's vote. It may have those of all the others.
     Preparing(Box<Prepare>, Option<Vec<u64>>),
+    /// It needs room for the results of a pass.
+    Queued {
+        bytes: usize,
+        has_begun: bool,
+    },
+    /// If its client is still unanswered, the request is begun again.
     Over,
     /// Every group has followed its decision, which may now be forgotten.
     Followed,
@@ -45,11 +51,29 @@ impl<T> Task<T> {
         if let Task::Coordination(it) = self { it.ticket.clone() } else { Caller::NOBODY }
     }
 
-    /// Answers its client, if that still waits. A statement's own requests end at its deadline.
-    pub(crate) fn answer_overdue(&mut self, turn: &mut Turn<'_, T>) {
+    /// A bit for each of its client's groups that has yet to answer a step.
+    pub(crate) fn awaited(&self) -> u16 {
         match self {
-            Task::Coordination(it) => it.answer_overdue(turn),
-            Task::Reading(it) => it.answer_overdue(turn),
+            Task::Coordination(it) => it.awaited(),
+            Task::Reading(it) => it.awaited,
+            Task::Inquiry(_) | Task::Stating(_) | Task::Tracing(_) => 1,
+        }
+    }
+
+    /// Whether it waits for a group that is late.
+    pub(crate) fn is_late(&self) -> bool {
+        match self {
+            Task::Coordination(it) => it.is_late,
+            Task::Reading(it) => it.is_late,
+            Task::Inquiry(_) | Task::Stating(_) | Task::Tracing(_) => false,
+        }
+    }
+
+    /// Acts on the time that has passed. That never ends it. A statement's own requests end at its deadline.
+    pub(crate) fn inspect(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
+        match self {
+            Task::Coordination(it) => it.inspect(owner, turn),
+            Task::Reading(it) => it.inspect(turn),
             Task::Inquiry(_) | Task::Stating(_) | Task::Tracing(_) => {}
         }
     }

@@ -10,7 +10,7 @@ use quillmark_ledger::{Answer, Attempt, Traced};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use quillmark_replica::Role;
-use quillmark_transactions::{Event as Managed, Manager, Token};
+use quillmark_transactions::{Event as Managed, LATE_AFTER, Manager, Token};
 use quillmark_wiring::transactions::{ManagerIo, take_turn};
 use std::{mem, time::Duration};
 
@@ -58,6 +58,8 @@ impl Simulation {
             return;
         }
         let mut manager = mem::replace(&mut seat.manager, Manager::new(0, <_>::default()));
+        let stretch = self.scenario.trade.as_ref().map_or(1, |it| it.stretch);
+        manager.set_patience(LATE_AFTER * stretch as u32);
         let timer = self.wire(node, |mut io| take_turn(io, &mut io, &mut manager, events));
         let process = self.process(node);
         let timer = timer.map(|at| process.started_at + at.0);

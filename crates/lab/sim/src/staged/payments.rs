@@ -2,6 +2,7 @@
 
 mod cancellations;
 mod cuts;
+mod progress;
 mod restores;
 mod revivals;
 

@@ -188,6 +188,10 @@ impl Routes for Known<'_> {
         self.0.likely_leaders(group)
     }
 
+    fn relays(&self) -> impl Iterator<Item = NodeId> {
+        self.0.present_nodes().map(|(node, _)| node)
+    }
+
     fn is_down(&self, node: NodeId) -> bool {
         self.0.health(node) == Health::Down
     }

@@ -1,0 +1,93 @@
+//! What follows when a task has moved on: its next request, and the turns of those that wait for its room.
+
+use super::Desk;
+use crate::{
+    gates::{Asker, Passage},
+    interface::{Token, Turn},
+    jobs::Job,
+    tasks::{Standing, Task},
+    windows::Arrival,
+};
+use quillmark_ledger::Step;
+
+impl<T> Desk<T> {
+    /// [`Desk::fill_room`] must follow in the same turn.
+    pub(super) fn go_on(&mut self, owner: u64, standing: Standing, turn: &mut Turn<'_, T>) {
+        let &mut Job { ref mut task, group, attempt, .. } =
+            self.jobs.get_mut(owner).expect("it is under way");
+        if let Task::Reading(reading) = task
+            && !self.results.charge(owner, reading.charge())
+        {
+            reading.give_up(turn);
+        }
+        let (now, asker) = (turn.outside.now, Asker::Task(Token { owner, part: 0 }, task.caller()));
+        let is_over = matches!(standing, Standing::Over | Standing::Followed);
+        let awaited = if is_over { 0 } else { task.awaited() };
+        self.vacated.extend(self.jobs.recount((owner, awaited), &mut self.windows, now));
+        match standing {
+            Standing::Waiting => {}
+            Standing::Queued { bytes, has_begun } => self.results.queue(owner, bytes, has_begun),
+            Standing::Asking(request) => {
+                let step = Step::of(&request);
+                self.gates.enter(Passage::new(group, request, step.as_ref(), asker), turn);
+            }
+            Standing::Preparing(prepare, votes) => {
+                // A search would find them again while the step waits.
+                let followed = if self.gates.is_shut(group) {
+                    Vec::new()
+                } else {
+                    self.watches.take_followed(group, now)
+                };
+                let step = match votes {
+                    Some(votes) => Step::Conclude(*prepare, followed, votes),
+                    None => Step::Prepare(*prepare, followed),
+                };
+                self.begin_at_home(group, &step, asker, turn);
+            }
+            Standing::Followed => {
+                self.watches.note_followed(group, attempt, now);
+                let groups = self.jobs.remove(owner).weight.groups;
+                groups.into_iter().for_each(|group| self.windows.note_commit(group));
+            }
+            Standing::Over => {
+                let Job { task, weight, .. } = self.jobs.remove(owner);
+                if let (Some(ticket), Task::Coordination(it)) = (task.caller().take(), task) {
+                    let request = weight.request.expect("a coordinator's is kept");
+                    self.take(
+                        Arrival {
+                            group,
+                            request,
+                            ticket,
+                            since: now,
+                            repeat: Some(it.slowest_vote),
+                        },
+                        turn,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Begins the payments and the passes that there has come to be room for.
+    pub(super) fn fill_room(&mut self, turn: &mut Turn<'_, T>) {
+        while let Some(group) = self.vacated.pop() {
+            while let Some(arrival) = self.windows.next(group, turn.outside.now) {
+                self.take(arrival, turn);
+            }
+        }
+        while let Some(owner) = self.results.next() {
+            let Some(Job { task: Task::Reading(reading), .. }) = self.jobs.get_mut(owner) else {
+                unreachable!("a read outlasts its place in the queue")
+            };
+            let standing = reading.begin_pass(owner, turn);
+            self.go_on(owner, standing, turn);
+        }
+    }
+
+    pub(super) fn inspect_tasks(&mut self, turn: &mut Turn<'_, T>) {
+        for owner in self.jobs.take_due(turn.outside.now) {
+            self.jobs.get_mut(owner).expect("no inspection ends one").task.inspect(owner, turn);
+            self.go_on(owner, Standing::Waiting, turn);
+        }
+    }
+}
