@@ -18,7 +18,9 @@ const (
 	// The deadline is this long before the call ends, so that a node's last word can still arrive.
 	maxGrace = 250 * time.Millisecond
 	// A node that has replied to nothing for this long may be stopped, so the next is asked too.
-	patience        = time.Second
+	maxPatience = time.Second
+	// A brief call waits only a third of its time, but at least this long.
+	minPatience     = 250 * time.Millisecond
 	firstPause      = 4 * time.Millisecond
 	longestPause    = 250 * time.Millisecond
 	maxRequestBytes = 256 << 10
@@ -39,6 +41,7 @@ type call struct {
 	writes  bool
 	// A copy that left after this would only put the outcome in doubt.
 	lastChance time.Time
+	patience   time.Duration
 	open       map[*node]bool // The nodes whose copies await an answer.
 	awaited    *node          // That of the latest copy, until any has been refused.
 	outcomes   chan outcome
@@ -82,6 +85,7 @@ func (c *Client) send(ctx context.Context, account string, ops ...Op) (*wire.Rep
 		request:    request,
 		writes:     writes,
 		lastChance: end.Add(-2 * grace),
+		patience:   shorter(maxPatience, longer(minPatience, allowed/3)),
 		open:       map[*node]bool{},
 		outcomes:   make(chan outcome, len(c.cluster.nodes)),
 		pause:      firstPause,
@@ -137,7 +141,7 @@ func (c *call) run(ctx context.Context, closed <-chan struct{}) (*wire.Reply, er
 func (c *call) sendCopy(ctx context.Context) time.Duration {
 	if c.awaited != nil {
 		// While a node replies to others it is only slow, and further copies would make it slower.
-		if wait := patience - time.Since(c.awaited.repliedAt.get()); wait > 0 {
+		if wait := c.patience - time.Since(c.awaited.repliedAt.get()); wait > 0 {
 			return wait
 		}
 		c.awaited.shun()
@@ -147,18 +151,19 @@ func (c *call) sendCopy(ctx context.Context) time.Duration {
 	}
 	c.open[c.awaited] = true
 	go func(n *node, request *wire.Request) {
-		reply := &wire.Reply{}
+		reply, sentAt := &wire.Reply{}, time.Now()
 		refused := n.call(ctx, "/quillmark.v1.Ledger/Execute", c.cluster.name, request, reply)
 		isDone := reply.GetDone() != nil && len(reply.GetDone().Results) == len(request.Ops)
 		if refused == nil && !isDone && reply.GetAborted() == nil {
 			refused = &refusal{reason: wire.Refusal_OUTCOME_UNKNOWN, message: "a reply has no answer"}
 		}
-		if refused != nil && ctx.Err() == nil && refused.blamesNode() {
+		wasSilent := ctx.Err() == context.DeadlineExceeded && n.repliedAt.get().Before(sentAt)
+		if refused != nil && (ctx.Err() == nil || wasSilent) && refused.blamesNode() {
 			n.shun()
 		}
 		c.outcomes <- outcome{n, reply, refused}
 	}(c.awaited, c.request)
-	return patience
+	return c.patience
 }
 
 // noteRefusal gives an error if that ends the call. A refusal speaks only for one copy.
@@ -231,6 +236,13 @@ func (c *call) nextPause() time.Duration {
 	half := c.pause / 2
 	c.pause = shorter(2*c.pause, longestPause)
 	return half + time.Duration(mathrand.Int63n(int64(half)))
+}
+
+func longer(a, b time.Duration) time.Duration {
+	if a > b {
+		return a
+	}
+	return b
 }
 
 func shorter(a, b time.Duration) time.Duration {

@@ -124,22 +124,28 @@ func greet(ctx context.Context, enough <-chan struct{}, n *node) (string, *refus
 
 // next has the nodes take turns. If all are shunned, it gives the one that has been so longest.
 // It passes over those that are open or known to be down, and so may give none.
+// One that is still connecting comes last, since a dead machine looks like that for most of the time.
 func (c *cluster) next(open map[*node]bool) *node {
-	var fallback *node
+	var fallback, connecting *node
 	sound, now := make([]*node, 0, 8), time.Now()
 	for _, n := range c.nodes {
 		switch until := n.shunnedUntil.get(); {
 		case open[n] || isDown(n):
+		case n.connection.GetState() == connectivity.Connecting:
+			connecting = n
 		case !until.After(now):
 			sound = append(sound, n)
 		case fallback == nil || until.Before(fallback.shunnedUntil.get()):
 			fallback = n
 		}
 	}
-	if len(sound) == 0 {
+	switch {
+	case len(sound) > 0:
+		return sound[c.turn.Add(1)%uint64(len(sound))]
+	case fallback != nil:
 		return fallback
 	}
-	return sound[c.turn.Add(1)%uint64(len(sound))]
+	return connecting
 }
 
 func (c *cluster) down() (addresses []string) {

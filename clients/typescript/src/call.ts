@@ -12,6 +12,8 @@ import { aborted, buffer, type Done, writes } from "./requests.js";
 const GRACE_MS = 250;
 /** A node that has replied to nothing for this long may be stopped, so the next is asked too. */
 const PATIENCE_MS = 1000;
+/** A brief call waits only a third of its time, but at least this long. */
+const LEAST_PATIENCE_MS = 250;
 const MAX_BYTES = 256 << 10;
 const SHUN_MS = 5000;
 const FIRST_PAUSE_MS = 4;
@@ -30,6 +32,7 @@ export class Call {
   readonly #request: Request;
   readonly #isWrite: boolean;
   readonly #graceMs: number;
+  readonly #patienceMs: number;
   /** By `performance.now`. */
   readonly #deadline: number;
   readonly #settle: (outcome: Done | Error) => void;
@@ -54,6 +57,7 @@ export class Call {
     this.#settle = settle;
     this.#isWrite = request.ops.some(writes);
     this.#graceMs = Math.min(GRACE_MS, timeoutMs / 8);
+    this.#patienceMs = Math.min(PATIENCE_MS, Math.max(LEAST_PATIENCE_MS, timeoutMs / 3));
     const allowedMs = timeoutMs - this.#graceMs;
     this.#deadline = performance.now() + allowedMs;
     request.deadlineUnixMicros = BigInt(Math.round((Date.now() + allowedMs) * 1000));
@@ -82,7 +86,7 @@ export class Call {
       else this.#refused(node, read);
     });
     this.#open.set(node, cancel);
-    this.#after(PATIENCE_MS, () => this.#check(node));
+    this.#after(this.#patienceMs, () => this.#check(node));
   }
 
   /** The client has been closed. */
@@ -92,7 +96,7 @@ export class Call {
 
   /** While a node replies to others it is only slow, and further copies would make it slower. */
   #check(node: Node): void {
-    const left = node.repliedAt + PATIENCE_MS - performance.now();
+    const left = node.repliedAt + this.#patienceMs - performance.now();
     if (left > 0 && this.#timeToSend() > 0) {
       this.#after(left, () => this.#check(node));
       return;

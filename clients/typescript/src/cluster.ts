@@ -42,6 +42,8 @@ export class Cluster {
     while (performance.now() < end && (open.size || !names.size)) {
       if (names.size) end = Math.min(end, performance.now() + SECOND_OPINIONS_MS);
       else for (const node of nodes) open.set(node, open.get(node) ?? greet(node));
+      // Asking is what ends a handshake that gets no answer.
+      for (const node of open.keys()) node.isConnected();
       await sleep(ROUND_MS);
     }
     for (const cancel of open.values()) cancel();

@@ -1,6 +1,7 @@
 // Calls to one address.
 
 import * as grpc from "@grpc/grpc-js";
+import { Handshakes, SCHEME } from "./handshakes.js";
 import { SERVER_NAME } from "./tls.js";
 
 const CLUSTER_HEADER = "quillmark-cluster";
@@ -38,17 +39,22 @@ export class Node {
   /** Until then it is asked only if no other can be. */
   shunnedUntil = 0;
   readonly #client: grpc.Client;
+  readonly #handshakes = new Handshakes();
 
   constructor(address: string, tls?: grpc.ChannelCredentials) {
     this.address = address;
-    const options = tls ? { ...CHANNEL, "grpc.ssl_target_name_override": SERVER_NAME } : CHANNEL;
+    const options = { ...CHANNEL, ...this.#handshakes.options };
+    if (tls) options["grpc.ssl_target_name_override"] = SERVER_NAME;
     const credentials = tls ?? grpc.credentials.createInsecure();
-    this.#client = new grpc.Client(`dns:${address}`, credentials, options);
+    this.#client = new grpc.Client(`${SCHEME}:${address}`, credentials, options);
   }
 
   /** Whether it has a connection. If not, it begins to make one. */
   isConnected(): boolean {
-    return this.#client.getChannel().getConnectivityState(true) === grpc.connectivityState.READY;
+    const state = this.#client.getChannel().getConnectivityState(true);
+    const isConnected = state === grpc.connectivityState.READY;
+    this.#handshakes.note(isConnected);
+    return isConnected;
   }
 
   /**
@@ -74,6 +80,7 @@ export class Node {
 
   close(): void {
     this.#client.close();
+    this.#handshakes.end();
   }
 }
 

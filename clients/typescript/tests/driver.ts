@@ -94,7 +94,9 @@ function plain(it: unknown): unknown {
   return typeof it === "bigint" ? String(it) : it;
 }
 
-createInterface({ input: process.stdin }).on("line", async (line) => {
+const lines = createInterface({ input: process.stdin });
+lines.on("close", () => client?.close());
+lines.on("line", async (line) => {
   const [id, isBrief, name, ...given] = JSON.parse(line);
   try {
     const ok = await calls[name]?.(...given);
