@@ -12,13 +12,14 @@ import grpc
 
 from . import arguments, errors, loops, ops
 from . import quillmark_pb2 as wire
+from .any_node import Question
 from .attempt import Attempt, Call, Ration
 from .calls import Calls
 from .discovery import Discovery
 from .feed import Batch, Feed
 from .history import Time
 from .links import Links
-from .node import Node
+from .node import M, Node
 from .ops import Send
 from .routing import Map
 
@@ -26,6 +27,8 @@ REFRESH_SECONDS, LONGEST_REFRESH_SECONDS = 2.0, 10.0
 # How long the finding that only another cluster answers is trusted. It outlasts the next search.
 VERDICT_SECONDS = 5.0
 MAX_TIMEOUT_SECONDS = 55.0
+# A node that has not told the time by then may be stopped, so the next is asked too.
+NOW_HEAD_START_SECONDS = 0.5
 MAX_REQUEST_BYTES = 256 << 10
 
 
@@ -213,14 +216,18 @@ class AsyncClient(Calls):
         self._enter()
         arguments.instance("token", token, bytes)
         request = wire.ListAccountsRequest(page_token=token)
-        page = await self._discovery.ask_any(self._routes, "Accounts/List", request, wire.ListAccountsReply)
+        page = await self._ask_any(Question("Accounts/List", request, wire.ListAccountsReply))
         return [*page.accounts], page.next_page_token or None
 
     async def now(self) -> int:
         """A ledger time for a cut, which holds every write that has been answered."""
         self._enter()
-        ask = self._discovery.ask_any
-        return (await ask(self._routes, "Changes/Now", wire.NowRequest(), wire.NowReply)).time
+        question = Question("Changes/Now", wire.NowRequest(), wire.NowReply, NOW_HEAD_START_SECONDS)
+        return (await self._ask_any(question)).time
+
+    async def _ask_any(self, question: Question[M]) -> M:
+        timeout = min(self._timeout, MAX_TIMEOUT_SECONDS)
+        return await self._discovery.ask_any(self._routes, self._links.connected(), question, timeout)
 
     async def follow(
         self, start: Time | bytes, *, through: Time | None = None, share: tuple[int, int] = (1, 1)

@@ -5,10 +5,9 @@ import concurrent.futures
 import functools
 import os
 import sys
-import threading
 import weakref
 from collections.abc import Callable, Coroutine, Iterator, Sequence
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
 import grpc
 
@@ -38,6 +37,7 @@ class Client:
     """`AsyncClient` on a background thread. Threads that share a client have their requests batched.
 
     A forked process has no such thread, so there every call raises `Closed`.
+    A signal handler may make calls and close the client.
     """
 
     def __init__(
@@ -50,8 +50,8 @@ class Client:
         timeout: float = 5.0,
     ):
         self._inner = AsyncClient(addresses, credentials, timeout)
-        self._process, self._lock, self._is_closed = os.getpid(), threading.Lock(), False
-        self._open_calls: set[concurrent.futures.Future[Any]] = set()
+        self._process, self._is_closed = os.getpid(), False
+        self._open_calls: set[asyncio.Task[Any]] = set()  # Only the loop's thread uses it.
         self._loop = loops.background()
         self._release = weakref.finalize(self, _close_soon, self._inner, self._loop, self._process)
         self._release.atexit = False
@@ -69,17 +69,18 @@ class Client:
 
     def close(self) -> None:
         """Calls that are still open end as `Closed`, or as `OutcomeUnknown` if they may have run."""
-        if os.getpid() != self._process:
+        if os.getpid() != self._process or self._is_closed:
             return
-        with self._lock:
-            if self._is_closed:
-                return
-            self._is_closed, calls = True, list(self._open_calls)
+        self._is_closed = True
         self._release.detach()
-        closing = _close_soon(self._inner, self._loop, self._process)
+        closing = loops.start(self._loop, self._close())
         # A finalizer may call this on the background thread, or once that has ended.
-        if closing and not loops.is_current(self._loop) and not sys.is_finalizing():
-            concurrent.futures.wait([closing, *calls])
+        if not loops.is_current(self._loop) and not sys.is_finalizing():
+            closing.get()
+
+    async def _close(self) -> None:
+        await self._inner.close()
+        await asyncio.gather(*self._open_calls, return_exceptions=True)
 
     execute = _blocking(AsyncClient.execute)
     transact = _blocking(AsyncClient.transact)
@@ -125,24 +126,27 @@ class Client:
                 asyncio.run_coroutine_threadsafe(feed.aclose(), self._loop)
 
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
-        # First, since the lock may have been held at the fork.
         if os.getpid() != self._process:
             work.close()
             raise errors.Closed("the client was made before this process was forked")
         if loops.is_current(self._loop):
             work.close()
             raise RuntimeError("the client's own thread cannot wait for a call, as from a finalizer")
-        with self._lock:
-            if self._is_closed:
-                work.close()
-                raise errors.Closed("the client is closed")
-            call = asyncio.run_coroutine_threadsafe(work, self._loop)
-            self._open_calls.add(call)
-        try:
-            return call.result()
-        finally:
-            with self._lock:
-                self._open_calls.remove(call)
+        self._refuse_if_closed(work)
+        return loops.start(self._loop, self._run(work)).get().result()
+
+    async def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        self._refuse_if_closed(work)  # It may have been closed since the call was made.
+        call = cast(asyncio.Task[T], asyncio.current_task())
+        self._open_calls.add(call)
+        call.add_done_callback(self._open_calls.remove)
+        del call  # Or an error's traceback would make a cycle.
+        return await work
+
+    def _refuse_if_closed(self, work: Coroutine[Any, Any, Any]) -> None:
+        if self._is_closed:
+            work.close()
+            raise errors.Closed("the client is closed")
 
 
 def _close_soon(

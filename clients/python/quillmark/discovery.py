@@ -10,6 +10,7 @@ from google.protobuf.message import Message
 
 from . import errors
 from . import quillmark_pb2 as wire
+from .any_node import Question, explain
 from .names import lookup_seconds
 from .node import CLUSTER_HEADER, M, Node, has_trailer
 from .routing import Map
@@ -20,11 +21,6 @@ SECOND_OPINIONS_SECONDS = 0.25
 # How long one node may take to show that it is there, before all are asked.
 GREETING_SECONDS = 1.0
 LOOK_AROUND_SECONDS = 30.0
-# Every other node would say the same.
-FINAL = {
-    grpc.StatusCode.INVALID_ARGUMENT: errors.Invalid,
-    grpc.StatusCode.PERMISSION_DENIED: errors.Denied,
-}
 
 
 class Discovery:
@@ -62,26 +58,16 @@ class Discovery:
                     break
 
     async def ask_any(
-        self, known: Callable[[], Map], method: str, request: Message, reply: type[M]
+        self, known: Callable[[], Map], connected: list[Node], question: Question[M], timeout: float
     ) -> M:
         """The answer of the first node that gives one. `known` may raise, to end the search."""
-        addresses, problems, strangers = [*self._addresses(known())], [], 0
+        addresses = [*self._addresses(known())]
         random.shuffle(addresses)
-        for address in sorted(addresses, key=lambda it: (it != self._answered, it not in self._seeds)):
-            try:
-                async with aclosing(Node(address, self._credentials, known().cluster)) as node:
-                    answer = await node.ask(method, request, reply, self._patience + lookup_seconds(address))
-            except grpc.RpcError as error:
-                if isinstance(error, grpc.aio.AioRpcError) and (kind := FINAL.get(error.code())):
-                    raise kind(error.details()) from None
-                problems.append(f"{address}: {_explain(error)}")
-                strangers += has_trailer(error, CLUSTER_HEADER)
-            else:
-                self._answered = address
-                return answer
-        if strangers == len(addresses):
-            raise errors.OtherCluster("only another cluster answers at this client's addresses")
-        raise errors.NotRun(f"no node answered {method}: " + "; ".join(problems))
+        addresses.sort(key=lambda it: (it != self._answered, it not in self._seeds))
+        # Those that are `connected` need no lookup, which may take longer than the call has.
+        ways: list[str | Node] = [addresses[0], *connected, *addresses[1:]]
+        self._answered, answer = await question.ask(ways, self._credentials, known, timeout)
+        return answer
 
     def nodes(self, known: Map) -> list[Node]:
         """In a random order. None is connected yet."""
@@ -107,7 +93,7 @@ class Discovery:
                     done |= more
                 for task in done:
                     if error := task.exception():
-                        problems.append(f"{asked[task]}: {_explain(error)}")
+                        problems.append(f"{asked[task]}: {explain(error)}")
                         if has_trailer(error, CLUSTER_HEADER):
                             met_stranger, end = True, min(end, clock() + GREETING_SECONDS)
                     else:
@@ -119,7 +105,7 @@ class Discovery:
                     try:
                         return await self._fetch(asked[task], task.result())
                     except grpc.RpcError as error:
-                        problems.append(f"{asked[task]}: {_explain(error)}")
+                        problems.append(f"{asked[task]}: {explain(error)}")
         finally:
             for task in asked:
                 task.cancel()
@@ -145,7 +131,3 @@ class Discovery:
                 pages.append(await node.get_map(start, PAGE_SPANS, self._timeout))
         self._answered = address
         return Map(pages)
-
-
-def _explain(error: BaseException) -> object:
-    return error.details() if isinstance(error, grpc.aio.AioRpcError) else error

@@ -78,6 +78,9 @@ class Links(dict[int, Link]):
         """The addresses of those that have been tried in vain."""
         return [self[it].node.address for it in nodes if it in self and not self._is_connected(it)]
 
+    def connected(self) -> list[Node]:
+        return [link.node for node, link in self.items() if self._is_connected(node)]
+
     def _is_connected(self, node: int) -> bool:
         return node in self and self[node].is_trusted and self[node].has_connected
 

@@ -4,6 +4,11 @@ import asyncio
 import os
 import sys
 import threading
+from collections.abc import Coroutine
+from queue import SimpleQueue
+from typing import Any, TypeVar
+
+T = TypeVar("T")
 
 _by_process: dict[int, asyncio.AbstractEventLoop] = {}
 
@@ -31,6 +36,25 @@ def background() -> asyncio.AbstractEventLoop:
         else:
             loop.close()
     return _by_process[process]
+
+
+def start(
+    loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, T]
+) -> SimpleQueue[asyncio.Task[T]]:
+    """Starts the work from any thread. Its task is put in the queue when it has ended.
+
+    The caller never holds a lock, as it would that of a `concurrent.futures.Future`. A signal
+    handler could run meanwhile, and wait for the loop while the loop waits for that lock.
+    """
+    ended: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
+
+    def end(task: asyncio.Task[T]) -> None:
+        if not task.cancelled():
+            task.exception()  # Or asyncio would log it, if the caller has been interrupted.
+        ended.put(task)
+
+    loop.call_soon_threadsafe(lambda: loop.create_task(work).add_done_callback(end))
+    return ended
 
 
 def is_current(loop: asyncio.AbstractEventLoop) -> bool:

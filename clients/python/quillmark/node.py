@@ -9,7 +9,8 @@ import grpc
 from google.protobuf.message import Message
 
 from . import quillmark_pb2 as wire
-from .tls import SERVER_NAME, Unrevoked
+from .names import lookup_seconds
+from .tls import HANDSHAKE_SECONDS, SERVER_NAME, Unrevoked
 
 CLUSTER_HEADER = "quillmark-cluster"
 REFUSAL_TRAILER = "quillmark-refusal"
@@ -29,6 +30,7 @@ class Node:
         self._credentials = credentials
         self._certificates: set[str] = set()  # Those found in order here, if there is a list.
         self._channel: grpc.aio.Channel | None = None
+        self._has_stream = False  # If so, its channel must not be replaced.
         self._opening = asyncio.Lock()
         self._process = os.getpid()
 
@@ -97,7 +99,7 @@ class Node:
         return await call(request, timeout=timeout, metadata=self._metadata)
 
     async def _open_judged(self, timeout: float) -> grpc.aio.Channel:
-        if isinstance(self._credentials, Unrevoked):
+        if isinstance(self._credentials, Unrevoked) and not self._has_stream:
             await self.get_map(0, 1, timeout)  # Judges the certificates behind a load balancer.
         return await self._open()
 
@@ -145,6 +147,14 @@ class Node:
             return wire.Reply(refusal=wire.Refusal(reason=reason, message=error.details()))
 
     async def pipeline(self) -> grpc.aio.StreamStreamCall:
+        try:
+            await self._open_judged(HANDSHAKE_SECONDS + lookup_seconds(self.address))
+        except BaseException as error:
+            # A node that refuses has been judged, and what counts is its answer to the stream.
+            if not has_trailer(error, REFUSAL_TRAILER):
+                await self.aclose()
+                raise
+        self._has_stream = True
         call = (await self._open()).stream_stream(
             "/quillmark.v1.Ledger/Pipeline",
             wire.RequestBatch.SerializeToString,

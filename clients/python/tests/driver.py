@@ -70,6 +70,12 @@ class Calls:
             (await self.client.transfer(*accounts, int(amount), key=data(key), **more)).time
         )
 
+    async def now(self):
+        return text(await self.client.now())
+
+    async def accounts(self):
+        return [it async for it in self.client.accounts()]
+
     async def scan(self, account, start, end, reverse):
         scan = ops.scan(data(start), data(end), 1000, reverse)
         [page] = (await self.client.execute(data(account), [scan])).results
@@ -122,6 +128,8 @@ async def main():
     async with asyncio.TaskGroup() as tasks:
         async for line in lines:
             tasks.create_task(obey(calls, *json.loads(line)))
+    if calls.client:
+        await calls.client.close()
 
 
 asyncio.run(main())

@@ -5,17 +5,15 @@ use crate::{
     driver, refresh::SharedMap, seeds::Seeds,
 };
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_proto::{
-    CLUSTER_HEADER, Leg, ListAccountsReply, ListAccountsRequest, NowReply, NowRequest, Op,
-    OpResult, Refusal, Reply, Request, limits, refusal::Reason,
+    Leg, ListAccountsReply, ListAccountsRequest, NowReply, NowRequest, Op, OpResult, Refusal,
+    Reply, Request, limits, refusal::Reason,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tonic::{Code, Response, Status};
 
 /// Nodes refuse a deadline over 60 s ahead. This leaves room for their clocks to be behind.
-const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(55);
+pub(crate) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(55);
 /// A node that has not told the time by then may be stopped, so the next is asked too.
 const NOW_HEAD_START: Duration = Duration::from_millis(500);
 
@@ -197,43 +195,6 @@ impl Client {
 
     async fn ask_time(&self, request: NowRequest) -> Result<NowReply, Error> {
         self.ask_any(NOW_HEAD_START, |it| async move { it.changes().now(request).await }).await
-    }
-
-    /// Makes a call to one node after another, until one answers it. Each has a `head_start` on the next.
-    async fn ask_any<T, F: Future<Output = Result<Response<T>, Status>>>(
-        &self,
-        head_start: Duration,
-        call: impl Fn(NodeConnection) -> F,
-    ) -> Result<T, Error> {
-        let map = self.map();
-        let ask = async |id| {
-            let node = self.open(self.seeds.address_of(id, &map)?).await.ok()?;
-            Some(call(node).await)
-        };
-        let (mut members, mut strangers) = (0, 0);
-        let (mut nodes, mut calls) = (self.seeds.around(&map).into_iter(), FuturesUnordered::new());
-        loop {
-            if let Some(node) = nodes.next() {
-                calls.push(tokio::time::timeout(self.options.timeout, ask(node)));
-            }
-            let Ok(ended) = tokio::time::timeout(head_start, calls.next()).await else { continue };
-            let Some(outcome) = ended else { break };
-            match outcome {
-                Ok(Some(Ok(reply))) => return Ok(reply.into_inner()),
-                Ok(Some(Err(status))) if status.code() == Code::InvalidArgument => {
-                    return Err(Error::Invalid(status.message().into()));
-                }
-                Ok(Some(Err(status))) if status.code() == Code::PermissionDenied => {
-                    return Err(Error::Denied(status.message().into()));
-                }
-                Ok(Some(Err(status))) if status.metadata().contains_key(CLUSTER_HEADER) => {
-                    strangers += 1;
-                }
-                Ok(Some(Err(_))) => members += 1,
-                _ => {}
-            }
-        }
-        Err(if strangers > 0 && members == 0 { Error::OtherCluster } else { Error::Unavailable })
     }
 
     /// Like [`submit`](Client::submit), but waits: for room among those in flight, then the reply.

@@ -25,6 +25,7 @@
 //! or by a seed. So one forwarded port is enough for requests.
 
 mod answer;
+mod any_node;
 mod call;
 mod client;
 mod dispatcher;

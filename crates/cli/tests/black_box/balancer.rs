@@ -11,7 +11,7 @@ use tokio::{
 };
 
 /// Gives each connection to the next of `nodes`, and returns its own address.
-async fn round_robin(nodes: Vec<String>) -> String {
+pub(crate) async fn round_robin(nodes: Vec<String>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -44,4 +44,14 @@ async fn a_python_client_with_a_list_starts_through_it_and_believes_no_revoked_n
     // The nodes are not told. Only the client's first look finds a sound one.
     quillmark_tls::revoke(&certs, &certs.join("node-3.crt")).unwrap();
     assert_eq!(start([vec![1], vec![3; 1_000]].concat()).await, "refused\n");
+}
+
+#[tokio::test]
+async fn new_python_clients_with_a_list_pay_though_they_reach_nothing_else() {
+    let cluster = Cluster::start_secure().await;
+    let certs = cluster.path("certs");
+    quillmark_tls::generate(&certs, [4]).unwrap();
+    quillmark_tls::revoke(&certs, &certs.join("node-4.crt")).unwrap();
+    let seed = round_robin(cluster.nodes.client_addresses()).await;
+    run(python("clients/python/tests/balanced.py").arg(seed).arg(certs)).await.succeeds();
 }

@@ -5,7 +5,7 @@ use crate::harness::{Cluster, GROUPS, account_in, find, request, run, scratch, u
 use crate::transactions::{post, result, transact};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use quillmark_client::{Error, Leg, Op};
+use quillmark_client::{Client, Error, Leg, Op, Options};
 use quillmark_proto::{Cut, ReadGroupsRequest, WantedGroup};
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -69,7 +69,8 @@ async fn now_covers_every_answered_write_and_needs_a_majority() {
         cluster.kill(node).await;
     }
     assert!(latest > 0 && times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
-    assert_eq!(cluster.client.now().await, Err(Error::Unavailable));
+    let client = Client::connect([cluster.address(3)], Options::default()).await.unwrap();
+    assert_eq!(client.now().await, Err(Error::Unavailable));
 }
 
 #[tokio::test]

@@ -164,6 +164,12 @@ async fn no_call_hangs_after_it_is_closed_or_forked() {
 }
 
 #[tokio::test]
+async fn a_signal_handler_can_call_and_close_at_any_point_of_a_call() {
+    let cluster = Cluster::start(3).await;
+    run(python("clients/python/tests/signals.py").arg(cluster.address(1))).await.succeeds();
+}
+
+#[tokio::test]
 async fn a_parent_is_not_given_the_answers_to_its_forked_childs_calls() {
     let cluster = Cluster::start(3).await;
     run(python("clients/python/tests/fork.py").arg(cluster.address(1))).await.succeeds();

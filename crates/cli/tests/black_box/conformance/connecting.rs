@@ -2,6 +2,7 @@
 
 use super::{clients, connected, driver::Driver, drivers};
 use crate::addresses::found_another;
+use crate::balancer::round_robin;
 use crate::harness::{Cluster, TIMEOUT, run, until};
 use crate::python::python;
 use futures::future::join_all;
@@ -95,4 +96,18 @@ async fn nothing_is_written_to_another_cluster_that_takes_the_addresses() {
     .await;
     cluster.reconnect().await;
     assert_eq!(cluster.client.get("alice", "k").await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_load_balancer_will_do_for_an_address_though_a_certificate_is_revoked() {
+    let cluster = Cluster::start_secure().await;
+    let certs = cluster.path("certs");
+    quillmark_tls::generate(&certs, [4]).unwrap();
+    quillmark_tls::revoke(&certs, &certs.join("node-4.crt")).unwrap();
+    join_all(drivers().map(async |it| {
+        let balancer = [round_robin(cluster.nodes.client_addresses()).await];
+        let it = connected(it, &balancer, TIMEOUT, Some(&certs)).await;
+        it.gives(json!(["add", it.to_string(), "n", "1"]), json!("1")).await;
+    }))
+    .await;
 }

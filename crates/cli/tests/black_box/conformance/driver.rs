@@ -90,6 +90,13 @@ impl Driver {
         self.call(&json!(["connect", addresses, timeout.as_millis() as u64, certs])).await
     }
 
+    /// Ends the driver's input, and waits until its program has ended by itself.
+    pub(crate) async fn exit(&self) {
+        if let Some(process) = &self.process {
+            assert!(process.child.lock().await.wait().await.unwrap().success(), "{self}");
+        }
+    }
+
     pub(crate) async fn call(&self, call: &Value) -> Outcome {
         self.obey(call, false).await
     }

@@ -4,6 +4,7 @@ mod calls;
 mod connecting;
 mod driver;
 mod faults;
+mod outages;
 mod retries;
 mod rust;
 

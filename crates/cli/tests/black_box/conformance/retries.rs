@@ -2,7 +2,7 @@
 
 #[allow(dead_code)]
 #[path = "../../../../api/client/tests/fake/mod.rs"]
-mod fake;
+pub(super) mod fake;
 
 use super::{connected, driver::Driver, drivers};
 use crate::harness::{TIMEOUT, until};

@@ -52,6 +52,18 @@ async fn run(client: &Client, name: &str, it: &[Value], shown: usize) -> Result<
             Paid::Now(time) => time.to_string().into(),
             Paid::Earlier => Value::Null,
         },
+        "now" => client.now().await?.time.to_string().into(),
+        "accounts" => {
+            let (mut names, mut token) = (Vec::new(), Bytes::new());
+            loop {
+                let page = client.list_accounts(token, 0).await?;
+                names.extend(page.accounts.iter().map(|it| plain(it)));
+                token = page.next_page_token;
+                if token.is_empty() {
+                    break names.into();
+                }
+            }
+        }
         "scan" => scan(client, it).await?.iter().take(shown).map(entry).collect(),
         _ => {
             let period =
