@@ -273,6 +273,8 @@ class AsyncClient(Calls):
         reply = await attempt.wait(call.patience, link.due, self._ration)
         if not reply and attempt.is_held and link.is_trusted:
             return None, False
+        if reply and reply.HasField("refusal") and call.needs_second_opinion(reply.refusal):
+            reply.refusal.reason = wire.Refusal.NOT_LEADER
         if not reply or reply.refusal.reason == wire.Refusal.NOT_LEADER:
             leader = reply.refusal.leader if reply else 0
             if reply:

@@ -13,6 +13,10 @@ LARGE_BYTES = 4 << 10
 # No more of them are sent again while so much that was is unanswered.
 RATION_BYTES = 256 << 10
 POLL_SECONDS = 0.025
+# The words of a node that is too old for an operation. It says so whether or not it leads the group.
+UNKNOWN_KIND = "is of no known kind"
+# So that is final only when it has been said this many times in a row.
+OPINIONS = 3
 
 
 class Call:
@@ -27,9 +31,15 @@ class Call:
         # It doubles whenever a copy goes unanswered, since the leader may only be slow.
         self.patience = ATTEMPT_SECONDS
         self.was_held = False
+        self._misunderstood = 0
         self.answer: wire.Reply | None = None
         # The reply of the latest copy. The copy itself would make a cycle, which outlives the call.
         self.awaited: asyncio.Future[wire.Reply | None] | None = None
+
+    def needs_second_opinion(self, refusal: wire.Refusal) -> bool:
+        is_unknown = refusal.reason == refusal.INVALID and refusal.message.endswith(UNKNOWN_KIND)
+        self._misunderstood = self._misunderstood + 1 if is_unknown else 0
+        return 0 < self._misunderstood < OPINIONS
 
 
 class Ration:

@@ -64,6 +64,8 @@ pub(crate) struct Call {
     pub(crate) hops: u8,
     /// Whether the latest refusal was BUSY.
     pub(crate) found_busy: bool,
+    /// How many refusals in a row have said that an operation is of no known kind.
+    pub(crate) misunderstood: u8,
     /// That refusal, if a disk was full.
     pub(crate) full_disk: Option<Box<Refusal>>,
     /// Whether a copy has been given up on, with its link still open.
@@ -100,6 +102,7 @@ impl Call {
             is_held: false,
             hops: 0,
             found_busy: false,
+            misunderstood: 0,
             full_disk: None,
             was_overdue: false,
             times_forgotten: 0,

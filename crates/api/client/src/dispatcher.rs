@@ -20,6 +20,10 @@ use tokio::time::Instant;
 
 /// Redirects followed without a pause. More than this means that the nodes disagree.
 const HOPS: u8 = 2;
+/// The words of a node that is too old for an operation. It says so whether or not it leads the group.
+const UNKNOWN_KIND: &str = "is of no known kind";
+/// So that is final only when it has been said this many times in a row.
+const OPINIONS: u8 = 3;
 
 /// Every open call is in flight, paused, or held by a window.
 pub(crate) struct Dispatcher {
@@ -131,7 +135,13 @@ impl Dispatcher {
     fn handle_refusal(&mut self, node: u32, id: u64, mut call: Call, why: Refusal, now: Instant) {
         call.found_busy = why.reason() == Reason::Busy;
         call.full_disk = why.is_disk_full().then(|| why.clone().into());
+        let is_unknown = why.reason() == Reason::Invalid && why.message.ends_with(UNKNOWN_KIND);
+        call.misunderstood = if is_unknown { call.misunderstood + 1 } else { 0 };
         match why.reason() {
+            Reason::Invalid if is_unknown && call.misunderstood < OPINIONS => {
+                let pause = call.next_backoff(now);
+                self.pause(id, call, Route::After(node), pause, now);
+            }
             Reason::NotLeader if call.flight.is_some_and(|flight| flight.is_relayed) => {
                 let pause = call.poll_interval(now);
                 self.pause(id, call, Route::After(node), pause, now);

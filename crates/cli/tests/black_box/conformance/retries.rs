@@ -4,7 +4,11 @@
 #[path = "../../../../api/client/tests/fake/mod.rs"]
 pub(super) mod fake;
 
-use super::{connected, driver::Driver, drivers};
+use super::{
+    connected,
+    driver::{Driver, Language},
+    drivers,
+};
 use crate::harness::{TIMEOUT, until};
 use fake::{Act, FakeCluster};
 use futures::future::join_all;
@@ -97,6 +101,27 @@ async fn a_refusal_that_every_node_would_give_is_final() {
     write(TIMEOUT, "NotRun", |_, _| refuse(Reason::Expired)).await;
     let past = json!(["get_at", "alice", "k", "1700000000000000000"]);
     play(past, TIMEOUT, "TooOld", |_, _| refuse(Reason::TooOld)).await;
+}
+
+/// The other clients call only the addresses that they were given.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_in_the_map_that_is_too_old_for_an_operation_is_passed_over() {
+    for language in [Language::Rust, Language::Python] {
+        for old_nodes in [1, 3] {
+            let cluster = FakeCluster::start(move |node, _| match node <= old_nodes {
+                true => {
+                    Act::Refuse(Refusal::new(Reason::Invalid, "operation 0 is of no known kind"))
+                }
+                false => Act::Commit,
+            });
+            let address = [cluster.map.lock().nodes[1].client_address.clone()];
+            let it = connected(Driver::start(language), &address, TIMEOUT, None).await;
+            match old_nodes {
+                1 => drop(it.ok(put()).await),
+                _ => it.fails(json!(["get", "alice", "k"]), json!(["Invalid"])).await,
+            }
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
