@@ -1884,7 +1884,7 @@ These have had no second reader.
 
 | Test | Change |
 |---|---|
-| `a_replica_that_lags_on_a_live_node_is_counted` | Its syncs take 400 ms and not 600, which now [counts against all the node's groups](../bugs/366-stop-beside-a-slow-disk.md). It still demands exactly one group. |
+| `a_replica_that_lags_on_a_live_node_is_counted` | Its syncs of 600 ms now [count against all the node's groups](../bugs/366-stop-beside-a-slow-disk.md). So it demands exactly one group in the leader's census, and that `/readyz` fails. Syncs of 400 ms were tried first, and made it unreliable. |
 | `a_retirement_that_the_paused_rebalancer_holds_up_says_so` | It demanded that [a failed command takes effect](../bugs/363-failed-retire-takes-effect.md). It now demands the opposite, and then retires the node with `--no-wait`. |
 | `rezone` in `zones.rs` | It waits for the zone in [its one spelling](../bugs/312-zone-spelling.md). |
 | The check of `execute bob put e1` in `commands.rs` | It demands [exit code 2](../bugs/364-wrong-command-line-exits-1.md). |

@@ -152,11 +152,13 @@ async fn a_replica_that_lags_on_a_live_node_is_counted() {
     };
     await_counts(&cluster, (0, 0)).await;
     let account = account_in(cluster.group_led_by(1), "a");
-    // An entry may wait for two syncs. Slower ones would count against all the node's groups.
-    delay_syncs(400_000).await;
+    delay_syncs(600_000).await;
     find("one group is short of a copy", async || {
         cluster.client.put(account.clone(), "key", "value").await.unwrap();
-        cluster.http_get(1, "/readyz").await.1.contains("and 1 are short of a copy").then_some(())
+        // Such a disk soon counts against all its groups, so only the leader's census singles this one out.
+        let census = cluster.connect(1).await.admin().get_census(GetCensusRequest::default()).await;
+        let short = census.unwrap().into_inner().conditions["leading_short"];
+        (short == 1 && cluster.http_get(1, "/readyz").await.0 == 503).then_some(())
     })
     .await;
     delay_syncs(0).await;
