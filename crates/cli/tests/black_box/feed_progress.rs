@@ -124,7 +124,7 @@ async fn a_burst_after_a_quiet_spell_comes_in_steps_and_without_repeats() {
     // One group has several pages of accounts.
     let account =
         |it| account_in(if it % 2 == 0 { 0 } else { it % GROUPS }, &format!("a{}-", it % 1_500));
-    write_many(&cluster, (0..BURST as u64).map(account), 1).await;
+    write_many(&cluster, (0..BURST as u64).map(account), 400).await;
     let mut request = span(0, now(&cluster).await);
     let whole = read_at(&cluster.connect(1).await, request.clone()).await.unwrap();
     assert_eq!(whole.len(), BURST + 20);
