@@ -27,8 +27,8 @@ The timing begins when requests have waited long enough to be inspected, or are 
 Progress is any step, however late: an entry is agreed, a follower comes nearer to the next one, or a part of a snapshot leaves for a voter.
 For reads it is a result from this copy and from another, and a quorum. Reads and writes are timed apart, since small reads may pass where entries do not.
 
-Three things keep slowness from counting as a stall. Patience is at least ten syncs of the slowest member. It is at least four times the longest wait that
-lately ended by itself on that node. And at most a second counts between two turns. A load that stops a group dead for 5 s, with no shorter wait
+Four things keep slowness from counting as a stall. Patience is at least ten syncs of the slowest member. It is at least four times the longest wait that
+lately ended by itself on that node. It is 30 s while 32 waits have ended there in the last 10 s. And at most a second counts between two turns. A load that stops a group dead for 5 s, with no shorter wait
 before it, still deposes its leader. Patience then doubles, so work that is slow under every leader ends.
 
 The leader sends its best follower `TimeoutNow`, and resigns. It stays if the others are no majority. Its node then says that it is slow, so that its
@@ -38,6 +38,10 @@ Reads of the store are timed besides. A follower has no clients, and `safe-to-st
 
 ## Wrong guesses
 
+- That the longest recent wait would be enough to tell an overload. In `overload-5x`, with 3 nodes and 3,000 groups on 6 cores of a crowded machine,
+  leaders gave way: 9 elections, where 0.3.0 beside it had none. An earlier run had 2,505, nearly all handovers, whose cause was not recorded.
+  A few groups wait far longer than the rest, so the number of waits counts too. With that, four runs of four had no election and no report of a stall.
+  Of two runs without it beside them, one reported stalls, and the other had 73 elections and no such report, so those may have another cause.
 - That marking the node as slow would keep the lead away from it. The simulator handed it back in 3 ms, 90 ms before the next heartbeat.
   A member now declines the lead for a second after giving way.
 - That giving way would do for stalled side links. With the third member dead there is nobody to give way to, so they are dialed afresh first.

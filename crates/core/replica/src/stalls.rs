@@ -4,7 +4,7 @@
 
 use quillmark_model::{GroupId, METADATA_GROUP, Moment, NodeId};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     mem,
     sync::{Mutex, MutexGuard},
     time::Duration,
@@ -16,7 +16,12 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const PATIENT_SYNCS: u32 = 10;
 /// And for this many times the longest wait that has lately ended by itself, as those of an overload do.
 const PATIENT_WAITS: u32 = 4;
-/// For how long such a wait counts, and an operator is told of a stall.
+/// A node on which so many waits have ended within this time is overloaded: work is late, and does get done.
+const OVERLOAD_WAITS: usize = 32;
+const OVERLOAD_WINDOW: Duration = Duration::from_secs(10);
+/// Some of its thousands of groups then wait far longer than the rest, as their messages are shed and resent.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(30);
+/// For how long a wait counts, and an operator is told of a stall.
 const MEMORY: Duration = Duration::from_secs(20);
 /// Thousands of groups may doubt the same links, each at its own moment.
 const DOUBT_INTERVAL: Duration = Duration::from_secs(10);
@@ -28,7 +33,10 @@ pub struct Stalls(Mutex<Record>);
 #[derive(Debug, Default)]
 struct Record {
     syncs: BTreeMap<NodeId, Duration>,
-    longest_wait: (Duration, Moment),
+    /// When a wait of so many whole seconds last ended.
+    waits: BTreeMap<u64, Moment>,
+    /// When the latest few ended.
+    endings: VecDeque<Moment>,
     copy_sent_at: BTreeMap<NodeId, Moment>,
     doubted_at: BTreeMap<NodeId, Moment>,
     doubted: Vec<NodeId>,
@@ -49,16 +57,24 @@ impl Stalls {
     /// How long work that needs `nodes` may get no further, before slowness no longer explains it.
     pub(crate) fn patience(&self, nodes: impl Iterator<Item = NodeId>, now: Moment) -> Duration {
         let sync = nodes.map(|node| self.sync_of(node)).max().unwrap_or_default();
-        LEAST_PATIENCE.max(sync * PATIENT_SYNCS).max(self.lock().recent_wait(now) * PATIENT_WAITS)
+        let least = if self.is_overloaded(now) { OVERLOAD_PATIENCE } else { LEAST_PATIENCE };
+        least.max(sync * PATIENT_SYNCS).max(self.lock().recent_wait(now) * PATIENT_WAITS)
+    }
+
+    pub(crate) fn is_overloaded(&self, now: Moment) -> bool {
+        let endings = &self.lock().endings;
+        endings.len() == OVERLOAD_WAITS && now - endings[0] < OVERLOAD_WINDOW
     }
 
     /// Notes that some work has gone on after all.
     pub(crate) fn note_wait(&self, wait: Duration, now: Moment) {
         let mut record = self.lock();
-        // A somewhat shorter one takes its place, so that a lasting overload is never forgotten.
-        if wait >= record.recent_wait(now) / 2 {
-            record.longest_wait = (wait, now);
+        if record.endings.len() == OVERLOAD_WAITS {
+            record.endings.pop_front();
         }
+        record.endings.push_back(now);
+        record.waits.retain(|&seconds, &mut at| is_recent(seconds, at, now));
+        record.waits.insert(wait.as_secs_f64().ceil() as u64, now);
     }
 
     /// Notes that a part of some snapshot has left for `node`.
@@ -113,7 +129,36 @@ impl Stalls {
 
 impl Record {
     fn recent_wait(&self, now: Moment) -> Duration {
-        let (wait, at) = self.longest_wait;
-        if now - at < MEMORY + wait { wait } else { Duration::ZERO }
+        let longest = self.waits.iter().rfind(|&(&seconds, &at)| is_recent(seconds, at, now));
+        Duration::from_secs(longest.map_or(0, |(&seconds, _)| seconds))
+    }
+}
+
+fn is_recent(seconds_waited: u64, ended_at: Moment, now: Moment) -> bool {
+    now - ended_at < MEMORY + Duration::from_secs(seconds_waited)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_short_waits_that_end_show_an_overload_until_they_stop() {
+        let stalls = Stalls::default();
+        let patience = |micros| stalls.patience(std::iter::empty(), Moment(micros)).as_secs();
+        (0..3).for_each(|_| stalls.note_wait(Duration::from_millis(300), Moment(0)));
+        assert_eq!(patience(0), 5);
+        (0..100).for_each(|_| stalls.note_wait(Duration::from_millis(300), Moment(0)));
+        assert_eq!([9_000_000, 11_000_000].map(patience), [30, 5]);
+    }
+
+    #[test]
+    fn patience_goes_by_the_longest_recent_wait_however_many_shorter_ones_follow() {
+        let (stalls, at) = (Stalls::default(), |second: u64| Moment(second * 1_000_000));
+        for (second, wait) in [(0, 4), (10, 3), (11, 2), (12, 1)] {
+            stalls.note_wait(Duration::from_secs(wait), at(second));
+        }
+        let patience = |second| stalls.patience(std::iter::empty(), at(second)).as_secs();
+        assert_eq!([13, 30, 60].map(patience), [16, 12, 5]);
     }
 }

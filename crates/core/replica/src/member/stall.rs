@@ -11,6 +11,8 @@ use std::{mem, time::Duration};
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// No more than this counts between two looks. A leader that gets no turns cannot tell who is slow.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
+/// A busy group always has work under way. Only a longer wait than this is told to the node.
+const NOTABLE_WAIT: Duration = Duration::from_millis(100);
 /// Reads that have expired leave nothing to wait for. They still count as stalled for this long.
 const AFTERMATH: Duration = Duration::from_secs(5);
 /// After so long without a wait, the earlier ones are forgotten.
@@ -122,7 +124,7 @@ impl<T> Member<T> {
             stall.reads_waited += (turn.now - stall.waited_at).min(LONGEST_STEP);
         }
 
-        if ended >= LONGEST_STEP {
+        if ended >= NOTABLE_WAIT {
             turn.budget.stalls.note_wait(ended, turn.now);
         }
         stall.is_waiting = has_reads || agreed < self.consensus.last_index();
