@@ -2,7 +2,7 @@
 //!
 //! A gate stays shut until those that it was shut for have had their turn, and then stays open for a while. Later ones
 //! may use the same shutting, but do not prolong it. Only in a group that is *blocked*, by an intent that nobody is
-//! ending, are both the shutting and the wait cut short.
+//! ending, or at a gate that is crowded, are both the shutting and the wait cut short.
 
 use super::Passage;
 use crate::interface::{LONGEST_WAIT, Turn};
@@ -25,6 +25,10 @@ const LEASE: Duration = Duration::from_millis(300);
 const COMMITS_PER_INTENT: u32 = 6;
 /// The least that a request waits in a blocked group.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// With more requests than this held, or kept back, nobody waits for long. Their askers leave and ask again, and all
+/// would reach the replica at once, which would then serve nothing else.
+const MOST_HELD: usize = 128;
+const MOST_BEHIND: usize = 1024;
 /// A held request is tried this often without news, since it may have to go to another leader.
 const POLL: Duration = Duration::from_millis(100);
 /// Each try at a write is an entry. So it rests for this part of the time that it has waited.
@@ -195,7 +199,7 @@ impl<T> Gate<T> {
         let is_owed =
             !self.readers.is_empty() || self.waiters.range(..=self.shutting).next().is_some();
         let is_in_vain = is_blocked(self.commit, blocked_for) && so_far >= intent_life(self.commit);
-        self.is_needed() && (so_far < BRIEFLY || is_owed && !is_in_vain)
+        self.is_needed() && (so_far < BRIEFLY || is_owed && !is_in_vain && !self.is_crowded())
     }
 
     /// When it must next be tended.
@@ -208,6 +212,10 @@ impl<T> Gate<T> {
 
     pub(super) fn has_waiters(&self) -> bool {
         !self.waiters.is_empty() || !self.looks.is_empty()
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.waiters.values().sum::<usize>() > MOST_HELD || self.behind.len() > MOST_BEHIND
     }
 
     fn is_needed(&self) -> bool {
@@ -225,8 +233,10 @@ fn is_blocked(commit: Duration, blocked_for: Duration) -> bool {
 }
 
 /// How long a request waits. In a blocked group, that is for the present shutting, the rest after it, and its own.
-pub(super) fn patience(commit: Duration, blocked_for: Duration) -> Duration {
-    if is_blocked(commit, blocked_for) {
+pub(super) fn patience(commit: Duration, blocked_for: Duration, is_crowded: bool) -> Duration {
+    if is_crowded {
+        PATIENCE
+    } else if is_blocked(commit, blocked_for) {
         PATIENCE.max(3 * intent_life(commit))
     } else {
         LONGEST_WAIT

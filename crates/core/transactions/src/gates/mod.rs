@@ -101,8 +101,9 @@ impl<T> Gates<T> {
             gate.commit = now - passage.submitted_at;
         }
         let is_outranked = reply.refusal().is_some_and(Refusal::is_outranked);
-        let commit = gate.map_or(Duration::ZERO, |it| it.commit);
-        let patience = if is_outranked { DEFERENCE } else { gate::patience(commit, blocked_for) };
+        let (commit, is_crowded) = gate.map(|it| (it.commit, it.is_crowded())).unwrap_or_default();
+        let patience =
+            if is_outranked { DEFERENCE } else { gate::patience(commit, blocked_for, is_crowded) };
         let until = passage.since.unwrap_or(now) + patience;
         if reply.is_held() && now < until {
             let gate = self.gates.entry(group).or_default();
