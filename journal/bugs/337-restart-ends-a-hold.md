@@ -18,4 +18,4 @@ A hold succeeds once most nodes of the metadata group have taken it. [A permit t
 
 ## Cost
 
-Nothing expires for a minute after most of those nodes have restarted. `NodeHorizon` has two more fields. A node of 0.3.0 tells of no holds, so until all are upgraded a hold is only as good as it was.
+Nothing expires for a minute after most of those nodes have restarted. `NodeHorizon` has two more fields. A node of 0.3.0 tells of no holds, so [it does not count](384-old-nodes-outvote-a-hold.md).

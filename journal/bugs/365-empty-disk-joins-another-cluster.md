@@ -15,7 +15,8 @@ An empty disk took the first map that it was offered.
 ## Fix
 
 It takes a map at once only if that has most of its file's nodes at the file's addresses. A file may be stale or name proxies, so a demand for that alone would strand sound nodes.
-Such a node waits 2 s, and joins only if it has heard of no other cluster, and the map knows it at its own address or most of the nodes that both list have answered.
+Such a node waits 2 s, and joins only if it has heard of no other cluster, and the map knows it at its own address or most of the file's or the map's nodes are found where the file has them.
+The first fix counted only the nodes that both list. An independent test broke it with a cluster that shares just one id with the file.
 
 A file in which most addresses lead to another cluster cannot be told from that of a node which is being added there.
 

@@ -1,21 +1,19 @@
-"""Memory that is not counted, or is counted against the wrong groups.
+"""Memory that is not counted.
 
 The second argument names a case.
 """
 
 import random
-import signal
 import sys
 import time
 
-from faults import Faulty
-from harness import Cluster, add, delete, get, main, promised, put, request, staged
+from harness import Cluster, delete, get, main, promised, put, request, staged
 
 LIMIT = 256
 
 
-def fill(cluster, accounts, count, size=64 << 10):
-    ops = ([put(b"d%d" % n, random.randbytes(size))] for n in range(count))
+def fill(cluster, accounts, count):
+    ops = ([put(b"d%d" % n, random.randbytes(64 << 10))] for n in range(count))
     done = cluster.send(request(account, it) for it in ops for account in accounts)["done"]
     staged(done == count * len(accounts), "the values were not written")
 
@@ -43,26 +41,6 @@ def deletes():
         fill(cluster, accounts, 255)
         ops = [delete(b"d%d" % n) for n in range(255)]
         stays_within_its_limit(cluster, [request(it, ops, True, 25) for it in accounts])
-
-
-def stopped_group():
-    with Faulty(5, 60, memory="512MiB") as cluster:
-        on = cluster.placement()
-        pairs = ((a, b) for a in on for b in on if on[a][0] == on[b][0])
-        stopped, sound = next((a, b) for a, b in pairs if len({*on[a], *on[b]}) == 5)
-        archive, shop = cluster.account_in(stopped), cluster.account_in(sound)
-        fill(cluster, [archive], 8, 60 << 10)
-        fill(cluster, [shop], 1, 2 << 10)
-        time.sleep(5)
-        for node in on[stopped][1:]:
-            cluster.running[node].send_signal(signal.SIGSTOP)
-        ops = [add(b"downloads", 1), *(get(b"d%d" % n) for n in range(8))]
-        cluster.send([request(archive, ops, seconds=3) for _ in range(40)], retry=False, seconds=8)
-        for node in on[stopped][1:]:
-            cluster.stop(node)
-        time.sleep(5)
-        write = request(shop, [add(b"visits", 1), get(b"d0")])
-        promised(cluster.send([write], seconds=15)["done"], "a sound group refused a small write")
 
 
 main(globals()[sys.argv[2]])

@@ -68,6 +68,7 @@ class Feed:
         place = (place - 1) % count
         first, end = (-(-(it << 64) // count) for it in (place, place + 1))
         self._request = wire.FollowRequest(first_hash=first, last_hash=end - 1)
+        self._start = start
         if isinstance(start, bytes):
             self._request.cursor = start
         else:
@@ -84,6 +85,17 @@ class Feed:
         self._search: Search | None = None
 
     async def next(self) -> Batch:
+        try:
+            return await self._next()
+        except errors.TooOld:
+            # History may have been expired through the very date that was given.
+            start = self._start
+            if isinstance(start, bytes) or not 0 < self._request.after < ledger_time(start):
+                raise
+        self._request.after = ledger_time(start)
+        return await self._next()
+
+    async def _next(self) -> Batch:
         fresh = self._round(time.monotonic() + self._timeout)
         search, self._search = self._search or fresh, None
         while True:

@@ -2,8 +2,7 @@
 
 import time
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta, tzinfo
-from typing import Any, Self, SupportsIndex
+from datetime import UTC, datetime, timedelta, timezone
 
 from . import arguments, errors
 from . import quillmark_pb2 as wire
@@ -17,40 +16,41 @@ PAGE_CHANGES = 1000
 EARLIEST = 1
 
 
-class ExactDate(datetime):
-    """A change's date, which keeps its ledger time. Many changes may share one microsecond."""
+class _UtcName(str):
+    """The name of the time zone of a change's date, in which that keeps its ledger time.
 
-    nanoseconds: int | None = None  # A date that is calculated from this one has none.
+    Many changes may share one microsecond, and sqlite3 would refuse a subclass of `datetime`.
+    """
 
-    @classmethod
-    def of(cls, nanoseconds: int, zone: tzinfo | None = UTC) -> Self:
-        since = timedelta(microseconds=-(-nanoseconds // 1000))
-        plain = (EPOCH + since).astimezone(zone)
-        date = cls.combine(plain.date(), plain.timetz())
-        date.nanoseconds = nanoseconds
-        return date
+    nanoseconds: int
 
-    def astimezone(self, tz: tzinfo | None = None) -> Self:
-        return super().astimezone(tz) if self.nanoseconds is None else self.of(self.nanoseconds, tz)
 
-    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
-        return (*super().__reduce_ex__(protocol), vars(self))
+def _date_of(nanoseconds: int) -> datetime:
+    name = _UtcName("UTC")
+    name.nanoseconds = nanoseconds
+    date = EPOCH + timedelta(microseconds=-(-nanoseconds // 1000))
+    return date.replace(tzinfo=timezone(timedelta(0), name))
+
+
+def _exact_time(date: datetime) -> int | None:
+    """`None` unless it is a change's date. One that is calculated from that keeps its zone."""
+    name = date.tzname()
+    if isinstance(name, _UtcName) and date == _date_of(name.nanoseconds):
+        return name.nanoseconds
+    return None
 
 
 def may_be_rounded(when: object) -> bool:
     """Whether it could be a change's date that has lost its nanoseconds, as in a database."""
-    is_exact = isinstance(when, ExactDate) and when.nanoseconds is not None
-    return isinstance(when, datetime) and when.microsecond != 0 and not is_exact
+    return isinstance(when, datetime) and when.microsecond != 0 and _exact_time(when) is None
 
 
 def ledger_time(when: Time) -> int:
     """Nanoseconds since 1970. A `datetime` must have a time zone."""
-    if isinstance(when, ExactDate) and when.nanoseconds is not None:
-        return when.nanoseconds
     if isinstance(when, datetime):
         if when.utcoffset() is None:
             raise ValueError(f"{when} needs a time zone, such as datetime.UTC")
-        when = (when - EPOCH) // timedelta(microseconds=1) * 1000
+        when = _exact_time(when) or (when - EPOCH) // timedelta(microseconds=1) * 1000
     nanoseconds = arguments.integer("a time that is no datetime", when)
     if not 0 <= nanoseconds < 1 << 64:
         raise ValueError("a time must lie between 1970 and 2554")
@@ -79,7 +79,7 @@ class Change:
     @property
     def date(self) -> datetime:
         """Its time in UTC, rounded up to a microsecond. Any call takes it for just that time."""
-        return ExactDate.of(self.time)
+        return _date_of(self.time)
 
     @staticmethod
     def of(it: wire.Change) -> "Change":

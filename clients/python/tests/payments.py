@@ -80,12 +80,13 @@ def dates(client, lines):
     """A date that is given back skips none of the lines that share it."""
     [first, second] = next(it for it in pairwise(lines) if it[0].date == it[1].date)
     exact, zone = first.date, timezone(timedelta(hours=8))
-    for date in exact, exact.astimezone(zone), pickle.loads(pickle.dumps(exact)):
+    assert type(exact) is datetime and exact.tzinfo == UTC
+    for date in exact, pickle.loads(pickle.dumps(exact)):
         assert next(client.statement("shop", after=date)) == second
         assert client.get_at("shop", "balance", date) == first.keys[b"balance"].value
-    stored = datetime.fromisoformat(exact.isoformat())
-    TestCase().assertRaisesRegex(Invalid, "several", next, client.statement("shop", after=stored))
-    assert second in [it for batch in client.follow(stored, through=stored) for it in batch.changes]
+    for date in datetime.fromisoformat(exact.isoformat()), exact.astimezone(zone):
+        TestCase().assertRaisesRegex(Invalid, "several", next, client.statement("shop", after=date))
+        assert second in [it for batch in client.follow(date, through=date) for it in batch.changes]
     earlier = lines[0].date - timedelta(microseconds=1)
     assert [*client.statement("shop", after=earlier)] == lines
 

@@ -28,6 +28,11 @@ impl Head {
         self.0.cluster()
     }
 
+    /// All its nodes.
+    pub fn nodes(&self) -> &std::collections::BTreeMap<NodeId, NodeRecord> {
+        self.0.nodes()
+    }
+
     /// What it says about a node.
     pub fn node(&self, node: NodeId) -> Option<&NodeRecord> {
         self.0.node(node)

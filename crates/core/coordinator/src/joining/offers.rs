@@ -35,7 +35,7 @@ impl Offers {
 
     /// A map must have most of the file's nodes where the file has them. A stale file matches none, nor does one
     /// that names proxies. Then only one cluster may have been heard, and that must either know this node at its
-    /// address, or account for most of the file's nodes that it has.
+    /// address, or be found at most of the file's addresses, or have most of its own nodes there.
     pub(super) fn is_meant(
         &mut self,
         (own, file): (NodeId, &ClusterFile),
@@ -52,12 +52,11 @@ impl Offers {
         let is_alone = self.0.len() == 1;
         let Some(heard) = self.0.get_mut(&head.cluster()) else { return false };
         heard.offerers.insert(from);
-        let is_listed = |id| id != own && head.node(id).is_some_and(|it| !it.is_gone());
-        let listed = file.nodes.iter().filter(|it| is_listed(it.id));
-        let found = listed.clone().filter(|it| matches(it) || heard.offerers.contains(&it.id));
+        let others = file.nodes.iter().filter(|it| it.id != own);
+        let found = others.clone().filter(|it| matches(it) || heard.offerers.contains(&it.id));
+        let members = head.nodes().iter().filter(|(id, it)| **id != own && !it.is_gone());
+        let has_most = 2 * found.count() > others.count().min(members.count());
         let is_known = file.node(own).as_ref().is_some_and(matches);
-        is_alone
-            && now - heard.first >= PATIENCE
-            && (is_known || 2 * found.count() > listed.count())
+        is_alone && now - heard.first >= PATIENCE && (is_known || has_most)
     }
 }

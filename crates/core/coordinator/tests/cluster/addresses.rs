@@ -83,14 +83,20 @@ fn a_call_at_an_old_address_ends_as_soon_as_the_node_is_heard() {
 
 #[test]
 fn an_empty_disk_does_not_join_another_cluster_that_has_an_address_in_its_file() {
+    offer_another_cluster([1, 2, 3]);
+    offer_another_cluster([1, 11, 12]);
+}
+
+fn offer_another_cluster(ids: [NodeId; 3]) {
     let mut own = Cluster::bootstrapped(4);
     // Only its node 1 is where the first cluster's once was.
     let mut listing = ClusterFile::clone(&file(3, 60));
-    for entry in &mut listing.nodes[1..] {
+    for (entry, id) in listing.nodes.iter_mut().zip(ids).skip(1) {
+        entry.id = id;
         (entry.client, entry.peer) = (format!("b{}:1", entry.id), format!("b{}:2", entry.id));
     }
     let mut other = Cluster::new(Arc::new(listing), 1);
-    (1..=3).for_each(|node| other.start(node));
+    ids.into_iter().for_each(|node| other.start(node));
     other.init();
     other.settle();
 

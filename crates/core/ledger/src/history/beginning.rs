@@ -82,6 +82,14 @@ impl Beginning {
         self.last_write = self.last_write.min(now);
     }
 
+    /// Takes in what an earlier start has `stored`. Version 0.2 has not written to this disk since.
+    pub fn recall(&mut self, stored: Beginning) {
+        if stored.has_older_data {
+            self.limit_to(stored.time());
+        }
+        self.merge(stored);
+    }
+
     /// Takes in a copy's head.
     pub fn note_head(&mut self, used: &UsedHead) {
         let UsedHead { head, written, is_restored, .. } = *used;
@@ -185,4 +193,29 @@ impl Beginning {
 
 fn may_make_change(request: &Request) -> bool {
     request.account != RESTORE_ACCOUNT && Step::of(request).is_none_or(|it| it.work().is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// At a start at `now`. Changes began after 100, but clocks that were ahead dated an old write 130.
+    fn found_at(now: u64) -> Beginning {
+        let mut found = Beginning { recorded_after: Some(100), ..Beginning::at(130) };
+        found.limit_to(now);
+        found
+    }
+
+    #[test]
+    fn a_restart_does_not_move_a_stored_beginning_past_recorded_changes() {
+        let mut later = found_at(200);
+        later.recall(found_at(100));
+        assert_eq!(later.time(), 100);
+    }
+
+    #[test]
+    #[should_panic(expected = "recorded changes are hidden")]
+    fn nor_does_it_move_one_that_could_not_yet_be_stored() {
+        assert_eq!(found_at(200).time(), found_at(100).time(), "recorded changes are hidden");
+    }
 }

@@ -22,8 +22,7 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
         node.loaded.load(SeqCst) && !node.state.marks().troubled_groups().into_iter().any(is_bad);
     let (disk, Horizon { time, map_version, kept_after }) = transactions::horizon(node)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
-    let Held { after: held_after, is_incomplete: may_lack_holds } =
-        node.budget.holds.held(node.now());
+    let Held { after: held_after, is_incomplete } = node.budget.holds.held(node.now());
     has_read_heads.then(|| NodeHorizon {
         voters: voters(node, &request.voters_of),
         disk,
@@ -31,7 +30,7 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
         map_version,
         kept_after,
         held_after,
-        may_lack_holds,
+        has_all_holds: !is_incomplete,
     })
 }
 

@@ -81,7 +81,7 @@ async fn run(node: &Node, material: Material, stored: Beginning) {
         } else if beginning.is_empty() {
             (beginning, unread) =
                 block_in_place(|| at_start.unwrap_or_else(|| Material::stored(node)).search(node));
-            beginning.merge(stored);
+            beginning.recall(stored);
             if let time @ 1.. = node.beginning.restored.swap(0, SeqCst) {
                 beginning.merge(Beginning::at(time));
             }

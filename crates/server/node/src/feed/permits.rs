@@ -4,7 +4,7 @@ use crate::{Node, copies::peers};
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_ledger::Thresholds;
 use quillmark_model::{Disk, DiskId, NodeId};
-use quillmark_proto::GetHorizonRequest;
+use quillmark_proto::{GetHorizonRequest, NodeHorizon};
 use quillmark_wiring::expiry::{Held, Permit};
 use std::time::Duration;
 use tokio::{
@@ -54,6 +54,19 @@ async fn held_at(node: &Node, id: NodeId) -> Option<(Disk, Held)> {
     let answer =
         peers::ask_node(node, id, |it| async move { it.admin().get_horizon(request).await })
             .await?;
-    let held = Held { after: answer.held_after, is_incomplete: answer.may_lack_holds };
-    Some((Disk { node: id, id: DiskId(answer.disk?.id) }, held))
+    Some((Disk { node: id, id: DiskId(answer.disk?.id) }, held_in(&answer)))
+}
+
+fn held_in(answer: &NodeHorizon) -> Held {
+    Held { after: answer.held_after, is_incomplete: !answer.has_all_holds }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_too_old_to_speak_of_holds_has_not_said_that_there_are_none() {
+        assert!(held_in(&NodeHorizon::default()).is_incomplete);
+    }
 }
