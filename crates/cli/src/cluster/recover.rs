@@ -15,8 +15,9 @@ use crate::{
 use anyhow::{Result, bail, ensure};
 use futures::future::{join_all, select_ok};
 use quillmark_client::Client;
+use quillmark_model::Versions;
 use quillmark_proto::{
-    ChangeRequest, InspectRequest, ListSurvivorsRequest, Retention, Survivors,
+    ChangeRequest, InspectRequest, Inspection, ListSurvivorsRequest, Survivors,
     change_request::Change,
 };
 use quillmark_revival::{Obstacle, Recovery, Step};
@@ -114,7 +115,10 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
                 "No group can be revived. Only disks that were declared destroyed count as lost.",
         }
     );
-    if !is_map_gone && let Some(retention) = newest_retention(target, &addresses).await {
+    let newest = newest_inspection(target, &addresses).await;
+    let inherits_nothing =
+        newest.as_ref().is_some_and(|it| it.cluster_version == u32::from(Versions::FIRST));
+    if !is_map_gone && let Some(retention) = newest.and_then(|it| it.retention) {
         history::report_doubt(retention);
     }
     for (&group, &node) in &condemned {
@@ -145,9 +149,13 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     if is_map_gone {
         eprintln!("{WITHOUT_METADATA}");
     }
-    let settled = super::stranded::settle(yes, has_acted && condemned.is_empty(), target)
-        .await
-        .inspect_err(|it| eprintln!("{it:#}"));
+    // Nodes may be too old to list their intents, so they are not asked if all will end by themselves.
+    let needs_no_help = inherits_nothing && lost == 0;
+    let is_settled = needs_no_help
+        || super::stranded::settle(yes, has_acted && condemned.is_empty(), target)
+            .await
+            .inspect_err(|it| eprintln!("{it:#}"))
+            .is_ok();
     ensure!(lost == 0, "{lost} groups have no copy left, and need a backup");
     ensure!(condemned.is_empty(), "{} groups have only a condemned copy left", condemned.len());
     ensure!(
@@ -156,7 +164,7 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
         unsound.len()
     );
     ensure!(unchecked.is_empty(), "{} revived groups were not checked", unchecked.len());
-    ensure!(settled.is_ok(), "some transactions may still be undecided");
+    ensure!(is_settled, "some transactions may still be undecided");
     ensure!(
         !is_map_gone,
         "every account has a copy: back this cluster up now, and restore that backup"
@@ -176,12 +184,12 @@ async fn end_cursors(target: &Target, addresses: &[&String]) -> Result<u64> {
     Ok(select_ok(calls).await?.0.map_version)
 }
 
-/// Only for telling the operator. The metadata group may not be able to confirm it yet.
-async fn newest_retention(target: &Target, addresses: &[String]) -> Option<Retention> {
+/// From the node with the newest map. The metadata group may not be able to confirm that yet.
+async fn newest_inspection(target: &Target, addresses: &[String]) -> Option<Inspection> {
     let calls = addresses.iter().map(|address| {
         target.ask_at(address, async |it| it.admin().inspect(InspectRequest {}).await)
     });
-    join_all(calls).await.into_iter().flatten().max_by_key(|it| it.map_version)?.retention
+    join_all(calls).await.into_iter().flatten().max_by_key(|it| it.map_version)
 }
 
 fn advice_on_condemned(group: u64, node: u32) -> String {

@@ -99,3 +99,50 @@ async fn the_intents_of_a_lost_home_are_shown_and_end_as_the_operator_says_and_n
     };
     assert_eq!(last_time(shop).await, last_time(fees).await);
 }
+
+#[tokio::test]
+async fn an_inherited_intent_whose_third_group_is_lost_ends_as_the_payers_leg_did() {
+    let mut cluster = Cluster::launch(6, |it| it.groups = GROUPS).await;
+    let [(home, payer), (_, shop), (_, fees)] =
+        [([1, 2, 6], "payer"), ([3, 4, 5], "shop"), ([4, 5, 6], "fees")]
+            .map(|it| account_on(&cluster, it.0, it.1));
+    let accounts = [payer.clone(), shop.clone()];
+    // Unless node 1 gets the payment before it misses its followers, it turns it away.
+    let mut is_held = false;
+    while !is_held {
+        cluster.shell("cluster wait").await.succeeds();
+        cluster.await_leader(1, home).await;
+        for account in [&shop, &fees, &payer] {
+            cluster.client.put(account.clone(), "balance", "0").await.unwrap();
+        }
+        let node = cluster.connect(1).await;
+        cluster.pause(2).await;
+        cluster.pause(6).await;
+        let legs = [post(&payer, -10, None), post(&shop, 9, None), post(&fees, 1, None)];
+        let sent = tokio::spawn(async move { pipeline(&node, transact(legs)).await });
+        until("it is stuck, or has ended", async || {
+            is_held = !intents_on(&cluster, 3).await.is_empty();
+            is_held || sent.is_finished()
+        })
+        .await;
+        if is_held {
+            cluster.kill(3).await;
+        }
+        [2, 6].into_iter().for_each(|node| cluster.nodes.resume(node).unwrap());
+        _ = sent.await.unwrap();
+    }
+    // A home forgets a decision with the next transaction after all groups have followed it.
+    balances(&cluster, &[payer.clone(), shop, fees.clone()]).await;
+    for _ in 0..3 {
+        cluster.served_by(1, transact([post(&payer, -1, None), post(&fees, 1, None)])).await;
+    }
+    let before = balances(&cluster, &accounts).await;
+
+    cluster.pause(4).await;
+    cluster.pause(5).await;
+    cluster.nodes.restart(3).await.unwrap();
+    destroy(&mut cluster, [4, 5, 6]).await;
+    cluster.shell("cluster recover --yes").await.fails_with("no copy left");
+    cluster.shell("cluster intents").await.succeeds();
+    assert_eq!(balances(&cluster, &accounts).await, before);
+}

@@ -48,9 +48,25 @@ impl Undecided {
 
     /// Those that only an operator can end.
     pub fn stranded(&self) -> impl Iterator<Item = &Intent> {
-        self.intents
-            .iter()
-            .filter(|it| it.is_in_doubt || self.others(it).any(|it| self.lost.contains(&it)))
+        self.intents.iter().filter(|it| self.lacks_decision(it) || self.lacks_witness(it))
+    }
+
+    fn lacks_decision(&self, intent: &Intent) -> bool {
+        intent.is_in_doubt || self.others(intent).any(|it| self.lost.contains(&it))
+    }
+
+    /// Whether it waits to search the history of a lost group. Its home first decides every attempt at the request.
+    fn lacks_witness(&self, intent: &Intent) -> bool {
+        let mut witnesses = intent.witnesses.iter().map(|it| group_of(it, self.groups));
+        intent.is_inherited
+            && witnesses.any(|it| self.lost.contains(&it))
+            && !self.alike(intent).any(|it| it.home.is_empty())
+    }
+
+    /// All intents of the same request.
+    fn alike(&self, intent: &Intent) -> impl Iterator<Item = &Intent> {
+        let first = self.intents.partition_point(|it| it.request_id < intent.request_id);
+        self.intents[first..].iter().take_while(|it| it.request_id == intent.request_id)
     }
 
     /// How many that revived groups held have yet to end.
@@ -85,8 +101,7 @@ impl Undecided {
                 .filter(|it| it.request_id == id && it.time > after),
         );
         let has_committed = |group| commits.iter().any(|it| it.group == group);
-        let first = self.intents.partition_point(|it| it.request_id < id);
-        let alike = || self.intents[first..].iter().take_while(|it| it.request_id == id);
+        let alike = || self.alike(intent);
         let time = commits.iter().map(|it| it.time).max().or(alike().map(|it| it.vote).max())?;
         // Of several attempts, the last that can have this time.
         let chosen = |group| {
@@ -96,10 +111,16 @@ impl Undecided {
         };
         chosen(intent.group).filter(|it| it.vote == intent.vote)?;
         if !intent.home.is_empty() {
+            // As in a trace, only expiry excuses a missing change if the home is left. That is always unsure,
+            // since this intent's own inquiry has barred the attempt there.
+            let is_traced = !self.lacks_decision(intent);
+            let gaps = answers
+                .iter()
+                .map(|it| if is_traced { &it.expired_through } else { &it.unsure_through });
             let may_have_voted = |group: GroupId| {
                 self.lost.contains(&group)
                     || chosen(group).is_some()
-                    || answers.iter().any(|it| it.unsure_through.get(&group) >= Some(&intent.born))
+                    || gaps.clone().any(|it| it.get(&group) >= Some(&intent.born))
             };
             let mut witnesses = intent.witnesses.iter().map(|it| group_of(it, self.groups));
             return (!commits.is_empty() || witnesses.all(may_have_voted)).then(|| vec![time]);
@@ -183,6 +204,33 @@ mod tests {
             let answer = Intents { unsure_through: [(2, unsure_through)].into(), ..<_>::default() };
             assert_eq!(all.ending(&lone, &[answer]).votes, votes);
         }
+    }
+
+    /// Its home is group 2, and its third group is lost.
+    fn inherited() -> Intent {
+        let witnesses = intent(1, (0, 0), &[2, LOST]).others;
+        Intent { home: "payer".into(), witnesses, is_inherited: true, ..intent(1, (3, 5), &[2]) }
+    }
+
+    #[test]
+    fn an_inherited_leg_with_a_lost_witness_ends_as_the_history_of_its_home_shows() {
+        assert_eq!(endings(&[inherited()], Some((2, 9))), [[9]]);
+        let all =
+            Undecided { groups: 3, intents: vec![inherited()], lost: [LOST].into(), unheard: None };
+        for (expired_through, votes) in [(2, vec![]), (3, vec![5])] {
+            let answer = Intents {
+                unsure_through: [(2, 3)].into(),
+                expired_through: [(2, expired_through)].into(),
+                ..<_>::default()
+            };
+            assert_eq!(all.ending(&inherited(), &[answer]).votes, votes);
+        }
+    }
+
+    #[test]
+    fn a_lost_witness_strands_no_leg_that_its_home_can_still_end() {
+        assert!(endings(&[Intent { is_inherited: false, ..inherited() }], None).is_empty());
+        assert_eq!(endings(&[inherited(), intent(2, (3, 4), &[1, LOST])], None), [[5, 5]]);
     }
 
     #[test]

@@ -53,7 +53,8 @@ fn page(
         let unsure_through = head.bar.max(head.extent.kept_after);
         if !ids.is_empty() && unsure_through > after {
             page.unsure_through.insert(group, unsure_through);
-            bytes += size_of::<(GroupId, u64)>();
+            page.expired_through.insert(group, head.extent.kept_after);
+            bytes += 2 * size_of::<(GroupId, u64)>();
         }
         if ids.is_empty() && head.final_through < head.time {
             let born = if group == start.group { start.born } else { 0 };
@@ -126,8 +127,9 @@ fn step_for(node: &Node, order: EndIntentRequest) -> Result<Step, Status> {
     read(node, group, |copy| visit_intents_from(copy, born, find))?;
     let intent =
         found.ok_or_else(|| Status::failed_precondition("the group holds no such intent"))?;
-    let mut others =
-        intent.others.iter().filter_map(|it| view.assignment(group_of(it, view.map().groups())));
+    let traced = intent.witnesses.iter().filter(|_| intent.is_inherited);
+    let awaited = intent.others.iter().chain(traced);
+    let mut others = awaited.filter_map(|it| view.assignment(group_of(it, view.map().groups())));
     if !is_in_doubt(node, group, &intent) && others.all(|it| remnant(&view, it).is_none()) {
         return Err(Status::failed_precondition("its groups can still decide that transaction"));
     }
