@@ -1893,3 +1893,8 @@ These have had no second reader.
 `expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_no_gap` demanded a refusal from just before the time that was let go, though no change lay between. That is [bug 336](../bugs/336-feed-refused-though-nothing-expired.md).
 It now demands one from just before the last change that was lost.
 `one_short_stride_shows_that_a_minute_of_sparse_changes_needs_only_one_more` demanded the leap of [bug 331](../bugs/331-watermark-takes-no-steps.md). `a_minute_of_sparse_changes_takes_few_strides` pins the new count.
+
+### Two more
+
+`the_commands_pay_and_show_what_was_paid` demanded exit code 1 for a wrong command line, which was bug 364. It now demands 2.
+`now_covers_every_answered_write_and_needs_a_majority` expects its failure through a client with a short timeout, since `now` retries.

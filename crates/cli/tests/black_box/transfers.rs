@@ -109,7 +109,7 @@ async fn the_commands_pay_and_show_what_was_paid() {
             "account `shop`: aborted",
         ),
         ("transact on alice add balance -1 on shop get balance", 1, "no Get"),
-        ("transact add balance 1", 1, "on ACCOUNT"),
+        ("transact add balance 1", 2, "on ACCOUNT"),
         ("statement alice --after yesterday", 2, "a date and time"),
         ("get alice balance --at 2020-01-01", 1, "had no key `balance` at 2020-01-01T00:00:00Z"),
     ] {

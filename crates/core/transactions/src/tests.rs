@@ -241,3 +241,21 @@ fn reads_that_wait_for_late_groups_give_up_their_turns_and_are_bounded_too() {
     assert_eq!(turn_at(Moment(500_000), manager, Vec::new()).len(), 16);
     assert_eq!(refusals(turn_at(Moment(1_000_000), manager, Vec::new())), [(1, Reason::Busy)]);
 }
+
+#[test]
+fn a_read_gives_up_and_opens_its_gates_if_a_group_goes_on_changing_though_writes_are_held_back() {
+    use quillmark_proto::{OpResult, Reply};
+    let manager = &mut Manager::new(1, Thrift::default());
+    let mut actions = turn(manager, vec![wide_read(0)]);
+    for version in 1..=10 {
+        let replies = actions.iter().filter_map(|action| {
+            let &Action::Call { token, .. } = action else { return None };
+            let reply = Reply { version, ..Reply::done(OpResult::default(), version) };
+            Some(Event::Reply { token, reply })
+        });
+        actions = turn_at(Moment(version * 100_000), manager, replies.collect());
+    }
+    let releases = |it: &Action<u32>| matches!(it, Action::Call { request, .. } if matches!(Step::of(request), Some(Step::Release(_))));
+    let (released, rest): (Vec<_>, _) = actions.into_iter().partition(releases);
+    assert_eq!((released.len(), refusals(rest)), (16, vec![(0, Reason::Busy)]));
+}

@@ -21,6 +21,8 @@ const MAX_GROUPS_PER_WALK: usize = 1024;
 const WALKS_PER_NODE: usize = 2;
 /// A node that has restarted knows of no hold until the next.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+/// A cut can do without a hold, and there is none while the metadata group lacks its majority.
+const HOLD_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Reader {
     /// A time that covers every write which has been acknowledged, unless an earlier one is `wanted`.
@@ -39,8 +41,8 @@ impl Reader {
         let time = wanted.unwrap_or(now);
         ensure!(time <= now, "that time is yet to come: the ledger's is {now}");
         // History that is not held may be kept for only a second, so a new time comes after its hold.
-        let held = self.client.hold_history(time).await;
-        Ok(wanted.or(held.ok().map(|it| it.time)).unwrap_or(now))
+        let held = tokio::time::timeout(HOLD_PATIENCE, self.client.hold_history(time)).await;
+        Ok(wanted.or(held.ok().and_then(Result::ok).map(|it| it.time)).unwrap_or(now))
     }
 
     /// Keeps the changes with times beyond `after` from expiring, until `work` is done, if this is an admin.

@@ -26,6 +26,10 @@ use std::{hash::BuildHasher, mem, time::Duration};
 const NOTICE: Duration = Duration::from_millis(5);
 /// A pass that is not one instant can count a value twice, as it moves. So it is too large by itself only beyond this.
 const HOPELESS_BYTES: usize = 2 * RESULT_BYTES;
+/// With writes held back, a few passes are enough. So it gives up once it has made this many, for this long: some
+/// leader holds nothing back, and the others must not go on doing so in vain.
+const MOST_PASSES: u32 = 8;
+const LONGEST_TRY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Reading<T> {
     name: Attempt,
@@ -41,6 +45,7 @@ pub(crate) struct Reading<T> {
     began: Moment,
     /// How long the earlier passes have taken.
     spent: Duration,
+    passes: u32,
     /// A bit for each part that has yet to answer.
     pub(super) awaited: u16,
     pub(super) is_late: bool,
@@ -63,6 +68,7 @@ impl<T> Reading<T> {
             legs: Vec::new(),
             began: Moment::default(),
             spent: Duration::ZERO,
+            passes: 0,
             awaited: 0,
             is_late: false,
             holds_writes: false,
@@ -199,6 +205,7 @@ impl<T> Reading<T> {
             self.parts.len() == 1 || states(&self.earlier) == states(&self.present);
         let mut legs = mem::take(&mut self.legs);
         self.spent += turn.outside.now - self.began;
+        self.passes += 1;
         let time = legs.iter().map(|leg| leg.time).max().unwrap_or(0);
         let fit = LegResult::fit(&mut legs);
         let bytes: usize = legs.iter().map(Message::encoded_len).sum();
@@ -207,6 +214,7 @@ impl<T> Reading<T> {
                 self.end(Reply::done(OpResult { legs, ..OpResult::default() }, time), turn)
             }
             Err(refusal) if is_one_instant || bytes > HOPELESS_BYTES => self.end(refusal, turn),
+            _ if self.passes >= MOST_PASSES && self.spent >= LONGEST_TRY => self.give_up(turn),
             _ if self.earlier.is_empty() || self.holds_writes => {}
             _ => {
                 let notice = (turn.outside.now - self.began).clamp(NOTICE, LONGEST_NOTICE);
