@@ -97,3 +97,53 @@ fn the_first_time_that_a_new_cluster_gives_is_the_true_one() {
     });
     assert!(first > Some(1_000 * EPOCH), "{first:?}");
 }
+
+/// Nodes 4 and 5 of five start a year ahead, and hear only each other for so many seconds.
+fn start_two_a_year_ahead(seed: u64, seconds: u64) {
+    let mut simulation = Simulation::calm(seed, 5, 24);
+    for node in [4, 5] {
+        simulation.halt(node);
+        simulation.machine(node).clock_error = YEAR;
+    }
+    simulation.separate(&[4, 5], simulation.event_queue.now() + seconds * SECOND);
+    [4, 5].into_iter().for_each(|node| simulation.start(node));
+    simulation.poll_for(seconds + 8);
+    (1..=5).for_each(|node| simulation.demand_true_time(node));
+}
+
+#[test]
+fn two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone() {
+    for seed in 0..SEEDS {
+        start_two_a_year_ahead(seed, [0, 3, 40][seed as usize % 3]);
+    }
+}
+
+/// They cannot tell that from a cluster that was down for a year, and of which only they have returned.
+#[test]
+#[should_panic(expected = "node 1 has")]
+fn they_do_so_even_if_they_share_a_group_and_hear_nobody_else_for_over_a_minute() {
+    start_two_a_year_ahead(0, 70);
+}
+
+#[test]
+fn two_clocks_of_five_that_step_while_they_are_cut_off_leave_ledger_time_alone() {
+    let mut simulation = Simulation::calm(0, 5, 24);
+    simulation.separate(&[4, 5], simulation.event_queue.now() + 130 * SECOND);
+    simulation.poll_for(3);
+    [4, 5].into_iter().for_each(|node| simulation.machine(node).clock_error = YEAR);
+    simulation.poll_for(135);
+    (1..=5).for_each(|node| simulation.demand_true_time(node));
+}
+
+#[test]
+fn two_of_five_have_a_present_without_the_others_and_get_it_back_after_an_outage() {
+    let mut simulation = Simulation::calm(0, 5, 24);
+    (1..=3).for_each(|node| simulation.begin_absence(Absence::Down(node)));
+    simulation.poll_for(5);
+    simulation.demand_true_time(4);
+    [4, 5].into_iter().for_each(|node| simulation.halt(node));
+    simulation.run_for(100 * SECOND);
+    [4, 5].into_iter().for_each(|node| simulation.start(node));
+    simulation.poll_for(65);
+    simulation.demand_true_time(4);
+}
