@@ -10,8 +10,13 @@ const LIMIT_MS = 10_000;
 
 /** Those of one channel. */
 export class Handshakes {
-  readonly options: ChannelOptions = { [SIGNAL_OPTION]: () => this.#sockets.signal };
-  #sockets = new AbortController();
+  readonly options: ChannelOptions = { [SIGNAL_OPTION]: () => this.#newSignal() };
+  /** A signal keeps its socket even once that is closed, so only the socket may keep the signal. */
+  readonly #sockets = new Set<WeakRef<AbortController>>();
+  readonly #keptBySignal = new WeakMap<AbortSignal, AbortController>();
+  readonly #freed = new FinalizationRegistry<WeakRef<AbortController>>((it) => {
+    this.#sockets.delete(it);
+  });
   /** Since when the channel has been found without a connection, by `performance.now`. */
   #since?: number;
 
@@ -24,9 +29,18 @@ export class Handshakes {
 
   /** Destroys every socket that the channel has opened so far. */
   end(): void {
-    this.#sockets.abort();
-    this.#sockets = new AbortController();
+    for (const socket of this.#sockets) socket.deref()?.abort();
+    this.#sockets.clear();
     this.#since = undefined;
+  }
+
+  #newSignal(): AbortSignal {
+    const controller = new AbortController();
+    const weak = new WeakRef(controller);
+    this.#sockets.add(weak);
+    this.#keptBySignal.set(controller.signal, controller);
+    this.#freed.register(controller, weak);
+    return controller.signal;
   }
 }
 

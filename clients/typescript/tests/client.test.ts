@@ -1,11 +1,15 @@
 // What only JavaScript can get wrong. The conformance test has the rest.
 
 import assert from "node:assert/strict";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
 import { createServer, type ServerHttp2Stream } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Client, Closed, ledgerTime, OutcomeUnknown, ops } from "quillmark";
 
 const PAYMENT = { key: "k", payer: "alice", payee: "shop", amount: 1 };
@@ -91,4 +95,25 @@ test("a burst of calls is not all sent in one turn", async (context) => {
   client.close();
   const errors = await Promise.all(calls);
   assert.ok(errors[0] instanceof OutcomeUnknown && errors.at(-1) instanceof Closed);
+});
+
+test("a lost socket is freed", async (context) => {
+  setFlagsFromString("--expose-gc");
+  const collect = runInNewContext("gc");
+  const { client, node } = await connect(context);
+  const made: WeakRef<object>[] = [];
+  const note = (it: unknown) => made.push(new WeakRef((it as { socket: object }).socket));
+  subscribe("net.client.socket", note);
+  context.after(() => unsubscribe("net.client.socket", note));
+  client.get("alice", "k").catch(() => {});
+  while (made.length < 8) {
+    const [request] = await once(node, "execute");
+    request.session.destroy();
+  }
+  const kept = () => made.filter((it) => it.deref()).length;
+  for (let round = 0; round < 100 && kept() > 3; round++) {
+    await setTimeout(10);
+    collect();
+  }
+  assert.ok(kept() <= 3, `${kept()} sockets are kept`);
 });
