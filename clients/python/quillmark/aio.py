@@ -227,7 +227,13 @@ class AsyncClient(Calls):
 
     async def _ask_any(self, question: Question[M]) -> M:
         timeout = min(self._timeout, MAX_TIMEOUT_SECONDS)
-        return await self._discovery.ask_any(self._routes, self._links.connected(), question, timeout)
+        connected = self._links.connected()
+        try:
+            return await self._discovery.ask_any(self._routes, connected, question, timeout)
+        except errors.NotRun:
+            # Lookups may take longer than a call has, and the next would begin them anew.
+            self._links.connect_by_name()
+            raise
 
     async def follow(
         self, start: Time | bytes, *, through: Time | None = None, share: tuple[int, int] = (1, 1)

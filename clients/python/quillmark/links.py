@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterable
 import grpc
 
 from .link import Link
+from .names import lookup_seconds
 from .node import Node
 from .routing import Map
 
@@ -14,6 +15,8 @@ from .routing import Map
 RELAY_AFTER_SECONDS = 0.5
 # Meanwhile a node that has room may become the leader.
 LONGEST_REST_SECONDS = 0.5
+# How many names are looked up at once, since some nodes may be down.
+LOOKUPS = 3
 
 
 class Links(dict[int, Link]):
@@ -80,6 +83,12 @@ class Links(dict[int, Link]):
 
     def connected(self) -> list[Node]:
         return [link.node for node, link in self.items() if self._is_connected(node)]
+
+    def connect_by_name(self) -> None:
+        """Begins links to a few addresses that have host names. A link outwaits a slow lookup."""
+        named = [node for node, address in self._addresses.items() if lookup_seconds(address)]
+        for node in random.sample(named, min(len(named), LOOKUPS)):
+            self._is_usable(node)
 
     def _is_connected(self, node: int) -> bool:
         return node in self and self[node].is_trusted and self[node].has_connected

@@ -68,3 +68,12 @@ async fn a_backup_that_is_given_an_ip_address_waits_for_the_names_in_the_map() {
     // The nodes share their name, so its lookup must outlast the wait for all three.
     run(backup.env("LOOKUP_SECONDS", "8")).await.succeeds();
 }
+
+#[tokio::test]
+async fn the_python_client_tells_the_time_though_lookups_outlast_its_timeout() {
+    let (cluster, _nodes) = start().await;
+    let mut client = python("clients/python/tests/slow_now.py");
+    client.arg(cluster.address(1).replace("127.0.0.1", "localhost"));
+    client.env("LD_PRELOAD", cluster.path("slow.so")).env("GRPC_DNS_RESOLVER", "native");
+    run(&mut client).await.succeeds();
+}
