@@ -126,6 +126,16 @@ Older entries name files and flags as they were then, and `inf` in a table means
 125. [History over time](125-history-on-disk.md). Filters that name only accounts, half an hour on a level disk, and cuts of 400,000 groups.
 132. [What a payment costs](132-cost-of-a-payment.md). A payment is paced at its home and answered by its deadline. Its latency still misses.
 133. [Catching up in bulk](133-catching-up-in-bulk.md). Many groups share a transfer, and a node that leads nothing hurries.
+134. [Who may move ledger time](134-ledger-time.md).
+135. [Expiry needs a majority](135-expiry-needs-a-majority.md).
+136. [Facts about the whole ledger live in the map](136-facts-in-the-map.md).
+137. [Intents after a loss](137-intents-after-a-loss.md).
+138. [138. Who may call, and for how long](138-who-may-call.md).
+139. [139. Where history begins](139-where-history-begins.md).
+140. [Waiting for events, and not for timers](140-waiting-for-events.md).
+141. [141. Verdicts when the nodes see different clusters](141-verdicts.md).
+142. [142. Judging a leader by its progress](142-judging-by-progress.md).
+143. [143. Every consumer that keeps reading gets there](143-every-consumer-gets-there.md).
 
 ## Checks
 

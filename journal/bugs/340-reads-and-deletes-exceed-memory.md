@@ -1,6 +1,6 @@
 # 340. Reads of many accounts, and deletes of large values, take a node past `--memory`
 
-**Status:** partly fixed: the reads are, and the deletes are not. The tests are `reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass` and `reads_that_wait_for_late_groups_give_up_their_turns_and_are_bounded_too`.
+**Status:** partly fixed: the reads are, and the deletes are not. The tests are `reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass` and `reads_that_wait_for_late_groups_give_up_their_turns_and_are_bounded_too`. The expected failure is `deletes`, in [memory.py](../../known-issues/plain/memory.py).
 
 **Found by:** independent tests of the guards, the store and the core.
 

@@ -1,6 +1,6 @@
 # Bugs
 
-A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Numbers 119 and 174 are unused. Each file says how the bug showed, what caused it,
+A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Bugs 279 to 379 are those of version 0.3.0, and later ones were found while those were being fixed. Numbers 119 and 174 are unused. Each file says how the bug showed, what caused it,
 how it was fixed, which tests show that, and what the fix cost. Those that are still open have [an expected failure](../../known-issues/README.md).
 
 The table names one test and the chief cost of each, and the file has the rest. "Format" and "Protocol" mean that one changed. [What the fixes cost the storm](../checks/cost-of-the-fixes.md) was measured for all of them together.
@@ -283,3 +283,109 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 276 | [A handover whose votes were slow took a second election](276-successor-gives-up-too-soon.md) | fixed | `a_handover_whose_votes_are_slow_takes_one_election` | A handover whose votes are lost is tried again up to 525 ms later |
 | 277 | [`keep-copy` beside a move can leave a group with only the damaged copy](277-damaged-leader-outlives-the-kept-copy.md) | fixed | `a_damaged_leader_replaces_no_sound_copy_that_was_told_to_give_way_during_a_move` | That of [proved copies](../49-copies.md) |
 | 278 | [A revived replica could seem to differ from the lost ones](278-survivor-is-contradicted.md) | fixed | `a_survivor_is_not_contradicted_by_the_receipt_of_an_entry_that_was_lost` | None |
+| 279 | [One wrong clock deleted new history](279-wrong-clock-deletes-history.md) | fixed | `a_clock_that_starts_far_ahead_expires_nothing` | Nothing expires by age while no majority of clocks agree, and nothing at all without a majority of the metadata group |
+| 280 | [One full disk deleted history on all copies](280-full-disk-deletes-history.md) | fixed | `one_full_disk_costs_no_history_and_a_delete_there_leaves_its_change` | Overwritten and deleted values take room for all of `history keep`, so a disk may fill that did not before |
+| 281 | [One wrong clock moved ledger time for good](281-one-clock-moves-ledger-time.md) | fixed | `a_node_that_starts_a_year_ahead_leaves_ledger_time_alone` | Nothing in speed or format |
+| 282 | [One number in a call ended ledger time](282-one-number-ends-ledger-time.md) | fixed | `every_call_that_names_a_time_refuses_one_that_is_yet_to_come` | One comparison for each batch of requests |
+| 283 | [A listing or the export of a copy lacked an acknowledged payment](283-listing-lacks-a-paid-account.md) | fixed | `a_listing_and_the_export_of_a_copy_have_a_payment_that_was_just_acknowledged` | A listing waits for the payments that were under way in each group when it got there |
+| 284 | [A cancelled payment was started](284-cancelled-payment-is-started.md) | fixed | `a_payment_that_is_cancelled_in_the_replicas_queue_is_not_started` | One allocation for each request that passes through a manager |
+| 285 | [The time before an upgrade from 0.2 was answered wrongly](285-past-before-an-upgrade.md) | fixed | `the_time_before_an_upgrade_is_too_old_also_after_a_restart_and_a_restore` | Each start decodes the log once more and reads up to 32 MiB, while statements, cuts and the feed wait |
+| 286 | [After a quick restart a later write got an earlier time](286-restart-turns-time-back.md) | fixed | `a_node_that_restarts_at_once_is_not_ahead_by_its_ceiling` | A start takes up to a second longer, if the node served the feed or `Now` in the second before |
+| 287 | [A time from `Now` was forgotten in a restart](287-now-is-forgotten.md) | fixed | `a_time_from_now_stays_in_the_past_though_all_restart_with_their_clocks_set_back` | `Now` waits for a sync, at most twice a second |
+| 288 | [The client port took the nodes' own orders from an operator](288-internal-messages.md) | fixed | `no_caller_can_order_a_group_to_expire_its_history` | `cluster mend --accept` has the group's copies proved again for each other member |
+| 289 | [A live cluster took a restore's `Load`](289-load-rewrites-a-live-past.md) | fixed | `a_cluster_that_is_not_being_restored_takes_no_write_with_a_restore_epoch` | A restore needs cluster version 10, and this release's command |
+| 290 | [An open connection kept its rights after its authority was removed](290-removed-authority.md) | fixed | `the_connections_of_a_removed_authority_end` | The last round of a replacement closes the nodes' links once |
+| 291 | [A retired node kept its open streams, and an expired one was still called](291-retired-and-expired-nodes.md) | fixed | `a_retired_nodes_open_streams_end` | A write that a node is forwarding at the moment of its retirement may get `OUTCOME_UNKNOWN` |
+| 292 | [Writes with equal hashes shared an outcome](292-equal-hashes-share-an-outcome.md) | fixed | `another_write_under_a_used_id_is_invalid_though_it_has_the_same_hash` | A calm posting takes 1.1% more instructions in the core: 119,418 for 118,067, over its three replicas |
+| 293 | [A slow backup was listed after a newer one, so `restore` lacked payments](293-older-backup-hides-a-newer.md) | fixed | `the_latest_backup_is_that_of_the_latest_cut_whatever_its_id` | A field in the plan, which 0.3.0 ignores |
+| 294 | [After an I/O error on the latest folder, `restore` took the backup before it](294-unreadable-folder.md) | fixed | `a_folder_that_cannot_be_read_is_not_passed_over` | None |
+| 295 | [A recovery dropped legs that the surviving copy held](295-recover-drops-a-surviving-leg.md) | fixed | `a_revived_group_ends_its_intents_as_the_other_groups_did_though_they_have_forgotten` | Ending an inherited intent reads one account's history in each group that is asked |
+| 296 | [Behind HAProxy, Go said "not run" of writes that had moved money](296-go-not-run-but-ran.md) | fixed | `TestTheRefusalOfACopyThatGRPCResentLeavesTheOutcomeUnknown` | A write that gRPC resent harmlessly, and that is refused until its deadline, now ends as unknown |
+| 297 | [The manual's archive script lost changes when two runs overlapped](297-archive-runs-overlap.md) | fixed | `a_run_of_the_manuals_recipe_leaves_the_files_of_an_unfinished_one_alone` | The script needs `flock` |
+| 298 | [A node that was cut off gave a backup an old `history keep`](298-stale-node-shortens-history.md) | fixed | `a_node_that_is_cut_off_gives_its_old_setting_to_no_backup_and_no_operator` | A backup and `history` now need a majority of the metadata group as they begin |
+| 299 | [`recover` took back `history keep`, and history that had survived was deleted](299-recover-takes-back-history-keep.md) | fixed | `no_history_expires_by_a_revived_setting_until_an_operator_has_confirmed_it` | History grows until an operator confirms the setting |
+| 300 | [A backup by the command of 0.2 hid the history](300-old-backup-hides-history.md) | fixed | `a_group_that_has_any_history_is_copied_only_at_a_cut` | The `backup` and `export` of 0.2 stop working at the first write after the upgrade, and not at the first payment |
+| 301 | [Cuts and the feed succeeded on half a restored ledger](301-half-restored-ledger-is-read.md) | fixed | `half_a_restored_ledger_gives_no_cut_and_no_feed_and_an_earlier_cursor_is_void` | A cluster whose restore cannot be finished gives no cut and no feed, even if its bookmark is deleted |
+| 302 | [`recover` and `mend --accept` left the feed's cursors valid](302-cursor-survives-a-changed-past.md) | fixed | `a_revival_waits_until_the_metadata_group_has_voided_the_cursors` | A revival and an acceptance wait for the metadata group, and 0.3.0's `recover` is refused |
+| 303 | [An intent whose other group was lost never ended](303-intent-of-a-lost-group.md) | fixed | `the_intents_of_a_lost_home_are_shown_and_end_as_the_operator_says_and_no_export_hides_them` | `recover` waits for inherited intents to end, and two seconds more if any is stranded |
+| 304 | [`changes --cursor-file` lost changes into a socket, or a pipe whose reader died](304-cursor-passes-a-pipe.md) | fixed | `no_cursor_passes_lines_that_the_reader_of_a_pipe_or_a_socket_could_lose` | Programs that pipe `changes --cursor-file` must write to a file instead |
+| 305 | [A cursor file that was a link was replaced, and the consumer later missed changes](305-linked-cursor-file.md) | fixed | `a_cursor_file_is_one_file_by_any_of_its_names_and_has_one_consumer_at_a_time` | None |
+| 306 | [Paging by Python's `date` skipped lines of a statement](306-paging-by-date.md) | fixed | `dates` | One more request for a statement that begins after such a plain date, and rarely a refusal |
+| 307 | [A year was taken for nanoseconds, and a feed could start in the future](307-year-taken-for-nanoseconds.md) | fixed | `a_date_or_a_unix_time_in_digits_is_not_taken_for_nanoseconds` | Dates from 1970 to 1973 are refused, but for the very first moment |
+| 308 | [The guide's `refund` could return without paying](308-refund-pays-nothing.md) | fixed | `refunds` | Whoever copied the recipe must change it |
+| 309 | [A restore brought back changes that had been expired](309-restore-undoes-an-expiry.md) | fixed | `a_restored_cluster_finishes_an_expiry_that_was_acknowledged_before_its_backup` | None in speed |
+| 310 | [A node whose disk hung on reads kept leading](310-hung-reads-keep-the-lead.md) | fixed | `a_node_whose_reads_hang_hands_its_groups_over_and_no_other_is_safe_to_stop` | Two plain stores for each read that may need the disk, and for each step of a scan |
+| 311 | [With one link cut, the tools approved a stop that ended all service](311-stop-beside-a-cut-link.md) | fixed | `a_leader_may_not_stop_while_its_followers_do_not_hear_each_other` | A cluster with such a link is degraded, so `cluster wait` and `/readyz` wait until it is mended |
+| 312 | [`safe-to-stop --zone` left out the nodes that spelt the zone otherwise](312-zone-spelling.md) | fixed | `a_zone_is_all_its_nodes_however_they_spell_it` | `status` and the status page show zones in lower case |
+| 313 | [With slow syncs, the balance of an account that was being paid could not be read](313-paid-balance-could-not-be-read.md) | fixed | `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | A strict read of a hot balance delays payments to it for as long as the earlier ones take to end |
+| 314 | [A read of several idle accounts starved if others in their groups were written](314-read-of-idle-accounts-starved.md) | fixed | `a_read_of_idle_accounts_succeeds_and_holds_up_no_write_to_others_in_their_groups` | There is one new step, `LookAgain`, from cluster version 10 on |
+| 315 | [With syncs of half a second, no payment committed](315-no-payment-on-slow-disks.md) | fixed | `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | A payment to a group that has stopped, though its nodes are not known to be down, gets `BUSY` near its deadline and not after half a second |
+| 316 | [One large delete during a catch-up stopped its group for minutes](316-delete-during-catch-up.md) | fixed | `a_heavy_write_during_a_catch_up_holds_up_no_read_and_no_write_for_long` | A group can now always write one entry in 2 s |
+| 317 | [A leader that could send heartbeats and no entries kept the lead](317-heartbeats-but-no-entries.md) | fixed | `a_leader_whose_entries_reach_nobody_gives_way_and_stays_out_of_the_way` | The groups stop for about 5 s, and again whenever the node tries leading while the fault lasts: after 20 s, and at last every 320 s |
+| 318 | [Changes that waited to settle were forgotten](318-forgotten-backlog.md) | fixed | `a_new_leader_settles_the_backlog_that_it_finds` | None that was measured |
+| 319 | [Deletes took the room that expiry needed](319-deletes-wedge-a-full-disk.md) | fixed | `expiry_empties_disks_on_which_deletes_have_taken_all_that_they_may` | While most voters of a group are full, a leader that has room takes one large delete at a time, of up to 8 MiB |
+| 320 | [An account's size left out its history](320-history-is-not-counted.md) | fixed | `an_account_that_fills_a_disk_with_its_history_is_refused_first` | A busy merchant can now be refused payments for the size of its history, shortly before the disk would have refused everyone's |
+| 321 | [A group without a majority made sound groups refuse writes](321-stranded-replies.md) | fixed | `a_leader_frees_the_replies_of_the_clients_that_it_has_given_up_on` | None that is known |
+| 322 | [Handing the lead to a slower disk set off needless elections](322-handover-to-a-slower-disk.md) | fixed | `the_lead_is_handed_back_in_one_election_to_a_disk_that_is_slower_than_the_leaders` | Requests wait that much longer for a slow successor that does not take over |
+| 323 | [One call from a reader held up every probe](323-long-lists.md) | fixed | `a_census_takes_only_so_many_nodes_to_be_stopping_and_looks_for_each_member_once` | While `cluster safe-to-stop` and the probes both run, censuses can take two tenths of a core, and not one |
+| 324 | [One node that was cut off raised the alert for a total outage](324-alert-from-a-cut-off-node.md) | fixed |  | Operators must load the new rules, and change their dashboards |
+| 325 | [With one node or zone down during a move, there was no cut](325-no-cut-amid-a-move.md) | fixed | `there_is_a_cut_though_a_node_dies_while_its_new_disk_is_filled` | A second round of calls, only where the first is not enough |
+| 326 | [One cut link stopped the feed](326-feed-stops-at-a-cut-link.md) | fixed | `a_stream_gets_round_cut_links` | A question for a silent node fails after three probes, about 0.75 s, where it took one |
+| 327 | [One cut link stops the repair of a dead node, or a move](327-repair-waits-for-a-cut-link.md) | open | `repair` |  |
+| 328 | [Two cut links stopped all payments between two groups](328-payment-found-no-relay.md) | fixed | `a_group_whose_nodes_are_out_of_reach_gets_its_steps_by_any_node_that_reaches_it` | Steps for a group that has stopped also occupy other nodes, for half a second each |
+| 329 | [With links cut there is no time for a cut, and a removal is never reported](329-no-cut-across-cut-links.md) | open | `ring` |  |
+| 330 | [While some groups were down, a consumer that returned got nothing of the others](330-feed-withholds-sound-groups.md) | fixed | `a_consumer_that_returns_gets_the_sound_groups_while_others_are_down` | Such a consumer waits 2 to 4 s for the sound groups |
+| 331 | [After a quiet spell the watermark took no steps](331-watermark-takes-no-steps.md) | fixed | `a_burst_after_a_quiet_spell_comes_in_steps_and_without_repeats` | Catching up takes more reads |
+| 332 | [Over a slow link the feed never got on](332-feed-over-a-slow-link.md) | fixed | `a_batch_of_the_feed_that_takes_seconds_arrives` | A consumer that is behind gets eight times as many batches, and may commit as much more often |
+| 333 | [A slow but steady consumer was dropped](333-slow-consumer-is-dropped.md) | fixed | `a_consumer_whose_reader_is_slow_keeps_its_stream` | A stream that nobody reads keeps its memory until another consumer needs it |
+| 334 | [Consumers that read nothing kept all others from the feed](334-idle-consumers-keep-others-out.md) | fixed | `a_certificate_that_has_every_place_in_the_feed_gives_one_up` | On a full node a sound consumer can lose its stream once a minute, and goes on from its cursor |
+| 335 | [A consumer that outlived a restore was never told](335-consumer-outlives-a-restore.md) | fixed | `consumers_are_told_when_only_another_cluster_answers` | A consumer also stops if its whole cluster is down while another has one of the addresses |
+| 336 | [The feed was refused though nothing had expired](336-feed-refused-though-nothing-expired.md) | fixed | `an_expiry_that_takes_nothing_refuses_no_consumer` | A consumer that has fallen behind expiry is told once such a group is read, and may get other accounts' changes first |
+| 337 | [A restart ended a hold on history](337-restart-ends-a-hold.md) | fixed | `a_hold_binds_a_leader_that_was_down_when_it_was_taken` | Nothing expires for a minute after most of those nodes have restarted |
+| 338 | [While its reader was slow, an export lost its connection and its hold](338-slow-reader-breaks-export.md) | fixed | `an_export_that_waits_for_its_reader_renews_its_hold_and_outlasts_its_connections` | A large group is read from its beginning after each pause of a minute |
+| 339 | [Small writes with large replies take a node past `--memory`](339-replies-outgrow-memory.md) | open | `replies` |  |
+| 340 | [Reads of many accounts, and deletes of large values, take a node past `--memory`](340-reads-and-deletes-exceed-memory.md) | partly fixed: the reads are, and the deletes are not | `reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass` | A node runs at most 256 gets of such reads at once, or scans in 16 groups, and as many again for groups that are late |
+| 341 | [With deadlines of a second, the Go client never left a dead machine](341-go-kept-calling-a-dead-machine.md) | fixed | `calls_with_brief_timeouts_leave_a_silent_machine` | A call with under 3 s sends its second copy sooner |
+| 342 | [The TypeScript client never reconnected to a node that had hung, and could not exit](342-typescript-handshakes-had-no-end.md) | fixed | `a_handshake_that_is_never_answered_is_begun_again` | A handshake must end within 10 s |
+| 343 | [Python's `close()`, or any call, could hang in a signal handler](343-python-hung-in-a-signal-handler.md) | fixed | `a_signal_handler_can_call_and_close_at_any_point_of_a_call` | None is known |
+| 344 | [With the list `revoked`, a new Python client behind a load balancer often could not pay](344-python-with-a-list-behind-a-balancer.md) | fixed | `new_python_clients_with_a_list_pay_though_they_reach_nothing_else` | With a list, each new link takes one more round trip |
+| 345 | [While lookups were slow, Python's `follow` never connected](345-follow-with-slow-lookups.md) | fixed | `the_python_client_follows_the_feed` | A silent node that is known by name is left after 18 s, when a stream is being opened there |
+| 346 | [`now()` and `accounts()` neither retried nor kept to their timeout](346-now-and-accounts-ignored-the-timeout.md) | fixed | `the_time_and_the_accounts_are_asked_for_until_the_timeout_and_no_longer` | Where a group has no majority, these calls now fail only at the end of their timeout |
+| 347 | [The image had no root certificates, so it could not use S3](347-image-has-no-roots.md) | fixed | `the_image_has_the_root_certificates_without_which_no_bucket_opens` | The image also gains OpenSSL, on which that package depends |
+| 348 | [S3's `400 RequestTimeout` was not repeated](348-s3-request-timeout.md) | fixed | `requests_that_break_off_or_stall_are_repeated_and_slow_ones_are_waited_for` | None |
+| 349 | [With the manual's two users, one node that could not write failed every backup](349-command-cannot-write-a-share.md) | fixed | `the_group_may_add_to_a_folder_that_a_node_made_if_the_commands_umask_says_so` | None |
+| 350 | [A restore that was interrupted at its very end could not be finished](350-restore-interrupted-at-its-end.md) | fixed | `a_restore_that_is_interrupted_at_its_very_end_is_finished_though_history_has_expired` | One more write for each restore |
+| 351 | [A cluster with history and no keys could not be backed up](351-emptied-cluster-has-no-backup.md) | fixed | `a_cluster_with_history_and_no_keys_is_backed_up` | A backup of an empty cluster that 0.3.0 left unfinished cannot be resumed |
+| 352 | [After `mend --accept` of a copy with a damaged key, no backup succeeds](352-accepted-copy-cannot-be-backed-up.md) | open | `run` |  |
+| 353 | [A folder that was named for a span of dates passed for a partial backup](353-folder-named-for-dates.md) | fixed | `a_folder_that_is_named_for_dates_is_no_backup_but_an_emptied_backup_is` | Two more requests for each such folder |
+| 354 | [`retire` was accepted with nowhere to go, and `cluster wait` did not wait for it](354-retire-with-nowhere-to-go.md) | fixed | `a_node_is_not_retired_if_only_a_drained_one_could_take_its_replicas` | `cluster wait` does not end while a retirement is held up |
+| 355 | [When one group's move was called off, `move` stopped following the others](355-move-gives-up-on-the-others.md) | fixed | `a_move_that_was_called_off_for_one_group_is_still_followed_for_the_others` | None in speed or format |
+| 356 | [A restore left no line in any audit log](356-unaudited-restore.md) | fixed | `a_restore_is_in_the_audit_log` | Each write of a restore takes a lock and formats a short text |
+| 357 | [A removed replica's values stay in the log's files](357-removed-bytes-stay.md) | open | `run` |  |
+| 358 | [Names of equal hash ended every listing, a note from the future hid later backups, and a node of 0.2 refused payments](358-equal-hashes-and-a-future-backup.md) | fixed | `accounts_of_one_hash_are_listed_in_pages_of_bounded_size` | A node still reads all the names of one hash for each of their pages |
+| 359 | [A flood of payments to a few merchants got quiet writes refused](359-payments-cost-quiet-writes.md) | fixed in admission, but not confirmed on real nodes | `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write` | On a nearly full node, every payment that shares a hot fee account may be refused, whichever shop it is for |
+| 360 | [Payments to one stopped group made payments among sound groups fail](360-stopped-group-filled-other-windows.md) | fixed | `payments_to_a_stopped_group_hold_up_none_that_share_a_payer_or_a_fee_account` | None has been measured |
+| 361 | [A debit waits for the floor of an undecided one](361-debit-waits-for-anothers-floor.md) | no fix is possible within the rule of replay |  | None |
+| 362 | [A restore that was refused had already raised `history keep`](362-refused-restore-changes-history-keep.md) | fixed | `a_restore_that_is_refused_changes_no_setting` | None |
+| 363 | [`cluster retire` exited 1, and retired the node all the same](363-failed-retire-takes-effect.md) | fixed | `a_retirement_that_the_paused_rebalancer_holds_up_says_so` | A script that wants a retirement to begin at `resume-rebalancer` needs `--no-wait` |
+| 364 | [A wrong command line of `execute` or `transact` exited 1](364-wrong-command-line-exits-1.md) | fixed | `operations_that_cannot_be_read_do_not_pass_for_a_failed_condition` | None |
+| 365 | [A node whose disk was replaced joined another cluster](365-empty-disk-joins-another-cluster.md) | fixed | `an_empty_disk_does_not_join_another_cluster_that_has_an_address_in_its_file` | A node with an empty disk and a stale file joins 2 s later |
+| 366 | [The tools approved a stop that left a majority with a very slow disk](366-stop-beside-a-slow-disk.md) | fixed | `a_node_may_not_stop_if_idle_groups_would_then_depend_on_a_very_slow_disk` | The cluster is degraded for as long as such a disk runs |
+| 367 | [`recover` took a failed call for a failed proof](367-failed-call-for-a-failed-proof.md) | fixed | `a_call_that_fails_does_not_pass_for_a_proof_that_fails` | A survivor that dies during the proofs holds the command up for 90 s |
+| 368 | [`status` suggested a `destroyed` that would cost a group its majority](368-advice-that-costs-a-majority.md) | fixed | `destroying_a_disk_is_suggested_only_if_its_groups_keep_a_majority` | A census works out such advice twice |
+| 369 | [`status` went by the map of a node that was cut off](369-status-goes-by-a-stale-map.md) | fixed | `the_map_of_a_node_that_is_cut_off_decides_nothing` | These commands make one more call to each node |
+| 370 | [One node's fault failed `/healthz` on all nodes](370-every-node-repeats-one-verdict.md) | fixed | `the_probes_do_not_repeat_the_verdict_of_a_node_that_cannot_ask_all_others` | A cluster that is not healthy makes three surveys where it made one |
+| 371 | [Restarting both ends of a cut link stops their groups](371-restarts-across-a-cut-link.md) | open | `restarts` |  |
+| 372 | [A dead node is not fenced while its seat in the metadata group cannot be refilled](372-dead-node-is-never-fenced.md) | open | `fence` |  |
+| 373 | [A leader with a stalled store kept its groups if its followers were unwilling](373-no-willing-successor.md) | fixed | `a_leader_whose_reads_hang_gives_way_even_to_followers_that_would_rather_not_lead` | A drained or slow node may lead while another has stalled |
+| 374 | [A busy group's move never ended if its target's syncs were slower](374-busy-group-never-moves.md) | fixed | `a_busy_group_is_moved_to_a_node_whose_syncs_are_slower` | A handover to such a member holds requests for as long as it is behind |
+| 375 | [Repair sends groups to a node whose store has stalled](375-repair-goes-to-a-stalled-node.md) | open | `repair_beside_a_stalled_store` |  |
+| 376 | [One large delete stopped its group, on disks that were not full](376-delete-too-large-for-followers.md) | fixed, by the change for bugs 280 and 319 |  | None of its own |
+| 377 | [Expired request ids in a replica without a leader slowed its node's hot groups](377-stranded-request-ids.md) | fixed | `a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards` | That group's first write afterwards waits for the rebuilding |
+| 378 | [A move waited without limit for a sender whose disk hung](378-move-awaits-hung-sender.md) | fixed | `a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver` | A sender that needs over 10 s to prepare its copy is passed over too, so a snapshot may be sent twice |
+| 379 | [A retirement went past a shelved copy while its node restarted](379-retirement-passes-a-silent-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | There, a node that dies while it is being retired holds its moves up for `--repair-after` |
+| 383 | [An inherited intent whose third group was lost never ended](383-intent-with-a-lost-witness.md) | fixed | `an_inherited_intent_whose_third_group_is_lost_ends_as_the_payers_leg_did` | The reply to `ListIntents` has one more field |
+| 384 | [During a rolling upgrade, held history expired](384-old-nodes-outvote-a-hold.md) | fixed | `a_node_that_is_too_old_to_speak_of_holds_has_not_said_that_there_are_none` | Upgraded nodes expire nothing until most of the metadata group is upgraded |
+| 385 | [A restart could hide the first payments after an upgrade from 0.2](385-old-clock-hides-payments.md) | open in part | `a_restart_does_not_move_a_stored_beginning_past_recorded_changes` | None |
+| 386 | [Python's exact `date` could not be stored in SQLite, and a feed from an expiry's date was refused](386-date-cannot-be-stored.md) | fixed | `dates` | A date that is moved to another zone counts as rounded |
+| 387 | [Requests that waited long at a gate could stop their group](387-crowded-gate-stops-a-group.md) | fixed |  | A read can starve, as in bug 313, if over 1,024 payments arrive while its gate is shut |
