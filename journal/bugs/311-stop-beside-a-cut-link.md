@@ -18,4 +18,4 @@ A census names the peers that its node does not hear. A group is short of a copy
 
 ## Cost
 
-A cluster with such a link is degraded, so `cluster wait` and `/readyz` wait until it is mended. Either end may still stop. A link between two nodes of 0.3.0 is not seen.
+A cluster with such a link is degraded, so `cluster wait` and `/readyz` wait until it is mended. Either end should still be allowed to stop, but an independent test once saw `safe-to-stop` refuse all three nodes. A link between two nodes of 0.3.0 is not seen.

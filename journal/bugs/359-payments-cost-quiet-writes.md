@@ -1,6 +1,6 @@
 # 359. A flood of payments to a few merchants got quiet writes refused
 
-**Status:** fixed in admission, but not confirmed on real nodes. The test is `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write`.
+**Status:** open, though far fewer are missed. The test is `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write`, and the expected failure is `sale` in [targets.toml](../../known-issues/targets.toml).
 
 **Found by:** an independent run of the benchmark, with more payments than the cluster carries.
 
@@ -17,7 +17,14 @@ That comes from reading the code. The benchmark's misses were not traced.
 
 The client port also counts the heat of payments' further legs, in a table of its own. A nearly full node judges a payment by its hottest leg, and refuses it before it is decoded.
 
-The benchmark needs an idle machine, and has not been run again. Quiet writes that are missed for another reason, such as being late, would remain.
+Three runs of each build, by turns, with the `quick` profile on 32 idle cores:
+
+| Build | Quiet writes missed | Quiet p99 | Payments a second | The limit's p99 |
+|---|---|---|---|---|
+| b7620627 | 20,662, 14,355 and 24,545 | Over 1% missed | 27,200 to 28,600 | 2.6 to 2.8 ms |
+| b44756b3 | 892, 1,260 and 791 | 47 to 48 ms | 25,200 to 26,100 | 2.6 to 2.8 ms |
+
+The remaining misses have not been traced.
 
 ## Cost
 

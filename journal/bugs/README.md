@@ -363,7 +363,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 356 | [A restore left no line in any audit log](356-unaudited-restore.md) | fixed | `a_restore_is_in_the_audit_log` | Each write of a restore takes a lock and formats a short text |
 | 357 | [A removed replica's values stay in the log's files](357-removed-bytes-stay.md) | open | `run` |  |
 | 358 | [Names of equal hash ended every listing, a note from the future hid later backups, and a node of 0.2 refused payments](358-equal-hashes-and-a-future-backup.md) | fixed | `accounts_of_one_hash_are_listed_in_pages_of_bounded_size` | A node still reads all the names of one hash for each of their pages |
-| 359 | [A flood of payments to a few merchants got quiet writes refused](359-payments-cost-quiet-writes.md) | fixed in admission, but not confirmed on real nodes | `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write` | On a nearly full node, every payment that shares a hot fee account may be refused, whichever shop it is for |
+| 359 | [A flood of payments to a few merchants got quiet writes refused](359-payments-cost-quiet-writes.md) | open, though far fewer are missed | `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write` | On a nearly full node, every payment that shares a hot fee account may be refused, whichever shop it is for |
 | 360 | [Payments to one stopped group made payments among sound groups fail](360-stopped-group-filled-other-windows.md) | fixed | `payments_to_a_stopped_group_hold_up_none_that_share_a_payer_or_a_fee_account` | None has been measured |
 | 361 | [A debit waits for the floor of an undecided one](361-debit-waits-for-anothers-floor.md) | no fix is possible within the rule of replay |  | None |
 | 362 | [A restore that was refused had already raised `history keep`](362-refused-restore-changes-history-keep.md) | fixed | `a_restore_that_is_refused_changes_no_setting` | None |
@@ -389,3 +389,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 385 | [A restart could hide the first payments after an upgrade from 0.2](385-old-clock-hides-payments.md) | open in part | `a_restart_does_not_move_a_stored_beginning_past_recorded_changes` | None |
 | 386 | [Python's exact `date` could not be stored in SQLite, and a feed from an expiry's date was refused](386-date-cannot-be-stored.md) | fixed | `dates` | A date that is moved to another zone counts as rounded |
 | 387 | [Requests that waited long at a gate could stop their group](387-crowded-gate-stops-a-group.md) | fixed |  | A read can starve, as in bug 313, if over 1,024 payments arrive while its gate is shut |
+| 388 | [During a rolling upgrade, one read stopped all writes to its groups](388-read-in-an-upgrade-stops-writes.md) | fixed | `a_read_gives_up_and_opens_its_gates_if_a_group_goes_on_changing_though_writes_are_held_back` | Such a read can starve until the upgrade is over, as it did in 0.3.0 |
+| 391 | [Reads of a stopped group starved a node's other reads of several accounts](391-doomed-reads-starve-others.md) | fixed | `reads_that_need_a_stopped_group_do_not_queue_ahead_of_others` | None |

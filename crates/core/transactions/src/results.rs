@@ -32,8 +32,10 @@ impl Results {
         self.charges.is_empty() && self.waiting.is_empty()
     }
 
-    pub(crate) fn is_crowded(&self) -> bool {
-        self.waiting.len() >= MOST_WAITING
+    /// A read that `needs_stopped_group` would keep its charge until it is late, so it may not use the second half.
+    pub(crate) fn is_crowded(&self, needs_stopped_group: bool) -> bool {
+        let is_half_full = self.bytes[0] >= MAX_BYTES / 2 || !self.waiting.is_empty();
+        self.waiting.len() >= MOST_WAITING || needs_stopped_group && is_half_full
     }
 
     /// A read that `has_begun` goes first, since it may be holding writes back.

@@ -15,6 +15,15 @@ fn turn_at(now: Moment, manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> 
 }
 
 fn turn_on(
+    time: (Moment, u64),
+    manager: &mut Manager<u32>,
+    events: Vec<Event<u32>>,
+) -> Vec<Action<u32>> {
+    turn_amid(&|_| false, time, manager, events)
+}
+
+fn turn_amid(
+    is_stopped: &dyn Fn(u64) -> bool,
     (now, unix_micros): (Moment, u64),
     manager: &mut Manager<u32>,
     events: Vec<Event<u32>>,
@@ -28,7 +37,7 @@ fn turn_on(
         groups: 1 << 20,
         cluster_version: quillmark_model::Versions::BUILD.newest,
         clock,
-        is_stopped: &|_| false,
+        is_stopped,
         is_withdrawn,
     };
     manager.turn(events, &outside, &mut actions);
@@ -258,4 +267,12 @@ fn a_read_gives_up_and_opens_its_gates_if_a_group_goes_on_changing_though_writes
     let releases = |it: &Action<u32>| matches!(it, Action::Call { request, .. } if matches!(Step::of(request), Some(Step::Release(_))));
     let (released, rest): (Vec<_>, _) = actions.into_iter().partition(releases);
     assert_eq!((released.len(), refusals(rest)), (16, vec![(0, Reason::Busy)]));
+}
+
+#[test]
+fn reads_that_need_a_stopped_group_do_not_queue_ahead_of_others() {
+    let (manager, reads) = (&mut Manager::new(1, Thrift::default()), (0..3).map(wide_read));
+    let mut actions = turn_amid(&|_| true, (Moment(0), 0), manager, reads.collect());
+    actions.retain(|it| !matches!(it, Action::Call { .. }));
+    assert_eq!(refusals(actions), [(1, Reason::Busy), (2, Reason::Busy)]);
 }

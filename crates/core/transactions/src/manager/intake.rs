@@ -87,7 +87,11 @@ impl<T> Desk<T> {
                 }
                 Task::Coordination(coordination)
             }
-            Some(Kind::Transact(_)) if self.results.is_crowded() => {
+            Some(Kind::Transact(_))
+                if self
+                    .results
+                    .is_crowded(parts.iter().any(|it| (turn.outside.is_stopped)(it.group))) =>
+            {
                 return turn.reply(Some(ticket), overloaded());
             }
             Some(Kind::Transact(it)) => {
