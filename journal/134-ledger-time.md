@@ -22,9 +22,6 @@ Two cases are left, in which two nodes cannot know better:
 - Ledger time is already far ahead, only two newly started nodes run, and one clock is further ahead still. It moves ledger time.
 - One of those two clocks is behind, but by less than the cluster was idle. Writes are dated by it.
 
-Clocks out of earshot were at first not counted, which let [two of five move ledger time](bugs/380-a-minority-moves-ledger-time.md).
-And [a sole survivor](bugs/381-sole-survivor-has-no-present.md) has no second clock to wait for.
-
 ## Callers
 
 | Option | Verdict |

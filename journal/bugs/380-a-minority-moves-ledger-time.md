@@ -1,6 +1,6 @@
 # 380. Two wrong clocks of five moved ledger time for good
 
-**Status:** fixed, but for the two cases under "What is left". The test is `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone`, with its neighbours in `staged/ledger_time.rs`.
+**Status:** open, since its fix was undone. The expected failure is `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone`, with its neighbours in `staged/ledger_time.rs`.
 
 **Found by:** an independent test of the fixes of ledger time.
 
@@ -15,6 +15,9 @@ So were two whose clocks stepped while they were cut off for over a minute.
 
 ## Fix
 
+9bf094ad tried what follows, and was undone. With it, a new cluster of five or more nodes could date its first writes in 1970, with no fault, so that their plain changes
+were due to expire at once. Seeds 200000172 and 200000210 showed that. The next attempt must hold writes back while a node has no present.
+
 Clocks that are not heard count too, unless their disks are destroyed (`clocks/unheard.rs`). It takes half of a node's own and all its neighbours' clocks to go beyond
 the time that a majority last agreed on. That time goes on by the monotonic clock, so a node keeps its present when others fail.
 
@@ -26,7 +29,7 @@ Now only a majority lifts the limit: see `a_time_that_two_of_five_agreed_on_is_n
 
 ## Cost
 
-A node that starts, and hears fewer than half of its neighbours, has no present for 5 s, or for a minute if the metadata group does not answer or its disk is new.
+None at present. With that attempt: A node that starts, and hears fewer than half of its neighbours, has no present for 5 s, or for a minute if the metadata group does not answer or its disk is new.
 Meanwhile it dates writes by the latest time that it has heard. Nodes with up to three neighbours, and all formats, are as they were.
 
 ## What is left

@@ -384,8 +384,8 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 377 | [Expired request ids in a replica without a leader slowed its node's hot groups](377-stranded-request-ids.md) | fixed | `a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards` | That group's first write afterwards waits for the rebuilding |
 | 378 | [A move waited without limit for a sender whose disk hung](378-move-awaits-hung-sender.md) | fixed | `a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver` | A sender that needs over 10 s to prepare its copy is passed over too, so a snapshot may be sent twice |
 | 379 | [A retirement went past a shelved copy while its node restarted](379-retirement-passes-a-silent-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | There, a node that dies while it is being retired holds its moves up for `--repair-after` |
-| 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | fixed, but for the two cases under "What is left" | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | A node that starts, and hears fewer than half of its neighbours, has no present for 5 s, or for a minute if the metadata group does not answer or its disk is new |
-| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | fixed | `a_sole_survivor_that_has_restarted_has_a_present` | If that clock is ahead just then, it moves ledger time, since nothing is left to check it against |
+| 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | open, since its fix was undone | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | None at present |
+| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | open, since its fix was undone |  | None at present |
 | 382 | [`Now` passes over a slow leader](382-now-passes-over-a-slow-leader.md) | open |  | A feed that starts from `Now` can lack writes that were sent just after it, within the difference between the clocks |
 | 383 | [An inherited intent whose third group was lost never ended](383-intent-with-a-lost-witness.md) | fixed | `an_inherited_intent_whose_third_group_is_lost_ends_as_the_payers_leg_did` | The reply to `ListIntents` has one more field |
 | 384 | [During a rolling upgrade, held history expired](384-old-nodes-outvote-a-hold.md) | fixed | `a_node_that_is_too_old_to_speak_of_holds_has_not_said_that_there_are_none` | Upgraded nodes expire nothing until most of the metadata group is upgraded |

@@ -5,16 +5,13 @@
 
 mod reached;
 mod time_of_day;
-mod unheard;
 
 pub use time_of_day::{ClockTrouble, TimeOfDay};
-pub use unheard::Contact;
 
 use quillmark_model::{Moment, STEP_PROBATION};
 use reached::Reached;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use unheard::Unheard;
 
 /// Clocks that are no further apart agree.
 const TOLERANCE_MICROS: u64 = 1_000_000;
@@ -126,7 +123,6 @@ pub(crate) struct Clocks {
     /// Since when the clocks have said otherwise than `verdict.trouble`.
     changed_at: Option<Moment>,
     reached: Reached,
-    unheard: Unheard,
     /// The origin as it was before any step ahead that is still on probation.
     steady: Option<i64>,
     /// Until when it keeps to `steady`, while the time is ahead of that.
@@ -195,8 +191,8 @@ impl Clocks {
         self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);
         self.verdict.is_overruled = is_overruled;
         self.steady();
-        self.count_majority(peers.clone(), neighbours);
-        self.limit_steady(peers.filter_map(PeerClock::reach).chain([own]).collect(), neighbours);
+        self.limit_steady(peers.clone().filter_map(PeerClock::reach).chain([own]).collect());
+        self.count_majority(peers, neighbours);
         self.note(match agreed {
             Some(agreed) if is_overruled && own > agreed => Some(ClockTrouble::Ahead),
             Some(_) => is_overruled.then_some(ClockTrouble::Behind),
@@ -249,23 +245,12 @@ impl Clocks {
         }
     }
 
-    fn limit_steady(&mut self, mut origins: Vec<i64>, neighbours: usize) {
-        let of_all = self.unheard.limit(&mut origins, neighbours, self.now);
+    fn limit_steady(&mut self, origins: Vec<i64>) {
         let is_disputed = self.verdict.trouble == Some(ClockTrouble::Disputed);
         self.reached.judge(origins, is_disputed && self.verdict.is_doubtful, self.now);
-        if let Some(limit) = self.last_agreed.max(self.reached.origin).min(of_all) {
+        if let Some(limit) = self.last_agreed.max(self.reached.origin) {
             let new = self.steady.map_or(limit, |it| it.min(limit));
             self.verdict.steady = unless_near(self.verdict.steady, new);
-        }
-        if self.verdict.of_majority.is_some() {
-            self.unheard.note_majority(self.verdict.steady);
-        }
-    }
-
-    pub(crate) fn set_contact(&mut self, contact: Contact, destroyed: usize) {
-        self.unheard.set_contact(contact, destroyed, self.now);
-        if contact == Contact::SoleSurvivor {
-            self.reached.origin.get_or_insert(origin(self.unix_micros, self.now));
         }
     }
 

@@ -3,8 +3,8 @@
 mod symptoms;
 
 use crate::{
-    ClockTrouble, Contact, DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat,
-    LivenessSnapshot, Probation, SUSPICION, Sighting, TimeOfDay,
+    ClockTrouble, DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
+    Probation, SUSPICION, Sighting, TimeOfDay,
     clocks::{Clocks, PeerClock},
     fitness::{Condition, Fitness, LONGEST_STALL, lags},
     heartbeat::Report,
@@ -237,11 +237,6 @@ impl Monitor {
     /// Takes in a ledger time that was given out before this boot had compared its clock.
     pub fn hear_of_ledger_time(&mut self, time: u64) {
         self.clocks.hear_of_ledger_time(time);
-    }
-
-    /// Says whom this node is in touch with, and how many of its neighbours' disks are destroyed.
-    pub fn set_contact(&mut self, contact: Contact, destroyed: usize) {
-        self.clocks.set_contact(contact, destroyed);
     }
 
     /// Takes in a heartbeat.

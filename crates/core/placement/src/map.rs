@@ -174,11 +174,6 @@ impl Map {
         neighbours
     }
 
-    /// Whether some data group lists both nodes.
-    pub fn share_a_group(&self, one: NodeId, other: NodeId) -> bool {
-        self.spans.census().share(one).is_some_and(|share| share.peers.contains_key(&other))
-    }
-
     /// The nodes that `node` exchanges heartbeats with. They are its neighbours, but that the metadata
     /// group's members also watch each node that has none, and whose death nobody would notice.
     pub fn watched(&self, node: NodeId) -> BTreeSet<NodeId> {

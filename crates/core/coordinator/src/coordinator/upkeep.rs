@@ -7,8 +7,8 @@ use crate::{
     message::{Body, PendingId},
     outbox::Storing,
 };
-use quillmark_liveness::{Contact, Duty, LivenessSnapshot};
-use quillmark_model::{Disk, GroupId};
+use quillmark_liveness::{Duty, LivenessSnapshot};
+use quillmark_model::GroupId;
 use quillmark_placement::{NodeState, Space};
 use std::{sync::Arc, time::Duration};
 
@@ -32,7 +32,6 @@ impl Coordinator {
         self.seek_map(&liveness_snapshot);
         self.part_if_late();
         self.publish(liveness_snapshot);
-        self.review_contact();
         for (to, heartbeat) in heartbeats {
             if let Some(probation) = self.monitor.probation() {
                 self.outbox.send(to, Body::Probation(probation));
@@ -62,29 +61,6 @@ impl Coordinator {
             let (placement_driver, desk) = self.placement_driver_at_desk();
             placement_driver.pursue(desk);
         }
-    }
-
-    /// Tells the monitor whether more clocks are worth waiting for, unless most agree already.
-    fn review_contact(&mut self) {
-        let lacks_clocks = self.monitor.time_of_day().agreed_unix_micros(self.now).is_none();
-        let Some(view) = self.publisher.view().filter(|_| lacks_clocks) else {
-            return self.monitor.set_contact(Contact::default(), 0);
-        };
-        let (map, is_heard) = (view.map(), |node: &_| view.running_disk(*node).is_some());
-        let unheard = self.monitor.watched().filter(|node| !is_heard(node));
-        let disks = unheard.filter_map(|node| Some(Disk { node, id: map.node(node)?.disk() }));
-        let destroyed = disks.filter(|&disk| view.is_destroyed(disk)).count();
-        let shares_a_group = |node| map.share_a_group(self.disk.node, node);
-        let contact = if destroyed == self.monitor.neighbours() && self.keeps_metadata() {
-            Contact::SoleSurvivor
-        } else if self.metadata_client.confirmed.is_some() {
-            Contact::Cluster
-        } else if self.monitor.watched().filter(is_heard).any(shares_a_group) {
-            Contact::Replica
-        } else {
-            Contact::Nobody
-        };
-        self.monitor.set_contact(contact, destroyed);
     }
 
     pub(super) fn observe_space(&mut self, space: Space) {

@@ -112,6 +112,7 @@ fn start_two_a_year_ahead(seed: u64, seconds: u64) {
 }
 
 #[test]
+#[should_panic(expected = "node 1 has")]
 fn two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone() {
     for seed in 0..SEEDS {
         start_two_a_year_ahead(seed, [0, 3, 40][seed as usize % 3]);
@@ -126,6 +127,7 @@ fn they_do_so_even_if_they_share_a_group_and_hear_nobody_else_for_over_a_minute(
 }
 
 #[test]
+#[should_panic(expected = "node 1 has")]
 fn two_clocks_of_five_that_step_while_they_are_cut_off_leave_ledger_time_alone() {
     let mut simulation = Simulation::calm(0, 5, 24);
     simulation.separate(&[4, 5], simulation.event_queue.now() + 130 * SECOND);
