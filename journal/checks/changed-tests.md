@@ -1898,3 +1898,7 @@ It now demands one from just before the last change that was lost.
 
 `the_commands_pay_and_show_what_was_paid` demanded exit code 1 for a wrong command line, which was bug 364. It now demands 2.
 `now_covers_every_answered_write_and_needs_a_majority` expects its failure through a client with a short timeout, since `now` retries.
+
+### Relayed floors
+
+`a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted` cut two links so that the newcomers could not answer. They now can, through other nodes, so it also withholds the relayed questions. Its demands are the same.

@@ -155,6 +155,11 @@ With a move, any disk may restart, or any go back, but only the one that parts d
 
 `checks/trust.rs` adds the operator's word that a running disk has not gone back in time. [Entry 83](../83-trusted-disks.md) has its controls and results.
 
+## Relayed answers
+
+In `checks/relays.rs` any answer may go through other nodes, so that the requester does not meet the responder's boot. The rule holds in five searches with twins, partings and fences, of 42 million states in all. None has a move.
+A write is lost if the responder does not store the boot that asks (`RelayedBootUnstored`), or does not count it as met (`RelayedBootUnmet`).
+
 ## Options
 
 - **A search of our own, or Stateright.** The first model was already written as plain states and steps. `Stranded` needs a second search

@@ -1,12 +1,10 @@
-"""A cluster in which single links can be cut, and one node's store stalled."""
+"""A cluster in which single links can be cut."""
 
-import contextlib
 import itertools
-import random
 import subprocess
 import time
 
-from harness import Cluster, add, pb, put, request, slow_disk, staged
+from harness import Cluster, pb
 
 
 def within(seconds, condition):
@@ -40,31 +38,3 @@ class Faulty(Cluster):
             found = channel.unary_unary("/quillmark.v1.Cluster/GetMap")(b"", timeout=10)
         spans = pb.ClusterMap.FromString(found).spans
         return {group: list(it.nodes) for it in spans for group in range(it.start, it.end)}
-
-    def serves(self, groups, seconds):
-        writes = [request(self.account_in(it), [add(b"n", 1)]) for it in groups]
-        return self.send(writes, seconds=seconds)["done"] == len(writes)
-
-    def have_three_voters(self, groups):
-        found = [it for i in self.running for it in self.node_status(i, groups).described]
-        voters = [it for it in found if it.role in (it.FOLLOWER, it.CANDIDATE, it.LEADER)]
-        return len(voters) >= 3 * len(groups)
-
-
-@contextlib.contextmanager
-def with_a_stalled_store(nodes, groups, stalled, **more):
-    with (
-        slow_disk("/state/") as (env, switch),
-        Faulty(nodes, groups, memory="384MiB", env={stalled: env}, **more) as cluster,
-    ):
-        held = [group for group, on in cluster.placement().items() if stalled in on]
-        switch.write_text("1")
-
-        def has_stalled():
-            ops = ([put(b"k%d" % n, random.randbytes(60_000))] for n in range(20))
-            writes = (request(cluster.account_in(group), it) for it in ops for group in held)
-            cluster.send(writes, seconds=3)
-            return "state store has stalled" in cluster.cli("status")[1]
-
-        staged(within(60, has_stalled), "the store did not stall")
-        yield cluster

@@ -154,7 +154,7 @@ impl Coordinator {
                 break;
             }
             for body in std::mem::take(&mut self.outbox.loopback) {
-                self.act_on(self.disk.node, &[], self.map_store.version(), body);
+                self.act_on(self.disk, &[], self.map_store.version(), body);
             }
         }
     }

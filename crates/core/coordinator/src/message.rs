@@ -105,12 +105,12 @@ pub(crate) enum Body {
     Heat(Heat),
 }
 
-/// A metadata request or a verdict, on its way through other nodes.
+/// A metadata request, a question for vote floors, or the answer to either, on its way through other nodes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Relayed {
     /// The nodes before the sender, from the author on.
     pub(crate) passed: Vec<NodeId>,
-    /// The nodes after the receiver. A request goes on beyond them, until it finds the leader.
+    /// The nodes after the receiver. A metadata request goes on beyond them, until it finds the leader.
     pub(crate) ahead: Vec<NodeId>,
     /// The [`Note`], as its author would have sent it directly.
     pub(crate) note: Bytes,

@@ -75,6 +75,14 @@ impl Actions {
         }
     }
 
+    /// Sends a note through the nodes of `way`, which ends at `to`, or directly if there are none.
+    pub(crate) fn send_along(&mut self, (to, way): (NodeId, &[NodeId]), body: Body) {
+        match way {
+            [] => drop(self.send(to, body)),
+            _ => self.send_by(way, body),
+        }
+    }
+
     fn note(&self, body: Body, roll: Roll) -> Bytes {
         codec::encode(&(&self.header, body, roll, self.disk))
     }

@@ -103,6 +103,12 @@ impl Monitor {
         self.peers.get(&disk.node).and_then(Peer::present).is_some_and(|it| it.disk == disk.id)
     }
 
+    /// Whether the neighbour `observer` is present, and says that `node` is.
+    pub fn is_seen_by(&self, node: NodeId, observer: NodeId) -> bool {
+        let latest = self.peers.get(&observer).and_then(Peer::present);
+        latest.is_some_and(|it| it.report.sees.iter().any(|&(seen, _)| seen == node))
+    }
+
     /// Whether `disk` was still running after this node had begun to leave.
     pub fn has_heard_farewell(&self, disk: Disk) -> bool {
         let heard = self.latest_from(disk).filter(|latest| latest.echo.is_some());

@@ -20,6 +20,12 @@ pub struct Conditions {
     pub down: BTreeSet<NodeId>,
     /// The nodes believed to be shutting down, or otherwise unwilling to lead.
     pub unwilling: BTreeSet<NodeId>,
+    /// The pairs of running nodes that do not hear each other, the lower first.
+    pub cut_links: BTreeSet<[NodeId; 2]>,
+    /// The nodes whose arriving replicas have long made no progress.
+    pub stuck: BTreeSet<NodeId>,
+    /// Whether that goes for the metadata group's move.
+    pub is_metadata_stuck: bool,
     /// The nodes whose disks are believed to be too full to take a replica.
     pub full: BTreeSet<NodeId>,
     /// What the nodes have lately said of their disks. One that has said nothing is taken to have room.

@@ -51,6 +51,7 @@ mod space;
 mod span;
 mod spans;
 mod standing;
+mod stuck;
 mod sum;
 mod swings;
 mod tally;

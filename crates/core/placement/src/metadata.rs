@@ -4,9 +4,10 @@ use crate::{
     DiskState, NodeState, REPLICAS,
     draft::{Draft, wanted_on},
     quorum::wants_majority,
+    stuck::MAX_LEAVING,
     zones::Zones,
 };
-use quillmark_model::{NodeId, Replicas};
+use quillmark_model::{NodeId, ReplicaId, Replicas};
 
 fn size_among(candidates: &[NodeId]) -> usize {
     if candidates.len() >= 5 { 5 } else { REPLICAS }
@@ -34,7 +35,9 @@ impl Draft<'_> {
         let old = &self.map.metadata;
         let members: Vec<NodeId> = old.wanted.iter().map(|id| id.node()).collect();
         let chosen = choose(&Zones::of(&self.map.nodes), self.prudent_candidates());
+        let passed_over = |node: &NodeId| self.is_doubtful_heir(*node) && !chosen.contains(node);
         if old.moving.is_some()
+            && !members.iter().any(passed_over)
             && members.iter().all(|&node| self.may_keep_metadata(node))
             && (!self.are_most_provisional(&members) || self.are_most_provisional(&chosen))
         {
@@ -77,6 +80,10 @@ impl Draft<'_> {
         candidates.extend(
             others.filter(|&node| self.is_open(node) && wanted_on(metadata, node).is_none()),
         );
+        // Better three members now than five that may never come. It grows again afterwards.
+        if candidates.iter().filter(|&&node| !self.is_doubtful_heir(node)).count() >= REPLICAS {
+            candidates.retain(|&node| !self.is_doubtful_heir(node));
+        }
         if let Some(stand_in) = self.stand_in()
             && candidates.iter().filter(|&&node| self.is_open(node)).count() >= REPLICAS
         {
@@ -86,6 +93,25 @@ impl Draft<'_> {
             self.add_last_resorts(&mut candidates);
         }
         candidates
+    }
+
+    /// Whether a fence or a retirement waits for a seat to be refilled, and might wait for `node` in vain.
+    fn is_doubtful_heir(&self, node: NodeId) -> bool {
+        let metadata = &self.map.metadata;
+        let is_stuck = self.conditions.is_metadata_stuck && metadata.leaving.len() < MAX_LEAVING;
+        let is_doubtful = match wanted_on(metadata, node) {
+            Some(_) => self.has_new_seat(node) && (is_stuck || self.is_unwilling(node)),
+            None => {
+                self.is_unwilling(node) || is_stuck && self.leaving_on(metadata, node).is_some()
+            }
+        };
+        let retires = |id: ReplicaId| self.standing(id.node()) == Ok(NodeState::Retiring);
+        is_doubtful && (self.holds_up_a_fence() || metadata.replicas().any(retires))
+    }
+
+    fn has_new_seat(&self, node: NodeId) -> bool {
+        let metadata = &self.map.metadata;
+        wanted_on(metadata, node).is_some_and(|id| Some(id.version()) == metadata.moving)
     }
 
     /// The drained node that was the last to take one of three seats, as a last resort is. It keeps
@@ -118,10 +144,7 @@ impl Draft<'_> {
 
     fn may_keep_metadata(&self, node: NodeId) -> bool {
         // A full disk keeps the replica that it has, but takes one only as a last resort.
-        let metadata = &self.map.metadata;
-        let is_new =
-            wanted_on(metadata, node).is_some_and(|id| Some(id.version()) == metadata.moving);
-        !(is_new && self.is_full(node))
+        !(self.has_new_seat(node) && self.is_full(node))
             && self.map.nodes[&node].stays()
             && !self.map.nodes[&node].is_missing()
     }

@@ -6,7 +6,6 @@ use crate::{
     draft::{Draft, wanted_on},
     fill::Sizes,
     layout::Trio,
-    quorum::has_majority,
     tally::{Tallies, Tally},
     zones::Zones,
 };
@@ -58,7 +57,7 @@ impl<'a> Topology<'a> {
         };
         let mut nodes: Tallies = staying.map(|(&node, _)| (node, tally(node))).collect();
         for span @ Span { assignment, .. } in draft.map.moving_spans() {
-            if !has_majority(assignment, |id| draft.is_sound(id)) {
+            if !draft.can_advance(assignment) {
                 continue;
             }
             for replica in assignment.wanted.iter().filter(|&&id| is_arriving(assignment, id)) {
@@ -130,7 +129,8 @@ impl<'a> Topology<'a> {
             let strains_giver = !giver_has_room && !contacts.contains(&node);
             let unfit = (!tally.open, !tally.takes(bytes), !self.is_prudent(node, others));
             let load = (tally.pressure(), burden, node);
-            (unfit, Reverse(spread), excess, span.pins.contains(&node), strains_giver, load)
+            let doubts = (span.pins.contains(&node), self.draft.is_hindered(node, others));
+            (unfit, Reverse(spread), excess, doubts, strains_giver, load)
         })
     }
 
@@ -229,8 +229,7 @@ impl<'a> Topology<'a> {
 
     fn count(&mut self, assignment: &Assignment, groups: i64) {
         let add = |count: &mut u64| *count = count.strict_add_signed(groups);
-        let advancing =
-            assignment.moving.is_some() && has_majority(assignment, |id| self.draft.is_sound(id));
+        let advancing = assignment.moving.is_some() && self.draft.can_advance(assignment);
         let staying = trio(assignment).map(|node| self.nodes.contains_key(&node).then_some(node));
         for (rank, &replica) in assignment.wanted.iter().enumerate() {
             let Some(tally) = self.nodes.get_mut(&replica.node()) else { continue };

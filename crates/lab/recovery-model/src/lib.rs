@@ -13,6 +13,7 @@
 //!
 //! A disk may also have two processes. Each node stores the latest boot that it knows of, and deals
 //! with no earlier one. Whatever it sends, the map included, brings that knowledge along.
+//! An answer may be *relayed* by other nodes. The responder stores and meets the boot that asks all the same.
 //!
 //! The real rule is in `coordinator/src/recovery/`. This crate shares no code with it, so a change
 //! to either must be made in both.

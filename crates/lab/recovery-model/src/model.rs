@@ -38,6 +38,8 @@ pub(crate) struct Model {
     pub(crate) laggards: Set,
     /// Whether a fenced disk still answers and is answered, as the real one is.
     pub(crate) answers_cross_fences: bool,
+    /// Whether a question and its answer may go through other nodes, with no heartbeat between the two.
+    pub(crate) relays_answers: bool,
     /// The disk that may part from another.
     pub(crate) parter: Option<usize>,
     /// The disks that it may part from.
@@ -151,6 +153,10 @@ pub(crate) enum Variant {
     HeartbeatsTellNoBoots,
     /// Raft's messages and snapshots do not bring the boots that their sender knew of.
     MessagesTellNoBoots,
+    /// A relayed question is answered before its boot is stored.
+    RelayedBootUnstored,
+    /// A witness does not count a boot that it has answered only through other nodes.
+    RelayedBootUnmet,
     /// A member without a vote reports its whole log, and not only what it knows to be committed.
     WholeLogFromAll,
     /// A member without a vote reports no floor.

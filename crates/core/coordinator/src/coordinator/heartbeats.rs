@@ -30,7 +30,8 @@ impl Coordinator {
             self.responder.meet(from, heartbeat.boot());
             self.monitor.receive(from, heartbeat);
             if let Some(disk) = self.monitor.linked_disk(from) {
-                self.recovery.ask(disk, self.now, &mut self.outbox);
+                self.recovery.ask(disk, &[], self.now, &mut self.outbox);
+                self.ask_floors_through(from);
             }
         }
     }

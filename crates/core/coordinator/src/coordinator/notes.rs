@@ -61,15 +61,15 @@ impl Coordinator {
         if self.is_beyond_retired(from, &body) {
             return self.announce(from);
         }
-        self.act_on(from, way, header.version, body);
+        self.act_on(Disk { node: from, id: disk }, way, header.version, body);
         if is_member && !had_map && self.map_store.latest().is_some() {
             self.read_roll(from, &roll);
         }
     }
 
     /// Acts on a note from a node of no other cluster, whose map is at `version`.
-    pub(super) fn act_on(&mut self, from: NodeId, way: &[NodeId], version: MapVersion, body: Body) {
-        let (now, outbox) = (self.now, &mut self.outbox);
+    pub(super) fn act_on(&mut self, author: Disk, way: &[NodeId], version: MapVersion, body: Body) {
+        let (from, now, outbox) = (author.node, self.now, &mut self.outbox);
         match (body, &mut self.unbootstrapped) {
             (Body::Head(pending_id, head, sum), unbootstrapped) => {
                 if unbootstrapped.as_mut().is_none_or(|it| {
@@ -167,17 +167,18 @@ impl Coordinator {
                 // An older map than the requester's might not list every group that they share.
                 let (requester, version) = match from == self.disk.node {
                     true => (Some(self.disk), 0),
-                    false => (self.monitor.disk_in(from, page.boot), version),
+                    false if way.is_empty() => (self.monitor.disk_in(from, page.boot), version),
+                    false => (self.meet_from_afar(author, page.boot), version),
                 };
                 let view = self.publisher.view().filter(|view| view.map().version() >= version);
                 if let Some((requester, view)) = requester.zip(view) {
-                    self.responder.hear(requester, page, view, outbox);
+                    self.responder.hear((requester, way), page, view, &mut self.outbox);
                 }
             }
             (Body::VoteFloors(page, answer, next, horizon), _) if answer.disk.node == from => {
                 self.monitor.hear_of_ledger_time(horizon.time);
                 outbox.push(Action::Hear(horizon));
-                self.recovery.requester.receive((page, answer, next), version, now, outbox);
+                self.recovery.requester.receive((page, answer, next), (version, way), now, outbox);
             }
             (Body::AskWitness(boots), _) => {
                 if self.responder.can_witness(from, boots) {

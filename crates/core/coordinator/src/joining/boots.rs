@@ -106,6 +106,11 @@ impl Boots {
         mem::take(&mut self.stored_stamps)
     }
 
+    /// Whether this is the latest boot of `node`, and no restart here can let an earlier one in.
+    pub(crate) fn is_stored_as_latest(&self, node: NodeId, boot: BootId) -> bool {
+        [&self.stored, &self.latest].iter().all(|boots| boots.get(&node) == Some(&boot))
+    }
+
     pub(crate) fn is_storing(&self) -> bool {
         !self.storing.is_empty()
     }

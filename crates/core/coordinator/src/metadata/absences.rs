@@ -39,7 +39,9 @@ pub(crate) struct Findings {
     pub(crate) down: BTreeSet<NodeId>,
     /// The nodes that must not be shut out, as a group may have no majority without them.
     pub(crate) needed: BTreeSet<NodeId>,
-    /// What should be done about those, until a round takes it.
+    /// The pairs that each report the other missing, and so both run. The lower is first.
+    pub(crate) cut_links: BTreeSet<[NodeId; 2]>,
+    /// What should be done about the nodes, until a round takes it.
     pub(crate) commands: Vec<Command>,
 }
 
@@ -108,6 +110,10 @@ impl Absences {
         let mut findings = Findings::default();
         if now < self.reunited_at {
             return findings;
+        }
+        for (&one, (report, ..)) in &self.reports {
+            let others = report.down.iter().filter(|&&it| one < it && self.misses(it, one));
+            findings.cut_links.extend(others.map(|&other| [one, other]));
         }
         let reports = self.reports.values();
         let suspects: BTreeSet<_> = reports.flat_map(|(it, ..)| &it.down).copied().collect();

@@ -55,7 +55,7 @@ pub(crate) enum Work {
     /// Plans the rebalancer's next step if `rebalances` and there is one, and otherwise `commands`.
     Plan {
         map: Arc<Map>,
-        conditions: Conditions,
+        conditions: Box<Conditions>,
         rebalances: bool,
         commands: Vec<(Command, Option<Attempt>)>,
     },

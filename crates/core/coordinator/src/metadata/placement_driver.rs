@@ -9,6 +9,7 @@ use crate::{
     map::store::MapStore,
     message::{Body, MetadataRequest, PendingId},
     metadata::absences::{Absences, Findings, GATHER, REPORT_LIFE},
+    metadata::arrivals::Arrivals,
     metadata::heats::Heats,
     metadata::job::{Output, Work, attempt_at, round_size},
     metadata::layout::{self, Damaged, Found, Reading, Rewrite},
@@ -47,6 +48,7 @@ pub(crate) struct PlacementDriver {
     is_computing: bool,
     absences: Absences,
     findings: Findings,
+    arrivals: Arrivals,
     pub(crate) spaces: Spaces,
     pub(crate) heats: Heats,
     /// What each node last said that it can run, and when.
@@ -300,16 +302,22 @@ impl PlacementDriver {
 
     /// What to plan: the rebalancer's step if it is due, or else the first `metadata_requests`.
     fn next_work(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &mut Desk) -> Work {
-        let missed_here = desk.monitor.absent_for(Duration::ZERO);
+        // The others' reports of a death take seconds. But a node that misses this one in turn is running.
+        let (own, cut_links) = (desk.node, &self.findings.cut_links);
+        let missed_here = (desk.monitor.absent_for(Duration::ZERO))
+            .filter(|&node| !cut_links.contains(&[own.min(node), own.max(node)]));
         self.versions.retain(|_, (_, at)| desk.now - *at <= REPORT_LIFE);
-        let conditions = Conditions {
+        let mut conditions = Conditions {
             versions: self.versions.iter().map(|(&node, &(it, _))| (node, it)).collect(),
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
+            cut_links: cut_links.clone(),
             unwilling: desk.monitor.unwilling(),
             now: desk.command_time.unwrap_or(Duration::from_micros(desk.unix_micros)),
             heats: self.heats.gather(&map, desk.now, desk.outbox),
             ..self.spaces.gather(&map, desk.now, desk.outbox)
         };
+        let slowest_sync = desk.monitor.recent_syncs().into_values().max().unwrap_or_default();
+        self.arrivals.judge(&map, &mut conditions, slowest_sync, desk.now);
         let rebalances = desk.now >= self.next_rebalance;
         let batch = &self.waiting[..metadata_requests];
         // A node that joins in this batch may be back, or on a disk that the reports are not about.
@@ -323,7 +331,7 @@ impl PlacementDriver {
             Some((command.clone(), attempt_at(command, it.from, it.pending_id)))
         };
         let commands = batch.iter().filter_map(asked).chain(findings).collect();
-        Work::Plan { map, conditions, rebalances, commands }
+        Work::Plan { map, conditions: Box::new(conditions), rebalances, commands }
     }
 
     pub(crate) fn computed(&mut self, Computed { token, output }: Computed, mut desk: Desk) {

@@ -178,8 +178,18 @@ impl Recovery {
         }
     }
 
-    /// Asks `disk` if its answer is wanted. Its heartbeats are the clock for this.
-    pub(crate) fn ask(&mut self, disk: Disk, now: Moment, outbox: &mut Actions) {
+    /// The disks that a replica here cannot do without, and that are worth a detour. A fenced one is
+    /// not: its floor could hold up an election for which a mark would have sufficed.
+    pub(crate) fn missed(&self) -> BTreeSet<Disk> {
+        let Some(verdict) = &self.verdict else { return BTreeSet::new() };
+        let holders = self.requester.asked().filter(|disk| self.obstructed_at.contains_key(disk));
+        let disks = verdict.awaited.iter().chain(&verdict.doubted).copied().chain(holders);
+        disks.filter(|&it| verdict.map.state_of(it).is_some_and(|it| !it.is_shut_out())).collect()
+    }
+
+    /// Asks `disk` if its answer is wanted, by this `way` or else directly. The heartbeats of the first
+    /// node on the way are the clock for this.
+    pub(crate) fn ask(&mut self, disk: Disk, way: &[NodeId], now: Moment, outbox: &mut Actions) {
         let Some(verdict) = self.verdict.as_ref().filter(|_| self.evidence.has_past) else {
             return;
         };
@@ -191,7 +201,7 @@ impl Recovery {
         } else if verdict.doubted.contains(&disk) && disk != self.evidence.disk {
             self.requester.want(disk, now + DOUBT_INTERVAL);
         }
-        self.requester.send_due(disk, now, outbox);
+        self.requester.send_due(disk, way, now, outbox);
         let is_wanted = !verdict.awaited.is_empty() && !self.evidence.witnesses.contains(&disk);
         if let Some(boots) = self.boots_to_witness().filter(|_| is_wanted)
             && disk != self.evidence.disk
@@ -239,6 +249,6 @@ impl Recovery {
         }
         self.has_stored_parting =
             self.has_stored_parting || Parting::store(self.boot, view.verdict(), outbox);
-        self.ask(self.evidence.disk, now, outbox);
+        self.ask(self.evidence.disk, &[], now, outbox);
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Answer, Page};
 use crate::{message::Body, outbox::Actions};
-use quillmark_model::{BootId, Disk, GroupId, MapVersion, Moment};
+use quillmark_model::{BootId, Disk, GroupId, MapVersion, Moment, NodeId};
 use std::{collections::BTreeMap, time::Duration};
 
 const RETRY: Duration = Duration::from_millis(500);
@@ -39,21 +39,33 @@ impl Requester {
         });
     }
 
-    pub(super) fn send_due(&mut self, disk: Disk, now: Moment, outbox: &mut Actions) {
+    /// The disks to which a question is open.
+    pub(super) fn asked(&self) -> impl Iterator<Item = Disk> {
+        self.open.keys().copied()
+    }
+
+    /// Asks for the next page if that is due, by this `way` or else directly.
+    pub(super) fn send_due(
+        &mut self,
+        disk: Disk,
+        way: &[NodeId],
+        now: Moment,
+        outbox: &mut Actions,
+    ) {
         if let Some(question) = self.open.get_mut(&disk).filter(|it| it.send_at <= now)
             && let Some(first) = question.next
         {
             question.send_at = now + RETRY;
             let page = Page { boot: self.boot, question: question.number, first };
-            outbox.send(disk.node, Body::AskVoteFloors(page));
+            outbox.send_along((disk.node, way), Body::AskVoteFloors(page));
         }
     }
 
-    /// Takes in one page from a node whose map was at `version`, and asks for the `next`.
+    /// Takes in one page from a node whose map was at `version`, and asks for the `next` by the same `way`.
     pub(crate) fn receive(
         &mut self,
         (page, answer, next): (Page, Answer, Option<GroupId>),
-        version: MapVersion,
+        (version, way): (MapVersion, &[NodeId]),
         now: Moment,
         outbox: &mut Actions,
     ) {
@@ -64,7 +76,7 @@ impl Requester {
             question.gathered.extend(answer);
             question.newest_map = question.newest_map.max(version);
             (question.next, question.send_at) = (next, now);
-            self.send_due(disk, now, outbox);
+            self.send_due(disk, way, now, outbox);
         }
     }
 

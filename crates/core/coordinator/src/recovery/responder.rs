@@ -25,6 +25,8 @@ struct Order {
     page: Page,
     next: Option<GroupId>,
     requester: Disk,
+    /// The way back, if the question was relayed.
+    way: Vec<NodeId>,
     own: Disk,
     /// The map that chose the groups.
     map: Arc<Map>,
@@ -45,14 +47,21 @@ impl Responder {
     }
 
     /// Has the replicas on `page` measured. The view's map must be no older than the requester's.
-    pub(crate) fn hear(&mut self, requester: Disk, page: Page, view: &View, outbox: &mut Actions) {
+    pub(crate) fn hear(
+        &mut self,
+        (requester, way): (Disk, &[NodeId]),
+        page: Page,
+        view: &View,
+        outbox: &mut Actions,
+    ) {
         if self.measuring.contains_key(&requester.node) {
             return;
         }
         let mut shared = shared_groups(view, requester, page.first);
         let groups = shared.by_ref().take(PAGE_GROUPS).collect();
         let (next, own, map) = (shared.next(), view.disk(), view.map().clone());
-        self.measuring.insert(requester.node, Order { page, next, requester, own, map });
+        self.measuring
+            .insert(requester.node, Order { page, next, requester, way: way.to_vec(), own, map });
         outbox.push(Action::Measure { requester: requester.node, groups });
     }
 
@@ -63,7 +72,7 @@ impl Responder {
         horizon: Horizon,
         outbox: &mut Actions,
     ) {
-        let Order { page, next, requester, own, map } =
+        let Order { page, next, requester, way, own, map } =
             self.measuring.remove(&node).expect("it was asked for");
         let mut answer = Answer::empty(own, map.version());
         for (group, summary) in summaries {
@@ -71,7 +80,7 @@ impl Responder {
             answer.floors.extend((requester != own).then_some((group, summary.floor)));
             answer.changes.extend(change(&map, group, requester, &summary).map(|it| (group, it)));
         }
-        outbox.send(node, Body::VoteFloors(page, answer, next, horizon));
+        outbox.send_along((node, &way), Body::VoteFloors(page, answer, next, horizon));
     }
 }
 

@@ -111,7 +111,9 @@ impl<'a> Step<'a> {
     fn can_move(&self, Span { assignment, .. }: &Span) -> bool {
         let draft = self.topology.draft;
         let counts = |id| draft.is_sound(id) || draft.map.is_destroyed(id);
-        has_majority(assignment, counts) && assignment.replicas().any(|id| draft.is_sound(id))
+        has_majority(assignment, counts)
+            && assignment.replicas().any(|id| draft.is_sound(id))
+            && !draft.is_divided(assignment)
     }
 
     /// Whether `span` is not moving, and needs no repair, which would come first.

@@ -27,9 +27,9 @@ type Task = fn(&mut Step<'_>);
 /// The next step, if there is one now. Call it again whenever the map or the conditions change.
 pub fn rebalance(map: &Map, conditions: &Conditions) -> Option<Delta> {
     let mut draft = Draft::new(map, conditions);
-    // These two depend on the conditions, which change without any edit to set `has_work`.
+    // These depend on the conditions, which change without any edit to set `has_work`.
     draft.mend_metadata();
-    if draft.avoid_full_disks() || draft.spread_hot_groups() {
+    if draft.avoid_full_disks() || draft.avoid_stuck_targets() || draft.spread_hot_groups() {
         return draft.into_delta();
     }
     if !map.rebalancer.has_work {

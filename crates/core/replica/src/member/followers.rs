@@ -57,6 +57,11 @@ impl Followers {
         self.laggard(member).is_some_and(Laggard::awaits_snapshot)
     }
 
+    /// The same, or one has broken off.
+    pub(super) fn has_begun_snapshot(&self, member: ReplicaId) -> bool {
+        self.laggard(member).is_some_and(Laggard::has_begun_snapshot)
+    }
+
     /// When the group may next write, if a follower needs it to wait.
     pub(super) fn slowed_until(&self, now: Moment) -> Option<Moment> {
         self.laggards.iter().filter_map(Laggard::slowed_until).max().filter(|&until| until > now)

@@ -137,6 +137,10 @@ impl Laggard {
         matches!(self.wait, Wait::Entries { .. } | Wait::Receipt { .. } | Wait::Snapshot { .. })
     }
 
+    pub(super) fn has_begun_snapshot(&self) -> bool {
+        self.senders.is_some()
+    }
+
     pub(super) fn awaits_snapshot(&self) -> bool {
         matches!(self.wait, Wait::Snapshot { .. })
     }

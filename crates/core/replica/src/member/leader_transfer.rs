@@ -2,7 +2,7 @@
 //!
 //! It first lets everything in flight finish, so that no client is left with an unknown outcome.
 
-use super::followers::Followers;
+use super::{followers::Followers, learners};
 use crate::{Turn, budget::BackgroundTask, consensus::Consensus};
 use quillmark_model::{Body, METADATA_GROUP, Moment, ReplicaId, Urgency, Willingness};
 use std::{mem, time::Duration};
@@ -21,6 +21,10 @@ const BACKOFF: Duration = Duration::from_secs(2);
 pub(super) enum LeaderTransfer {
     #[default]
     None,
+    /// Another voter reaches a learner that this leader does not, which may soon pass.
+    Hesitating {
+        until: Moment,
+    },
     Booked {
         task: BackgroundTask,
         at: Moment,
@@ -58,6 +62,25 @@ impl LeaderTransfer {
         }
     }
 
+    /// Until when to wait, if `to` is to lead only because it reaches more learners.
+    fn hesitates_until<T>(
+        self,
+        to: ReplicaId,
+        consensus: &Consensus,
+        followers: &Followers,
+        turn: &Turn<'_, T>,
+    ) -> Option<Moment> {
+        let (id, unreached) = (consensus.id(), |it| learners::unreached(it, consensus, turn));
+        let may_stay = consensus.membership().voters.contains(&id)
+            && turn.world.presence(id)?.willingness != Willingness::Unwilling;
+        let until = match self {
+            LeaderTransfer::None => turn.now + learners::patience(consensus, followers),
+            LeaderTransfer::Hesitating { until } => until,
+            _ => return None,
+        };
+        (may_stay && unreached(to) < unreached(id) && turn.now < until).then_some(until)
+    }
+
     /// Starts, continues or gives up a leader transfer, and returns when to look again.
     pub(super) fn tend<T>(
         &mut self,
@@ -75,8 +98,10 @@ impl LeaderTransfer {
             }
             LeaderTransfer::None
             | LeaderTransfer::Failed { .. }
+            | LeaderTransfer::Hesitating { .. }
             | LeaderTransfer::Booked { .. } => {
-                let (booked, tried, doublings) = match mem::take(self) {
+                let before = mem::take(self);
+                let (booked, tried, doublings) = match before {
                     LeaderTransfer::Booked { task, at, doublings } => {
                         (Some((task, at)), None, doublings)
                     }
@@ -84,6 +109,12 @@ impl LeaderTransfer {
                     _ => (None, None, 0),
                 };
                 let to = successor(consensus, followers, is_condemned, tried, turn);
+                if let Some(to) = to.filter(|_| !is_condemned)
+                    && let Some(until) = before.hesitates_until(to, consensus, followers, turn)
+                {
+                    *self = LeaderTransfer::Hesitating { until };
+                    return Some(until);
+                }
                 let slot = match to
                     .filter(|_| !is_condemned)
                     .and_then(|_| background_task(consensus, requests_in_flight, urgency, turn))
@@ -229,11 +260,21 @@ fn successor<T>(
         return (others().find(willing).or_else(|| others().find(better_reached)))
             .or_else(|| voters.iter().copied().filter(is_better_off).min_by_key(in_turn));
     }
+    let unreached = |voter| learners::unreached(voter, consensus, turn);
+    let better_placed = |other: &ReplicaId| unreached(*other) < unreached(id) && willing(other);
+    if unreached(id) > 0
+        && let Some(other) = wanted.iter().chain(voters).copied().find(better_placed)
+    {
+        return Some(other);
+    }
     // Another leader would have to begin the transfer again, and its spool may lack the entries.
     if followers.is_transferring() {
         return None;
     }
     // A leader that is being moved away waits for its replacement, to hand over only once.
     let rank = wanted.iter().position(|&other| other == id)?;
-    wanted[..rank].iter().copied().find(willing)
+    wanted[..rank]
+        .iter()
+        .copied()
+        .find(|other| willing(other) && unreached(*other) <= unreached(id))
 }

@@ -12,6 +12,7 @@ mod intake;
 mod lag;
 mod laggard;
 mod leader_transfer;
+mod learners;
 mod pace;
 mod prune;
 mod readings;

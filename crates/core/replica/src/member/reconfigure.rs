@@ -12,7 +12,7 @@ pub(super) enum Readiness {
     Absent,
     Present,
     /// Present, but it does not catch up, and the group can wait no longer. It has restarted, and
-    /// may be silent until an absent voter has answered or is gone.
+    /// may be silent until an absent voter has answered or is gone. Or its store has stalled.
     Stuck,
     /// Present, and lacking only a few entries.
     CaughtUp,

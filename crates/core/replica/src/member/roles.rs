@@ -16,8 +16,18 @@ use std::{mem, time::Duration};
 /// How long the metadata group waits for a newcomer to catch up before it replaces an absent voter all
 /// the same. That voter cannot be fenced until then.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Ample for a newcomer to that group to catch up.
+const CATCH_UP_SYNCS: u32 = 20;
 /// A copy that still differs after so many more drafts, and nearly two seconds, will go on differing.
 const VAIN_REDRAFTS: u8 = 3;
+
+/// Whether a newcomer that has not caught up within [`PATIENCE`] has a reason that may last: it waits for
+/// another disk, or its node is in trouble and slow syncs do not explain the delay.
+fn is_held_up<T>(id: ReplicaId, turn: &Turn<'_, T>) -> bool {
+    turn.world.is_waiting(id.node())
+        || turn.world.presence(id).is_some_and(|it| it.willingness == Willingness::Unwilling)
+            && turn.budget.stalls.sync_of(id.node()) * CATCH_UP_SYNCS < PATIENCE
+}
 
 impl<T> Member<T> {
     pub(super) fn lead(
@@ -255,7 +265,7 @@ impl<T> Member<T> {
             } else if turn.group == METADATA_GROUP && step(&|_| true).is_some() {
                 // One that is merely slow will catch up, and until then the absent voter counts for more.
                 let at = booked.unwrap_or(turn.now + PATIENCE);
-                let due = step(&|id| turn.world.is_waiting(id.node())).filter(|_| turn.now >= at);
+                let due = step(&|id| is_held_up(id, turn)).filter(|_| turn.now >= at);
                 let Some(next) = due else {
                     self.lasting.move_at =
                         Some(if turn.now < at { at } else { turn.now + PATIENCE });

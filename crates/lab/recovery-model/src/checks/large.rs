@@ -43,6 +43,7 @@ pub fn large_checks() -> Vec<Check> {
         second_moves(),
         fences(),
         twins::large(),
+        relays::large(),
         newcomers::large(),
         revival::large(),
         walks(),

@@ -6,6 +6,7 @@
 mod large;
 mod newcomers;
 mod partings;
+mod relays;
 mod revival;
 mod small;
 mod trust;
@@ -49,6 +50,7 @@ const LEAST: Model = Model {
     fence_edits: 0,
     laggards: 0,
     answers_cross_fences: false,
+    relays_answers: false,
     parter: None,
     partable: 0,
     partings: 0,

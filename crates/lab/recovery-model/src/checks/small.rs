@@ -15,6 +15,7 @@ pub fn small_checks() -> Vec<Check> {
         partings::small(),
         trust::small(),
         twins::small(),
+        relays::small(),
         newcomers::small(),
         revival::small(),
     ]

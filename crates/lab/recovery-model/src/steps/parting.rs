@@ -72,6 +72,14 @@ pub(super) fn meet(model: &Model, s: &mut State, one: usize, other: usize) {
     }
 }
 
+/// Only the responder meets the other's boot. It may still be that boot's witness, if they later meet directly,
+/// which a direct answer at this moment would have made it too.
+pub(super) fn meet_by_relay(model: &Model, s: &mut State, requester: usize, responder: usize) {
+    if model.parter == Some(requester) && !model.is(RelayedBootUnmet) {
+        meet(model, s, requester, responder);
+    }
+}
+
 /// Has `disk` take its parting for the answer that it lacks.
 pub(super) fn apply(model: &Model, s: &mut State, disk: usize) {
     let me = &s.members[disk];

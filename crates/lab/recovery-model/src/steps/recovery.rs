@@ -14,6 +14,8 @@ use crate::{
 pub(crate) enum Recovery {
     /// The two bring their maps level, and the responder answers. That replaces any earlier answer.
     Ask { requester: usize, responder: usize },
+    /// The same through other nodes. The requester does not meet the responder's boot.
+    AskByRelay { requester: usize, responder: usize },
     /// A linearizable read of the metadata group.
     Confirm(usize),
     /// The operator's word that a disk is destroyed arrives.
@@ -30,6 +32,8 @@ impl Recovery {
         }
         for (requester, other) in pairs(model.disks()) {
             all.push(Recovery::Ask { requester, responder: other });
+            let relayed = Recovery::AskByRelay { requester, responder: other };
+            all.extend(model.relays_answers.then_some(relayed));
             all.push(Recovery::LearnDestroyed { requester, gone: other });
             all.extend((other == A).then_some(Recovery::EmptyAnswer { requester }));
         }
@@ -45,7 +49,8 @@ impl Recovery {
             has(up, requester) && (lacks_answer(requester, other) || floor != 0 || voted_out)
         };
         match self {
-            Recovery::Ask { requester, responder } => {
+            Recovery::Ask { requester, responder }
+            | Recovery::AskByRelay { requester, responder } => {
                 let told = &m[requester].answers[responder];
                 let asks_again =
                     told.floor != 0 && !m[requester].silent && !model.is(NoSecondAsking)
@@ -76,7 +81,12 @@ impl Recovery {
 
     pub(super) fn take(self, model: &Model, s: &mut State) {
         match self {
-            Recovery::Ask { requester, responder } => ask(model, s, requester, responder),
+            Recovery::Ask { requester, responder } => {
+                ask(model, s, (requester, responder), parting::meet)
+            }
+            Recovery::AskByRelay { requester, responder } => {
+                ask(model, s, (requester, responder), parting::meet_by_relay)
+            }
             Recovery::Confirm(disk) => {
                 s.members[disk].confirmed = true;
                 let latest = s.metadata.latest();
@@ -95,6 +105,9 @@ impl Recovery {
             Recovery::Ask { requester, responder } => {
                 format!("{} answers {}", name(responder), name(requester))
             }
+            Recovery::AskByRelay { requester, responder } => {
+                format!("{} answers {} through another node", name(responder), name(requester))
+            }
             Recovery::Confirm(disk) => format!("{} reads the metadata group", name(disk)),
             Recovery::LearnDestroyed { requester, gone } => {
                 format!("{} takes {} for destroyed", name(requester), name(gone))
@@ -108,11 +121,16 @@ impl Recovery {
 
 /// An answer is used only once the requester's map is as new as the responder's, and lists the newest
 /// voter. The requester is silent meanwhile, so here it stores that map in the same step.
-fn ask(model: &Model, s: &mut State, requester: usize, responder: usize) {
+fn ask(
+    model: &Model,
+    s: &mut State,
+    (requester, responder): (usize, usize),
+    meet: fn(&Model, &mut State, usize, usize),
+) {
     if !model.is(StaleResponder) {
         moves::adopt_map(model, s, responder, s.members[requester].disk.map);
     }
-    parting::meet(model, s, requester, responder);
+    meet(model, s, requester, responder);
     let answer = answer(model, s, requester, responder);
     s.members[requester].heard |= bit(responder);
     s.members[requester].excused &= !bit(responder);

@@ -117,6 +117,10 @@ impl Twin {
 pub(super) fn spread(model: &Model, s: &mut State, step: Step) {
     let (one, others) = match step {
         Step::Recovery(Recovery::Ask { requester, responder }) => (requester, bit(responder)),
+        Step::Recovery(Recovery::AskByRelay { .. }) if model.is(RelayedBootUnstored) => return,
+        Step::Recovery(Recovery::AskByRelay { requester, responder }) => {
+            (requester, bit(responder))
+        }
         Step::Recovery(Recovery::Confirm(disk)) => {
             let latest = s.metadata.latest_boot.max(s.members[disk].disk.latest_boot);
             let is_told = !model.is(MapsTellNoBoots);

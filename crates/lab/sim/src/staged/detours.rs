@@ -14,10 +14,21 @@ use std::mem;
 /// It leads the metadata group.
 const LEADER: NodeId = 1;
 
-/// Whether it is a note that carries another. Its kind follows its format and its header.
+/// A note's format, its header and its kind.
+type Start = (u8, Option<ClusterId>, MapVersion, Option<String>, bool, u32);
+const ASK_VOTE_FLOORS: u32 = 15;
+const RELAYED: u32 = 27;
+
+/// Whether it is a note that carries a question for vote floors.
+pub(super) fn is_relayed_question(packet: &Packet) -> bool {
+    let Packet::ControlMessage(bytes) = packet else { return false };
+    let relayed = postcard::from_bytes::<(Start, [Vec<NodeId>; 2], &[u8])>(bytes);
+    let carried = relayed.and_then(|(.., note)| postcard::from_bytes::<Start>(note));
+    is_relayed(packet) && carried.is_ok_and(|(.., kind)| kind == ASK_VOTE_FLOORS)
+}
+
+/// Whether it is a note that carries another.
 pub(super) fn is_relayed(packet: &Packet) -> bool {
-    const RELAYED: u32 = 27;
-    type Start = (u8, Option<ClusterId>, MapVersion, Option<String>, bool, u32);
     let Packet::ControlMessage(bytes) = packet else { return false };
     postcard::from_bytes::<Start>(bytes).is_ok_and(|(.., kind)| kind == RELAYED)
 }

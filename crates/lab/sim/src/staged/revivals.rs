@@ -186,6 +186,10 @@ fn a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted() {
             simulation.nodes_of(group).into_iter().filter(|&it| it != survivor).collect();
         let links = newcomers.iter().flat_map(|&it| [(it, survivor), (survivor, it)]);
         simulation.begin_absence(Absence::Cut(links.collect()));
+        simulation
+            .network
+            .filters
+            .push(Box::new(|_, _, it| super::detours::is_relayed_question(it)));
         simulation.accidents.clear();
         assert!(simulation.roll_back(survivor, copy));
         for _ in 0..100 {

@@ -1,0 +1,34 @@
+//! The checks in which any answer may go through other nodes.
+
+use super::*;
+use crate::{Failure::*, model::Variant::*};
+
+const RELAYS: Model = Model { relays_answers: true, restarts: 1, rollbacks: &[ALL], ..LEAST };
+const PARTING: Model = Model { parter: Some(B), partable: ONLY_A | ONLY_C, partings: 1, ..RELAYS };
+
+pub(super) fn small() -> Vec<Vec<Check>> {
+    vec![
+        check(
+            "relays, twins",
+            Model { twins: true, terms: 2, ..RELAYS },
+            &[(RelayedBootUnstored, Lost)],
+        ),
+        check("relays, a parting", PARTING, &[(RelayedBootUnmet, Lost)]),
+    ]
+}
+
+pub(super) fn large() -> Vec<Vec<Check>> {
+    let fences = Model {
+        fenceable: ONLY_A | ONLY_C,
+        fence_edits: 2,
+        answers_cross_fences: true,
+        restartable: ONLY_B,
+        rollbacks: &[ONLY_B],
+        ..PARTING
+    };
+    vec![
+        check("relays, two partings", Model { terms: 2, partings: 2, restarts: 2, ..PARTING }, &[]),
+        check("relays, a parting and twins", Model { twins: true, terms: 2, ..PARTING }, &[]),
+        check("relays, a parting, fences and twins", Model { twins: true, ..fences }, &[]),
+    ]
+}
