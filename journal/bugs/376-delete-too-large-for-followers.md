@@ -1,6 +1,6 @@
 # 376. One large delete stopped its group, on disks that were not full
 
-**Status:** fixed, by the change for bugs 280 and 319. It has no test of its own.
+**Status:** fixed, by the change for bugs 280 and 319. The test is `a_follower_that_is_just_above_its_reserve_takes_the_largest_delete`.
 
 **Found by:** an independent test of replication and disks, on b7620627.
 

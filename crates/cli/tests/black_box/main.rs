@@ -40,6 +40,7 @@ mod feed_progress;
 mod footers;
 mod formats;
 mod full_disk;
+mod full_disk_deletes;
 mod full_disk_history;
 mod full_disk_snapshots;
 mod greed;

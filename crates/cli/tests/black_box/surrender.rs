@@ -1,7 +1,7 @@
 //! A full node deletes a copy that lags, to make room for the snapshot that replaces it.
 
 use crate::{
-    full_disk::{VALUE_BYTES, keep_little_history, put, start, unmount},
+    full_disk::{VALUE_BYTES, keep_little_history, put, start, start_with, unmount},
     full_disk_snapshots::{KEYS_PER_MIB, count_in_log, free_mib, write},
     harness::{Cluster, account_in, find, until},
     scrub::assert_all_alike,
@@ -16,9 +16,16 @@ const KEPT: usize = 40 * KEYS_PER_MIB;
 const ALL: usize = 272 * KEYS_PER_MIB;
 const SURRENDER: &str = "deleted to make room";
 
-/// Returns as soon as node 3 has surrendered its copy of group 0. By then all but the kept keys
-/// of the returned account have been deleted.
+/// Returns as soon as node 3 has surrendered its copy of group 0.
 async fn bring_to_surrender(cluster: &mut Cluster) -> String {
+    let account = leave_no_room_to_catch_up(cluster).await;
+    until("node 3 has surrendered", async || count_in_log(cluster, SURRENDER) > 0).await;
+    account
+}
+
+/// Leaves node 3 with a copy of group 0 beside which no snapshot fits. All but the kept keys of the
+/// returned account have been deleted.
+async fn leave_no_room_to_catch_up(cluster: &mut Cluster) -> String {
     keep_little_history(cluster).await;
     let (account, mut keys) = (account_in(0, "filling"), 0);
     while join_all((keys..keys + 8).map(|key| put(cluster, &account, key))).await.contains(&true) {
@@ -35,7 +42,6 @@ async fn bring_to_surrender(cluster: &mut Cluster) -> String {
         let is_done = async || cluster.client.execute(account.clone(), deletes()).await.is_ok();
         until("deletes are taken", is_done).await;
     }
-    until("node 3 has surrendered", async || count_in_log(cluster, SURRENDER) > 0).await;
     account
 }
 
@@ -54,6 +60,19 @@ async fn a_full_node_that_lags_is_emptied_by_deletes_that_leave_a_large_group() 
     until("node 3 is emptied", async || free_mib(&cluster) > 128).await;
     write(&cluster, &account, 0..1).await;
     assert_all_alike(&cluster, &[3, 1], 0).await;
+    unmount(&cluster);
+}
+
+#[tokio::test]
+async fn no_copy_is_surrendered_while_another_node_can_take_its_group() {
+    let Some(mut cluster) = start_with(4, DISK_MIB).await else { return };
+    // It would otherwise move the group before the disk is full.
+    cluster.shell("cluster pause-rebalancer").await.succeeds();
+    let account = leave_no_room_to_catch_up(&mut cluster).await;
+    until("node 3 is emptied", async || free_mib(&cluster) > 128).await;
+    assert_eq!(count_in_log(&cluster, SURRENDER), 0);
+    write(&cluster, &account, 0..1).await;
+    assert_all_alike(&cluster, &[4, 1], 0).await;
     unmount(&cluster);
 }
 

@@ -29,7 +29,8 @@ pub fn zone_warnings<'a>(nodes: impl IntoIterator<Item = (u32, Option<&'a str>)>
     let mut zones: Vec<_> =
         members.into_iter().filter_map(|(zone, nodes)| Some((zone?, nodes))).collect();
     zones.sort_by_key(|(_, nodes)| nodes.len());
-    let is_uneven = zones.windows(2).any(|pair| pair[0].1.len() != pair[1].1.len());
+    // A misspelling splits a zone, and one of its parts then has at most half.
+    let is_uneven = zones.iter().any(|(_, nodes)| nodes.len() >= 2 * zones[0].1.len());
     let uneven = is_uneven.then(|| {
         let sizes =
             zones.iter().map(|(zone, nodes)| format!("{zone:?} has {}", nodes_named(nodes)));
@@ -63,6 +64,12 @@ mod tests {
         for names in ["a,a,b,b,c,c", "-,-,-", "a,b,c,d", "a,A,b,b ,c, C", ", ,-"] {
             assert_eq!(warnings(names), "", "{names}");
         }
+    }
+
+    #[test]
+    fn zones_that_differ_a_little_need_none_either_unless_one_looks_split() {
+        assert_eq!(warnings(&("a,b,c,".repeat(333) + "c")), "");
+        assert!(warnings("a,a,a,a,b,b,b,b,c,c,d,d").contains("check their spelling"));
     }
 
     #[test]

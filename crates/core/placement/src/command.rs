@@ -93,6 +93,9 @@ pub enum Command {
     Unfence(Disk),
     /// Sets an id aside for a node that has yet to join.
     Reserve(NodeId, Holder),
+    /// Moves a group off this replica, whose disk has no room for it to catch up. It is refused if the
+    /// group can neither begin a move nor get on with the one that it has. It needs [`Versions::SECOND`].
+    Evict(GroupId, ReplicaId),
 }
 
 /// What an operator can ask for, besides a move.

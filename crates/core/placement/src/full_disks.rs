@@ -1,10 +1,13 @@
-//! Moves whose target turns out to have no room.
+//! Moves whose target turns out to have no room, and replicas that have none to catch up.
 
 use crate::{
-    NodeState, Span, census::is_arriving, disks::MAX_SPANS_PER_EDIT, draft::Draft,
-    topology::Topology,
+    NodeState, Refused, Span,
+    census::is_arriving,
+    disks::MAX_SPANS_PER_EDIT,
+    draft::Draft,
+    topology::{Topology, others, trio},
 };
-use quillmark_model::NodeId;
+use quillmark_model::{GroupId, NodeId, ReplicaId};
 
 impl Draft<'_> {
     /// Sends those moves to another node, or else calls them off. Returns whether any could be.
@@ -38,6 +41,34 @@ impl Draft<'_> {
         let is_needed = !edits.is_empty();
         self.overwrite(edits);
         is_needed
+    }
+
+    /// Obeys [`Command::Evict`](crate::Command::Evict). Like a repair, it takes no notice of a pause or of pins.
+    pub(crate) fn evict(&mut self, group: GroupId, replica: ReplicaId) -> Result<(), Refused> {
+        let span = self.map.spans.get(group).ok_or(Refused::UnknownGroup(group))?;
+        let (span, from) = (span.over(group..group + 1), replica.node());
+        let assignment = &span.assignment;
+        let gets_on = |node| self.is_open(node) && !self.conditions.stuck.contains(&node);
+        let mut arriving = assignment.wanted.iter().filter(|&&id| is_arriving(assignment, id));
+        if !self.can_advance(assignment) || !arriving.all(|id| *id != replica && gets_on(id.node()))
+        {
+            return Err(Refused::NowhereToPut(group));
+        }
+        if !assignment.wanted.contains(&replica) {
+            return Ok(());
+        }
+        let mut topology = Topology::of(self);
+        let (bytes, others) =
+            (topology.sizes.bytes(span.groups.clone()), others(trio(assignment), from));
+        let takers = topology.nodes.iter().filter(|&(&node, tally)| {
+            tally.takes(bytes) && gets_on(node) && self.provisional_beside(node, others).is_none()
+        });
+        let to = topology.best_of(takers.map(|(&node, _)| node), &span, from, bytes);
+        let edit = topology.transfer(span, from, to.ok_or(Refused::NowhereToPut(group))?);
+        self.overwrite(vec![edit]);
+        // The nodes then report their disks, by which a large copy is seen to get on.
+        self.map.rebalancer.has_work = true;
+        Ok(())
     }
 
     /// The full node that `span` waits for. One that an operator chose is waited for as long as the

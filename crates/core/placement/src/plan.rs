@@ -69,6 +69,7 @@ impl Draft<'_> {
             }
             Command::Unfence(disk) => self.unfence(*disk)?,
             Command::Reserve(node, holder) => self.reserve(*node, *holder)?,
+            Command::Evict(group, replica) => self.evict(*group, *replica)?,
             Command::Suspect(node) => self.suspect(*node)?,
             Command::GiveUp(node) => self.give_up(*node)?,
             Command::Destroy(disks) => {

@@ -29,6 +29,11 @@ impl Clone for Span {
 }
 
 impl Span {
+    /// Whether the operator's latest move was off or onto `node`. Earlier ones yield to the need to part zones.
+    pub(crate) fn was_last_pinned(&self, node: NodeId) -> bool {
+        self.pins.iter().rev().take(2).any(|&pinned| pinned == node)
+    }
+
     /// How many groups it covers.
     pub fn count(&self) -> u64 {
         self.groups.end - self.groups.start

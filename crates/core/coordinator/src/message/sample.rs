@@ -163,6 +163,14 @@ fn the_wire_sample_of_every_note_is_current() {
 }
 
 #[test]
+fn the_wire_sample_of_an_eviction_is_current() {
+    let command = Command::Evict(3, quillmark_model::ReplicaId::new(1, 2));
+    let bytes = encode(&Body::MetadataRequest(PENDING, MetadataRequest::Command(command)));
+    assert_eq!(encode(&decode::<Body>(&bytes).unwrap()), bytes);
+    expect_file!["../../tests/samples/eviction-10.hex"].assert_eq(&format!("{bytes:x}\n"));
+}
+
+#[test]
 fn the_wire_sample_of_restores_and_acceptances_is_current() {
     let saved = Retention::saved(5, std::time::Duration::from_secs(6), true);
     let changes = [

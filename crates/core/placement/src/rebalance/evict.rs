@@ -145,9 +145,11 @@ impl<'a> Step<'a> {
         let zone = |node| topology.zones.zone(node);
         trio.into_iter()
             .filter(|&node| {
-                others(trio, node).map(zone).contains(&zone(node)) && !span.pins.contains(&node)
+                others(trio, node).map(zone).contains(&zone(node)) && !span.was_last_pinned(node)
             })
-            .max_by_key(|node| topology.nodes.get(node).map(|tally| tally.replicas))
+            .max_by_key(|node| {
+                (!span.pins.contains(node), topology.nodes.get(node).map(|tally| tally.replicas))
+            })
     }
 
     /// Where some of `eviction` should go, and how many of its groups there is room for.
@@ -164,7 +166,7 @@ impl<'a> Step<'a> {
         let spreads = |to| topology.zones.spread([to, first, second]) > topology.zones.spread(trio);
         let count_for = |to: NodeId| topology.nodes[&to].room() / eviction.group_bytes;
         let is_harmless = |to| {
-            topology.draft.provisional_beside(to, others).is_none() && !span.pins.contains(&to)
+            topology.draft.provisional_beside(to, others).is_none() && !span.was_last_pinned(to)
         };
         let candidates = takers.among(|to| !must_spread || spreads(to), |_| true);
         let candidates =

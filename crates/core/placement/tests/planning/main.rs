@@ -16,5 +16,6 @@ mod refusals;
 mod rewrites;
 mod seats;
 mod space;
+mod stuck;
 mod sums;
 mod zones;

@@ -77,6 +77,28 @@ fn zones_are_parted_though_no_node_has_joined_or_left() {
 }
 
 #[test]
+fn zones_are_parted_after_a_move_off_one_that_was_down_whatever_was_moved_before() {
+    for earlier in [0, 1] {
+        let mut cluster = Cluster::new(6, 60, 3);
+        let nodes =
+            |cluster: &Cluster| crate::cluster::nodes_of(cluster.map.assignment(0).unwrap());
+        let zone_mate = |node: NodeId| (node + 2) % 6 + 1;
+        let from = nodes(&cluster)[earlier];
+        cluster.run(moving(&[0], from, zone_mate(from))).unwrap();
+        cluster.settle();
+        let (from, to) = (nodes(&cluster)[0], zone_mate(nodes(&cluster)[1]));
+        cluster.conditions.down.extend([from, zone_mate(from)]);
+        cluster.run(moving(&[0], from, to)).unwrap();
+        cluster.settle();
+        assert_eq!(cluster.least_spread(), 2);
+        cluster.conditions.down.clear();
+        cluster.settle();
+        assert_eq!(cluster.least_spread(), 3);
+        assert!(nodes(&cluster).contains(&to) && !nodes(&cluster).contains(&from));
+    }
+}
+
+#[test]
 fn two_zones_are_reported_as_too_few() {
     let cluster = Cluster::new(6, 600, 2);
     let exposure = cluster.map.exposure();

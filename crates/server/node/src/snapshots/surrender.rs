@@ -1,10 +1,13 @@
 //! The last resort of a full disk: to delete a copy that lags, so that a snapshot can replace it.
 //!
 //! Deletes reach such a copy only in a snapshot, and what they have left of a large group may not fit
-//! beside it. The replica keeps its log and its vote, like any whose copy is condemned.
+//! beside it. If another node can take the group, it moves there instead. Otherwise the replica keeps
+//! its log and its vote, like any whose copy is condemned.
 
 use super::frame;
 use crate::{Node, copies::spare};
+use quillmark_model::Versions;
+use quillmark_placement::{Command, REPLICAS};
 use quillmark_replica::SnapshotOrder;
 use quillmark_store::SnapshotReader;
 use quillmark_transport::Bulk;
@@ -46,7 +49,18 @@ pub(super) async fn make_room(
     // A smaller one was only crowded out by others, and will fit beside the copy in its turn.
     let is_needed = |bytes| bytes as u64 > node.state.room().replacement_bytes() / 2;
     let surrender = spare::surrender(node, group, &applied, &header.applied);
-    Ok(measured?.is_some_and(is_needed) && surrender.await)
+    Ok(measured?.is_some_and(is_needed) && has_nowhere_to_go(node, header).await && surrender.await)
+}
+
+/// Asks for the group to be moved off this node, and returns whether it cannot be.
+async fn has_nowhere_to_go(node: &Node, header: &Header) -> bool {
+    let Some(view) = node.view.load_full() else { return false };
+    let others =
+        view.map().nodes().iter().filter(|&(&id, it)| id != header.to.node() && it.stays());
+    let evict = Command::Evict(header.group, header.to);
+    others.count() < REPLICAS
+        || view.map().cluster_version() < Versions::SECOND
+        || node.control.command(evict).await.is_ok_and(|verdict| verdict.is_err())
 }
 
 /// How much of a snapshot has been read from its stream.
