@@ -9,6 +9,8 @@ Ledger time never falls, and every node hears every other's. So one wrong value 
 
 ## Clocks
 
+[Entry 144](144-the-present.md) replaces this rule.
+
 | Option | Verdict |
 |---|---|
 | Ignore the clock while `is_doubtful` | It misses a step while cut off, which passes its probation after 60 s. Time also stands still while two nodes disagree, and a write that is dated too early expires too early. |

@@ -1902,3 +1902,9 @@ It now demands one from just before the last change that was lost.
 ### Relayed floors
 
 `a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted` cut two links so that the newcomers could not answer. They now can, through other nodes, so it also withholds the relayed questions. Its demands are the same.
+## The present
+
+This has had no second reader.
+
+`two_of_five_have_a_present_without_the_others_and_get_it_back_after_an_outage` demanded that two restarted nodes follow their clocks while none of their replicas may speak.
+That is [bug 380](../bugs/380-a-minority-moves-ledger-time.md), whose test shows those nodes just the same and demands the opposite. It now trusts their disks, and demands both a write and the true time within 11 s, where it allowed 65.

@@ -114,3 +114,18 @@ async fn writes_are_refused_once_ledger_time_has_run_out() {
     .await;
     assert_eq!(cluster.shell(&format!("get {account} k")).await.succeeds(), "v\n");
 }
+
+#[tokio::test]
+async fn a_sole_survivor_that_has_restarted_has_a_present() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.shell("cluster wait").await.succeeds();
+    crate::revival::destroy(&mut cluster, [2, 3]).await;
+    // The second time, the map is already that of a recovered cluster.
+    for _ in 0..2 {
+        cluster.restart(1).await;
+        cluster.shell("cluster recover --yes").await.succeeds();
+        // That is beyond any ceiling that it has stored.
+        let soon = (unix_micros() + 2_000_000) * 1_000;
+        until("ledger time gets there", async || now(&cluster).await > soon).await;
+    }
+}

@@ -1,5 +1,6 @@
 //! The state machine that ties the parts together.
 
+mod company;
 mod departure;
 mod heartbeats;
 mod leaving;

@@ -3,13 +3,14 @@
 //! Every wall clock is described by its *origin*: what it showed when this node's monotonic clock
 //! began. So what is known of the others holds whatever this node's own wall clock does.
 
-mod reached;
+mod present;
 mod time_of_day;
 
+pub use present::Excused;
 pub use time_of_day::{ClockTrouble, TimeOfDay};
 
+use present::{Heard, Present};
 use quillmark_model::{Moment, STEP_PROBATION};
-use reached::Reached;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -37,7 +38,7 @@ pub(crate) struct Reading {
     unix_micros: u64,
     /// Its monotonic clock.
     pub(crate) moment: u64,
-    /// Whether its wall clock keeps to a time that others have agreed with.
+    /// Whether its wall clock keeps to its present, which others have agreed with.
     is_borne_out: bool,
     /// The `moment` of the latest heartbeat that it has heard from the receiver, and how long ago that was.
     answers: Option<(u64, u64)>,
@@ -122,7 +123,7 @@ pub(crate) struct Clocks {
     witness_offset: i64,
     /// Since when the clocks have said otherwise than `verdict.trouble`.
     changed_at: Option<Moment>,
-    reached: Reached,
+    present: Present,
     /// The origin as it was before any step ahead that is still on probation.
     steady: Option<i64>,
     /// Until when it keeps to `steady`, while the time is ahead of that.
@@ -150,7 +151,7 @@ impl Clocks {
         // The agreed time may be this clock's own, and so already a tolerance from any other.
         let is_borne_out = self.last_agreed.is_some_and(|last| {
             agree(own, last) && agree(own, last.saturating_add(self.witness_offset))
-        });
+        }) && self.present.is(own);
         Reading { unix_micros: self.unix_micros, moment: self.now.0, is_borne_out, answers }
     }
 
@@ -190,8 +191,8 @@ impl Clocks {
         let is_same = |old: &i64| agreed.is_some_and(|new| new.abs_diff(*old) <= JITTER_MICROS);
         self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);
         self.verdict.is_overruled = is_overruled;
+        self.judge_present(own, peers.clone(), neighbours);
         self.steady();
-        self.limit_steady(peers.clone().filter_map(PeerClock::reach).chain([own]).collect());
         self.count_majority(peers, neighbours);
         self.note(match agreed {
             Some(agreed) if is_overruled && own > agreed => Some(ClockTrouble::Ahead),
@@ -231,31 +232,52 @@ impl Clocks {
         (self.last_agreed, self.last_agreed_at) = (Some(next), self.now);
     }
 
-    /// A time that no other clock has ever borne out is not worth keeping to.
+    /// A time that most clocks have never borne out is not worth keeping to.
     fn steady(&mut self) {
         let new = origin(self.verdict.unix_micros(self.now, self.unix_micros), self.now);
         let is_ahead = self.steady.is_some_and(|old| old < new && !agree(old, new));
         let until = self.probation_until.unwrap_or(self.now + STEP_PROBATION);
         self.probation_until = (is_ahead && self.now < until).then_some(until);
-        if self.probation_until.is_none() && self.last_agreed.is_some() {
+        if self.probation_until.is_none() && self.last_agreed.is_some() && self.present.allows(new)
+        {
             self.watching_since.get_or_insert(self.now);
             // A clock that goes back by itself must not put its own correction on probation.
             let new = self.last_agreed.filter(|&it| !agree(it, new)).map_or(new, |it| it.max(new));
             self.steady = unless_near(self.steady, new);
         }
+        if let Some(limit) = self.present.limit() {
+            let limited = self.steady.map_or(limit, |it| it.min(limit));
+            self.verdict.steady = unless_near(self.verdict.steady, limited);
+        }
+        self.verdict.has_present = self.present.allows(new);
     }
 
-    fn limit_steady(&mut self, origins: Vec<i64>) {
+    fn judge_present<'a>(
+        &mut self,
+        own: i64,
+        peers: impl Iterator<Item = &'a PeerClock> + Clone,
+        neighbours: usize,
+    ) {
         let is_disputed = self.verdict.trouble == Some(ClockTrouble::Disputed);
-        self.reached.judge(origins, is_disputed && self.verdict.is_doubtful, self.now);
-        if let Some(limit) = self.last_agreed.max(self.reached.origin) {
-            let new = self.steady.map_or(limit, |it| it.min(limit));
-            self.verdict.steady = unless_near(self.verdict.steady, new);
-        }
+        let heard = Heard {
+            all: peers.clone().filter_map(PeerClock::reach).chain([own]).collect(),
+            borne_out: peers.filter(|it| it.is_borne_out).filter_map(PeerClock::reach).collect(),
+            agreed: self.last_agreed,
+            are_deadlocked: is_disputed && self.verdict.is_doubtful,
+        };
+        self.present.judge(heard, neighbours, self.now);
+    }
+
+    pub(crate) fn excuse(&mut self, excused: impl FnOnce() -> Excused) {
+        self.present.review(self.now, excused);
+    }
+
+    pub(crate) fn go_on_alone(&mut self) {
+        self.present.go_on_alone(origin(self.unix_micros, self.now));
     }
 
     pub(crate) fn hear_of_ledger_time(&mut self, time: u64) {
-        self.reached.hear_of_ledger_time(time);
+        self.present.hear_of_ledger_time(time);
     }
 
     pub(crate) fn probation(&self) -> Option<Probation> {

@@ -3,8 +3,8 @@
 mod symptoms;
 
 use crate::{
-    ClockTrouble, DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot,
-    Probation, SUSPICION, Sighting, TimeOfDay,
+    ClockTrouble, DiskReport, Duty, Excused, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat,
+    LivenessSnapshot, Probation, SUSPICION, Sighting, TimeOfDay,
     clocks::{Clocks, PeerClock},
     fitness::{Condition, Fitness, LONGEST_STALL, lags},
     heartbeat::Report,
@@ -243,6 +243,16 @@ impl Monitor {
     /// Takes in a ledger time that was given out before this boot had compared its clock.
     pub fn hear_of_ledger_time(&mut self, time: u64) {
         self.clocks.hear_of_ledger_time(time);
+    }
+
+    /// Asks which of the unheard clocks do not count, but only now and then, and while that matters.
+    pub fn excuse_clocks(&mut self, excused: impl FnOnce() -> Excused) {
+        self.clocks.excuse(excused);
+    }
+
+    /// Says that no other clock is left to compare this node's with.
+    pub fn go_by_own_clock(&mut self) {
+        self.clocks.go_on_alone();
     }
 
     /// Takes in a heartbeat.

@@ -409,3 +409,23 @@ fn right_clocks_stay_right_through_any_mix_of_delays_pauses_sleep_and_restarts()
         }
     }
 }
+
+/// It loses one when it is fenced, and with that its seat in the metadata group.
+#[test]
+fn a_time_that_two_of_five_agreed_on_is_not_followed_once_a_node_has_fewer_neighbours() {
+    let mut nodes = Nodes::new(&[0; 5]);
+    let is_not_ahead = |it: &Nodes| {
+        let ((moment, wall), time) = (it.clocks(0), it.nodes[0].monitor.time_of_day());
+        assert!(time.steady_unix_micros(moment, wall) < EPOCH + it.now + SECOND);
+    };
+    nodes.nodes[2..].iter_mut().for_each(|it| it.is_paused = true);
+    (0..2).for_each(|node| nodes.restart(node, 86_400));
+    nodes.run_checking(3 * SECOND, is_not_ahead);
+    nodes.nodes[0].monitor.follow_map(2, &[2, 3, 4].into());
+    for node in 2..5 {
+        nodes.nodes[node].inbox.clear();
+        nodes.nodes[node].is_paused = false;
+        nodes.run_checking(SECOND, is_not_ahead);
+    }
+    assert_eq!(nodes.agreed_error_of(0), Some(0));
+}

@@ -146,6 +146,8 @@ pub struct Turn<'a, T> {
     pub unix_micros: u64,
     /// The time for entries. It is the same, or earlier while a step ahead is on probation.
     pub steady_unix_micros: u64,
+    /// Whether writes may be dated by that.
+    pub has_present: bool,
     /// Must be read after the turn's inputs were taken, or a review could see a stale world.
     pub world: &'a dyn World,
     pub budget: &'a Budget,

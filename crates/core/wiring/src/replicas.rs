@@ -30,6 +30,7 @@ pub fn take_turn<I: Io>(
         now,
         unix_micros,
         steady_unix_micros,
+        has_present: view.time_of_day().has_present(),
         world: &*view,
         budget,
         path: io.path(),

@@ -6,7 +6,9 @@ use crate::{
     simulation::Simulation,
     world::EPOCH,
 };
-use quillmark_model::{Moment, NodeId, ReplicaId, World};
+use quillmark_ledger::Command;
+use quillmark_model::{LogRecord, METADATA_GROUP, Moment, NodeId, ReplicaId, World};
+use quillmark_replica::LogWrite;
 use quillmark_wiring::time;
 
 impl Simulation {
@@ -46,6 +48,21 @@ impl Simulation {
         if let Some(process) = self.running(node).filter(|it| it.view.is_some()) {
             let time = process.budget.clock.horizon().time;
             self.oracle.ledger_time.check(node, time, EPOCH + self.event_queue.now());
+        }
+    }
+
+    /// The leader of a group has proposed these. Steps that only end some work date nothing.
+    pub(crate) fn check_dates(&self, node: NodeId, writes: &[LogWrite]) {
+        for write in writes.iter().filter(|it| it.group != METADATA_GROUP) {
+            let LogRecord::Tail(tail) = &write.record else { continue };
+            for entry in tail.entries.iter().filter_map(Command::decode) {
+                if let Command::Writes(batch) = entry.command
+                    && batch.requests.iter().any(|it| !it.ends_work())
+                {
+                    let truth = EPOCH + self.event_queue.now();
+                    self.oracle.ledger_time.check_date(node, entry.heading.time, truth);
+                }
+            }
         }
     }
 

@@ -32,6 +32,7 @@ impl Coordinator {
         self.seek_map(&liveness_snapshot);
         self.part_if_late();
         self.publish(liveness_snapshot);
+        self.excuse_clocks();
         for (to, heartbeat) in heartbeats {
             if let Some(probation) = self.monitor.probation() {
                 self.outbox.send(to, Body::Probation(probation));

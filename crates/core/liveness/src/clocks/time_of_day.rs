@@ -10,10 +10,11 @@ pub struct TimeOfDay {
     pub(super) agreed: Option<i64>,
     /// Whether its own clock is not among those.
     pub(super) is_overruled: bool,
-    /// The latest origin that a second clock has borne out, without any step ahead that is still on probation.
+    /// The latest origin that most clocks have borne out, without any step ahead that is still on probation.
     pub(super) steady: Option<i64>,
     /// The origin that it goes by, while a majority of it and all its neighbours are heard to agree with that.
     pub(super) of_majority: Option<i64>,
+    pub(super) has_present: bool,
     pub(super) is_doubtful: bool,
     pub(super) trouble: Option<ClockTrouble>,
 }
@@ -43,7 +44,7 @@ impl TimeOfDay {
 
     /// The time that ledger time follows, and by which groups forget outcomes, given that of [`Self::unix_micros`].
     ///
-    /// Neither can be undone. So it goes no further than a second clock has, and is 0 until this boot has heard one.
+    /// Neither can be undone. So it goes no further than most clocks have, and is 0 until this boot has heard enough of them.
     /// It follows a step of all clocks only after [`STEP_PROBATION`](quillmark_model::STEP_PROBATION).
     pub fn steady_unix_micros(self, now: Moment, unix_micros: u64) -> u64 {
         let steady = self.steady.map_or(0, |origin| now.0.saturating_add_signed(origin));
@@ -61,6 +62,11 @@ impl TimeOfDay {
     /// Whether this boot has yet to hear a clock that bears out its own or overrules it, though it should.
     pub fn is_doubtful(self) -> bool {
         self.is_doubtful
+    }
+
+    /// Whether enough clocks have borne out the [steady time](Self::steady_unix_micros) for writes to be dated by it.
+    pub fn has_present(self) -> bool {
+        self.has_present
     }
 
     /// What an operator should be told.

@@ -117,6 +117,9 @@ impl<T> Requests<T> {
         if turn.budget.clock.is_spent() && turn.group != METADATA_GROUP {
             self.refuse_writes("ledger time has run out, so no write can get a time", turn);
         }
+        if !turn.has_present && turn.group != METADATA_GROUP {
+            self.refuse_writes("too few clocks agree on the time for a write to be dated", turn);
+        }
         let uncommitted = (consensus.last_index() - consensus.handed()) as usize;
         if self.queue.is_empty() || uncommitted + self.rounds.len() >= IN_FLIGHT {
             return None;

@@ -395,6 +395,7 @@ impl Group {
             now,
             unix_micros: now.0 + self.step_micros,
             steady_unix_micros: now.0,
+            has_present: true,
             world,
             budget,
             path: quillmark_replica::Path::Compared,

@@ -95,6 +95,7 @@ impl Simulation {
         }
         if status.role == Role::Leader {
             self.oracle.leads(group, status, boot, &effects.writes, unix_micros);
+            self.check_dates(node, &effects.writes);
         }
         self.oracle.handed(group, status.term, &committed);
         let data = mem::take(&mut self.process(node).data);

@@ -1,4 +1,4 @@
-//! Ledger time is ahead of the true time only as far as two clocks have been.
+//! Ledger time is ahead of the true time, and a write is dated behind it, only as far as two clocks have been.
 
 use crate::event_queue::{MILLISECOND, SECOND};
 use quillmark_model::{FAR_AHEAD, NodeId};
@@ -46,6 +46,16 @@ impl LedgerTime {
                 "the ledger time of node {node} is further ahead than two clocks have been"
             );
         }
+    }
+
+    /// `node` has just dated a write by `time`.
+    pub(crate) fn check_date(&self, node: NodeId, time: u64, truth: u64) {
+        let mut errors = Vec::from_iter(self.errors.values().map(|it| it.0).chain([0; 2]));
+        errors.sort_unstable();
+        // Of two clocks that are not far apart, it may go by the earlier.
+        let excused = errors[0].max(errors[1] - FAR_AHEAD.as_micros() as i64) - DOUBT;
+        let lead = lead(time, truth);
+        assert!(lead >= excused, "node {node} has dated a write {} µs early", -lead);
     }
 
     fn excused(&self) -> i64 {

@@ -112,22 +112,18 @@ fn start_two_a_year_ahead(seed: u64, seconds: u64) {
 }
 
 #[test]
-#[should_panic(expected = "node 1 has")]
 fn two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone() {
     for seed in 0..SEEDS {
         start_two_a_year_ahead(seed, [0, 3, 40][seed as usize % 3]);
     }
 }
 
-/// They cannot tell that from a cluster that was down for a year, and of which only they have returned.
 #[test]
-#[should_panic(expected = "node 1 has")]
 fn they_do_so_even_if_they_share_a_group_and_hear_nobody_else_for_over_a_minute() {
     start_two_a_year_ahead(0, 70);
 }
 
 #[test]
-#[should_panic(expected = "node 1 has")]
 fn two_clocks_of_five_that_step_while_they_are_cut_off_leave_ledger_time_alone() {
     let mut simulation = Simulation::calm(0, 5, 24);
     simulation.separate(&[4, 5], simulation.event_queue.now() + 130 * SECOND);
@@ -146,6 +142,63 @@ fn two_of_five_have_a_present_without_the_others_and_get_it_back_after_an_outage
     [4, 5].into_iter().for_each(|node| simulation.halt(node));
     simulation.run_for(100 * SECOND);
     [4, 5].into_iter().for_each(|node| simulation.start(node));
-    simulation.poll_for(65);
+    simulation.poll_for(5);
+    // Until then they serve nothing.
+    simulation.trust_disks();
+    let group = simulation.group_where(|nodes| nodes.contains(&4) && nodes.contains(&5));
+    assert!(simulation.takes_write(group, 0, 5 * SECOND), "a majority takes no write");
+    simulation.poll_for(1);
     simulation.demand_true_time(4);
+}
+
+#[test]
+fn a_new_cluster_dates_its_first_writes_rightly_though_some_nodes_hear_only_one_other() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::founded_with(seed, 5, 24, |_| {});
+        let has_view = |it: &Simulation, node| it.running(node).is_some_and(|it| it.view.is_some());
+        while !has_view(&simulation, 4) || !has_view(&simulation, 5) {
+            simulation.run_for(20);
+        }
+        simulation.separate(&[4, 5], simulation.event_queue.now() + 20 * SECOND);
+        let group = simulation.group_where(|nodes| nodes.contains(&4) && nodes.contains(&5));
+        assert!(simulation.takes_write(group, 0, 15 * SECOND), "a majority takes no write");
+    }
+}
+
+#[test]
+fn two_of_five_that_start_far_behind_and_hear_each_other_first_hold_no_date_back() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 5, 24);
+        (1..=5).for_each(|node| simulation.halt(node));
+        simulation.run_for(100 * SECOND);
+        [4, 5].into_iter().for_each(|node| simulation.machine(node).clock_error = -YEAR);
+        simulation.separate(&[4, 5], simulation.event_queue.now() + 2 * SECOND);
+        (1..=5).for_each(|node| simulation.start(node));
+        simulation.poll_for(8);
+        (1..=5).for_each(|node| simulation.demand_true_time(node));
+    }
+}
+
+/// One clock resumes where a power cut of an hour stopped it. For all they know, the other is an hour ahead.
+#[test]
+fn two_nodes_that_start_far_apart_date_no_write_until_a_clock_is_set() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        simulation.demand_writes(0);
+        simulation.begin_absence(Absence::Down(3));
+        [1, 2].into_iter().for_each(|node| simulation.halt(node));
+        simulation.run_for(3_600 * SECOND);
+        simulation.machine(1).clock_error = -3_600 * SECOND as i64;
+        [1, 2].into_iter().for_each(|node| simulation.start(node));
+        simulation.run_for(5 * SECOND);
+        simulation.trust_disks();
+        assert!(
+            !(0..6).any(|group| simulation.takes_write(group, 0, 2 * SECOND)),
+            "it is misdated"
+        );
+        simulation.machine(1).clock_error = 0;
+        simulation.run_for(SECOND);
+        simulation.demand_writes(0);
+        simulation.demand_true_time(2);
+    }
 }
