@@ -25,6 +25,7 @@ The last takes a reading, of at most 16 MiB on each node.
 
 Its history then begins at the earliest time at which 0.3 is known to have run: just before the first change, or the ledger time of any group that has data. If no node has a change yet, it begins exactly at the last write.
 A write of 0.2 that is known to be later moves it up, by an hour at most, since old and new nodes may have served side by side.
+No disk reports one that is later than [its own upgrade](bugs/385-old-clock-hides-payments.md).
 
 What nodes have found can be merged in any order, so each asks every other once. The check is made before a request reaches its group, so an older replica gives the same replies.
 

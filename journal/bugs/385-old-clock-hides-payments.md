@@ -1,6 +1,6 @@
 # 385. A restart could hide the first payments after an upgrade from 0.2
 
-**Status:** open in part. The test is `a_restart_does_not_move_a_stored_beginning_past_recorded_changes`, and the expected failure `nor_does_it_move_one_that_could_not_yet_be_stored`.
+**Status:** fixed. The test is `a_restart_does_not_move_a_stored_beginning_past_recorded_changes`, with `nor_does_it_move_one_that_could_not_yet_be_stored`.
 
 **Found by:** an independent test of the fixes, before they were released.
 
@@ -16,8 +16,10 @@ The fix of bug 285 lets history begin after 0.2's last write. Only the present b
 
 A beginning that has been stored bounds all later searches. It is stored from cluster version 10 on.
 
-Before that, such a date cannot be told from a write that 0.2 really made while it served beside 0.3. Ignoring it would give wrong past values there, so up to an hour of history can still be hidden.
+Before that nothing may be stored. But the date of a directory's identity file says when 0.2 lost the use of it, and so bounds what that disk reports.
+A write that 0.2 really made later, beside 0.3, was made by other disks, and they report it. A disk that 0.2 never used reports none, or a node that joined would move the beginning too.
 
 ## Cost
 
-None.
+None in speed or format. A directory that is copied without its dates before `cluster upgrade` is bounded only by the date of the copy.
+If both versions served side by side, that overlap is forgotten if the disks that served it are replaced, and all nodes then stop at once before `cluster upgrade`.

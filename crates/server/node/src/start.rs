@@ -178,7 +178,9 @@ fn assemble(
     let is_inherited = store.state().legacy().is_inherited();
     let inherited = groups.iter().filter(|_| is_inherited);
     let copies = Copies::new(Adoptions::new(&store.state(), inherited, unproved));
-    let material = crate::beginning::Material::recovered(&groups, settings.cluster.groups);
+    let upgraded = is_inherited.then(|| store.formatted_unix_nanos().unwrap_or(u64::MAX));
+    let material =
+        crate::beginning::Material::recovered(&groups, settings.cluster.groups, upgraded);
     let node = Arc::new_cyclic(|this| Node {
         this: this.clone(),
         budget: Budget::new(Limits {

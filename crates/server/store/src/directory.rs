@@ -29,6 +29,7 @@ use std::{
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::SystemTime,
 };
 
 /// The node keeps this file beside its store, and it outlasts the store.
@@ -114,6 +115,11 @@ impl Directory {
             self.complete()?;
         }
         Ok(())
+    }
+
+    /// The identity is written only when the store is made, and when it gets a new format.
+    pub(crate) fn formatted_at(&self) -> io::Result<SystemTime> {
+        self.path().join(IDENTITY).metadata()?.modified()
     }
 
     pub(crate) fn path(&self) -> &Path {

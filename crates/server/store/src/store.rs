@@ -19,6 +19,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
+    time::UNIX_EPOCH,
 };
 
 /// An open data directory. Keep it for as long as its log and state are in use.
@@ -104,6 +105,12 @@ impl Store {
             directory,
         };
         Ok((store, recovered))
+    }
+
+    /// A time since which no earlier format has been written here, unless the file system has lost that.
+    pub fn formatted_unix_nanos(&self) -> Option<u64> {
+        let since = self.directory.formatted_at().ok()?.duration_since(UNIX_EPOCH).ok()?;
+        since.as_nanos().try_into().ok()
     }
 
     /// The state store.

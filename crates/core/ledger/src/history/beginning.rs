@@ -6,7 +6,10 @@
 use super::{Extent, Load, UsedHead, portable::Portable};
 use crate::{Command, Decoded, Head, Scanner, Step, Sums, keys::Account};
 use quillmark_model::Entry;
-use quillmark_proto::{Request, limits::RESTORE_ACCOUNT};
+use quillmark_proto::{
+    Request,
+    limits::{RESTORE_ACCOUNT, check_time},
+};
 use std::collections::BTreeMap;
 
 /// For so long, nodes of version 0.2 may have served some groups while later ones served others. A write that
@@ -82,6 +85,12 @@ impl Beginning {
         self.last_write = self.last_write.min(now);
     }
 
+    /// This disk was `upgraded` at that time, if version 0.2 ever used it. Any later write of that version is misdated, or
+    /// was made by other disks, which tell of it themselves.
+    pub fn limit_to_upgrade(&mut self, upgraded: Option<u64>) {
+        self.last_old_write = self.last_old_write.min(upgraded.unwrap_or(0));
+    }
+
     /// Takes in what an earlier start has `stored`. Version 0.2 has not written to this disk since.
     pub fn recall(&mut self, stored: Beginning) {
         if stored.has_older_data {
@@ -101,7 +110,9 @@ impl Beginning {
             return;
         }
         let times = [head.time, head.extent.kept_after, head.extent.last_change.saturating_sub(1)];
-        times.into_iter().filter(|&it| it != 0).for_each(|it| self.note_recorded_after(it));
+        // A leader that does not yet know the time only counts.
+        let is_date = |&it: &u64| it > 1 && check_time(it).is_ok();
+        times.into_iter().filter(is_date).for_each(|it| self.note_recorded_after(it));
     }
 
     /// Looks in a frozen copy for a key that no change has made. Returns the bytes read, which are about `limit` at most.
@@ -214,8 +225,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "recorded changes are hidden")]
     fn nor_does_it_move_one_that_could_not_yet_be_stored() {
-        assert_eq!(found_at(200).time(), found_at(100).time(), "recorded changes are hidden");
+        for (upgraded, time) in [(Some(100), 100), (None, 100), (Some(150), 130)] {
+            let mut found = found_at(200);
+            found.limit_to_upgrade(upgraded);
+            assert_eq!(found.time(), time);
+        }
     }
 }

@@ -15,6 +15,8 @@ const COPY_BYTES: usize = 16 << 10;
 pub(crate) struct Material {
     heads: Vec<(GroupId, UsedHead)>,
     logs: Vec<(Vec<Entry>, Option<UsedHead>)>,
+    /// When this disk was taken over from version 0.2, if it was.
+    upgraded: Option<u64>,
 }
 
 impl Material {
@@ -22,8 +24,9 @@ impl Material {
     pub(crate) fn recovered<'a>(
         groups: impl IntoIterator<Item = (&'a GroupId, &'a Stored)>,
         count: u64,
+        upgraded: Option<u64>,
     ) -> Material {
-        let mut material = Material::default();
+        let mut material = Material { upgraded, ..Material::default() };
         for (&group, stored) in groups.into_iter().filter(|it| *it.0 < count) {
             let head = stored.applied.as_ref().and_then(|it| head_of(group, it, count));
             material.heads.extend(head.map(|it| (group, it)));
@@ -43,13 +46,13 @@ impl Material {
         let head = |group| Some((group, head_of(group, &node.state.applied(group)?, count)?));
         Material {
             heads: spans.flat_map(|it| it.groups.clone()).filter_map(head).collect(),
-            logs: Vec::new(),
+            ..Material::default()
         }
     }
 
     /// Also returns the copies that may have an earlier change than any that was found. May block.
     pub(super) fn search(self, node: &Node) -> (Beginning, Vec<(GroupId, UsedHead)>) {
-        let Material { mut heads, logs } = self;
+        let Material { mut heads, logs, upgraded } = self;
         let mut found = Beginning::default();
         heads.iter().for_each(|(_, head)| found.note_head(head));
         logs.into_iter().for_each(|(entries, head)| found.note_log(&entries, head.as_ref()));
@@ -75,6 +78,7 @@ impl Material {
         });
         heads.shrink_to_fit();
         found.limit_to(node.agreed_unix_micros().saturating_mul(1_000));
+        found.limit_to_upgrade(upgraded);
         (found, heads)
     }
 }

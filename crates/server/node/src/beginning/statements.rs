@@ -38,6 +38,8 @@ async fn answer(node: &Node, group: GroupId, request: Request, asked: Statement)
     let Some(first) = await_time(node, false, PATIENCE).await else {
         return Refusal::busy(RETRY_MICROS).into();
     };
+    // The others may know better, as just after a restore.
+    let first = await_time(node, first > 0, PATIENCE).await.unwrap_or(first);
     if [asked.after, asked.through].iter().any(|it| (1..first).contains(it)) {
         return Refusal::new(Reason::TooOld, too_old(first)).into();
     }
