@@ -15,7 +15,7 @@ After `Now`, all nodes restarted with their clocks 20 s back. Later payments got
 ## Fix
 
 A node answers only once its stored ceiling is past that time. `Now` returns only if those who have are a majority of every group, so every later leader hears of it.
-A leader that runs on, but that the call could not reach, has only its clock to keep it past that time.
+A leader that runs on, but that the call could not reach, is [bug 382](382-now-passes-over-a-slow-leader.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
-# 382. `Now` passes over a slow leader
+# 382. `Now` passed over a slow leader
 
-**Status:** open. The expected failure is [now_beside_a_slow_leader.py](../../known-issues/plain/now_beside_a_slow_leader.py).
+**Status:** open in part. The test is `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now`, with `a_silent_node_is_passed_over_only_once_its_clock_has_passed_the_time`. The expected failure is `so_is_one_whose_clock_goes_back_while_it_is_absent`.
 
 **Found by:** an independent test of the fixes of ledger time.
 
@@ -16,12 +16,19 @@ The present one may not be among them, and dates a write before its followers se
 
 ## Fix
 
-None was built. These were considered:
+`Now` answers only once every node that may lead has stored the time, or may be passed over (`wiring/time.rs`). That is after 2 s, since no two nodes go by times that are further apart.
+A node that nobody sees is passed over as soon as its clock, as it was last heard, has passed the time. So one that is down costs nothing while clocks are right.
 
-- A longer wait only narrows the window, since a leader may reach its followers and not the caller's node.
+These were not built:
+
 - Waiting for every node ends cuts while one is down.
-- Followers could name their leaders, and `Now` wait until each has stored the time or been replaced. That looks right, but needs new fields and the simulator's proof.
+- Followers could name their leaders, and `Now` wait until each has stored the time or been replaced. That needs no clock. But idle groups fail over at leisure, so there would be no cut until the last had.
 
 ## Cost
 
-A feed that starts from `Now` can lack writes that were sent just after it, within the difference between the clocks.
+`Now` can take 2 s longer while a node does not answer it. That is if others still see that node, if it is no neighbour of the caller's and is not yet fenced, or if ledger time is ahead. No format changes.
+
+## What is left
+
+The wait rests on the silent node's clock. It does not help if ledger time is far ahead, or if that clock goes back while its node is absent.
+A write is then still misdated if it reaches an idle group that has not yet replaced that leader, and the leader has heard no later time since it returned.

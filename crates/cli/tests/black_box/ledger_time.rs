@@ -3,9 +3,11 @@
 use crate::harness::{Cluster, GROUPS, account_in, find, pipeline, request, scratch, until};
 use quillmark_client::Op;
 use quillmark_proto::{
-    FeedMessage, FollowRequest, GetHorizonRequest, InspectRequest, ReadMembershipRequest,
-    ReviveRequest, unix_micros,
+    FeedMessage, FollowRequest, GetHorizonRequest, InjectFaultRequest, InspectRequest, NowRequest,
+    ReadMembershipRequest, ReviveRequest, unix_micros,
 };
+use std::time::Duration;
+use tokio::time::sleep;
 use tonic::Code;
 
 const YEAR_SECONDS: u64 = 365 * 86_400;
@@ -128,4 +130,58 @@ async fn a_sole_survivor_that_has_restarted_has_a_present() {
         let soon = (unix_micros() + 2_000_000) * 1_000;
         until("ledger time gets there", async || now(&cluster).await > soon).await;
     }
+}
+
+#[tokio::test]
+async fn a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now() {
+    let mut cluster = Cluster::start_with(3, &["--allow-fault-injection"]).await;
+    let (group, asked) = (cluster.group_led_by(2), cluster.connect(1).await);
+    let (account, leader) = (account_in(group, "shop"), cluster.connect(2).await);
+    // Each is longer than `Now` waits for an answer. The last is long enough for a failover.
+    for stall in [400, 450, 700].map(Duration::from_millis) {
+        cluster.await_leader(2, group).await;
+        now(&cluster).await;
+        cluster.pause(2).await;
+        // As from a clock that is ahead, but still counts as agreeing.
+        cluster.push_ledger_time(1, (unix_micros() + 900_000) * 1_000).await;
+        let wake = async {
+            sleep(stall).await;
+            cluster.nodes.resume(2).unwrap();
+        };
+        let check = async {
+            let ask = async || asked.changes().now(NowRequest::default()).await.ok();
+            let given = find("there is a time", ask).await.into_inner().time;
+            let reply = pipeline(&leader, request(&account, [Op::put("k", "v")])).await.unwrap();
+            assert!(reply.refusal().is_some() || reply.time > given, "it is dated before Now");
+        };
+        tokio::join!(wake, check);
+    }
+}
+
+#[tokio::test]
+async fn a_bad_head_counts_against_a_cut_only_in_its_own_group() {
+    let mut cluster = Cluster::start_with(4, &["--allow-fault-injection"]).await;
+    let group = cluster.groups_on_first_three()[0];
+    let (written, holders) =
+        (write(&cluster, group).await, cluster.client.map().nodes_of(group).to_vec());
+    let (sound, damaged) = (holders[0], holders[1]);
+    cluster.withhold_snapshots(&[1, 2, 3], true).await;
+    crate::scrub::await_all_alike(&cluster, &holders, group).await;
+    cluster
+        .inject(damaged, InjectFaultRequest { behead_group: Some(group), ..<_>::default() })
+        .await;
+    cluster.scrub(damaged, group).await;
+    // Until then any entry would give it a new head.
+    until("it is stopped", async || cluster.is_stopped(damaged, group).await).await;
+    // A node of 0.3.0 asks in this way, and would take an answer to be whole.
+    let mut admin = cluster.connect(damaged).await.admin();
+    until("it is silent", async || admin.get_horizon(GetHorizonRequest::default()).await.is_err())
+        .await;
+
+    let mut changes = cluster.connect(damaged).await.changes();
+    cluster.pause(sound).await;
+    assert!(changes.now(NowRequest::default()).await.is_err(), "one head is no majority");
+    cluster.nodes.resume(sound).unwrap();
+    cluster.kill(4).await;
+    assert!(now(&cluster).await >= written);
 }

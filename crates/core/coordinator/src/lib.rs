@@ -35,7 +35,7 @@ pub use message::Committed;
 pub use metadata::job::{Computed, Job};
 pub use metadata::layout::holds_map;
 pub use quillmark_liveness::{
-    DiskReport, FrameFilter, Health, StoreReport, StrainGauge, Symptom, TimeOfDay,
+    DiskReport, FrameFilter, Health, MAX_SKEW, StoreReport, StrainGauge, Symptom, TimeOfDay,
 };
 pub use removals::{RemovalAck, RemovalReport, RemovalWatch};
 pub use view::View;

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// Clocks that are no further apart agree.
 const TOLERANCE_MICROS: u64 = 1_000_000;
+/// How far apart the times can be that two nodes go by, since each agrees with most clocks.
+pub const MAX_SKEW: Duration = Duration::from_micros(2 * TOLERANCE_MICROS);
 /// A clock that is known less exactly gets the benefit of the doubt, so that no delay can look like a wrong clock.
 const MAX_DOUBT_MICROS: u64 = 400_000;
 /// A clock that is known only roughly is not taken to be further beyond what it is known to have reached.
@@ -266,6 +268,14 @@ impl Clocks {
             are_deadlocked: is_disputed && self.verdict.is_doubtful,
         };
         self.present.judge(heard, neighbours, self.now);
+    }
+
+    /// Takes the clocks of the neighbours that are not linked.
+    pub(crate) fn recall<'a>(&mut self, absent: impl Iterator<Item = &'a PeerClock>) {
+        let earliest = self.verdict.steady.map(|it| it.saturating_sub(MAX_SKEW.as_micros() as i64));
+        // Any that is further behind was overruled.
+        let gone_by = absent.filter_map(|it| Some(it.bounds?.0)).filter(|&it| Some(it) >= earliest);
+        self.verdict.of_absent = gone_by.min();
     }
 
     pub(crate) fn excuse(&mut self, excused: impl FnOnce() -> Excused) {

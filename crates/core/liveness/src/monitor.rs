@@ -389,6 +389,8 @@ impl Monitor {
         self.judge_own_limp();
         let linked = self.peers.values().filter(|peer| peer.linked().is_some());
         self.clocks.judge(linked.filter_map(Peer::clock), self.peers.len());
+        let absent = self.peers.values().filter(|peer| peer.linked().is_none());
+        self.clocks.recall(absent.filter_map(Peer::clock));
         self.condition.is_clock_wrong =
             self.time_of_day().trouble().is_some_and(|it| it != ClockTrouble::Disputed);
         if self.returning {

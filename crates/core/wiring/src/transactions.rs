@@ -8,13 +8,16 @@ use crate::{
 };
 use quillmark_coordinator::{Health, View};
 use quillmark_ledger::Attempt;
-use quillmark_model::{Disk, GroupId, Horizon, Moment, World};
+use quillmark_model::{Disk, GroupId, Horizon, Moment, NodeId, ReplicaId, World};
 use quillmark_proto::{Request, limits::check_time};
 use quillmark_transactions::{
     Action, Event, KnownVoters, MAX_ASKED_GROUPS, Manager, Surroundings, Token, TooFew,
     time_for_cut,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// What only the manager needs from its process. No method may block.
 pub trait ManagerIo {
@@ -79,7 +82,7 @@ fn is_stopped(view: &View, group: GroupId) -> bool {
 
 /// What this node answers when a cut is asked for. `None` while it may have forgotten a time.
 ///
-/// The [`loading`](crate::loading) must be over, and no copy may have a bad head.
+/// The [`loading`](crate::loading) must be over. It does not cover a group whose copy has a bad head.
 pub fn horizon(io: &impl Io) -> Option<(Disk, Horizon)> {
     let view = io.view().filter(|view| view.vouches_for_all())?;
     let own = Horizon {
@@ -104,6 +107,28 @@ pub fn known_voters(
         (is_whole && committed == voters(&log.latest)).then_some(((group, own), committed))
     });
     known.collect()
+}
+
+/// Fails unless the `answers` are enough for each group in `bad_heads` without those of the nodes that are named with it.
+pub fn check_bad_heads(
+    io: &impl Io,
+    answers: &BTreeMap<Disk, Horizon>,
+    bad_heads: &BTreeSet<(GroupId, NodeId)>,
+) -> Result<(), TooFew> {
+    let view = io.view().ok_or_else(TooFew::default)?;
+    let (map, is_destroyed) = (view.map(), |replica| is_destroyed(&view, replica));
+    for &(group, _) in bad_heads.range(..(map.groups(), 0)) {
+        let span = map.assignment(group).map(|it| (group..group + 1, it));
+        let answer_of = |id: ReplicaId| {
+            answers
+                .get(&map.disk_of(id)?)
+                .copied()
+                .filter(|_| !bad_heads.contains(&(group, id.node())))
+        };
+        time_for_cut(map.version(), span, answer_of, is_destroyed, &KnownVoters::new())
+            .map_err(|_| TooFew::default())?;
+    }
+    Ok(())
 }
 
 /// A time that no write exceeds which was answered before the nodes were asked for their `answers`.

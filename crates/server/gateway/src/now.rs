@@ -1,7 +1,11 @@
 //! A time for a cut: every node is asked for the latest that it has heard of, and is then told the greatest.
 
 use crate::{Backend, monitoring::coalesce::Coalesced, peers::Peers};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared, join_all},
+    stream::FuturesUnordered,
+};
 use quillmark_proto::{GetHorizonRequest, NodeHorizon, NowReply};
 use std::{future::ready, sync::Arc, time::Duration};
 use tokio::{
@@ -18,12 +22,17 @@ const GRACE: Duration = Duration::from_millis(300);
 /// A round can fail in a sound cluster, on a slow first connection or a new map. Others follow for this long.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How often it looks whether a node that has not stored the time may be passed over.
+const POLL: Duration = Duration::from_millis(5);
+
+/// The time of a round, once no leader can date a write before it. The next round does not wait for that.
+type Past = Shared<BoxFuture<'static, Option<NowReply>>>;
 
 pub(crate) struct Timekeeper<B> {
     backend: Arc<B>,
     peers: Arc<Peers>,
     /// However many callers there are, one round is under way at a time.
-    round: Coalesced<Result<NowReply, Status>>,
+    round: Coalesced<Result<Past, Status>>,
 }
 
 impl<B: Backend> Timekeeper<B> {
@@ -35,12 +44,13 @@ impl<B: Backend> Timekeeper<B> {
     pub(crate) async fn now(self: &Arc<Self>) -> Result<NowReply, Status> {
         let this = self.clone();
         let round = self.round.get(Duration::ZERO, async move { this.find_time().await });
-        round.await.ok_or_else(stopping)?
+        round.await.ok_or_else(stopping)??.await.ok_or_else(stopping)
     }
 
     /// Has the cluster keep the changes with times beyond `after`, for a while.
     pub(crate) async fn hold(self: &Arc<Self>, after: u64) -> Result<(), Status> {
-        let request = GetHorizonRequest { hold_after: Some(after), ..<_>::default() };
+        let request =
+            GetHorizonRequest { hold_after: Some(after), with_bad_heads: true, ..<_>::default() };
         let began = Instant::now();
         let is_taken = |answers: Vec<_>| ready(self.backend.confirms_hold(&answers));
         while !is_taken(self.ask(&self.backend.members(), request.clone(), is_taken).await).await {
@@ -61,7 +71,7 @@ impl<B: Backend> Timekeeper<B> {
         is_stored.then_some(()).ok_or_else(|| Status::unavailable("this node cannot store a time"))
     }
 
-    async fn find_time(self: &Arc<Self>) -> Result<NowReply, Status> {
+    async fn find_time(self: &Arc<Self>) -> Result<Past, Status> {
         let (began, mut voters_of) = (Instant::now(), Vec::new());
         loop {
             let has_asked_for_voters = !voters_of.is_empty();
@@ -81,29 +91,54 @@ impl<B: Backend> Timekeeper<B> {
     }
 
     /// The error is that of [`Backend::now`].
-    async fn go_round(self: &Arc<Self>, voters_of: Vec<u64>) -> Result<NowReply, Vec<u64>> {
-        let (members, asking) =
-            (self.backend.members(), GetHorizonRequest { voters_of, ..<_>::default() });
+    async fn go_round(self: &Arc<Self>, voters_of: Vec<u64>) -> Result<Past, Vec<u64>> {
+        let (members, asking) = (
+            self.backend.members(),
+            GetHorizonRequest { voters_of, with_bad_heads: true, ..<_>::default() },
+        );
         let is_enough = |answers| async { self.judge(answers).await.is_ok() };
         let answers = self.ask(&members, asking, is_enough).await;
-        let now = self.judge(answers.clone()).await?;
+        let (now, chosen_at) = (self.judge(answers.clone()).await?, Instant::now());
 
         // Every node is told, so that no leader takes the time to be ahead. It outlasts restarts once
         // as many have stored it as had to answer.
-        let telling = GetHorizonRequest { heard: now.time, ..<_>::default() };
+        let telling = GetHorizonRequest { heard: now.time, with_bad_heads: true, ..<_>::default() };
         let has_answered =
             |node: &u32| answers.iter().any(|it| it.disk.is_some_and(|it| it.node == *node));
-        let (heard, silent): (Vec<_>, Vec<_>) = members.into_iter().partition(has_answered);
+        let (heard, silent): (Vec<_>, Vec<_>) = members.iter().copied().partition(has_answered);
         silent.into_iter().for_each(|node| drop(self.call(node, telling.clone())));
         let judge = |stored: Vec<NodeHorizon>| {
             let has_stored = |it: &&NodeHorizon| stored.iter().any(|other| other.disk == it.disk);
             self.judge(answers.iter().filter(has_stored).cloned().collect())
         };
         let stored = self.ask(&heard, telling, |stored| judge(stored).map(|it| it.is_ok())).await;
+        let is_told = |node| stored.iter().any(|it| it.disk.is_some_and(|it| it.node == node));
+        let untold = members.into_iter().filter(|&node| !is_told(node));
+        let waits = join_all(untold.map(|node| self.clone().outwait(node, now.time, chosen_at)));
         if stored.len() < answers.len() {
             judge(stored).await?;
         }
-        Ok(now)
+        Ok(tokio::spawn(waits).map(move |it| it.ok().and(Some(now))).boxed().shared())
+    }
+
+    /// Returns once `node` has heard of `time`, or may be passed over.
+    async fn outwait(self: Arc<Self>, node: u32, time: u64, chosen_at: Instant) {
+        let passed_over = async {
+            while !self.backend.may_pass_over(node, time, chosen_at.elapsed()) {
+                sleep(POLL).await;
+            }
+        };
+        let told = async {
+            let telling = GetHorizonRequest { heard: time, only_time: true, ..<_>::default() };
+            while !matches!(self.call(node, telling.clone()).await, Ok(Some(_))) {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = passed_over => {}
+            () = told => {}
+        }
     }
 
     async fn judge(&self, answers: Vec<NodeHorizon>) -> Result<NowReply, Vec<u64>> {

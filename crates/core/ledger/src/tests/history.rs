@@ -224,3 +224,17 @@ fn large_transactions_that_would_all_get_one_time_can_still_be_read_and_restored
         assert!(group.apply(1, vec![prepare(63, leg(63))])[0].refusal().is_none());
     }
 }
+
+/// It takes as many nodes that vote the same nanosecond.
+#[test]
+#[should_panic(expected = "no restore can load")]
+fn so_can_very_many_small_ones() {
+    let mut group = keeping();
+    let leg = |id| Leg::new("shop", [Op::put(format!("{id:0256}"), vec![7; 24])]);
+    let votes = group.apply(1, (0..1_000).map(|id| prepare(id, leg(id))).collect());
+    let time = group.apply(1, vec![request(leg(1_000).ops)])[0].time;
+    let ends = (0..).zip(votes).map(|(id, it)| resolve(id, Some(Counted { time, vote: it.time })));
+    group.apply(1, ends.collect());
+    let records = group.data.contents(0, CopyId::BOOTSTRAP);
+    assert!(records.values().all(|it| it.len() < 256 << 10), "no restore can load that page");
+}

@@ -14,6 +14,8 @@ pub struct TimeOfDay {
     pub(super) steady: Option<i64>,
     /// The origin that it goes by, while a majority of it and all its neighbours are heard to agree with that.
     pub(super) of_majority: Option<i64>,
+    /// The earliest that a neighbour went by which is no longer linked.
+    pub(super) of_absent: Option<i64>,
     pub(super) has_present: bool,
     pub(super) is_doubtful: bool,
     pub(super) trouble: Option<ClockTrouble>,
@@ -57,6 +59,11 @@ impl TimeOfDay {
     /// It rests on the monotonic clock alone, so no step that has yet to be noticed moves it.
     pub fn agreed_unix_micros(self, now: Moment) -> Option<u64> {
         Some(self.steady_unix_micros(now, now.0.saturating_add_signed(self.of_majority?)))
+    }
+
+    /// The earliest time that an absent neighbour goes by, if its clock is as it was last heard.
+    pub fn absent_unix_micros(self, now: Moment) -> Option<u64> {
+        Some(now.0.saturating_add_signed(self.of_absent?))
     }
 
     /// Whether this boot has yet to hear a clock that bears out its own or overrules it, though it should.

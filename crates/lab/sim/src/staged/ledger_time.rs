@@ -8,6 +8,8 @@ use crate::{
 };
 use quillmark_feed::Question;
 use quillmark_model::NodeId;
+use quillmark_wiring::time::may_pass_over;
+use std::time::Duration;
 
 const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 
@@ -23,6 +25,17 @@ impl Simulation {
             }
             self.run_for(100 * MILLISECOND);
         }
+    }
+
+    /// Has node 1 give a time while node 2 is silent, and returns how long that took.
+    fn pass_over_the_second(&mut self) -> Duration {
+        let (time, mut ago) = (self.ask_for_time(&[1, 3]).unwrap(), Duration::ZERO);
+        while !self.wire(1, |io| may_pass_over(io, 2, time, ago)) {
+            self.run_for(10 * MILLISECOND);
+            ago += Duration::from_millis(10);
+        }
+        assert!(self.clocks(2).1 >= time / 1_000, "it would date a write before that time");
+        ago
     }
 
     #[track_caller]
@@ -201,4 +214,30 @@ fn two_nodes_that_start_far_apart_date_no_write_until_a_clock_is_set() {
         simulation.demand_writes(0);
         simulation.demand_true_time(2);
     }
+}
+
+#[test]
+fn a_silent_node_is_passed_over_only_once_its_clock_has_passed_the_time() {
+    // By how much the asker's clock is ahead and the silent node's behind, and how long it has been silent.
+    let cases = [(0, 600, 0), (0, 600, 5), (900, 900, 0), (900, 900, 5), (0, 0, 5)];
+    for (seed, (ahead, behind, seconds)) in (0..).zip(cases) {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        simulation.machine(1).clock_error = ahead * MILLISECOND as i64;
+        simulation.machine(2).clock_error = -behind * MILLISECOND as i64;
+        simulation.run_for(3 * SECOND);
+        simulation.begin_absence(Absence::Paused(2));
+        simulation.run_for(seconds * SECOND);
+        let ago = simulation.pass_over_the_second();
+        assert!(behind > 0 || ago.as_millis() < 100, "right clocks have cost {ago:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it would date a write before that time")]
+fn so_is_one_whose_clock_goes_back_while_it_is_absent() {
+    let mut simulation = Simulation::calm(0, 3, 6);
+    simulation.begin_absence(Absence::Paused(2));
+    simulation.machine(2).clock_error = -600 * MILLISECOND as i64;
+    simulation.run_for(SECOND);
+    simulation.pass_over_the_second();
 }

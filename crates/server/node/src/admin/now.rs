@@ -4,6 +4,7 @@ use crate::Node;
 use quillmark_ledger::Head;
 use quillmark_model::{Data, Disk, DiskId, Horizon, ReplicaId};
 use quillmark_proto::{DiskName, GetHorizonRequest, NodeHorizon, NowReply, ReplicaVoters};
+use quillmark_transactions::MAX_ASKED_GROUPS;
 use quillmark_wiring::{
     Io,
     expiry::{Held, is_hold_taken},
@@ -18,12 +19,15 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
     }
     request.hold_after.inspect(|&after| node.budget.holds.renew(after, node.now()));
     let is_bad = |group| node.state.applied(group).is_some_and(|it| Head::of(&it).is_none());
-    let has_read_heads =
-        node.loaded.load(SeqCst) && !node.state.marks().troubled_groups().into_iter().any(is_bad);
+    let is_loaded = node.loaded.load(SeqCst);
+    let mut bad_heads = Vec::from_iter(node.state.marks().troubled_groups());
+    bad_heads.retain(|&group| is_bad(group));
+    let most_bad = if request.with_bad_heads { MAX_ASKED_GROUPS } else { 0 };
     let (disk, Horizon { time, map_version, kept_after }) = transactions::horizon(node)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
     let Held { after: held_after, is_incomplete } = node.budget.holds.held(node.now());
-    has_read_heads.then(|| NodeHorizon {
+    (is_loaded && bad_heads.len() <= most_bad).then(|| NodeHorizon {
+        bad_heads,
         voters: voters(node, &request.voters_of),
         disk,
         time,
@@ -53,8 +57,12 @@ pub(crate) fn conclude(node: &Node, answers: &[NodeHorizon]) -> Result<NowReply,
     let voters = answers.iter().flat_map(|it| &it.voters);
     let voters =
         voters.filter_map(|it| Some(((it.group, ReplicaId(it.replica)), it.voters.clone()?)));
-    let time =
-        transactions::now(node, &answers.iter().filter_map(horizon).collect(), &voters.collect());
+    let bad_heads = answers
+        .iter()
+        .flat_map(|it| it.bad_heads.iter().filter_map(|&group| Some((group, it.disk?.node))));
+    let (horizons, voters) = (answers.iter().filter_map(horizon).collect(), voters.collect());
+    let time = transactions::check_bad_heads(node, &horizons, &bad_heads.collect())
+        .and_then(|()| transactions::now(node, &horizons, &voters));
     Ok(NowReply { time: time.map_err(|it| it.moving)?, kept_after })
 }
 
