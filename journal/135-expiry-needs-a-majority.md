@@ -44,7 +44,7 @@ A leader learns that a follower has no headroom from two things that heartbeats 
 
 ## What is left
 
-- Only nodes that saw the clocks in dispute protect the changes that were dated meanwhile. If all of those restart within `history keep`, such changes go early by as much as the clock was behind.
+- Only nodes that saw the clocks in dispute protect the changes that were dated meanwhile. At cluster version 9 they [cannot store that](bugs/422-a-step-ahead-expires-new-history.md). If all of those then restart within `history keep`, such changes go early by as much as the clock was behind.
 - A hold can be missed if, within its minute, the metadata group shrinks to nodes that it did not reach.
 - If another program takes the last eighth of the reserve on most of a group's disks, that group cannot expire.
 - A follower that has missed several large deletes which were in flight together needs twice their size free. With less, it lags until it has that, or is full and so gets a snapshot.

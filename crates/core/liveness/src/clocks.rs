@@ -237,7 +237,9 @@ impl Clocks {
     /// A time that most clocks have never borne out is not worth keeping to.
     fn steady(&mut self) {
         let new = origin(self.verdict.unix_micros(self.now, self.unix_micros), self.now);
-        let is_ahead = self.steady.is_some_and(|old| old < new && !agree(old, new));
+        let is_past = |it| self.present.is_past(it, self.now);
+        let worth_keeping = self.steady.filter(|&old| !is_past(old) || is_past(new));
+        let is_ahead = worth_keeping.is_some_and(|old| old < new && !agree(old, new));
         let until = self.probation_until.unwrap_or(self.now + STEP_PROBATION);
         self.probation_until = (is_ahead && self.now < until).then_some(until);
         if self.probation_until.is_none() && self.last_agreed.is_some() && self.present.allows(new)

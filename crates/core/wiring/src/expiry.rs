@@ -4,6 +4,7 @@
 //! clocks agree on. Want of room is no reason. A node's [`Schedule`] says when to look for groups that are due, and
 //! each step in a group that it leads then needs a [`Permit`].
 
+mod doubt;
 mod permit;
 mod schedule;
 

@@ -78,6 +78,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let links = (0..pollers(&settings))
         .map(|_| single_threaded("links"))
         .collect::<io::Result<Vec<_>>>()?;
+    let schedule = quillmark_wiring::expiry::Schedule::recover(&recovered.values);
     let (node, coordinator, mailbox) =
         assemble(settings, identity, telemetry, &store, recovered, &links)?;
     let poller = links[0].handle().clone();
@@ -87,7 +88,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
     copies::start(&node);
-    feed::start(&node);
+    feed::start(&node, schedule);
     let (runtime, managing) = (single_threaded("manager")?, node.clone());
     let manage = move || runtime.block_on(crate::manager::run(managing));
     thread::Builder::new().name("manager".into()).spawn(manage)?;

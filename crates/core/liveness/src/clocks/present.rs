@@ -64,6 +64,11 @@ impl Present {
         self.allows(origin) && self.origin >= Some(origin.saturating_sub(TOLERANCE_MICROS as i64))
     }
 
+    /// Whether a clock is far behind ledger time, as after a dead battery. That casts a vote against it.
+    pub(super) fn is_past(&self, clock: i64, now: Moment) -> bool {
+        clock < origin(self.ledger_unix_micros, now) - FAR_MICROS
+    }
+
     pub(super) fn hear_of_ledger_time(&mut self, time: u64) {
         self.ledger_unix_micros = self.ledger_unix_micros.max(time / 1_000);
     }
@@ -86,11 +91,9 @@ impl Present {
             (self.excused, self.review_at) = Default::default();
         }
         let unheard = (neighbours + 1).saturating_sub(heard.all.len());
-        // Ledger time casts a vote against a clock that is far behind it, as after a dead battery.
-        let past = origin(self.ledger_unix_micros, now) - FAR_MICROS;
         if let [earlier, later] = &mut heard.all[..]
             && heard.are_deadlocked
-            && *earlier < past
+            && self.is_past(*earlier, now)
         {
             *earlier = *later;
         }

@@ -1,11 +1,12 @@
 //! When a node looks for the groups whose history is due.
 
-use super::{aged, due_here};
+use super::{doubt::Doubt, due_here};
 use crate::Io;
+use bytes::Bytes;
 use quillmark_coordinator::View;
 use quillmark_ledger::Thresholds;
 use quillmark_model::{METADATA_GROUP, Moment, World};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 /// Groups that are led elsewhere, or that fail, are looked at again, less and less often. So are new arrivals.
 const FIRST_RETRY: Duration = Duration::from_secs(5);
@@ -24,26 +25,21 @@ pub struct Schedule {
     /// Whether it has left any group that was due.
     is_partial: bool,
     retry: Duration,
-    /// Ledger time at the last tick.
-    ledger_time: u64,
-    doubt: Option<Doubt>,
-}
-
-/// How changes were dated while the clocks differed and no majority agreed. They may be younger than they seem.
-#[derive(Debug, Clone, Copy)]
-struct Doubt {
-    /// The earliest that ledger time would then have put the start of this node.
-    origin: Duration,
-    until: Moment,
+    doubt: Doubt,
 }
 
 impl Schedule {
+    /// That of a node which has started with these stored `values`.
+    pub fn recover(values: &BTreeMap<String, Bytes>) -> Schedule {
+        Schedule { doubt: Doubt::recover(values), ..Schedule::default() }
+    }
+
     /// Must be called about once a second, from the end of the [`loading`](crate::loading) on. If it is time for a
     /// round, it returns what that should go for.
     pub fn tick(&mut self, io: &impl Io) -> Option<Thresholds> {
         let view = io.view()?;
         note_missed_holds(io, &view);
-        self.hold_changes_dated_in_doubt(io, &view);
+        self.doubt.tick(io, &view);
         let due = due_here(io, &view)?;
         let slack = (view.map().retention().keep_for() / SLACK_PART).as_nanos();
         let is_new = due.all > self.through.all
@@ -67,26 +63,6 @@ impl Schedule {
     pub fn break_off_round(&mut self, now: Moment) {
         self.retry = FIRST_RETRY;
         self.end_round(true, now);
-    }
-
-    /// Those age by the clock that dated them, and not by the one that is agreed on later.
-    fn hold_changes_dated_in_doubt(&mut self, io: &impl Io, view: &View) {
-        let (now, time_of_day) = (io.now(), view.time_of_day());
-        let (time, uptime) = (io.budget().clock.horizon().time, now - Moment(0));
-        let has_moved = (1..time).contains(&std::mem::replace(&mut self.ledger_time, time));
-        if has_moved
-            && time_of_day.trouble().is_some()
-            && time_of_day.agreed_unix_micros(now).is_none()
-        {
-            let origin = Duration::from_nanos(time).saturating_sub(uptime);
-            let origin = self.doubt.map_or(origin, |it| it.origin.min(origin));
-            self.doubt = Some(Doubt { origin, until: now });
-        }
-        self.doubt.take_if(|it| now - it.until > view.map().retention().keep_for());
-        if let Some(doubt) = self.doubt {
-            let expired = view.map().retention().expired_through;
-            io.budget().holds.renew(aged(doubt.origin + uptime, view).max(expired), now);
-        }
     }
 }
 

@@ -18,7 +18,7 @@ mod workers;
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     simulation::Simulation,
-    world::{EPOCH, Event, Log, Machine, ManagerSeat, Packet, Process, Spool, Step},
+    world::{EPOCH, Event, Expirer, Log, Machine, ManagerSeat, Packet, Process, Spool, Step},
 };
 use quillmark_coordinator::{Coordinator, Settings, StartError, StopReason, next_boot};
 use quillmark_model::{DiskId, Moment, NodeId};
@@ -70,6 +70,7 @@ impl Simulation {
             Err(StartError::Barred(StopReason::Destroyed)) => return self.replace_disk(node),
             started => started.expect("a node starts on its own disk"),
         };
+        let schedule = quillmark_wiring::expiry::Schedule::recover(&disk.values);
         let (data, unloaded) = disk.recover(self.scenario.all_groups());
         if self.scenario.has_damage() {
             data.allow_malformed();
@@ -108,7 +109,7 @@ impl Simulation {
             is_catching_up: false,
             unanswered: BTreeMap::new(),
             leaving: false,
-            expirer: <_>::default(),
+            expirer: Expirer { schedule, ..Expirer::default() },
         });
         trace!(self, "node {node} starts");
         self.later(node, SECOND, Step::Flush);

@@ -88,6 +88,21 @@ fn changes_that_a_clock_has_dated_too_early_are_kept_for_their_full_time() {
 }
 
 #[test]
+fn so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart() {
+    for restart_after in [None, Some(5), Some(65)] {
+        let mut simulation = written();
+        simulation.keep_for(300 * SECOND);
+        simulation.set_right_after_an_hour(-3_600 * SECOND as i64);
+        simulation.write_everywhere();
+        if let Some(seconds) = restart_after {
+            simulation.run_for(seconds * SECOND);
+            simulation.restart_all_but(&[]);
+        }
+        simulation.demand_expiry_within(700 * SECOND);
+    }
+}
+
+#[test]
 fn a_clock_that_steps_while_its_node_is_cut_off_expires_nothing() {
     let mut simulation = written();
     let cuts = [1, 2].map(|node| Absence::partition(&[node], simulation.nodes()));

@@ -38,6 +38,17 @@ impl Simulation {
         ago
     }
 
+    /// All nodes are down for an hour, and start with clocks that are wrong by `error`. Those are then set right.
+    pub(super) fn set_right_after_an_hour(&mut self, error: i64) {
+        self.nodes().for_each(|node| self.halt(node));
+        self.run_for(3_600 * SECOND);
+        self.nodes().for_each(|node| self.machine(node).clock_error = error);
+        self.nodes().for_each(|node| self.start(node));
+        self.run_for(10 * SECOND);
+        self.nodes().for_each(|node| self.machine(node).clock_error = 0);
+        self.run_for(3 * SECOND);
+    }
+
     #[track_caller]
     fn demand_true_time(&mut self, node: NodeId) {
         let time = self.process(node).budget.clock.horizon().time / 1_000;
@@ -240,4 +251,23 @@ fn so_is_one_whose_clock_goes_back_while_it_is_absent() {
     simulation.machine(2).clock_error = -600 * MILLISECOND as i64;
     simulation.run_for(SECOND);
     simulation.pass_over_the_second();
+}
+
+fn demand_true_time_once_set_right(error: i64) {
+    let mut simulation = Simulation::calm(0, 3, 6);
+    simulation.set_right_after_an_hour(error);
+    simulation.demand_writes(0);
+    simulation.demand_true_time(1);
+}
+
+#[test]
+fn clocks_that_started_far_behind_ledger_time_are_followed_as_soon_as_they_are_set_right() {
+    demand_true_time_once_set_right(-YEAR);
+}
+
+/// For a minute that looks just like a jump ahead of right clocks.
+#[test]
+#[should_panic(expected = "node 1 has")]
+fn so_are_those_that_resumed_where_they_had_stopped() {
+    demand_true_time_once_set_right(-3_600 * SECOND as i64);
 }

@@ -8,7 +8,7 @@ use crate::{event_queue::SECOND, lulls::Stop, simulation::Simulation, world::Abs
 use quillmark_model::NodeId;
 
 impl Simulation {
-    fn restart_all_but(&mut self, absent: &[NodeId]) {
+    pub(super) fn restart_all_but(&mut self, absent: &[NodeId]) {
         absent.iter().for_each(|&node| self.begin_absence(Absence::Down(node)));
         self.nodes().for_each(|node| self.crash(node));
     }

@@ -31,8 +31,7 @@ enum Outcome {
 
 struct NoPermit;
 
-pub(super) async fn run(node: Arc<Node>) {
-    let mut schedule = Schedule::default();
+pub(super) async fn run(node: Arc<Node>, mut schedule: Schedule) {
     loop {
         sleep(TICK).await;
         node.budget.bulletin.rest(node.clock.now());

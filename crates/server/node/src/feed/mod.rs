@@ -57,8 +57,8 @@ impl Feed {
     }
 }
 
-pub(crate) fn start(node: &Arc<Node>) {
-    node.feed.runtime.spawn(expiry::run(node.clone()));
+pub(crate) fn start(node: &Arc<Node>, schedule: quillmark_wiring::expiry::Schedule) {
+    node.feed.runtime.spawn(expiry::run(node.clone(), schedule));
 }
 
 fn encode(message: &impl Serialize) -> FeedMessage {

@@ -1,0 +1,124 @@
+//! Changes that may be younger than their dates say. They age by the clock that dated them, and not by the one that is agreed on later.
+
+use super::aged;
+use crate::Io;
+use bytes::{Buf, Bytes};
+use quillmark_coordinator::{Event, View};
+use quillmark_model::{Moment, Versions, World};
+use std::{collections::BTreeMap, mem, time::Duration};
+
+const KEY: &str = "doubtful-dates";
+/// A smaller change is not worth a sync.
+const PRECISION: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Doubt {
+    state: State,
+    stored: State,
+    /// Ledger time at the last tick.
+    ledger_time: u64,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum State {
+    #[default]
+    None,
+    /// The earliest that those dates would put the start of this node.
+    Open { origin: Duration },
+    /// When most clocks agreed again, and how far those dates were then behind.
+    Ended { at: Duration, lag: Duration },
+}
+
+impl Doubt {
+    pub(super) fn recover(values: &BTreeMap<String, Bytes>) -> Doubt {
+        let mut value = values.get(KEY).cloned().unwrap_or_default();
+        let mut next = || value.try_get_u64_le().ok().map(Duration::from_micros);
+        let state = match (next(), next()) {
+            (Some(at), Some(lag)) => State::Ended { at, lag },
+            (Some(origin), None) => State::Open { origin },
+            (None, _) => State::None,
+        };
+        Doubt { state, stored: state, ledger_time: 0 }
+    }
+
+    /// Holds those changes for as long as they may be too young to expire.
+    pub(super) fn tick(&mut self, io: &impl Io, view: &View) {
+        let (now, retention) = (io.now(), view.map().retention());
+        let uptime = now - Moment(0);
+        let agreed = view.time_of_day().agreed_unix_micros(now).map(Duration::from_micros);
+        let doubted = self.doubtful_date(io, view).map(|it| it.saturating_sub(uptime));
+        self.state = match (self.state, doubted, agreed) {
+            (State::None, Some(origin), _) => State::Open { origin },
+            (State::Open { origin }, Some(new), _) => State::Open { origin: origin.min(new) },
+            (State::Ended { lag, .. }, Some(new), _) => {
+                State::Open { origin: new.saturating_sub(lag) }
+            }
+            (State::Open { origin }, None, Some(at)) => {
+                State::Ended { at, lag: at.saturating_sub(origin + uptime) }
+            }
+            (State::Ended { at, .. }, None, Some(time))
+                if time.saturating_sub(at) > retention.keep_for() =>
+            {
+                State::None
+            }
+            (state, None, _) => state,
+        };
+        self.store(io, view, uptime);
+        let time = match self.state {
+            State::None => return,
+            State::Open { origin } => origin + uptime,
+            State::Ended { at, lag } => agreed.unwrap_or(at).saturating_sub(lag),
+        };
+        io.budget().holds.renew(aged(time, view).max(retention.expired_through), now);
+    }
+
+    /// What writes are dated at present, if a step ahead is on probation, or the clocks differ and no majority agrees.
+    fn doubtful_date(&mut self, io: &impl Io, view: &View) -> Option<Duration> {
+        let (now, time_of_day) = (io.now(), view.time_of_day());
+        let time = io.budget().clock.horizon().time;
+        let has_moved = (1..time).contains(&mem::replace(&mut self.ledger_time, time));
+        let shown = time_of_day.unix_micros(now, io.unix_micros());
+        let steady = time_of_day.steady_unix_micros(now, shown);
+        if time_of_day.has_present() && steady < shown {
+            return Some(Duration::from_micros(steady));
+        }
+        let is_disputed =
+            time_of_day.trouble().is_some() && time_of_day.agreed_unix_micros(now).is_none();
+        (has_moved && is_disputed).then_some(Duration::from_nanos(time))
+    }
+
+    fn store(&mut self, io: &impl Io, view: &View, uptime: Duration) {
+        let is_stored = match (self.stored, self.state) {
+            (State::Open { origin: old }, State::Open { origin }) => {
+                old.abs_diff(origin) < PRECISION
+            }
+            (old, new) => old == new,
+        };
+        if !is_stored && view.cluster_version() >= Versions::SECOND {
+            let times = match self.state {
+                State::None => vec![],
+                State::Open { origin } => vec![origin + uptime],
+                State::Ended { at, lag } => vec![at, lag],
+            };
+            let bytes = times.iter().flat_map(|it| (it.as_micros() as u64).to_le_bytes());
+            io.tell(Event::Remember(KEY, bytes.collect()));
+            self.stored = self.state;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stored_values_of_cluster_version_10_can_be_read() {
+        let sample = Bytes::from_static(b"\x07\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0");
+        let read = |length| {
+            Doubt::recover(&[("doubtful-dates".into(), sample.slice(..length))].into()).state
+        };
+        let [at, lag] = [7, 2].map(Duration::from_micros);
+        let states = [State::None, State::Open { origin: at }, State::Ended { at, lag }];
+        assert_eq!([0, 8, 16].map(read), states);
+    }
+}
