@@ -38,6 +38,7 @@ Each of these nodes sees just what it would see if the other clocks were the wro
 
 - Two that have just started, and are over a minute apart, refuse writes. Nearer than that they go by the earlier. One that is over a minute behind ledger time has no say, which is wrong only if ledger time was ahead already.
 - Nodes that can serve a group, have just started, are wrong alike and hear no other clock are believed. So is a sole survivor.
+- Too few that step ahead together keep their present, though the step may be right. If they step back together, they date writes by that, so that ledger time stands still.
 
 A node hears only its neighbours. So clocks that are most of one neighbourhood are believed there, though they may be few in the cluster.
 
@@ -45,3 +46,4 @@ A node hears only its neighbours. So clocks that are most of one neighbourhood a
 
 - That two nodes behind a cut cannot be told from two that return first from an outage, so that one of the two cases must go wrong. They cannot, but neither pair may serve, so both can wait.
 - That a node without a present could date writes by the latest time that it had heard. A new cluster has heard none.
+- That too few clocks which go far back together should date no write. In seed 500000008 they were returning from a jump behind a cut, and a group with a majority and right clocks refused writes.

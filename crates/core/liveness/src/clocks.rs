@@ -253,7 +253,9 @@ impl Clocks {
             let limited = self.steady.map_or(limit, |it| it.min(limit));
             self.verdict.steady = unless_near(self.verdict.steady, limited);
         }
-        self.verdict.has_present = self.present.allows(new);
+        // Clocks that go back together may be returning from a jump, though too few are heard to tell.
+        let is_agreed = self.verdict.agreed.is_some() && !self.verdict.is_overruled;
+        self.verdict.has_present = self.present.allows(new) || self.present.exists() && is_agreed;
     }
 
     fn judge_present<'a>(

@@ -54,6 +54,10 @@ impl Present {
         self.origin.or(self.reached)
     }
 
+    pub(super) fn exists(&self) -> bool {
+        self.origin.is_some()
+    }
+
     /// Whether there is a present, and a write that is dated by `origin` would not be far before it.
     pub(super) fn allows(&self, origin: i64) -> bool {
         self.origin.is_some_and(|it| it.saturating_sub(origin) <= FAR_MICROS)

@@ -271,3 +271,17 @@ fn clocks_that_started_far_behind_ledger_time_are_followed_as_soon_as_they_are_s
 fn so_are_those_that_resumed_where_they_had_stopped() {
     demand_true_time_once_set_right(-3_600 * SECOND as i64);
 }
+
+#[test]
+fn two_of_five_take_writes_though_they_are_cut_off_while_all_clocks_return_from_a_jump() {
+    let mut simulation = Simulation::calm(0, 5, 24);
+    simulation.set_all_clocks(YEAR);
+    simulation.run_for(3 * SECOND);
+    simulation.separate(&[4, 5], simulation.event_queue.now() + 30 * SECOND);
+    simulation.run_for(SECOND);
+    simulation.set_all_clocks(0);
+    let group = simulation.group_where(|nodes| nodes.contains(&4) && nodes.contains(&5));
+    simulation.run_for(SECOND);
+    assert!(simulation.takes_write(group, 0, 10 * SECOND), "a majority takes no write");
+    simulation.demand_true_time(4);
+}
