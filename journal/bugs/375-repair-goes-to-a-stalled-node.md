@@ -20,4 +20,4 @@ A repair or a retirement whose target makes no progress for 10 s goes to another
 ## Cost
 
 A move that is only very slow can lose what it had copied, twice. The group may get two replicas in one zone until the stalled node recovers. Nothing new is sent or stored.
-A move of a group that has its three copies, and is leaving no retiring node, still waits for the target that it was given.
+A move of a group that has its three copies, and no retiring node, still waits for the target that it was given.

@@ -66,7 +66,7 @@ impl Draft<'_> {
     /// The newcomer that most likely holds up a repair or a retirement. Any other move can wait, and the
     /// rebalancer would only begin it again. A node that is down is waited for until it is given up on.
     fn stuck_target(&self, assignment: &Assignment) -> Option<NodeId> {
-        let must_move = assignment.leaving.iter().any(|&id| {
+        let must_move = assignment.replicas().any(|id| {
             self.map.needs_repair(id) || self.standing(id.node()) == Ok(NodeState::Retiring)
         });
         let arriving = assignment.wanted.iter().filter(|&&id| is_arriving(assignment, id));

@@ -1,7 +1,10 @@
 //! Moves that make no progress, and replicas that can make none where they are.
 
-use crate::cluster::{Cluster, nodes_of};
-use quillmark_placement::{Command, Refused};
+use crate::{
+    cluster::{Cluster, nodes_of},
+    moves::moving,
+};
+use quillmark_placement::{Change, Command, Refused};
 
 #[test]
 fn a_repair_that_is_stuck_wherever_it_goes_tries_three_nodes_and_then_waits() {
@@ -11,6 +14,21 @@ fn a_repair_that_is_stuck_wherever_it_goes_tries_three_nodes_and_then_waits() {
     assert!((0..20).any(|_| !cluster.step()), "it goes on for ever");
     let mut repairs = cluster.map.spans_of(9).peekable();
     assert!(repairs.peek().is_some() && repairs.all(|span| span.assignment.leaving.len() == 3));
+}
+
+#[test]
+fn an_earlier_move_that_is_stuck_holds_up_the_retirement_of_none_of_its_nodes() {
+    for retiring in 0..3 {
+        let mut cluster = Cluster::new(6, 6, 0);
+        let nodes = nodes_of(cluster.map.assignment(0).unwrap());
+        let stuck = (1..=6).find(|node| !nodes.contains(node)).unwrap();
+        cluster.run(moving(&[0], nodes[0], stuck)).unwrap();
+        cluster.conditions.stuck.insert(stuck);
+        assert!(!cluster.step(), "the operator's choice is given up for no reason");
+        cluster.run(Change::Retire([nodes[0], nodes[1], stuck][retiring]).into()).unwrap();
+        while cluster.step() {}
+        assert!(!nodes_of(cluster.map.assignment(0).unwrap()).contains(&stuck), "{retiring}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Packet},
 };
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::{Change, Command};
 
 impl Simulation {
@@ -62,6 +62,24 @@ fn a_dead_node_is_repaired_whichever_link_is_cut() {
             simulation.cut_for_good(link);
             simulation.begin_absence(Absence::Down(nodes));
             assert!(simulation.gets_off(&groups, nodes), "{nodes} nodes, {link:?}");
+        }
+    }
+}
+
+#[test]
+fn a_dead_node_is_fenced_and_repaired_though_a_link_is_cut_one_way() {
+    for (seed, nodes) in (0..).zip([4, 5]) {
+        let links = (2..=nodes).flat_map(|one| (2..=nodes).map(move |other| (one, other)));
+        for (from, to) in links.filter(|(from, to)| from != to) {
+            let mut simulation = Simulation::quick_to_repair(seed, nodes);
+            let groups = simulation
+                .groups_where(|on| on.contains(&1) && !(on.contains(&from) && on.contains(&to)));
+            simulation.begin_absence(Absence::Cut(vec![(from, to)]));
+            simulation.begin_absence(Absence::Down(1));
+            // On four nodes, that is the link between the last two members of the metadata group.
+            let has_metadata = nodes > 4 || from + to != 5;
+            assert_eq!(simulation.gets_off(&groups, 1), has_metadata, "{nodes}: {from} to {to}");
+            assert_eq!(simulation.gets_off(&[METADATA_GROUP], 1), has_metadata);
         }
     }
 }
