@@ -203,6 +203,8 @@ impl Desk<'_> {
         if findings.unfinished.is_some() {
             link = xxh3_64_with_seed(run.packed().as_bytes(), link);
         }
+        // A vote tells only that its conditions hold, as they may for two values that are each wrong.
+        link ^= ledger.grounds.get();
         if ledger.format == format::SIGNED_VERSION {
             findings.receipt = Some(head::sign(position, membership, &mut ledger.encoded, link));
         } else if head.summary.is_empty() && converted.is_empty() {
@@ -216,7 +218,7 @@ impl Desk<'_> {
 }
 
 /// Extends a hash by all that a client would be told.
-fn chain(hash: u64, result: Result<EncodedReply<'_>, Oversized>) -> u64 {
+pub(crate) fn chain(hash: u64, result: Result<EncodedReply<'_>, Oversized>) -> u64 {
     match result {
         Err(oversized) => xxh3_64_with_seed(&(oversized.reply_bytes as u64).to_be_bytes(), hash),
         // Another build may word it differently.

@@ -18,6 +18,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_model::{Change, CopyId, Data, GroupId};
 use quillmark_proto::Reply;
+use std::cell::Cell;
 
 /// What may be found malformed.
 pub(crate) const ENTRY: &str = "an entry of its log";
@@ -56,6 +57,8 @@ pub struct Ledger<'a> {
     allowed_bytes: usize,
     /// What the legs that it has tried would move to history.
     moved_bytes: usize,
+    /// A hash of what the rules of transactions have found in the present entry. It is 0 unless that is of the second version.
+    pub(crate) grounds: Cell<u64>,
     /// No change at this time or later had settled before the present entry.
     open_from: u64,
     /// `None` until the entry needs it.
@@ -95,6 +98,7 @@ impl<'a> Ledger<'a> {
             unfinished,
             allowed_bytes,
             moved_bytes: 0,
+            grounds: Cell::new(0),
             open_from: 0,
             recorder: None,
             encoded,

@@ -3,6 +3,7 @@
 use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
     EncodedReply, Errand, Expiry, Oversized, Stretch, Trace, Traced, Work,
+    draft::chain,
     entry::OpRef,
     history::{Label, has_change_after},
     keys::Account,
@@ -47,6 +48,13 @@ impl Ledger<'_> {
         is_held
     }
 
+    /// Has the receipt cover something that was read, and may leave no trace in a reply or in the sums.
+    fn note_ground(&self, hash: impl FnOnce() -> u64) {
+        if self.heading.is_second {
+            self.grounds.set(self.grounds.get().wrapping_add(hash()));
+        }
+    }
+
     fn outcome(&self) -> Outcome {
         EncodedReply(&self.encoded).decode().outcome.expect("operations have an outcome")
     }
@@ -69,6 +77,7 @@ impl Records for Ledger<'_> {
         let recorder = self.recorder.as_ref().filter(|_| replaces);
         self.moved_bytes += recorder.map_or(0, |it| it.trail.replaced_bytes());
         self.roll_back(start);
+        self.note_ground(|| chain(0, Ok(EncodedReply(&self.encoded))));
         self.outcome()
     }
 
@@ -88,7 +97,7 @@ impl Records for Ledger<'_> {
     }
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.overlay.get(key)
+        self.overlay.get(key).inspect(|value| self.note_ground(|| weight(key, value)))
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {

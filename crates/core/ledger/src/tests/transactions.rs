@@ -3,7 +3,7 @@ use crate::{
     Answer, Attempt, Batch, Command, Counted, Heading, Prepare, Role, Seen, Step, Trace, Traced,
     Verdict, Work,
 };
-use quillmark_model::{Data, Membership, ReplicaId};
+use quillmark_model::{Change, Data, Membership, Receipt, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
 use std::collections::BTreeMap;
 
@@ -212,6 +212,35 @@ proptest::proptest! {
             let Some(Answer::Leftovers(found, None)) = Answer::of(&group.search(through)) else { panic!() };
             let old = open.iter().filter(|(_, it)| it.0 <= through).map(|(&born, _)| born);
             assert_eq!(Vec::from_iter(found.iter().map(|it| it.attempt.born)), Vec::from_iter(old));
+        }
+    }
+}
+
+/// The receipts of `last` on two copies, in each of which `damage` has changed a record.
+fn receipts_after(is_second: bool, damage: [Change; 2], last: &Request) -> [Option<Receipt>; 2] {
+    damage.map(|change| {
+        let heading = Heading { is_second, ..Heading::default() };
+        let mut group = Group { heading, ..Group::default() };
+        group.step(prepare(1, [Op::put("note", "1")]));
+        group.data.write(0, &group.data.applied(0).unwrap(), &[change]);
+        group.apply(0, vec![last.clone()]);
+        group.findings.receipt
+    })
+}
+
+#[test]
+fn from_the_second_version_on_a_receipt_covers_the_balances_and_the_locks_that_were_only_read() {
+    let balance = |value: &'static str| (crate::entry_key(b"shop", b"balance"), Some(value.into()));
+    let debit = prepare(2, [Op::add("balance", -1, Some(0))]).to_request("shop".into());
+    let lock = |value| (b"tl\0\x04shop\0note".to_vec(), value);
+    let of_a_reader = vec![0, 1, 0, 0, 0, 0].into();
+    for (damage, last) in [
+        ([balance("5"), balance("6")], debit),
+        ([lock(None), lock(Some(of_a_reader))], request([Op::get("note"), Op::put("far", "1")])),
+    ] {
+        for is_second in [false, true] {
+            let [one, other] = receipts_after(is_second, damage.clone(), &last);
+            assert_eq!(one != other, is_second, "{last:?}");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod cancellations;
 mod cuts;
+mod damage;
 mod progress;
 mod restores;
 mod revivals;
