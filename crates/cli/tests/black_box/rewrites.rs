@@ -117,6 +117,34 @@ async fn accepting_a_damaged_copy_voids_the_cursors() {
 }
 
 #[tokio::test]
+async fn an_accepted_copy_that_had_a_damaged_key_can_be_backed_up_and_restored() {
+    let cluster = Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
+    let groups = [1, 2].map(|node| cluster.group_led_by(node));
+    for (group, has_wrong_value) in groups.into_iter().zip([false, true]) {
+        cluster.client.put(account_in(group, "alice"), "owed", "100").await.unwrap();
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+        for node in 1..=3 {
+            if has_wrong_value {
+                cluster.garble(node, group).await;
+            }
+            crate::scrub::alter(&cluster, node, group).await;
+        }
+        let accept = format!("cluster mend {group} --accept --node 1 --yes");
+        assert!(cluster.shell(&accept).await.succeeds().contains("has been accepted"));
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+    }
+    let directory = scratch();
+    let path = directory.path().display();
+    for line in ["accounts", "trial-balance", "audit", &format!("backup {path}")] {
+        cluster.shell(line).await.succeeds();
+    }
+    let (saved, cluster) = (export(&cluster).await, replace(cluster, 3, GROUPS).await);
+    assert_eq!(saved.lines().count(), 2);
+    cluster.shell(&format!("restore --no-wait {path}")).await.succeeds();
+    assert_eq!(export(&cluster).await, saved);
+}
+
+#[tokio::test]
 async fn no_node_revives_a_group_while_the_cursors_are_good() {
     let mut cluster = Cluster::start(5).await;
     cluster.shell("cluster wait").await.succeeds();

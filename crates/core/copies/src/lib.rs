@@ -20,11 +20,13 @@
 pub mod adoption;
 pub mod care;
 pub mod confirmation;
+mod debris;
 pub mod mend;
 mod report;
 pub mod spare;
 mod tally;
 
+pub use debris::Debris;
 pub use quillmark_proto::{
     CopyReport,
     copy_report::{Finding, Standing},

@@ -14,8 +14,8 @@ use quillmark_model::{NodeId, ReplicaId};
 use std::collections::{BTreeSet, HashMap};
 
 /// Differences beyond this are not kept, and so help only if one alone mends the copy.
-const MAX_BYTES: usize = 32 << 20;
-const OVERHEAD_BYTES: usize = 256;
+pub(crate) const MAX_BYTES: usize = 32 << 20;
+pub(crate) const OVERHEAD_BYTES: usize = 256;
 /// Among more differences than this, no more than two are combined.
 const MAX_FOR_THREE: usize = 1000;
 

@@ -76,7 +76,13 @@ impl Simulation {
             // One that was a voter before need only be present, if it takes the place of an absent one.
             let mut outgoing =
                 memberships.iter().flat_map(|it| &it.voters).filter(|id| !wanted.contains(id));
-            let drops_absent = outgoing.any(|&id| self.view_of(id).is_none());
+            // One that an earlier swap has dropped has no place left to take.
+            let latest = memberships.last().into_iter().flat_map(|it| &it.voters);
+            let left = Vec::from_iter(latest.filter(|id| !wanted.contains(id)));
+            let drops_only_present =
+                !left.is_empty() && left.iter().all(|&&id| self.view_of(id).is_some());
+            let drops_absent =
+                !drops_only_present && outgoing.any(|&id| self.view_of(id).is_none());
             let is_stuck = wanted.iter().any(|id| {
                 (group == METADATA_GROUP
                     || !drops_absent

@@ -339,3 +339,8 @@ fn two_hundred_seeds_keep_ledger_time_true_though_one_clock_is_wrong() {
 fn the_seed_in_which_two_wrong_balances_pass_one_floor_holds() {
     assert_eq!(quillmark_sim::run_all(401_000_807..401_000_808, 1).failures, []);
 }
+
+#[test]
+fn the_seed_in_which_a_recalled_replica_awaits_a_former_voter_holds() {
+    assert_eq!(quillmark_sim::run_all(640_000_106..640_000_107, 1).failures, []);
+}

@@ -1,10 +1,13 @@
 //! Stored records that bad memory has changed.
 
 use super::{Group, deposit};
-use crate::{Cache, is_well_formed, revision};
+use crate::{Audit, Cache, CutReader, Head, Legibility, Sums, is_well_formed, revision};
 use bytes::Bytes;
-use quillmark_model::{CopyId, Data, section::OUTCOMES};
-use quillmark_proto::Request;
+use quillmark_model::{
+    CopyId, Data,
+    section::{self, OUTCOMES},
+};
+use quillmark_proto::{Cut, Op, Request};
 
 const NOW: u64 = 1_800_000_000_000_000;
 const SECOND: u64 = 1_000_000;
@@ -103,5 +106,44 @@ fn a_record_that_is_missing_is_found_to_be_with_or_without_an_index() {
         }
         replace_record(&group, None);
         assert!(resend(&mut group));
+    }
+}
+
+#[test]
+fn whichever_record_is_damaged_a_copy_gives_a_cut_once_the_illegible_ones_are_gone() {
+    let mut group = Group::default();
+    for time in [1_000, 2_000] {
+        group.heading.time = time;
+        group.run([Op::add("balance", 1, None), Op::put("no\0te", "text")]);
+    }
+    let (head, sound) =
+        (Head::of(&group.head()).unwrap(), group.data.contents(0, CopyId::BOOTSTRAP));
+    for (key, value) in &sound {
+        assert_eq!(Legibility::of(key, value, head.time), Legibility::Legible);
+        let keys = variants(key).filter(|it| it[0] == key[0]).map(|it| (it, value.to_vec()));
+        for (bad_key, bad) in keys.chain(variants(value).map(|it| (key.clone(), it))) {
+            let (mut copy, mut sums) = (sound.clone(), Sums::default());
+            copy.remove(key);
+            if Legibility::of(&bad_key, &bad, head.time) == Legibility::Legible {
+                copy.insert(bad_key.clone(), bad.into());
+            }
+            copy.iter().for_each(|(key, value)| sums.add(key, value));
+            for time in [1_500, head.time] {
+                let cut = Cut { time, history_after: Some(0), only_key: None };
+                let records = CutReader::new(Head { sums, ..head }, cut).unwrap().read_whole(&copy);
+                let mut audit = Audit::new(0, time, 100);
+                let is_taken =
+                    |it: &[Bytes; 3]| !it[1].is_empty() || audit.add(&it[0], &it[2]).is_some();
+                assert!(records.is_some_and(|it| it.iter().all(is_taken)), "{bad_key:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_copy_cannot_do_without_a_cutoff_or_a_standing() {
+    for (section, key) in [(section::HISTORY, ""), (section::STANDINGS, "balance")] {
+        let key = crate::keys::Account::new(b"shop").key_in(section, key.as_bytes());
+        assert_eq!(Legibility::of(&key, &[0xff], u64::MAX), Legibility::Ruinous);
     }
 }

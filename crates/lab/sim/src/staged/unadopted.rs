@@ -71,3 +71,30 @@ fn a_damaged_copy_that_no_other_can_be_compared_with_is_not_passed_on() {
         assert!(simulation.is_sound(0, simulation.latest_map().replica_on(0, laggard).unwrap()));
     }
 }
+
+#[test]
+fn the_cut_of_a_group_that_is_not_adopted_exceeds_its_sums_by_just_what_it_has_inherited() {
+    let mut simulation = Simulation::unadopted(0, |_| {});
+    assert!(simulation.takes_write(0, 0, 5 * SECOND));
+    assert!(!simulation.describe_copy(1, 0).unwrap().is_adopted);
+    simulation.oracle.check_audit(&[], 1, &mut simulation.counts);
+}
+
+#[test]
+fn a_head_that_is_damaged_before_it_has_a_receipt_is_outvoted() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::unadopted(seed, |_| {});
+        let victim = simulation.nodes_of(0)[seed as usize % 3];
+        simulation.withhold(0, |_| true);
+        simulation.await_state("it has a copy", |it| {
+            it.describe_copy(victim, 0).is_some_and(|it| it.index > 0)
+        });
+        simulation.run_for(SECOND);
+        assert!(!simulation.describe_copy(victim, 0).unwrap().has_receipt);
+        // Its version.
+        simulation.restart_with_head(victim, |summary| summary[1] ^= 4);
+        simulation.network.filters.clear();
+        assert!((0..3).all(|_| simulation.takes_write(0, 0, 10 * SECOND)));
+        simulation.recover_unaided();
+    }
+}

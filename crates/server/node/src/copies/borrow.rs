@@ -130,8 +130,8 @@ async fn fetch(node: &Node, group: GroupId, lender: ReplicaId, start: Bytes) -> 
     )
 }
 
-/// Writes `loans` into the copy, unless one of their records has changed. Returns whether it then adds up.
-async fn take(node: &Node, group: GroupId, own: &CopyReport, loans: &[Loan]) -> bool {
+/// Writes `loans` into the copy, unless one of their records has changed.
+pub(super) fn write(node: &Node, group: GroupId, own: &CopyReport, loans: &[Loan]) {
     let (state, copy) = (&node.state, CopyId(own.copy));
     block_in_place(|| {
         // So that nothing is written to it meanwhile, and no draft outlasts this.
@@ -142,6 +142,11 @@ async fn take(node: &Node, group: GroupId, own: &CopyReport, loans: &[Loan]) -> 
         }
         marks::resume(node, group, own, true);
     });
+}
+
+/// The same, and returns whether the copy then adds up.
+async fn take(node: &Node, group: GroupId, own: &CopyReport, loans: &[Loan]) -> bool {
+    write(node, group, own, loans);
     let proof = proof::prove(node, group, Pace::Awaited).await;
     let is_sound = proof.is_some_and(|it| it.finding() == Finding::Sound);
     if is_sound {

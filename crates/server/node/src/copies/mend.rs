@@ -1,7 +1,7 @@
 //! `Admin.Mend`: an operator's way out for a group that has no sound copy.
 
 use super::{
-    adoption, borrow, check_group, in_background, marks, peers,
+    adoption, borrow, check_group, debris, in_background, marks, peers,
     proof::{self, Pace},
     proposal, refusal, report,
     survey::{self, Survey},
@@ -89,11 +89,17 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
     if let Some(objection) = survey.decide(node, rule).await.flatten() {
         return Err(refusal(group, objection));
     }
+    let deletions = debris::find(node, group).await?;
     super::acceptance::begin(node, group).await?;
     tracing::warn!(group, "an operator has this node's copy accepted as it is");
+    let (mut before, mut own) = (earlier.own, survey.own.clone());
+    if !deletions.is_empty() {
+        debris::clear(node, group, &own, &deletions).await?;
+        (before, own) = (prove().await?, prove().await?);
+    }
     // The leader has the copies proved once more.
     let until = Instant::now() + PATIENCE + 2 * began.elapsed();
-    let has_taken = accept(node, group, earlier.own, survey.own.clone(), until).await;
+    let has_taken = own.copy == survey.own.copy && accept(node, group, before, own, until).await;
     let own = prove().await?;
     let is_accepted = has_taken && own.copy == survey.own.copy && own.finding() == Finding::Sound;
     survey::expose(node, group, survey.others.iter().map(|it| ReplicaId(it.replica)).collect());

@@ -11,6 +11,7 @@ pub(crate) mod adoption;
 pub(crate) mod borrow;
 pub(crate) mod care;
 pub(crate) mod confirmation;
+mod debris;
 pub(crate) mod marks;
 pub(crate) mod mend;
 pub(crate) mod peers;

@@ -13,7 +13,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_ledger::{
-    Audit, Batch, Command, CutReader, Errand, Expiry, Head, Heading, Load, Thresholds,
+    Audit, Batch, Command, CutReader, Errand, Expiry, Head, Heading, Load, Sums, Thresholds,
 };
 use quillmark_model::{GroupId, Membership};
 use quillmark_proto::{Cut, Op, Reply, Request, Statement, group_of, op::Kind, reply::Outcome};
@@ -118,7 +118,7 @@ impl Backup {
             }
         }
         groups.iter_mut().for_each(|group| _ = run(group, self.load("any".into(), &[], true)));
-        let restored = (0..).zip(&groups).flat_map(|(id, it)| cut(id, it, time));
+        let restored = (0..).zip(&groups).flat_map(|(id, it)| cut(id, it, time, Sums::default()));
         assert!(restored.eq(self.records().cloned()), "what is restored is not the backup");
         for account in accounts {
             let (id, keys) = (group_of(account, count), KEYS.map(Bytes::from).into());
@@ -149,7 +149,11 @@ impl Oracle {
             (Audit::new(0, u64::MAX, usize::MAX), 0, BTreeMap::new());
         for (&id, group) in self.copies.references.range(..groups) {
             let head = Head::of(&group.applied).expect("it is never damaged");
-            let records = cut(id, group, head.time);
+            // Until it is adopted, a group's sums leave out just what it has inherited.
+            let mut surplus = Sums::default();
+            let heritage = self.copies.heritage.iter().filter(|_| !head.is_whole());
+            heritage.flat_map(|it| &it.contents).for_each(|(key, value)| surplus.add(key, value));
+            let records = cut(id, group, head.time, surplus);
             money += money_in(&records, accounts);
             for [account, _, value] in records.iter().filter(|it| it[1].is_empty()) {
                 audit.add(account, value).expect("history is well formed");
@@ -181,8 +185,9 @@ fn run(group: &mut Reference, request: Request) -> Reply {
     reply
 }
 
-fn cut(id: GroupId, group: &Reference, time: u64) -> Vec<Record> {
-    let head = Head::of(&group.applied).expect("it is never damaged");
+fn cut(id: GroupId, group: &Reference, time: u64, surplus: Sums) -> Vec<Record> {
+    let mut head = Head::of(&group.applied).expect("it is never damaged");
+    head.sums = head.sums.plus(surplus);
     let reader = CutReader::new(head, Cut { time, history_after: Some(0), only_key: None });
     let records = reader
         .expect("the group has that time")

@@ -1,0 +1,54 @@
+//! Which records of a damaged copy a [cut](super::cut) can read, and a [restore](super::load) can take.
+
+use super::{
+    portable::{Meaning, Portable},
+    preimages,
+    settling::Standing,
+};
+use crate::keys::{self, Account};
+use quillmark_model::section::{ENTRIES, HISTORY, NUMBERS, PREIMAGES, STANDINGS};
+use quillmark_proto::limits::ID_BYTES;
+
+/// Whether a write can have made a record. Any value of a client's will do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Legibility {
+    /// It can.
+    Legible,
+    /// It cannot, so it tells nothing, and the copy can do without it.
+    Illegible,
+    /// It cannot, and without it other records would be misread.
+    Ruinous,
+}
+
+impl Legibility {
+    /// Judges a stored record of a copy that has reached this ledger `time`.
+    pub fn of(key: &[u8], value: &[u8], time: u64) -> Legibility {
+        let Some(&section @ (ENTRIES | NUMBERS | STANDINGS | HISTORY | PREIMAGES)) = key.first()
+        else {
+            return Legibility::Legible;
+        };
+        let is_exact = |&(name, suffix): &(_, _)| Account::new(name).key_in(section, suffix) == key;
+        let Some((_, suffix)) = keys::split(key).filter(is_exact) else {
+            return Legibility::Illegible;
+        };
+        let is_history = || {
+            let meaning = Portable { section, suffix, value }.meaning();
+            meaning.is_some_and(|it| (1..=time).contains(&it.time()) && has_its_ids(&it))
+        };
+        let names_a_key = || preimages::write_entry_key(&key[1..], &mut Vec::new()).is_some();
+        let (is_legible, otherwise) = match (section, suffix) {
+            (HISTORY | PREIMAGES, []) => (is_history(), Legibility::Ruinous),
+            (HISTORY, _) => (is_history(), Legibility::Illegible),
+            (PREIMAGES, _) => (is_history() && names_a_key(), Legibility::Illegible),
+            (STANDINGS, [_, ..]) => (Standing::decode(value).is_some(), Legibility::Ruinous),
+            _ => (!suffix.is_empty(), Legibility::Illegible),
+        };
+        if is_legible { Legibility::Legible } else { otherwise }
+    }
+}
+
+/// An audit matches up the changes of several accounts by them.
+fn has_its_ids(meaning: &Meaning<'_>) -> bool {
+    let Meaning::Page(_, page) = meaning else { return true };
+    page.changes.iter().all(|it| it.label.accounts <= 1 || it.label.id.len() == ID_BYTES)
+}
