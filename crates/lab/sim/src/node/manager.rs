@@ -154,7 +154,8 @@ impl Simulation {
         let trade = self.scenario.trade.as_ref().filter(|_| self.is_raging());
         let mishaps = trade.map_or(0, |it| it.mishaps);
         let is_withheld = self.network.filters.iter().any(|it| it(from, to, &packet));
-        if is_withheld || self.is_severed(from, to) || self.is_ghost(from) {
+        // A step for the node's own replica never leaves its process.
+        if is_withheld || from != to && self.is_severed(from, to) || self.is_ghost(from) {
             return;
         }
         let now = self.event_queue.now();

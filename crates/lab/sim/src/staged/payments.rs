@@ -185,6 +185,15 @@ fn a_payment_whose_coordinator_dies_after_answering_is_finished_within_two_secon
 }
 
 #[test]
+fn no_cut_link_keeps_a_manager_from_its_own_replicas() {
+    let mut simulation = market(0);
+    let coordinator = simulation.nodes_of(0)[0];
+    simulation.begin_absence(Absence::Cut(vec![(coordinator, coordinator)]));
+    let payment = simulation.ask(transfer(0, 1, 7, None));
+    assert!(matches!(simulation.outcome_within(SECOND, payment), Outcome::Done(_)));
+}
+
+#[test]
 fn a_merchant_without_a_majority_does_not_hold_the_payers_money() {
     for seed in 0..SEEDS {
         let mut simulation = market(seed);
