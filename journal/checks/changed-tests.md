@@ -1909,7 +1909,7 @@ This has had no second reader.
 `two_of_five_have_a_present_without_the_others_and_get_it_back_after_an_outage` demanded that two restarted nodes follow their clocks while none of their replicas may speak.
 That is [bug 380](../bugs/380-a-minority-moves-ledger-time.md), whose test shows those nodes just the same and demands the opposite. It now trusts their disks, and demands both a write and the true time within 11 s, where it allowed 65.
 
-## Three seeds that the simulator got wrong
+## Seeds that the simulator got wrong
 
 These have had no second reader. [Entry 148](../148-four-seeds.md) has their traces.
 
@@ -1918,3 +1918,4 @@ These have had no second reader. [Entry 148](../148-four-seeds.md) has their tra
 | 495001846 | The final audit demanded that each group's cut adds up to its sums. One group had never been adopted, so its sums rightly left out the data from 0.2. A real backup has a second copy confirm such a surplus (`backup/copies.rs`). | For such a group, the cut must exceed the sums by exactly the inherited records. That is as strict, and no group is skipped. |
 | 640000106 | `disks_rightly_awaited` lets a move wait for a silent replica, unless that takes the place of an absent voter. It looked for that voter in every membership since the last seal. Here an earlier swap had dropped it, and all three voters ran. The leader rightly gives no running voter's place to a silent replica (`drops_absent` in `reconfigure.rs`). | The exception does not hold if the latest membership has voters to drop, and all of those run. This is looser in that case alone: the operator may then act. What is demanded of service is unchanged. |
 | 402000782 | A lasting cut was drawn between node 5 and itself, and stopped its manager's steps to its own replica. A real node hands those over within its process. | No lasting cut stops such a step. The draws are the same. |
+| 302000805, 320006828 | The oracle noted which disks a node heard when `trust-disks` was sent, and the node goes by those that it hears 50 µs later. In the first it got its map in between, so the oracle missed the word altogether. [This was mended before](simulator-for-0.3.md#seeds), in a commit that never landed. | It looks when the word arrives. A word for another boot still excuses nothing. |

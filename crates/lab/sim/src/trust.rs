@@ -6,7 +6,7 @@ use crate::{
     world::{Event, Fault},
 };
 use quillmark_coordinator::Event as Control;
-use quillmark_model::{Disk, NodeId};
+use quillmark_model::{BootId, Disk, NodeId};
 
 impl Simulation {
     /// Every node loses its power, and `late` may stay away. The word reaches the others at any moment.
@@ -48,12 +48,17 @@ impl Simulation {
             trace!(self, "node {node} is trusted");
             let is_waiting = !self.speaks_everywhere(node);
             self.counts.add("trust: a waiting node trusted", u64::from(is_waiting));
-            if let Some(view) = &self.process(node).view {
-                let running = |&node| Some(Disk { node, id: view.running_disk(node)? });
-                let heard = view.map().nodes().keys().filter_map(running).collect();
-                self.oracle.restarts.trust(node, heard);
-            }
         }
         self.tell(node, Control::Trust(boot));
+    }
+
+    /// The word for `boot` reaches the coordinator. It covers the disks that are not heard just then.
+    pub(crate) fn note_trust(&mut self, node: NodeId, boot: BootId) {
+        let process = self.process(node);
+        if let Some(view) = process.view.as_ref().filter(|_| process.boot == boot) {
+            let running = |&node| Some(Disk { node, id: view.running_disk(node)? });
+            let heard = view.map().nodes().keys().filter_map(running).collect();
+            self.oracle.restarts.trust(node, heard);
+        }
     }
 }

@@ -64,6 +64,9 @@ impl Simulation {
     }
 
     pub(crate) fn coordinate(&mut self, node: NodeId, event: Event) {
+        if let Event::Trust(boot) = event {
+            self.note_trust(node, boot);
+        }
         let (now, unix_micros) = self.clocks(node);
         self.process(node).coordinator.handle(event, now, unix_micros);
         let has_repaired = self.process(node).coordinator.counts().maps_repaired > 0;
