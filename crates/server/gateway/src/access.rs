@@ -38,6 +38,8 @@ impl Access {
             | "Admin/ReadMembership"
             | "Admin/GetHorizon"
             | "Admin/AskFeed"
+            | "Admin/GetRemovalAck"
+            | "Admin/Relay"
             | "Admin/GetBeginning" => Access::Node,
             _ => return None,
         })

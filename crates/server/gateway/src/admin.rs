@@ -1,7 +1,7 @@
 //! The `Cluster` and `Admin` services: a check of the role, then a call to the node.
 
 use crate::{
-    Backend, FeedPeers, Options, Removals,
+    Backend, NodeCalls, Options, Removals, WithoutRoute,
     access::Access,
     archive::Destinations,
     connection::caller::Caller,
@@ -20,11 +20,12 @@ use quillmark_proto::{
     BackupNote, Census, ChangeReply, ChangeRequest, ClusterHealth, ClusterMap, CondemnReply,
     CondemnRequest, CopyReport, EndIntentReply, EndIntentRequest, FeedMessage, Figures,
     GetBeginningRequest, GetCensusRequest, GetFiguresRequest, GetHealthRequest, GetHorizonRequest,
-    GetMapRequest, GetRetentionRequest, GetStatusRequest, HistoryBeginning, InitReply, InitRequest,
-    InjectFaultReply, InjectFaultRequest, InspectCopyRequest, InspectRequest, Inspection, Intents,
-    ListIntentsRequest, ListSurvivorsRequest, MendReply, MendRequest, MoveRequest, NodeHorizon,
-    NodeStatus, NoteBackupReply, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest,
-    Records, Refusal, Retention, ReviveReply, ReviveRequest, Survivors,
+    GetMapRequest, GetRemovalAckRequest, GetRetentionRequest, GetStatusRequest, HistoryBeginning,
+    InitReply, InitRequest, InjectFaultReply, InjectFaultRequest, InspectCopyRequest,
+    InspectRequest, Inspection, Intents, ListIntentsRequest, ListSurvivorsRequest, MendReply,
+    MendRequest, MoveRequest, NodeHorizon, NodeStatus, NoteBackupReply, ReadMembershipReply,
+    ReadMembershipRequest, ReadRecordsRequest, Records, Refusal, RelayReply, RelayRequest,
+    RemovalAck, Retention, ReviveReply, ReviveRequest, Survivors,
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
@@ -58,7 +59,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) timekeeper: Arc<Timekeeper<B>>,
-    pub(crate) feed_peers: Arc<FeedPeers>,
+    relays: NodeCalls<B>,
     pub(crate) feed_memory: Arc<Pool>,
     pub(crate) overview: Overview,
     pub(crate) history: LatencyHistory,
@@ -82,7 +83,7 @@ impl<B: Backend> AdminService<B> {
         let [describers, group_describers] = [DESCRIBERS; 2].map(Semaphore::new).map(Arc::new);
         let open_commands = Arc::new(Semaphore::new(OPEN_COMMANDS));
         AdminService {
-            feed_peers: Arc::new(FeedPeers::new(&backend, options)),
+            relays: NodeCalls::new(backend.clone(), options.tls.as_ref(), WithoutRoute::Fail),
             feed_memory: Pool::new(options.feed_bytes),
             backend,
             shared,
@@ -332,14 +333,18 @@ impl<B: Backend> Admin for AdminService<B> {
     }
 
     async fn ask_feed(&self, call: Request<FeedMessage>) -> Outcome<FeedMessage> {
-        let answer = match call.into_inner() {
-            FeedMessage { relayed: Some(relayed), .. } => {
-                let answer = self.feed_peers.pass_on(relayed).await;
-                answer.ok_or_else(|| Status::unavailable("that node does not answer this one"))
-            }
-            question => self.backend.ask_feed(question).await,
-        };
-        answer.map(Response::new)
+        self.backend.ask_feed(call.into_inner()).await.map(Response::new)
+    }
+
+    async fn get_removal_ack(&self, _: Request<GetRemovalAckRequest>) -> Outcome<RemovalAck> {
+        let _room = self.room_for_command()?;
+        let ack = self.backend.removal_ack().await;
+        ack.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
+    }
+
+    async fn relay(&self, call: Request<RelayRequest>) -> Outcome<RelayReply> {
+        let _room = self.room_for_command()?;
+        self.relays.relay(call.into_inner()).await.map(Response::new)
     }
 
     async fn get_beginning(&self, _: Request<GetBeginningRequest>) -> Outcome<HistoryBeginning> {

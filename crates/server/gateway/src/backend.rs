@@ -1,6 +1,6 @@
 //! What the gateway needs from the node behind it.
 
-use crate::{FeedPeers, Ticket};
+use crate::Ticket;
 use futures::stream::BoxStream;
 use quillmark_proto::{
     Census, ChangeBatch, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport,
@@ -120,6 +120,11 @@ pub trait Backend: Send + Sync + 'static {
         request: MoveRequest,
     ) -> impl Future<Output = Result<Removals, Status>> + Send;
 
+    /// Up to which map the replicas that have left this node have stopped for good.
+    fn removal_ack(&self) -> impl Future<Output = Option<quillmark_proto::RemovalAck>> + Send {
+        async { None }
+    }
+
     /// Edits the map.
     fn change(
         &self,
@@ -177,12 +182,7 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// Streams the feed. The work must be done on other threads, and end when the stream is dropped.
-    fn follow(
-        &self,
-        _: FollowRequest,
-        _: Arc<FeedPeers>,
-        _: Room,
-    ) -> Result<ChangeBatches, Status> {
+    fn follow(&self, _: FollowRequest, _: Room) -> Result<ChangeBatches, Status> {
         Err(Status::unimplemented(""))
     }
 

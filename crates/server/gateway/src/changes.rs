@@ -60,7 +60,7 @@ impl<B: Backend> Changes for AdminService<B> {
             let (lease, bytes) = (pool.lease(owner, &token), pool.limit().min(bytes as u64));
             lease.try_take_turn(bytes, Instant::now(), TURN).then(|| Box::new(lease) as _)
         });
-        let batches = self.backend.follow(request, self.feed_peers.clone(), room)?;
+        let batches = self.backend.follow(request, room)?;
         let status = Status::unavailable("this stream had to give way to another consumer's");
         Ok(Response::new(until_evicted(batches, (), evicted, status)))
     }

@@ -17,9 +17,9 @@ mod backend;
 mod calls;
 mod changes;
 mod connection;
-mod feed_peers;
 mod group_reads;
 mod monitoring;
+mod node_calls;
 mod now;
 mod options;
 mod peers;
@@ -30,7 +30,7 @@ mod strangers;
 
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
-pub use feed_peers::FeedPeers;
+pub use node_calls::{NodeCalls, Question, WithoutRoute};
 pub use options::Options;
 pub use replies::ticket::Ticket;
 
@@ -87,8 +87,9 @@ pub async fn serve<B: Backend>(
     let shared = Shared::new(&options, telemetry.clone());
     let node = backend.clone();
     let peers = Arc::new(Peers::new(options.tls.as_ref(), move || node.cluster()));
-    let surveyor = Surveyor::new(backend.clone(), peers.clone(), telemetry.clone());
-    let timekeeper = Timekeeper::new(backend.clone(), peers.clone());
+    let calls = Arc::new(NodeCalls::sharing(backend.clone(), peers.clone()));
+    let surveyor = Surveyor::new(backend.clone(), calls.clone(), telemetry.clone());
+    let timekeeper = Timekeeper::new(backend.clone(), calls);
     let ledger =
         LedgerService::new(backend.clone(), shared.clone(), peers, &options, closing.clone());
     let admin = Arc::new(AdminService::new(

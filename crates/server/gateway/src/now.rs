@@ -1,6 +1,6 @@
 //! A time for a cut: every node is asked for the latest that it has heard of, and is then told the greatest.
 
-use crate::{Backend, monitoring::coalesce::Coalesced, peers::Peers};
+use crate::{Backend, NodeCalls, monitoring::coalesce::Coalesced};
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, Shared, join_all},
@@ -10,7 +10,7 @@ use quillmark_proto::{GetHorizonRequest, NodeHorizon, NowReply};
 use std::{future::ready, sync::Arc, time::Duration};
 use tokio::{
     task::{JoinHandle, spawn_blocking},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 use tonic::Status;
 
@@ -30,14 +30,14 @@ type Past = Shared<BoxFuture<'static, Option<NowReply>>>;
 
 pub(crate) struct Timekeeper<B> {
     backend: Arc<B>,
-    peers: Arc<Peers>,
+    calls: Arc<NodeCalls<B>>,
     /// However many callers there are, one round is under way at a time.
     round: Coalesced<Result<Past, Status>>,
 }
 
 impl<B: Backend> Timekeeper<B> {
-    pub(crate) fn new(backend: Arc<B>, peers: Arc<Peers>) -> Arc<Timekeeper<B>> {
-        Arc::new(Timekeeper { backend, peers, round: Coalesced::new(|_| Duration::ZERO) })
+    pub(crate) fn new(backend: Arc<B>, calls: Arc<NodeCalls<B>>) -> Arc<Timekeeper<B>> {
+        Arc::new(Timekeeper { backend, calls, round: Coalesced::new(|_| Duration::ZERO) })
     }
 
     /// `Changes.Now`.
@@ -180,10 +180,7 @@ impl<B: Backend> Timekeeper<B> {
                 return spawn_blocking(move || this.backend.horizon(request)).await.ok()?;
             }
             let patience = if request.heard == 0 { TIMEOUT } else { STORING_TIMEOUT };
-            let peer = this.peers.reach(node, this.backend.client_address(node)?, TIMEOUT).await?;
-            Some(
-                timeout(patience, peer.admin().get_horizon(request)).await.ok()?.ok()?.into_inner(),
-            )
+            this.calls.ask(node, request, patience).await
         })
     }
 }

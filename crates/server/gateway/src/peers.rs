@@ -1,10 +1,9 @@
-//! Connections to the client ports of other nodes, for forwarding and for surveys.
+//! Connections to the client ports of other nodes, for forwarding and for [`NodeCalls`](crate::NodeCalls).
 
 use crate::Backend;
 use parking_lot::Mutex;
 use quillmark_proto::{
-    ClusterName, NamedChannel, Refusal, Reply, Request, admin_client::AdminClient, dial,
-    ledger_client::LedgerClient,
+    ClusterName, NamedChannel, Refusal, Reply, Request, dial, ledger_client::LedgerClient,
 };
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
@@ -38,6 +37,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Allows for connecting, a handshake and two round trips, each as long as a connection bears.
 const MEASURING_TIMEOUT: Duration = Duration::from_secs(8);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a ping may go unanswered, if a call on its connection may have taken hours.
+const PATIENT_PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Such calls are rare, and not worth a connection to each node of a large cluster.
+const PATIENT_CONNECTIONS: usize = 16;
 /// The pause between probes of a node that has been complained of.
 const RECALL_PAUSE: Duration = Duration::from_secs(1);
 
@@ -50,6 +53,8 @@ pub(crate) struct Peers {
     missed: Mutex<FxHashMap<u32, Missed>>,
     /// Counts the calls that have gone round such a node.
     turn: AtomicUsize,
+    ping_timeout: Duration,
+    max_connections: usize,
 }
 
 #[derive(PartialEq)]
@@ -94,7 +99,20 @@ impl Peers {
         cluster: impl Fn() -> String + Send + Sync + 'static,
     ) -> Peers {
         let (known, missed, turn) = Default::default();
-        Peers { tls: identity.cloned(), cluster: Box::new(cluster), known, missed, turn }
+        Peers {
+            tls: identity.cloned(),
+            cluster: Box::new(cluster),
+            known,
+            missed,
+            turn,
+            ping_timeout: CONNECTION_TIMEOUT,
+            max_connections: usize::MAX,
+        }
+    }
+
+    /// For calls that are rare, and may be long.
+    pub(crate) fn patient(self) -> Peers {
+        Peers { ping_timeout: PATIENT_PING_TIMEOUT, max_connections: PATIENT_CONNECTIONS, ..self }
     }
 
     /// The node, if it is answering. A write sent to a dead or paused node would have an unknown
@@ -170,30 +188,31 @@ impl Peers {
         });
     }
 
-    fn find(&self, node: u32, address: String) -> Option<Arc<Peer>> {
+    pub(crate) fn find(&self, node: u32, address: String) -> Option<Arc<Peer>> {
         let cluster = (self.cluster)();
         let mut known = self.known.lock();
-        let generation = self.tls.as_ref().map(Identity::generation);
-        let wanted = (&address, generation, &cluster);
+        let wanted = (&address, self.tls.as_ref().map(Identity::generation), &cluster);
         if known.get(&node).is_none_or(|it| (&it.address, it.generation, &it.cluster) != wanted) {
-            let channel = self
-                .channel(&address)
-                .inspect_err(|error| tracing::debug!(node, address, %error, "cannot forward"))
-                .ok()?;
-            let channel = ClusterName::new(&cluster).with_node(node).on(channel);
-            let (heard, round_trip, is_being_measured) = Default::default();
-            let peer = Peer {
-                address,
-                generation,
-                cluster,
-                channel,
-                heard,
-                round_trip,
-                is_being_measured,
-            };
-            known.insert(node, Arc::new(peer));
+            if known.len() >= self.max_connections {
+                known.clear();
+            }
+            known.insert(node, self.connect(node, address)?);
         }
         known.get(&node).cloned()
+    }
+
+    /// A new connection, which is not kept.
+    pub(crate) fn connect(&self, node: u32, address: String) -> Option<Arc<Peer>> {
+        let (cluster, generation) = ((self.cluster)(), self.tls.as_ref().map(Identity::generation));
+        let channel = self
+            .channel(&address)
+            .inspect_err(|error| tracing::debug!(node, address, %error, "cannot forward"))
+            .ok()?;
+        let channel = ClusterName::new(&cluster).with_node(node).on(channel);
+        let (heard, round_trip, is_being_measured) = Default::default();
+        let peer =
+            Peer { address, generation, cluster, channel, heard, round_trip, is_being_measured };
+        Some(Arc::new(peer))
     }
 
     fn channel(&self, address: &str) -> Result<Channel, tonic::transport::Error> {
@@ -202,7 +221,7 @@ impl Peers {
             dial::route(address, credentials.as_ref(), CONNECTION_TIMEOUT, None)?;
         Ok(endpoint
             .http2_keep_alive_interval(CONNECTION_TIMEOUT)
-            .keep_alive_timeout(CONNECTION_TIMEOUT)
+            .keep_alive_timeout(self.ping_timeout)
             .connect_with_connector_lazy(connector))
     }
 }
@@ -229,8 +248,8 @@ impl Peer {
         self.is_being_measured.store(false, Relaxed);
     }
 
-    pub(crate) fn admin(&self) -> AdminClient<NamedChannel> {
-        AdminClient::new(self.channel.clone())
+    pub(crate) fn channel(&self) -> NamedChannel {
+        self.channel.clone()
     }
 
     /// `header` says how much further the request may go.

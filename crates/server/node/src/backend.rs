@@ -2,7 +2,7 @@
 
 use crate::admin::{changes, faults, init, moves, now, retention, revival, status};
 use crate::{Node, beginning, copies, feed, path::Waiter};
-use quillmark_gateway::{Admitted, Backend, ChangeBatches, FeedPeers, Pieces, Removals, Room};
+use quillmark_gateway::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, EndIntentRequest,
@@ -106,6 +106,10 @@ impl Backend for Front {
         status::census(&self.0, stopping)
     }
 
+    async fn removal_ack(&self) -> Option<quillmark_proto::RemovalAck> {
+        crate::admin::removals::own_ack(&self.0).await
+    }
+
     fn init(&self, request: InitRequest) -> Result<InitReply, Status> {
         init::answer(&self.0, &request)
     }
@@ -182,13 +186,8 @@ impl Backend for Front {
         now::confirms_hold(&self.0, answers)
     }
 
-    fn follow(
-        &self,
-        request: FollowRequest,
-        peers: Arc<FeedPeers>,
-        room: Room,
-    ) -> Result<ChangeBatches, Status> {
-        feed::follow(&self.0, &request, peers, room)
+    fn follow(&self, request: FollowRequest, room: Room) -> Result<ChangeBatches, Status> {
+        feed::follow(&self.0, &request, room)
     }
 
     async fn ask_feed(&self, question: FeedMessage) -> Result<FeedMessage, Status> {

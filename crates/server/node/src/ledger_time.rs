@@ -1,6 +1,6 @@
 //! Times that callers name, and what an operator is told of a ledger time that is ahead.
 
-use crate::{Node, admin::status::members, copies::peers};
+use crate::{Node, admin::status::members};
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_proto::GetHorizonRequest;
 use quillmark_wiring::{feed::closing, time};
@@ -18,14 +18,12 @@ pub(crate) async fn reach(node: &Node, named: u64) -> Result<(), Status> {
     }
     let ask = |other| {
         let request = GetHorizonRequest { only_time: true, ..<_>::default() };
-        let call =
-            peers::ask_node(node, other, |it| async move { it.admin().get_horizon(request).await });
-        timeout(ASKING_TIMEOUT, call)
+        node.calls().ask(other, request, ASKING_TIMEOUT)
     };
     let others = members(node).into_iter().filter(|&it| it != node.settings.id);
     let mut answers: FuturesUnordered<_> = others.map(ask).collect();
     while let Some(answer) = answers.next().await {
-        node.budget.clock.hear(answer.ok().flatten().map_or(0, |it| it.time));
+        node.budget.clock.hear(answer.map_or(0, |it| it.time));
         if time::accept(node, named) {
             return Ok(());
         }

@@ -7,6 +7,7 @@ mod admin;
 mod archive;
 mod backend;
 mod beginning;
+mod calls;
 mod clock;
 mod control;
 mod copies;
@@ -81,6 +82,7 @@ struct Node {
     archive: quillmark_backup::Server,
     manager: Arc<manager::Handle>,
     control: control::Control,
+    calls: calls::Calls,
     client_ports: control::ClientPorts,
     watches: admin::watches::Watches,
     last_backup: admin::figures::LastBackup,

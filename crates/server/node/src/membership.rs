@@ -55,9 +55,7 @@ async fn read(node: &Node, request: ReadMembershipRequest) -> Option<ReadMembers
     }
     let (view, group) = (node.view.load_full()?, request.group);
     let others = view.assignment(group)?.replicas().filter(|id| id.node() != node.settings.id);
-    let ask = |id| {
-        peers::ask(node, id, move |it| async move { it.admin().read_membership(request).await })
-    };
+    let ask = |id| peers::ask(node, id, request);
     let answers: FuturesUnordered<_> = others.map(ask).collect();
     answers.filter_map(ready).next().await
 }

@@ -226,6 +226,7 @@ fn assemble(
         transport,
         manager: Default::default(),
         control,
+        calls: Default::default(),
         client_ports: Default::default(),
     });
     node.budget.set_disk_headroom(node.state.headroom_bytes());

@@ -5,21 +5,17 @@
 //! with the fault, so bad news is checked with two more. A survey counts a group as sound only on its
 //! members' word, so the best of several is the truest.
 
-use crate::{Backend, monitoring::coalesce::Coalesced, peers::Peers};
+use crate::{Backend, NodeCalls, monitoring::coalesce::Coalesced};
 use futures::future::join_all;
 use quillmark_health::{Survey, Verdict};
 use quillmark_model::Condition;
-use quillmark_proto::{
-    Census, ClusterHealth, GetCensusRequest, GetHealthRequest, NamedChannel,
-    admin_client::AdminClient,
-};
+use quillmark_proto::{Census, ClusterHealth, GetCensusRequest, GetHealthRequest};
 use quillmark_telemetry::{Series, Telemetry};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
-use tonic::{Response, Status};
 
 /// A census takes at most a tenth of one core, however often it is asked for.
 const CENSUS_REST_FACTOR: u32 = 9;
@@ -34,7 +30,7 @@ const MAX_DELEGATES: usize = 3;
 
 pub(crate) struct Surveyor<B> {
     backend: Arc<B>,
-    peers: Arc<Peers>,
+    pub(super) calls: Arc<NodeCalls<B>>,
     telemetry: Arc<Telemetry>,
     /// With the nodes that it took to be stopping. Those with none are the probes', and wait for no other.
     census: Coalesced<Option<(Vec<u32>, Census)>>,
@@ -46,13 +42,13 @@ pub(crate) struct Surveyor<B> {
 impl<B: Backend> Surveyor<B> {
     pub(crate) fn new(
         backend: Arc<B>,
-        peers: Arc<Peers>,
+        calls: Arc<NodeCalls<B>>,
         telemetry: Arc<Telemetry>,
     ) -> Arc<Surveyor<B>> {
         let rest = |took: Duration| (took * CENSUS_REST_FACTOR).min(MAX_CENSUS_REST);
         Arc::new(Surveyor {
             backend,
-            peers,
+            calls,
             telemetry,
             census: Coalesced::new(rest),
             census_for_stopping: Coalesced::new(rest),
@@ -105,12 +101,9 @@ impl<B: Backend> Surveyor<B> {
         let (own, members) = (self.backend.status(&[]).id, self.backend.members());
         let request = GetHealthRequest { max_age_micros: max_age.as_micros() as u64 };
         let opinion_of = |node| async move {
-            let call = |mut admin: AdminClient<NamedChannel>| async move {
-                admin.get_health(request).await
-            };
             match node == own {
                 true => self.survey(max_age).await,
-                false => self.ask(node, SURVEY_TIMEOUT, call).await,
+                false => self.calls.ask(node, request, SURVEY_TIMEOUT).await,
             }
         };
         let is_delegate = members.iter().take(MAX_DELEGATES).any(|&node| node == own);
@@ -155,10 +148,7 @@ impl<B: Backend> Surveyor<B> {
             if node == own {
                 return self.census(&[], Duration::ZERO).await;
             }
-            let call = |mut admin: AdminClient<NamedChannel>| async move {
-                admin.get_census(GetCensusRequest::default()).await
-            };
-            self.ask(node, CENSUS_TIMEOUT, call).await
+            self.calls.ask(node, GetCensusRequest::default(), CENSUS_TIMEOUT).await
         };
         let censuses = join_all(members.iter().copied().map(census_of)).await;
         let groups = self.backend.groups();
@@ -166,16 +156,6 @@ impl<B: Backend> Surveyor<B> {
             Survey::new(groups, members.into_iter().zip(censuses.iter().map(Option::as_ref)))
         };
         spawn_blocking(add_up).await.ok()
-    }
-
-    pub(super) async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
-        &self,
-        node: u32,
-        limit: Duration,
-        call: impl FnOnce(AdminClient<NamedChannel>) -> F,
-    ) -> Option<T> {
-        let peer = self.peers.reach(node, self.backend.client_address(node)?, limit).await?;
-        Some(timeout(limit, call(peer.admin())).await.ok()?.ok()?.into_inner())
     }
 }
 

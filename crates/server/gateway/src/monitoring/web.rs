@@ -15,9 +15,7 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use quillmark_health::Verdict;
-use quillmark_proto::{
-    GetFiguresRequest, Inspection, NodeStatus, NodeView, StageWait, admin_client::AdminClient,
-};
+use quillmark_proto::{GetFiguresRequest, Inspection, NodeStatus, NodeView, StageWait};
 use serde_json::{Value, json};
 use std::{
     sync::Arc,
@@ -141,11 +139,9 @@ async fn overview<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse
 async fn members<B: Backend>(admin: Arc<AdminService<B>>) -> Vec<Member> {
     let (admin, own) = (&admin, admin.backend.status(&[]).id);
     let member = |id| async move {
-        let call =
-            |mut it: AdminClient<_>| async move { it.get_figures(GetFiguresRequest {}).await };
         let figures = match id == own {
             true => admin.figures().await.ok(),
-            false => admin.surveyor.ask(id, FIGURES_TIMEOUT, call).await,
+            false => admin.surveyor.calls.ask(id, GetFiguresRequest {}, FIGURES_TIMEOUT).await,
         };
         Member { id, zone: admin.backend.zone(id), figures }
     };

@@ -6,13 +6,21 @@
 use super::watches::Call;
 use crate::Node;
 use futures::StreamExt;
-use quillmark_coordinator::{Event, RemovalWatch};
+use quillmark_coordinator::{Event, RemovalAck, RemovalWatch};
 use quillmark_gateway::Removals;
-use quillmark_model::NodeId;
+use quillmark_model::{DiskId, NodeId};
+use quillmark_proto::{self as proto, DiskName, GetRemovalAckRequest};
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 
 const POLL: Duration = Duration::from_millis(50);
+/// How long the link to a node has to bring its ack, before that is called for too. Only a call is relayed.
+const LINK_PATIENCE: Duration = Duration::from_millis(500);
+const ACK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn watch(
     node: &Arc<Node>,
@@ -28,7 +36,7 @@ pub(super) fn watch(
 }
 
 async fn follow(node: Arc<Node>, source: NodeId) {
-    let mut calls = Vec::new();
+    let (mut calls, mut fetch, mut waiting_since) = (Vec::new(), JoinSet::new(), Instant::now());
     while node.watches.take(source, &mut calls) {
         if let Some(view) = node.view.load_full() {
             let ack = node.watches.ack(source);
@@ -36,7 +44,40 @@ async fn follow(node: Arc<Node>, source: NodeId) {
         }
         if calls.iter().any(|call| call.watch.awaited().len() > 0) {
             node.control.tell(Event::AskRemovalAck(source));
+        } else {
+            waiting_since = Instant::now();
+        }
+        if fetch.try_join_next().is_some() {
+            waiting_since = Instant::now();
+        }
+        if fetch.is_empty() && waiting_since.elapsed() >= LINK_PATIENCE {
+            fetch.spawn(fetch_ack(node.clone(), source));
         }
         sleep(POLL).await;
     }
+}
+
+async fn fetch_ack(node: Arc<Node>, source: NodeId) {
+    let answer = node.calls().ask(source, GetRemovalAckRequest {}, ACK_TIMEOUT).await;
+    if let Some(proto::RemovalAck { disk: Some(disk), map_version }) = answer {
+        let ack = RemovalAck { disk: DiskId(disk.id), enforced: map_version };
+        node.watches.keep_removal_ack(source, ack);
+    }
+}
+
+/// Takes an ack that the coordinator has heard.
+pub(crate) fn keep_ack(node: &Node, from: NodeId, ack: RemovalAck) {
+    if from == node.settings.id {
+        node.watches.own_ack.send_replace(Some(ack));
+    }
+    node.watches.keep_removal_ack(from, ack);
+}
+
+/// `Admin.GetRemovalAck`. The coordinator gives it, as it does on a link.
+pub(crate) async fn own_ack(node: &Node) -> Option<proto::RemovalAck> {
+    let (mut acks, id) = (node.watches.own_ack.subscribe(), node.settings.id);
+    node.control.tell(Event::AskRemovalAck(id));
+    timeout(ACK_TIMEOUT, acks.changed()).await.ok()?.ok()?;
+    let RemovalAck { disk, enforced } = (*acks.borrow())?;
+    Some(proto::RemovalAck { disk: Some(DiskName { node: id, id: disk.0 }), map_version: enforced })
 }

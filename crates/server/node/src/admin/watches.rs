@@ -6,15 +6,22 @@ use quillmark_model::NodeId;
 use quillmark_placement::Map;
 use quillmark_proto::Removed;
 use rustc_hash::FxHashMap;
-use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio::sync::{
+    mpsc::{self, error::TrySendError},
+    watch,
+};
 use tonic::Status;
 
 /// Of the groups that stay where they are, an error names this many.
 const MAX_NAMED: usize = 100;
 
-/// The nodes that replicas are leaving. Each is listed while its task runs.
 #[derive(Default)]
-pub(crate) struct Watches(Mutex<FxHashMap<NodeId, Source>>);
+pub(crate) struct Watches {
+    /// The nodes that replicas are leaving. Each is listed while its task runs.
+    sources: Mutex<FxHashMap<NodeId, Source>>,
+    /// The latest that this node has given itself.
+    pub(crate) own_ack: watch::Sender<Option<RemovalAck>>,
+}
 
 #[derive(Default)]
 struct Source {
@@ -25,24 +32,24 @@ struct Source {
 
 impl Watches {
     pub(crate) fn keep_removal_ack(&self, from: NodeId, ack: RemovalAck) {
-        self.0.lock().entry(from).and_modify(|source| source.ack = Some(ack));
+        self.sources.lock().entry(from).and_modify(|source| source.ack = Some(ack));
     }
 
     /// Returns whether `source` had no task, so that the caller must start one.
     pub(super) fn add(&self, source: NodeId, call: Call) -> bool {
-        let mut sources = self.0.lock();
+        let mut sources = self.sources.lock();
         let is_new = !sources.contains_key(&source);
         sources.entry(source).or_default().arrivals.push(call);
         is_new
     }
 
     pub(super) fn ack(&self, source: NodeId) -> Option<RemovalAck> {
-        self.0.lock()[&source].ack
+        self.sources.lock()[&source].ack
     }
 
     /// Adds the new calls to `calls`. If there are then none, the task must end.
     pub(super) fn take(&self, source: NodeId, calls: &mut Vec<Call>) -> bool {
-        let mut sources = self.0.lock();
+        let mut sources = self.sources.lock();
         let listed = sources.get_mut(&source).expect("a source is listed while its task runs");
         calls.append(&mut listed.arrivals);
         if calls.is_empty() {

@@ -3,10 +3,8 @@
 use super::{current, record, update};
 use crate::Node;
 use futures::future::join_all;
-use quillmark_client::NodeConnection;
 use quillmark_model::NodeId;
 use quillmark_proto::{GetBeginningRequest, HistoryBeginning};
-use quillmark_tls::Identity;
 use std::{pin::pin, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -47,18 +45,11 @@ async fn hear(node: &Node, other: NodeId, recoveries: u32) {
             .is_some_and(|it| !it.is_gone())
     };
     while is_expected() {
-        if let Ok(Some(answer)) = timeout(CALL_TIMEOUT, ask(node, other)).await
+        if let Some(answer) = node.calls().ask(other, GetBeginningRequest {}, CALL_TIMEOUT).await
             && answer.recoveries == recoveries
         {
             return update(node, |it| it.beginning.merge(record::beginning(answer)));
         }
         sleep((began.elapsed() / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
     }
-}
-
-async fn ask(node: &Node, other: NodeId) -> Option<HistoryBeginning> {
-    let tls = node.identity.as_ref().map(Identity::credentials);
-    let connection = NodeConnection::open(&node.client_address(other)?, tls.as_ref()).await.ok()?;
-    let mut admin = connection.only_in(&node.cluster_name()).only_to(other).admin();
-    Some(admin.get_beginning(GetBeginningRequest {}).await.ok()?.into_inner())
 }

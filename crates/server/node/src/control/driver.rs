@@ -185,7 +185,7 @@ impl ControlIo for Driver {
     }
 
     fn keep_removal_ack(&mut self, from: NodeId, ack: RemovalAck) {
-        self.node.watches.keep_removal_ack(from, ack);
+        crate::admin::removals::keep_ack(&self.node, from, ack);
     }
 
     fn compute(&mut self, job: quillmark_coordinator::Job) {

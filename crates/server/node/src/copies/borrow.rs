@@ -118,8 +118,7 @@ async fn compare(
 
 async fn fetch(node: &Node, group: GroupId, lender: ReplicaId, start: Bytes) -> Option<Page> {
     let request = ReadRecordsRequest { group, start };
-    let asked =
-        peers::ask(node, lender, |it| async move { it.admin().read_records(request).await });
+    let asked = peers::ask(node, lender, request);
     let Records { chunk } = timeout(PAGE_TIMEOUT, asked).await.ok()??;
     let pairs = if chunk.is_empty() { Vec::new() } else { decode_chunk(&chunk).ok()? };
     Some(

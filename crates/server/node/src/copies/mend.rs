@@ -157,7 +157,7 @@ async fn accept(
 async fn propose_at(node: &Node, group: GroupId, replica: ReplicaId, adoption: Adoption) {
     let (step, adoption) = (Step::Propose.into(), encode_adoption(adoption));
     let request = MendRequest { group, step, adoption };
-    peers::ask(node, replica, |it| async move { it.admin().mend(request).await }).await;
+    peers::ask(node, replica, request).await;
 }
 
 /// Accepts the copy of the metadata group's only voter, once it holds just this node's map again.

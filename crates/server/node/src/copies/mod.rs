@@ -33,7 +33,6 @@ const POLL: Duration = Duration::from_millis(20);
 
 /// What the parts of this module share.
 pub(crate) struct Copies {
-    peers: peers::Peers,
     /// The groups whose copies are to be proved out of turn.
     suspects: Mutex<BTreeSet<GroupId>>,
     /// Those whose copies may be about to be surrendered, once for each attempt.
@@ -45,8 +44,8 @@ pub(crate) struct Copies {
 
 impl Copies {
     pub(crate) fn new(adoptions: adoption::Adoptions) -> Copies {
-        let (peers, suspects, yielding, confirmed, checks) = Default::default();
-        Copies { peers, suspects, yielding, confirmed, checks, adoptions }
+        let (suspects, yielding, confirmed, checks) = Default::default();
+        Copies { suspects, yielding, confirmed, checks, adoptions }
     }
 
     /// It never waits, and may be called often.

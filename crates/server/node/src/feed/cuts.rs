@@ -53,7 +53,7 @@ async fn ask(node: &Node, holder: ReplicaId, groups: Vec<GroupId>, heard: u64) -
         return block_in_place(|| report_now(node, &question));
     }
     let message = encode(&question);
-    let reply = peers::ask(node, holder, |it| async move { it.admin().ask_feed(message).await });
+    let reply = peers::ask(node, holder, message);
     if let Answer::Report(report) = decode(&reply.await?)? { Some(report) } else { None }
 }
 

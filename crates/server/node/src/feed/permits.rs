@@ -1,6 +1,6 @@
 //! Gets the permits that a round of expiry needs.
 
-use crate::{Node, copies::peers};
+use crate::Node;
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_ledger::Thresholds;
 use quillmark_model::{Disk, DiskId, NodeId};
@@ -50,10 +50,7 @@ async fn held_at(node: &Node, id: NodeId) -> Option<(Disk, Held)> {
     if id == node.settings.id {
         return Some((Disk { node: id, id: node.disk }, node.budget.holds.held(node.clock.now())));
     }
-    let request = GetHorizonRequest::default();
-    let answer =
-        peers::ask_node(node, id, |it| async move { it.admin().get_horizon(request).await })
-            .await?;
+    let answer = node.calls().ask(id, GetHorizonRequest::default(), PATIENCE).await?;
     Some((Disk { node: id, id: DiskId(answer.disk?.id) }, held_in(&answer)))
 }
 

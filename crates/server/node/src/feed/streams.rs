@@ -4,7 +4,7 @@ use super::{answers::answer, decode, encode};
 use crate::{Node, beginning};
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
-use quillmark_gateway::{ChangeBatches, FeedPeers, Room};
+use quillmark_gateway::{ChangeBatches, Room};
 use quillmark_proto::{ChangeBatch, FollowRequest};
 use quillmark_wiring::feed as wiring;
 use std::{sync::Arc, time::Duration};
@@ -17,10 +17,11 @@ use tonic::Status;
 
 /// A consumer is promised a batch every second.
 const HEARTBEAT: Duration = Duration::from_millis(700);
+/// A node's first report may have to read thousands of heads.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Follower {
     node: Arc<Node>,
-    peers: Arc<FeedPeers>,
     /// That of the last batch.
     cursor: Cursor,
     through: u64,
@@ -31,31 +32,24 @@ struct Follower {
 pub(crate) fn follow(
     node: &Arc<Node>,
     request: &FollowRequest,
-    peers: Arc<FeedPeers>,
     room: Room,
 ) -> Result<ChangeBatches, Status> {
     let Err(Refused::Restoring | Refused::Accepting(_)) = wiring::admit(&**node, request) else {
-        return begin(node, request, peers, room);
+        return begin(node, request, room);
     };
     let (node, request) = (node.clone(), request.clone());
-    let begun =
-        async move { node.current_view().await.and_then(|_| begin(&node, &request, peers, room)) };
+    let begun = async move { node.current_view().await.and_then(|_| begin(&node, &request, room)) };
     Ok(stream::once(begun).try_flatten().boxed())
 }
 
-fn begin(
-    node: &Arc<Node>,
-    request: &FollowRequest,
-    peers: Arc<FeedPeers>,
-    room: Room,
-) -> Result<ChangeBatches, Status> {
+fn begin(node: &Arc<Node>, request: &FollowRequest, room: Room) -> Result<ChangeBatches, Status> {
     let ((cursor, groups), feed) = (wiring::admit(&**node, request).map_err(status)?, &node.feed);
     let memory = room(Stream::memory_for(&groups)).ok_or_else(|| {
         Status::resource_exhausted("this node runs as many streams as it may: ask another")
     })?;
     let through = if request.through == 0 { u64::MAX } else { request.through };
     let (batches, mut taken) = mpsc::channel(1);
-    let mut follower = Follower { node: node.clone(), peers, cursor, through, batches };
+    let mut follower = Follower { node: node.clone(), cursor, through, batches };
     let task = feed.runtime.spawn(async move {
         let Cursor { hashes, watermark, .. } = follower.cursor.clone();
         follower.node.feed.streams.add(1);
@@ -86,7 +80,7 @@ impl Follower {
                 .or_else(|| is_owed.then(Batch::default));
             let (due, timer) = wiring::calls(&*node, &mut stream, &self.cursor).map_err(status)?;
             for call in due {
-                calls.spawn(carry(node.clone(), self.peers.clone(), call));
+                calls.spawn(carry(node.clone(), call));
             }
             let heartbeat = next.is_none().then_some(sent_at + HEARTBEAT);
             let wake =
@@ -120,16 +114,12 @@ impl Follower {
 }
 
 /// Also returns the recoveries that another node has counted.
-async fn carry(
-    node: Arc<Node>,
-    peers: Arc<FeedPeers>,
-    Call { token, question }: Call,
-) -> (Token, Answer, u32) {
+async fn carry(node: Arc<Node>, Call { token, question }: Call) -> (Token, Answer, u32) {
     if token.node == node.settings.id {
         return (token, answer(&node, question).await, 0);
     }
     let asked = async {
-        let message = peers.ask(token.node, encode(&question)).await?;
+        let message = node.polls().ask(token.node, encode(&question), CALL_TIMEOUT).await?;
         Some((token, decode(&message)?, message.recoveries))
     };
     asked.await.unwrap_or((token, Answer::Again(0), 0))
