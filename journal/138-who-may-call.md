@@ -34,4 +34,4 @@ For a proposal, the receiver could have asked the chosen node whether an operato
 | Poll the lapse in each read (chosen) | It needs no task and no descriptor. |
 
 The first plan was to refuse a retired node everywhere. But it runs on until its word is in the map, and one that was away learns of its retirement only from a peer. Both take a link.
-So it keeps its links until its certificate is revoked. The coordinator ignores its commands and reports, but for that word. Its other notes, such as those that pass on the map, are still believed.
+So it keeps its links until its certificate is revoked. The coordinator ignores its commands and reports, but for that word. Its other notes, such as those that pass on the map, are believed until that word is in the map ([bug 399](bugs/399-departed-node-was-believed.md)).

@@ -14,7 +14,7 @@ A stream asked each node directly, and its heartbeats went on whatever it heard.
 
 ## Fix
 
-A question for a node that is out of reach goes through one or two others (`gateway/feed_peers.rs`). A stream that most of its nodes do not answer ends as `UNAVAILABLE`, after about 4 s without progress.
+A question for a node that is out of reach goes through one or two others (since replaced: see [145](../145-one-way-between-nodes.md)). A stream that most of its nodes do not answer ends as `UNAVAILABLE`, after about 4 s without progress.
 The clients try the node that they left last, and their search goes on until the watermark rises. So they report it when no node gets on.
 
 ## Cost
@@ -22,4 +22,4 @@ The clients try the node that they left last, and their search goes on until the
 A question for a silent node fails after three probes, about 0.75 s, where it took one. While most nodes are dead, a consumer gets the sound groups' changes again with each new stream.
 `FeedMessage` has a new field, at either cluster version. A node of 0.3.0 refuses to relay, and the next is tried.
 
-A leader whose client port *no* node reaches still holds the watermark up, until a forwarded request makes it hand over. That is by reading.
+A leader whose client port *no* node reaches is [bug 398](398-feed-waits-for-a-closed-client-port.md).

@@ -1,6 +1,6 @@
 # 386. Python's exact `date` could not be stored in SQLite, and a feed from an expiry's date was refused
 
-**Status:** fixed. The test is `dates`, in the Python client's `payments.py`. The feed's part has no test in the suite.
+**Status:** fixed. The test is `dates`, in the Python client's `payments.py`. That of the feed's part is `pythons_feed_begins_at_the_very_date_through_which_history_has_expired`.
 
 **Found by:** an independent test of the fixes, before they were released.
 

@@ -20,6 +20,7 @@ from quillmark import (
     NotRun,
     NotYet,
     OutcomeUnknown,
+    TooOld,
     ops,
 )
 
@@ -89,6 +90,16 @@ def dates(client, lines):
         assert second in [it for batch in client.follow(date, through=date) for it in batch.changes]
     earlier = lines[0].date - timedelta(microseconds=1)
     assert [*client.statement("shop", after=earlier)] == lines
+
+
+def expired(address, through, last):
+    """History has expired through a whole microsecond, and one change has followed."""
+    tick, last = timedelta(microseconds=1), int(last)
+    date = datetime.fromtimestamp(0, UTC) + int(through) // 1000 * tick
+    with Client([address], timeout=30) as client:
+        batches = client.follow(date, through=last)
+        assert {it.time for batch in batches for it in batch.changes} == {last}
+        TestCase().assertRaises(TooOld, list, client.follow(date - tick, through=last))
 
 
 def pages(address):

@@ -2,6 +2,10 @@
 //! so a client that takes its map from one node is cut off from the same ports as that one.
 
 use crate::harness::{Cluster, GROUPS, Load, Move, TIMEOUT, account_in, request, until};
+use crate::{
+    feed::{now, span},
+    feed_progress::read_at,
+};
 use futures::future::join_all;
 use quillmark_client::{Client, Op, Options};
 use quillmark_proto::{
@@ -28,6 +32,29 @@ async fn a_leader_whose_client_port_nobody_reaches_hands_over_until_it_is_reache
     cluster.nodes.network().heal_all();
     cluster.await_leader(1, cluster.group_led_by(1)).await;
     load.finish().await;
+}
+
+#[tokio::test]
+async fn the_feed_gets_past_a_leader_whose_client_port_only_clients_reach() {
+    let cluster = without_ports(&[]).await;
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    cluster.nodes.network().cut_client_port(1);
+    let add = || cluster.served_by(1, request(&account_in(group, "a"), [Op::add("n", 1, None)]));
+    let keeps_leading = async {
+        loop {
+            add().await;
+        }
+    };
+    let follows = async {
+        let written = add().await.time;
+        let changes = read_at(&cluster.connect(3).await, span(0, now(&cluster).await)).await;
+        assert!(changes.unwrap().iter().any(|it| it.time == written));
+    };
+    tokio::select! {
+        _ = keeps_leading => {}
+        () = follows => {}
+    }
 }
 
 #[tokio::test]

@@ -26,7 +26,10 @@ pub(crate) fn follow_in_python(mut command: Command) -> (Child, Lines<BufReader<
 }
 
 /// All that one stream gives.
-async fn read_at(node: &NodeConnection, request: FollowRequest) -> Result<Vec<Change>, Status> {
+pub(crate) async fn read_at(
+    node: &NodeConnection,
+    request: FollowRequest,
+) -> Result<Vec<Change>, Status> {
     let (mut stream, mut changes) = (node.changes().follow(request).await?.into_inner(), vec![]);
     let read = async {
         while let Some(batch) = stream.message().await? {

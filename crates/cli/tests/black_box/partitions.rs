@@ -5,7 +5,8 @@ use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, pipeline, reque
 use crate::python_client::{PythonClient, accounts};
 use futures::future::join_all;
 use quillmark_client::{Client, Op, Options};
-use std::{collections::BTreeSet, net::TcpListener};
+use quillmark_proto::{ReadGroupsRequest, WantedGroup};
+use std::{collections::BTreeSet, net::TcpListener, time::Duration};
 
 /// A cluster in which `node` and the client beside it cannot reach `others`.
 pub(crate) async fn cut(nodes: u32, node: u32, others: &[u32]) -> Cluster {
@@ -86,6 +87,25 @@ async fn a_node_that_hears_no_member_of_a_group_does_not_always_name_the_same() 
         hints.push(reply.refusal().unwrap().leader);
         hints.dedup();
         hints.len() > 10 && BTreeSet::from_iter(&hints).len() == 3
+    })
+    .await;
+}
+
+/// A listing waits only two seconds for each copy.
+#[tokio::test]
+async fn a_copy_that_is_cut_off_from_its_leader_says_so_before_a_listing_gives_it_up() {
+    let cluster = cut(3, 3, &[1]).await;
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    let node = cluster.connect(3).await;
+    until("it answers in time", async || {
+        let groups = vec![WantedGroup { group, ..<_>::default() }];
+        let names = ReadGroupsRequest { groups, names_only: true, ..<_>::default() };
+        let read = async {
+            let mut pieces = node.archive().read_groups(names).await.unwrap().into_inner();
+            while let Ok(Some(_)) = pieces.message().await {}
+        };
+        tokio::time::timeout(Duration::from_secs(2), read).await.is_ok()
     })
     .await;
 }

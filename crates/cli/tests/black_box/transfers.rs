@@ -162,6 +162,19 @@ async fn pythons_feed_leaves_a_node_that_falls_silent_and_misses_nothing() {
 }
 
 #[tokio::test]
+async fn pythons_feed_begins_at_the_very_date_through_which_history_has_expired() {
+    let cluster = Cluster::start(3).await;
+    let write = async || cluster.client.execute("a", [Op::add("n", 1, None)]).await.unwrap().time;
+    let first = write().await;
+    let (date, last) = (first.next_multiple_of(1_000), write().await);
+    cluster.shell(&format!("history expire --through {date} --yes")).await.succeeds();
+    let is_gone = async || cluster.client.get_at("a", "n", first - 1).await == Err(Error::TooOld);
+    crate::harness::until("the first change expires", is_gone).await;
+    let arguments = ["expired".into(), cluster.address(1), date.to_string(), last.to_string()];
+    run(python("clients/python/tests/payments.py").args(arguments)).await.succeeds();
+}
+
+#[tokio::test]
 async fn the_guides_code_runs_and_its_recipes_survive_races_and_repeats() {
     check("guide", "recipes").await;
 }

@@ -122,6 +122,12 @@ impl Reader {
         self.failures.lock().insert(node, Instant::now());
     }
 
+    /// The nodes that have failed lately.
+    pub(crate) fn avoided(&self) -> Vec<u32> {
+        let (failures, avoidance) = (self.failures.lock(), avoidance(self.timeout));
+        failures.iter().filter(|(_, at)| at.elapsed() < avoidance).map(|it| *it.0).collect()
+    }
+
     /// The preferred leader, which is the likeliest to be up to date, unless it has failed lately.
     /// `None` if all the group's nodes are `excluded`.
     pub(crate) fn node_for(&self, group: u64, excluded: &[u32]) -> Option<u32> {

@@ -105,8 +105,10 @@ impl<'a> Walk<'a> {
         Walk { excluded, ..self }
     }
 
-    /// Asks a node for no more of those groups once it has failed.
-    pub(crate) fn hasty(self) -> Walk<'a> {
+    /// Asks a node for no more of those groups once it has failed, or if it has failed lately.
+    pub(crate) fn hasty(mut self) -> Walk<'a> {
+        let avoided = self.reader.avoided();
+        self.excluded.values_mut().for_each(|nodes| nodes.extend(&avoided));
         Walk { is_hasty: true, ..self }
     }
 

@@ -2,6 +2,8 @@
 
 use crate::{Node, backend::Front};
 use quillmark_gateway::{NodeCalls, WithoutRoute};
+use quillmark_liveness::Health;
+use quillmark_model::NodeId;
 use std::sync::{Arc, OnceLock};
 
 #[derive(Default)]
@@ -11,7 +13,7 @@ pub(crate) struct Calls {
 }
 
 impl Node {
-    /// For the feed's streams, which need every leader and soon ask again.
+    /// For work that needs a leader, and soon asks again.
     pub(crate) fn polls(&self) -> &NodeCalls<Front> {
         self.calls.polls.get_or_init(|| self.new_calls(WithoutRoute::Complain))
     }
@@ -19,6 +21,11 @@ impl Node {
     /// For all other work, which would sooner wait for a slow node than do without it.
     pub(crate) fn calls(&self) -> &NodeCalls<Front> {
         self.calls.others.get_or_init(|| self.new_calls(WithoutRoute::Wait))
+    }
+
+    /// Whether `other` is a neighbour whose heartbeats no longer arrive.
+    pub(crate) fn has_lost(&self, other: NodeId) -> bool {
+        self.view.load().as_ref().is_some_and(|view| view.health(other) == Health::Down)
     }
 
     fn new_calls(&self, without_route: WithoutRoute) -> NodeCalls<Front> {

@@ -3,9 +3,9 @@
 //! A process that a clone or a wrong `cluster destroyed` has spoken for believes its map, and for a
 //! while its failure detector too. A read's majority rests on neither.
 
-use crate::{Node, copies::peers, path::Waiter};
+use crate::{Node, path::Waiter};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use quillmark_model::{Data, GroupId, World};
+use quillmark_model::{Data, GroupId, NodeId, World};
 use quillmark_proto::{ReadMembershipReply, ReadMembershipRequest, Reply};
 use std::time::Duration;
 use tokio::{
@@ -19,7 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// Whether the group's leader counted this node's replica at some moment after this was called.
-/// The group's ledger time has then reached `through`.
+/// The group's ledger time has then reached `through`. A replica that is cut off from its leader cannot
+/// catch up, so it says no at once, and its caller has time for another.
 pub(crate) async fn confirm(node: &Node, group: GroupId, through: u64) -> bool {
     let Some(own) = node.view.load().as_ref().and_then(|view| view.own_replica(group)) else {
         return false;
@@ -27,7 +28,9 @@ pub(crate) async fn confirm(node: &Node, group: GroupId, through: u64) -> bool {
     let confirmed = async {
         loop {
             match read(node, ReadMembershipRequest { group, through }).await {
-                Some(ReadMembershipReply { replicas }) => return replicas.contains(&own.0),
+                Some((leader, reply)) => {
+                    return reply.replicas.contains(&own.0) && !node.has_lost(leader);
+                }
                 None => sleep(PAUSE).await,
             }
         }
@@ -48,15 +51,18 @@ pub(crate) async fn confirm(node: &Node, group: GroupId, through: u64) -> bool {
     }
 }
 
-/// The group's replicas, from whichever of them leads.
-async fn read(node: &Node, request: ReadMembershipRequest) -> Option<ReadMembershipReply> {
+/// The node that leads the group, and what it says of the replicas.
+async fn read(
+    node: &Node,
+    request: ReadMembershipRequest,
+) -> Option<(NodeId, ReadMembershipReply)> {
     if let Some(reply) = read_here(node, request).await {
-        return Some(reply);
+        return Some((node.settings.id, reply));
     }
     let (view, group) = (node.view.load_full()?, request.group);
     let others = view.assignment(group)?.replicas().filter(|id| id.node() != node.settings.id);
-    let ask = |id| peers::ask(node, id, request);
-    let answers: FuturesUnordered<_> = others.map(ask).collect();
+    let ask = |id| async move { Some((id, node.polls().ask(id, request, TIMEOUT).await?)) };
+    let answers: FuturesUnordered<_> = others.map(|id| ask(id.node())).collect();
     answers.filter_map(ready).next().await
 }
 

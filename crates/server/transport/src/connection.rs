@@ -178,7 +178,7 @@ fn confirm_for(
     mut holder: Holder,
     identity: &Identity,
 ) -> Result<Holder, String> {
-    holder.may_have_retired = !matches!(purpose, Purpose::Steps | Purpose::Bulk);
+    holder.may_have_retired = !matches!(purpose, Purpose::Steps | Purpose::Bulk | Purpose::Feed);
     identity.confirm(holder)
 }
 

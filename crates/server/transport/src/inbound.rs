@@ -29,4 +29,7 @@ pub trait Inbound: Send + Sync + 'static {
 
     /// The same for [`Transport::open_steps`](crate::Transport::open_steps).
     fn steps(&self, _from: NodeId, _stream: Bulk) {}
+
+    /// The same for [`Transport::open_feed`](crate::Transport::open_feed).
+    fn feed(&self, _stream: Bulk) {}
 }

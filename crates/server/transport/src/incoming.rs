@@ -19,7 +19,7 @@ use tokio::{
 
 /// The most incoming bulk streams at once.
 const BULK_LIMIT: usize = 256;
-/// The same for hot links and append links together.
+/// The same for hot links and append links together, and for the feed's streams.
 pub(crate) const SIDE_LINK_LIMIT: usize = 64;
 /// A failure to accept usually means that descriptors ran out, which takes time to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -29,15 +29,17 @@ struct Acceptor {
     shared: Arc<Shared>,
     bulk_slots: Arc<Semaphore>,
     side_slots: Arc<Semaphore>,
+    feed_slots: Arc<Semaphore>,
 }
 
 pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let slots = Arc::new(Semaphore::new(shared.options.connection_limit));
     let bulk_slots = Arc::new(Semaphore::new(BULK_LIMIT.min(shared.options.connection_limit)));
     // A peer can do without those, so they never crowd out the main links.
-    let side_slots =
-        Arc::new(Semaphore::new(SIDE_LINK_LIMIT.min(shared.options.connection_limit / 4)));
-    let acceptor = Acceptor { shared, bulk_slots, side_slots };
+    let [side_slots, feed_slots] = [SIDE_LINK_LIMIT.min(shared.options.connection_limit / 4); 2]
+        .map(Semaphore::new)
+        .map(Arc::new);
+    let acceptor = Acceptor { shared, bulk_slots, side_slots, feed_slots };
     let lobby = Lobby::default();
     loop {
         let (socket, address) = match listener.accept().await {
@@ -77,6 +79,7 @@ impl Acceptor {
             // The node keeps only one stream of steps from each peer.
             Purpose::Link | Purpose::Steps => None,
             Purpose::Bulk => Some(&self.bulk_slots),
+            Purpose::Feed => Some(&self.feed_slots),
             Purpose::HotLink | Purpose::AppendLink => Some(&self.side_slots),
         };
         let slot = slots
@@ -95,7 +98,7 @@ impl Acceptor {
                 let runtime = own.unwrap_or(self.shared.runtime_for(hello.purpose));
                 match runtime.spawn(self.clone().serve_side_link(stream, hello.from)).await?? {}
             }
-            Purpose::Bulk | Purpose::Steps => {
+            Purpose::Bulk | Purpose::Steps | Purpose::Feed => {
                 let bulk = Bulk::new(
                     stream,
                     options.bulk_timeout,
@@ -104,6 +107,7 @@ impl Acceptor {
                 );
                 match hello.purpose {
                     Purpose::Steps => self.shared.inbound().steps(hello.from, bulk),
+                    Purpose::Feed => self.shared.inbound().feed(bulk),
                     _ => self.shared.inbound().bulk(hello.from, bulk),
                 }
                 Ok(())

@@ -171,6 +171,11 @@ impl Transport {
         self.open(to, Purpose::Steps).await
     }
 
+    /// The same, for the feed's questions and their answers.
+    pub async fn open_feed(&self, to: NodeId) -> io::Result<Bulk> {
+        self.open(to, Purpose::Feed).await
+    }
+
     async fn open(&self, to: NodeId, purpose: Purpose) -> io::Result<Bulk> {
         let link = self.0.links.load().get(&to).cloned().ok_or_else(|| {
             io::Error::new(io::ErrorKind::NotFound, format!("node {to} has no address"))

@@ -28,10 +28,16 @@ impl Coordinator {
             }
             Body::MetadataRequest(_, MetadataRequest::Confirm(_)) => false,
             Body::MetadataRequest(..) | Body::RelayedReport(..) => true,
+            Body::Announce | Body::Survey(..) | Body::Ping => false,
+            Body::Fetch(_) | Body::FetchWhole(_) | Body::FetchPages { .. } => false,
             // Until it exits, it may be the only one that an operator has told, or the only way round a cut link.
-            Body::Destroyed(_) | Body::Relayed(_) => record.departed,
-            _ => false,
+            _ => record.departed,
         })
+    }
+
+    /// Whether `node` has given its last word, so that nothing more is believed of it.
+    pub(super) fn has_departed(&self, node: NodeId) -> bool {
+        self.map_store.durable().and_then(|map| map.node(node)).is_some_and(|it| it.departed)
     }
 
     /// The durable map, if it has retired this node.

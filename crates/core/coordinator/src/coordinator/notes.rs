@@ -43,7 +43,12 @@ impl Coordinator {
             let sender = (from, roll.stamp.boot);
             self.addresses.welcome(sender, (address, header.moved), self.now, &mut self.outbox);
         }
-        if is_direct && header.version > self.map_store.version() && self.addresses.knows(from) {
+        let is_believed = !self.has_departed(from);
+        if is_direct
+            && is_believed
+            && header.version > self.map_store.version()
+            && self.addresses.knows(from)
+        {
             self.gossip.hear_of(from, header.version);
         }
         // A node without a map cannot tell whose boots these are until it has taken one.
@@ -55,7 +60,7 @@ impl Coordinator {
             }
             return;
         }
-        if is_member && had_map && !self.read_roll(from, &roll) {
+        if is_member && had_map && is_believed && !self.read_roll(from, &roll) {
             return;
         }
         if self.is_beyond_retired(from, &body) {

@@ -4,7 +4,7 @@ use crate::harness::{Cluster, SECOND};
 use quillmark_coordinator::Event;
 use quillmark_model::{ReplicaId, Willingness, World};
 
-fn is_unwilling(cluster: &Cluster) -> bool {
+pub(crate) fn is_unwilling(cluster: &Cluster) -> bool {
     let presence = cluster.view(3).unwrap().presence(ReplicaId::new(1, 1));
     presence.expect("it keeps its vote").willingness == Willingness::Unwilling
 }

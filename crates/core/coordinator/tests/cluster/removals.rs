@@ -101,3 +101,33 @@ fn a_retired_node_cannot_edit_the_map() {
     cluster.cuts.clear();
     cluster.run_until(30 * SECOND, |it| it.hosts[&SOURCE].stopped == Some(StopReason::Retired));
 }
+
+#[test]
+fn a_node_that_has_given_its_last_word_is_no_longer_believed() {
+    let (mut cluster, _) = prepare();
+    cluster.pause(1);
+    cluster.give(SOURCE, Event::Unreached(1));
+    cluster.run_for(SECOND / 10);
+    let held = cluster.process(1).unwrap().held.iter().flatten();
+    let notes = Vec::from_iter(held.filter_map(|event| match event {
+        Event::ControlMessage { from: SOURCE, bytes } => Some((SOURCE, bytes.clone())),
+        _ => None,
+    }));
+    cluster.resume(1);
+    let is_believed = |cluster: &mut Cluster| {
+        cluster.give(1, Event::Called);
+        for _ in 0..6 {
+            for (from, bytes) in notes.clone() {
+                cluster.give(1, Event::ControlMessage { from, bytes });
+            }
+            cluster.run_for(SECOND);
+        }
+        crate::client_ports::is_unwilling(cluster)
+    };
+    assert!(is_believed(&mut cluster));
+    cluster.give(1, Event::Called);
+    cluster.command(2, Change::Retire(SOURCE).into()).unwrap();
+    cluster.run_until(90 * SECOND, |it| it.hosts[&SOURCE].stopped == Some(StopReason::Retired));
+    cluster.run_for(SECOND);
+    assert!(!is_believed(&mut cluster));
+}

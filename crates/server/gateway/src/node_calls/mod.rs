@@ -95,6 +95,11 @@ impl<B: Backend> NodeCalls<B> {
         Q::Answer::decode(reply?.message?).ok()
     }
 
+    /// Whether a call to `node` would be made.
+    pub async fn reaches(&self, node: u32) -> bool {
+        self.route_to(node).await.is_some()
+    }
+
     /// `Admin.Relay`.
     pub(crate) async fn relay(&self, call: RelayRequest) -> Result<RelayReply, Status> {
         if !(1..=MAX_RELAYS).contains(&call.ahead.len()) {

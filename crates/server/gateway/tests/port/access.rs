@@ -33,7 +33,8 @@ const METHODS: [(&str, &str); 3] = [
     ),
     (
         "node",
-        "Admin/ReadRecords Admin/ReadMembership Admin/GetHorizon Admin/AskFeed Admin/GetBeginning",
+        "Admin/ReadRecords Admin/ReadMembership Admin/GetHorizon Admin/AskFeed Admin/GetBeginning \
+         Admin/GetRemovalAck Admin/Relay",
     ),
 ];
 

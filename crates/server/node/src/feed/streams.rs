@@ -1,6 +1,6 @@
 //! `Changes.Follow`: carries a stream's calls, and passes its batches on.
 
-use super::{answers::answer, decode, encode};
+use super::{answers::answer, decode, encode, peer_port};
 use crate::{Node, beginning};
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
@@ -17,8 +17,6 @@ use tonic::Status;
 
 /// A consumer is promised a batch every second.
 const HEARTBEAT: Duration = Duration::from_millis(700);
-/// A node's first report may have to read thousands of heads.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Follower {
     node: Arc<Node>,
@@ -119,7 +117,7 @@ async fn carry(node: Arc<Node>, Call { token, question }: Call) -> (Token, Answe
         return (token, answer(&node, question).await, 0);
     }
     let asked = async {
-        let message = node.polls().ask(token.node, encode(&question), CALL_TIMEOUT).await?;
+        let message = peer_port::ask(&node, token.node, encode(&question)).await?;
         Some((token, decode(&message)?, message.recoveries))
     };
     asked.await.unwrap_or((token, Answer::Again(0), 0))

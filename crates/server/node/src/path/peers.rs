@@ -1,6 +1,6 @@
 //! What arrives from other nodes.
 
-use crate::{Node, manager, snapshots};
+use crate::{Node, feed, manager, snapshots};
 use bytes::Bytes;
 use quillmark_coordinator::Event;
 use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
@@ -36,6 +36,10 @@ impl Inbound for Peers {
 
     fn steps(&self, from: NodeId, stream: Bulk) {
         self.0.manager.post(manager::Mail::Accepted(from, Box::new(stream)));
+    }
+
+    fn feed(&self, stream: Bulk) {
+        self.0.feed.runtime.spawn(feed::peer_port::serve(self.0.clone(), stream));
     }
 
     fn bulk(&self, from: NodeId, stream: Bulk) {

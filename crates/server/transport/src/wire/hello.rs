@@ -15,6 +15,8 @@ pub(crate) enum Purpose {
     HotLink = 2,
     Steps = 3,
     AppendLink = 4,
+    /// From cluster version 10 on.
+    Feed = 5,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -57,6 +59,7 @@ impl Hello {
             2 => Purpose::HotLink,
             3 => Purpose::Steps,
             4 => Purpose::AppendLink,
+            5 => Purpose::Feed,
             _ => return Err(Violation::Malformed),
         };
         match (bytes.get_u32_le(), bytes.get_u32_le()) {
