@@ -17,7 +17,7 @@ The clocks that count are the node's own and all its neighbours', but for those 
 |---|---|
 | Those of fenced or destroyed disks | After 5 s in which no further clock was heard |
 | All that are not heard, for a boot's first present | After the same 5 s, if some group could serve without them. Or at once, if neighbours that have kept a present all bear the time out. |
-| All others | If their disks are destroyed, and the node keeps the metadata |
+| All others | If their disks are destroyed, and the node keeps the metadata. Ledger time then follows its clock, but it dates no write. |
 
 The second row rests on the rule for restarts. A restarted replica is silent until each other member has answered, been shut out or been excused. So nodes that restart behind a cut serve nothing, and need no present.
 

@@ -14,7 +14,8 @@ Since [the fix of 281](281-one-clock-moves-ledger-time.md) a new boot waits for 
 
 ## Fix
 
-A member of the metadata group whose neighbours' disks are all declared destroyed takes [its present](../144-the-present.md) from its own clock, once, and goes on by the monotonic one.
+A member of the metadata group whose neighbours' disks are all declared destroyed takes the time from its own clock, once, and goes on by the monotonic one.
+It still [dates no write](../144-the-present.md) until a second clock bears that out.
 
 ## Cost
 

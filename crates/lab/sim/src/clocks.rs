@@ -7,7 +7,7 @@ use crate::{
     world::EPOCH,
 };
 use quillmark_ledger::Command;
-use quillmark_model::{LogRecord, METADATA_GROUP, Moment, NodeId, ReplicaId, World};
+use quillmark_model::{Disk, LogRecord, METADATA_GROUP, Moment, NodeId, ReplicaId, World};
 use quillmark_replica::LogWrite;
 use quillmark_wiring::time;
 
@@ -42,6 +42,14 @@ impl Simulation {
                 self.process(node).budget.clock.hear(latest);
             }
         }
+    }
+
+    /// Whether it has been told that the disks of all its neighbours are destroyed.
+    pub(crate) fn is_sole_survivor(&self, node: NodeId) -> bool {
+        self.running(node).and_then(|it| it.view.as_ref()).is_some_and(|view| {
+            let disk = |node| Some(Disk { node, id: view.map().node(node)?.disk() });
+            view.map().watched(node).into_iter().filter_map(disk).all(|it| view.is_destroyed(it))
+        })
     }
 
     pub(crate) fn check_ledger_time(&self, node: NodeId) {

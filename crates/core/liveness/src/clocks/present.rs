@@ -83,9 +83,9 @@ impl Present {
         }
     }
 
-    /// No other clock is left, so nothing could bear out a later step of this one.
+    /// No other clock is left, so nothing could bear out a later step of this one. A write still takes a second.
     pub(super) fn go_on_alone(&mut self, own: i64) {
-        self.origin.get_or_insert(own);
+        self.reached.get_or_insert(own);
     }
 
     pub(super) fn judge(&mut self, mut heard: Heard, neighbours: usize, now: Moment) {

@@ -183,6 +183,9 @@ impl Simulation {
         let error = self.machine(node).clock_error;
         self.oracle.clocks.note(node, error);
         self.oracle.ledger_time.note_error(node, error);
+        if error > 0 && self.is_sole_survivor(node) {
+            self.oracle.ledger_time.note_last_clock(error);
+        }
         let wall = (EPOCH + now).saturating_add_signed(error);
         (Moment(now - self.process(node).started_at), wall)
     }

@@ -29,6 +29,11 @@ impl LedgerTime {
         self.boots += 1;
     }
 
+    /// The only clock that is left has this error, and so most clocks have.
+    pub(crate) fn note_last_clock(&mut self, error: i64) {
+        self.pushed = self.pushed.max(error);
+    }
+
     pub(crate) fn note_push(&mut self, time: u64, truth: u64) {
         self.pushed = self.pushed.max(lead(time, truth));
     }
