@@ -66,7 +66,7 @@ pub(super) struct Election {
     holding_since: Option<Moment>,
     /// When to repeat a doubt, or the word that this member does not lead.
     repeat_at: Option<Moment>,
-    /// Whether another member has asked for votes. Those who see the old leader may then have left it too.
+    /// Whether another member has asked for votes, or sought a leader. Those who see the old leader may then have left it too.
     is_contested: bool,
     /// Whether it has led or stood since it last followed anyone. Others may still believe in it.
     has_stood: bool,
@@ -109,6 +109,11 @@ impl Election {
     /// `replica` has shown that it does not lead.
     pub(super) fn disown(&mut self, replica: ReplicaId) {
         self.leader.take_if(|&mut (leader, _)| leader == replica);
+    }
+
+    /// Another member has shown that no leader serves it, whichever nodes it sees.
+    pub(super) fn contest(&mut self) {
+        self.is_contested = true;
     }
 
     /// This member leads, or asks for real votes.

@@ -113,6 +113,10 @@ impl<T> Member<T> {
                 let order = SnapshotOrder { term: SnapshotOrder::NO_TERM, ..order };
                 return turn.hand_to_applier(Task::SendSnapshot(order));
             }
+            // A voter that has forgotten its promotion cannot ask for votes, and only seeks a leader.
+            Body::AppendRejected { index: 0, .. } if !self.consensus.is_leader() => {
+                self.lasting.election.contest();
+            }
             // Either it was overtaken on its way, or the follower has forgotten. A notice finds out.
             Body::AppendRejected { index, hint }
                 if (hint.index + 1).min(*index).max(1) <= self.matched(from) =>

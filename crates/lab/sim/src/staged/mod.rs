@@ -29,6 +29,7 @@ mod reports;
 mod resignations;
 mod revivals;
 mod rewrites;
+mod seekers;
 mod senders;
 mod service;
 mod silences;
