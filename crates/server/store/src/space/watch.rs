@@ -6,6 +6,7 @@ use crate::{
     signal::{self, Signal},
 };
 use parking_lot::Mutex;
+use rustix::fs::StatVfs;
 use std::{
     io,
     path::PathBuf,
@@ -21,6 +22,8 @@ use std::{
 const FASTEST_BYTES_PER_SECOND: f64 = 2e9;
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// The reserve holds half as many tables of the full size.
+const RESERVE_INODES: u64 = 512;
 
 /// The latest [`Room`]. Asking a busy file system can block, so a thread of its own does that.
 pub(crate) struct RoomWatch {
@@ -78,13 +81,21 @@ impl RoomWatch {
 
     fn look(&self) -> io::Result<()> {
         let all: Vec<_> = self.disks.iter().map(rustix::fs::statvfs).collect::<Result<_, _>>()?;
-        let figures = all.iter().min_by_key(|it| it.f_bavail * it.f_frsize).expect("it has a disk");
         let before = *self.room.lock();
+        let usable = |figures| usable_bytes(figures, before.reserve_bytes);
+        let figures = all.iter().min_by_key(|&it| usable(it)).expect("it has a disk");
         let room = Room { total_bytes: figures.f_blocks * figures.f_frsize, ..before }
-            .with_free(figures.f_bavail * figures.f_frsize);
+            .with_free(usable(figures));
         *self.room.lock() = room;
         self.free_bytes.store(room.free_bytes, Relaxed);
         match (before.is_full, room.is_full) {
+            (false, true) if room.free_bytes < figures.f_bavail * figures.f_frsize => {
+                tracing::warn!(
+                    free_inodes = figures.f_favail,
+                    "the disk is full, since it has few inodes left, so writes that add data are refused: \
+                 delete other files, or move groups away"
+                )
+            }
             (false, true) => tracing::warn!(
                 room.free_bytes,
                 "the disk is full, so writes that add data are refused: expire history, move \
@@ -94,5 +105,14 @@ impl RoomWatch {
             _ => {}
         }
         Ok(())
+    }
+}
+
+/// The free bytes that there are inodes for, once those are few. A file system without a limit says that it has none.
+fn usable_bytes(figures: &StatVfs, reserve_bytes: u64) -> u64 {
+    let free_bytes = figures.f_bavail * figures.f_frsize;
+    match figures.f_files > 0 && figures.f_favail < 4 * RESERVE_INODES {
+        true => free_bytes.min((reserve_bytes / RESERVE_INODES).saturating_mul(figures.f_favail)),
+        false => free_bytes,
     }
 }
