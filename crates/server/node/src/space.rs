@@ -39,7 +39,7 @@ fn measure(node: &Node, view: &View) -> Space {
         reserve_bytes: room.reserve_bytes,
         is_full: room.is_full,
         replicas: view.map().settled_replicas(node.settings.id),
-        removed: (node.state.cleanup().cleanups_pending() + node.state.cleanup().lingering_copies())
+        removed: (node.state.cleanup().cleanups_pending() + node.state.cleanup().unpurged_copies())
             as u64,
         accounts: Vec::new(),
     };

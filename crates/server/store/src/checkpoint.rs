@@ -100,7 +100,7 @@ impl Checkpointer {
             self.fold(&commit).expect("a commit decodes as it was encoded");
         }
         self.state.engine().note_logged(mem::take(&mut self.new_bytes));
-        if self.bytes >= self.interval {
+        if backlog.take_wish(self.index) || self.bytes >= self.interval {
             self.save(Arc::clone(stream));
         } else if self.revisits_due() > revisits_before {
             self.revisit();

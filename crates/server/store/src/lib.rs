@@ -17,6 +17,7 @@ mod aside;
 mod checkpoint;
 mod descriptors;
 mod directory;
+mod erasure;
 mod error;
 mod files;
 mod first_start;

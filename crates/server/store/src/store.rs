@@ -4,6 +4,7 @@ use crate::{
     Log, OpenError, Options, Recovered, Sink, Spool, State, aside,
     checkpoint::{Backlog, Checkpointer},
     directory::Directory,
+    erasure::Eraser,
     log::{EarlierLog, Heading, Stream, Writer},
     ownership::SPOOL,
     recovery::recover,
@@ -31,7 +32,7 @@ pub struct Store {
     stream: Arc<Stream>,
     backlog: Arc<Backlog>,
     /// Until the log is started.
-    writer: Mutex<Option<Writer>>,
+    writer: Mutex<Option<(Writer, Eraser)>>,
     /// Once it is.
     close_log: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     /// Whether there is something set aside whose deletion has not begun.
@@ -40,6 +41,8 @@ pub struct Store {
     will_be_short: bool,
     /// Closed to stop the deletion of what was set aside.
     deleting: Arc<Signal<()>>,
+    /// Closed to stop the eraser.
+    erasing: Arc<Signal<bool>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
     directory: Directory,
 }
@@ -91,12 +94,15 @@ impl Store {
         state.report_to(&telemetry);
         let syncs = options.overlapping_syncs;
         let writer = Writer::new(stream.clone(), state.clone(), backlog.clone(), telemetry, syncs);
+        let log = (stream.clone(), backlog.clone());
+        let eraser = Eraser::new(state.clone(), log, spool.clone(), &options);
         let store = Store {
             state,
             spool,
             stream,
             backlog,
-            writer: Mutex::new(Some(writer)),
+            erasing: Arc::clone(&eraser.has_committed),
+            writer: Mutex::new(Some((writer, eraser))),
             close_log: Mutex::default(),
             keeps_set_aside: rebuild_bytes.is_some().into(),
             will_be_short: room.is_short_after(rebuild_bytes.unwrap_or(0)),
@@ -125,11 +131,12 @@ impl Store {
 
     /// Starts the log's threads. Panics if called twice.
     pub fn start_log<T: Send + 'static>(&self, sink: impl Sink<T>) -> Log<T> {
-        let writer = self.writer.lock().take().expect("the log is started only once");
+        let (writer, mut eraser) = self.writer.lock().take().expect("the log is started only once");
         let (log, threads) = writer.start(sink);
         let handle = log.clone();
         *self.close_log.lock() = Some(Box::new(move || handle.close()));
-        self.threads.lock().extend(threads);
+        let erasing = signal::repeat("erasure", move || eraser.turn());
+        self.threads.lock().extend(threads.into_iter().chain([erasing]));
         log
     }
 
@@ -173,6 +180,7 @@ impl Drop for Store {
         self.spool.close();
         self.stream.ring.close();
         self.deleting.close();
+        self.erasing.close();
         self.state.close();
         // The last owner may be the sink, on the log's own thread.
         let this_thread = thread::current().id();

@@ -32,6 +32,8 @@ struct Commits {
     bytes: u64,
     /// How much the checkpointer is waiting for, while it does.
     awaited_bytes: Option<u64>,
+    /// A checkpoint is wanted as soon as it would include this commit.
+    wanted: Option<u64>,
 }
 
 impl Backlog {
@@ -58,6 +60,17 @@ impl Backlog {
         self.commits.lock().bytes > self.max_bytes / 2
     }
 
+    /// Asks for a checkpoint that includes commit `index`.
+    pub(crate) fn want_checkpoint(&self, index: u64) {
+        self.commits.lock().wanted = Some(index);
+        self.commits.notify();
+    }
+
+    /// Whether a checkpoint through `index` is what was asked for. The caller must then make it.
+    pub(crate) fn take_wish(&self, index: u64) -> bool {
+        self.commits.lock().wanted.take_if(|wanted| *wanted <= index).is_some()
+    }
+
     /// Waits for enough to be worth waking for, but no longer than any `limit`, and lets it ripen.
     pub(crate) fn take(&self, limit: Option<Duration>) -> Option<Vec<Commit>> {
         self.await_bytes(WAKE_BYTES, limit)?;
@@ -76,7 +89,8 @@ impl Backlog {
 
     fn await_bytes(&self, bytes: u64, limit: Option<Duration>) -> Option<()> {
         self.commits.lock().awaited_bytes = Some(bytes);
-        let is_enough = |commits: &Commits| commits.bytes >= bytes;
+        let is_enough =
+            |it: &Commits| it.bytes >= bytes || bytes == WAKE_BYTES && it.wanted.is_some();
         match limit {
             Some(limit) => self.commits.wait_for(limit, is_enough).map(drop),
             None => self.commits.wait(is_enough).map(drop),

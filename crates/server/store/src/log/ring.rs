@@ -63,6 +63,8 @@ pub(super) struct Extent {
     pub(super) link: Link,
     /// The commits before this one are no longer needed.
     pub(super) cut: u64,
+    /// The files up to this one are *retired*: they are deleted, and not used again.
+    pub(super) retired: u64,
 }
 
 /// Where a commit is to be written.
@@ -168,6 +170,30 @@ impl Ring {
         self.extent.notify();
     }
 
+    /// Retires every file, since even a spare holds the commits of its last use.
+    pub(crate) fn retire_files(&self) {
+        let filling = self.filling.lock();
+        let mut extent = self.extent.lock();
+        extent.retired = extent.newest + u64::from(filling.is_some());
+        self.extent.notify();
+    }
+
+    /// Whether the log is in a retired file. If so, the next commit goes on to any spare.
+    pub(crate) fn leave_retired_file(&self) -> bool {
+        let mut extent = self.extent.lock();
+        let is_retired = extent.current() <= extent.retired;
+        if is_retired && extent.spares() > 0 {
+            extent.offset = extent.offset.max(self.sizes.file_bytes);
+        }
+        is_retired
+    }
+
+    pub(crate) fn has_retired_file(&self) -> bool {
+        let discarded = self.discarded.lock();
+        let extent = self.extent.lock();
+        extent.oldest <= extent.retired + u64::from(discarded.is_some())
+    }
+
     /// Does a little of the work on files, or waits for some. `None` once closed.
     pub(crate) fn tend(&self) -> Option<()> {
         match self.work() {
@@ -188,7 +214,7 @@ impl Ring {
     /// last file is written, so it adds little to the disk's work at any time.
     fn bytes_due(&self, extent: &Extent) -> u64 {
         let due = 2 * extent.offset.saturating_sub(self.sizes.file_bytes / 4);
-        if extent.spares() == 0 { due } else { 0 }
+        if extent.spares() == 0 { due + u64::from(extent.newest <= extent.retired) } else { 0 }
     }
 
     /// Takes one step, if there is any to take, and says how long to pause.
@@ -196,7 +222,7 @@ impl Ring {
         let (mut discarded, mut filling) = (self.discarded.lock(), self.filling.lock());
         let extent = self.extent.lock();
         let (has_needless_file, bytes_due) = (extent.has_needless_file(), self.bytes_due(&extent));
-        let keeps_more = extent.spares() < self.sizes.max_spares;
+        let keeps_more = extent.spares() < self.sizes.max_spares && extent.oldest > extent.retired;
         drop(extent);
         if filling.is_none() && has_needless_file && keeps_more {
             self.reuse_oldest();

@@ -14,7 +14,7 @@ use crate::{Options, Room, signal::Signal};
 use chains::{Chain, Chains, memory_of};
 use parking_lot::{Mutex, MutexGuard};
 use quillmark_model::{Excerpt, GroupId};
-use record::{HEADER_BYTES, Place};
+use record::{HEADER_BYTES, Place, SegmentId};
 use segments::Segments;
 use std::{
     io, iter, mem,
@@ -114,6 +114,27 @@ impl Spool {
     /// How much it has dropped that some member may have needed.
     pub fn lost_bytes(&self) -> u64 {
         self.0.lost_bytes.load(Relaxed)
+    }
+
+    /// No segment from this one on will hold what has been released.
+    pub(crate) fn next_segment(&self) -> SegmentId {
+        let _chains = self.current_chains();
+        self.0.segments.lock().next()
+    }
+
+    pub(crate) fn has_segment_before(&self, id: SegmentId) -> bool {
+        self.0.segments.lock().has_before(id)
+    }
+
+    /// Drops those, whoever needs them.
+    pub(crate) fn drop_segments_before(&self, id: SegmentId) {
+        let mut segments = self.0.segments.lock();
+        let before = segments.live_bytes();
+        while segments.oldest().is_some_and(|oldest| oldest < id) {
+            segments.doom_oldest();
+        }
+        self.0.lost_bytes.fetch_add(before - segments.live_bytes(), Relaxed);
+        self.0.segments.notify();
     }
 
     pub(crate) fn close(&self) {

@@ -44,6 +44,16 @@ impl Segments {
         self.doomed.values().map(|&length| u64::from(length)).sum()
     }
 
+    /// The first that is yet to be made.
+    pub(super) fn next(&self) -> SegmentId {
+        self.next
+    }
+
+    /// Whether any before `id` is still on the disk.
+    pub(super) fn has_before(&self, id: SegmentId) -> bool {
+        self.live.keys().chain(self.doomed.keys()).any(|&it| it < id)
+    }
+
     pub(super) fn is_live(&self, id: SegmentId) -> bool {
         self.live.contains_key(&id)
     }

@@ -25,7 +25,7 @@ pub(crate) enum Reason {
 pub(crate) struct Leftover {
     /// When that was, in seconds of Unix time.
     pub(super) since: u64,
-    /// No file with a higher number holds a value of it.
+    /// No file with a higher number holds a value of it. It is 0 once the copy is purged.
     pub(super) last_file: u64,
     pub(super) bytes: u64,
 }

@@ -8,6 +8,7 @@ mod cleanup;
 mod damage;
 mod deletions;
 mod directory;
+mod erasure;
 mod expiry;
 mod fixture;
 mod footers;

@@ -37,6 +37,8 @@ struct World {
     cut: u64,
     /// How often a commit was synced and yet lost, since one before it was not.
     overtakers: u64,
+    /// Whether each life begins by retiring the files.
+    retires: bool,
 }
 
 struct Begun {
@@ -55,8 +57,9 @@ impl World {
             max_spares: random.random_range(1..4),
             request_bytes: random.random_range(1..6) * PAGE,
         };
-        let (image, commits, overtakers) = Default::default();
-        let mut world = World { seed, random, sizes, image, commits, told: 1, cut: 1, overtakers };
+        let (image, commits, overtakers, retires) = Default::default();
+        let mut world =
+            World { seed, random, sizes, image, commits, told: 1, cut: 1, overtakers, retires };
         let disk = SimulatedDisk::new(Image::default(), u64::MAX);
         let stream = Stream::new(Ring::create(Arc::new(disk.clone()), sizes), STORE).unwrap();
         let (mut commit, mut appender) = (Commit::default(), stream.appender());
@@ -101,7 +104,11 @@ impl World {
     fn work(&mut self, stream: &Stream, disk: &SimulatedDisk) {
         let mut idle = Vec::from_iter((0..OVERLAP).map(|_| (stream.appender(), Commit::default())));
         let (mut busy, tending) = (VecDeque::new(), self.random.random_range(0..6));
+        if self.retires {
+            stream.ring.retire_files();
+        }
         while !disk.is_dead() {
+            stream.ring.leave_retired_file();
             match self.random.random_range(0..12 + tending) {
                 0..3 => {
                     let Some((appender, mut commit)) = idle.pop() else { continue };
@@ -180,6 +187,14 @@ fn no_power_cut_loses_what_anyone_was_told_of_or_brings_back_what_was_lost() {
         reused += log.extent.oldest - 1;
     }
     assert!(overtakers.min(reused) > seeds, "{overtakers} overtakers, {reused} files cut off");
+}
+
+#[test]
+fn no_power_cut_loses_anything_while_the_files_are_replaced() {
+    for mut world in worlds().take(500).map(|it| World { retires: true, ..it }) {
+        world.live_and_die(12);
+        world.read(&SimulatedDisk::new(world.image.clone(), u64::MAX)).unwrap();
+    }
 }
 
 #[test]

@@ -112,6 +112,7 @@ impl Catalogue {
     pub(super) fn dispose_of(&self, garbage: Garbage) {
         match garbage.reason {
             Reason::Shelved(shelved) => self.legacy.shelve(garbage.group, *shelved),
+            Reason::Lingering(it) if it.last_file == 0 => self.cleanup.note_purged(&garbage, it),
             Reason::Lingering(leftover) => self.cleanup.lingering.add(garbage, leftover),
             _ => self.cleanup.push(garbage),
         }

@@ -39,6 +39,11 @@ impl Engine {
         self.after_commit.get_or_init(|| Box::new(after_commit));
     }
 
+    /// Has the log, which must have been started, make a commit. Calls `then` once that is synced.
+    pub(crate) fn after_commit(&self, then: impl FnOnce() + Send + 'static) {
+        self.after_commit.get().expect("the log has been started")(Box::new(then));
+    }
+
     /// Calls `then` once all earlier writes are flushed, and the log has vouched for that. It is for
     /// writes that the log could not replay: until then, damage to their flush would pass for a tear.
     pub fn after_vouching(&self, then: impl FnOnce() + Send + 'static) {

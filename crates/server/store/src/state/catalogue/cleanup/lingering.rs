@@ -63,8 +63,13 @@ impl Lingering {
 }
 
 impl Cleanup {
-    /// How many removed copies may still have keys on the disk, though no cleanup is pending for them.
+    /// How many removed copies may still have bytes on the disk, though no cleanup is pending for them.
     pub fn lingering_copies(&self) -> usize {
+        self.unpurged_copies() + self.purged.lock().len()
+    }
+
+    /// Those of them that still take room in the state store.
+    pub fn unpurged_copies(&self) -> usize {
         self.lingering.copies.lock().len()
     }
 
@@ -161,6 +166,6 @@ impl Cleanup {
     }
 }
 
-fn unix_seconds() -> u64 {
+pub(super) fn unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

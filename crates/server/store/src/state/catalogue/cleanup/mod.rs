@@ -4,9 +4,11 @@
 //! flushed, the files that hold its keys are dropped or rewritten without them, for many copies at
 //! a time. Only then is it taken off the list. One that a damaged file may still hold is *stuck*,
 //! and is tried again. One whose files hold mostly other data is left `lingering`.
+//! That of a removed replica stays listed once it is `purged`, until its entries have been erased too.
 
 pub(crate) mod lingering;
 mod purge;
+pub(crate) mod purged;
 mod salvage;
 
 use crate::{
@@ -19,6 +21,8 @@ use crate::{
     },
 };
 use lingering::Lingering;
+use parking_lot::Mutex;
+use purged::Purged;
 use quillmark_model::{CopyId, GroupId};
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -47,6 +51,7 @@ const LAST_RETRY: Duration = Duration::from_secs(3600);
 pub struct Cleanup {
     engine: Arc<Engine>,
     pub(crate) lingering: Lingering,
+    purged: Mutex<Vec<Purged>>,
     delay: Duration,
     queue: Signal<VecDeque<Garbage>>,
     /// Threads sleep out the delay on this, so that new garbage does not wake them.
@@ -67,8 +72,8 @@ struct Purger {
 impl Cleanup {
     pub(super) fn new(engine: Arc<Engine>, sizes: &crate::Options) -> Cleanup {
         let (lingering, delay) = (Lingering::new(sizes.max_lingering), sizes.delete_delay);
-        let (queue, stop, ready, unready, pending) = Default::default();
-        Cleanup { engine, lingering, delay, queue, stop, ready, unready, pending }
+        let (purged, queue, stop, ready, unready, pending) = Default::default();
+        Cleanup { engine, lingering, purged, delay, queue, stop, ready, unready, pending }
     }
 
     pub(crate) fn close(&self) {
@@ -90,9 +95,10 @@ impl Cleanup {
         self.pending.load(Relaxed)
     }
 
-    /// Whether the disk may hold keys of a copy that is not current.
+    /// Whether the state store may hold keys of a copy that is not current.
     pub fn is_listed(&self, group: GroupId, copy: CopyId) -> bool {
-        self.engine.read::<Garbage>(Key::Garbage(group, copy)).or_fatal(READ).is_some()
+        let garbage = self.engine.read::<Garbage>(Key::Garbage(group, copy)).or_fatal(READ);
+        garbage.is_some_and(|it| !matches!(it.reason, Reason::Lingering(it) if it.last_file == 0))
     }
 
     /// Queues a staged copy for cleanup. It must never have been installed, nor be named in the log.
@@ -172,8 +178,11 @@ impl Cleanup {
         let stuck = self.purge(&numbers(&batch), &numbers(&purger.stuck))?;
         batch.append(&mut purger.stuck);
         purger.stuck.extend(batch.extract_if(.., |it| stuck.contains(&it.number())));
-        for &Garbage { group, copy, .. } in &batch {
-            self.engine.delete(Key::Garbage(group, copy));
+        for garbage in &batch {
+            match garbage.reason {
+                Reason::Removed | Reason::Lingering(_) => self.await_erasure(garbage),
+                _ => self.engine.delete(Key::Garbage(garbage.group, garbage.copy)),
+            }
         }
         self.finish_after_flush(batch.len());
         Some(())

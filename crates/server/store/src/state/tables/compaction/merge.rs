@@ -1,7 +1,7 @@
 //! Carries out one merge, a step at a time.
 
 use super::{
-    BOTTOM, FILES_PER_STEP, File, RETRY_INTERVAL, Speed, Table,
+    BOTTOM, FILES_PER_STEP, File, RECHECK_INTERVAL, RETRY_INTERVAL, Speed, Table,
     plan::{Levels, Stack},
     step::{self, Step, next_step},
 };
@@ -11,6 +11,34 @@ use std::sync::Arc;
 const MAX_WIDENING_DEBT: u32 = 18;
 
 impl Tables {
+    /// Merges all of a table, so that no file holds what has been overwritten or deleted so far.
+    /// It waits for the readers that could still see that. `None` once closed.
+    pub(in crate::state) fn merge_whole(&self, table: Table) -> Option<()> {
+        let (shared, latest) = (&self.compaction.shared, self.database.db.latest_sequence_number());
+        while self.seen_by_all() < latest {
+            shared.pause(RETRY_INTERVAL)?;
+        }
+        loop {
+            let mut idle = shared.wait(|it| it.claimed[table as usize].is_empty())?;
+            let Some(top) = idle.files[table as usize].first().map(|it| it.level) else {
+                return Some(());
+            };
+            idle.claimed[table as usize].push(top..=BOTTOM);
+            // Only a merge that comes to its end, with no step left out, takes this back.
+            idle.has_skipped[table as usize] = true;
+            drop(idle);
+            self.take_steps(table, &mut Some(BOTTOM))?;
+            let has_skipped = self.compaction.change(|shared| {
+                shared.claimed[table as usize].retain(|it| *it.end() != BOTTOM);
+                shared.has_skipped[table as usize]
+            });
+            if !has_skipped {
+                return Some(());
+            }
+            shared.pause(RECHECK_INTERVAL)?;
+        }
+    }
+
     /// Merges `levels`, which must have been claimed, and gives up the claim. `None` once closed.
     pub(super) fn merge(&self, table: Table, levels: Levels) -> Option<()> {
         let mut claim = Some(*levels.end());

@@ -30,10 +30,7 @@ impl Tables {
         if due.is_empty() {
             return Some(false);
         }
-        let seen_by_all = match self.database.property("rocksdb.num-snapshots") {
-            0 => u64::MAX,
-            _ => self.database.property("rocksdb.oldest-snapshot-sequence"),
-        };
+        let seen_by_all = self.seen_by_all();
         let numbers = ffi::sequence_numbers(&self.database.db);
         // Rewritten with nothing beneath, a file loses its deletions, and all its sequence numbers become 0.
         let can_settle = |file: &File| {
@@ -56,6 +53,14 @@ impl Tables {
             }
         }
         Some(false)
+    }
+
+    /// The last sequence number that every open snapshot sees.
+    pub(super) fn seen_by_all(&self) -> u64 {
+        match self.database.property("rocksdb.num-snapshots") {
+            0 => u64::MAX,
+            _ => self.database.property("rocksdb.oldest-snapshot-sequence"),
+        }
     }
 }
 
