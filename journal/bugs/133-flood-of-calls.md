@@ -59,3 +59,17 @@ Now, while 4,096 calls wait on a node, a connection that has 16 waiting is answe
 
 A later run had 65,481. `known-issues/plain/flood_beyond_refusing.py` demands all of them, and is the expected failure. It was removed for a while in favour of the second test above, which has no limit on time and so cannot show this bug.
 A call whose body has not all come still takes the slow way, since an early answer would reset its stream.
+
+## Refusing others
+
+A third attempt changed only who is refused. It measured the processor time in which the node answered the same 128,000 calls, so that other work on the machine hardly counts. The reproduction allows 1.1 s.
+
+| Refused unread | First run | Second run |
+|---|---|---|
+| As above | 1.35 s | 1.32 s |
+| Also every later call of a connection that has been refused once | 1.28 s | 1.51 s |
+| The same, from 256 waiting calls on | 1.44 s | 1.32 s |
+| Every call, so that none is served | 1.22 s | 1.30 s |
+
+The last row bounds every such rule, so none was kept. Only a cheaper refusal would pass, and then only until the flood is larger.
+HTTP/2 can turn away all of a connection's calls at once, with GOAWAY, but that is no `BUSY`, and clients would send them again on a new connection.

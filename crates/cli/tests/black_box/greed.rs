@@ -30,7 +30,11 @@ fn assert_within_memory(cluster: &Cluster) {
 }
 
 fn assert_within(cluster: &Cluster, mebibytes: u64) {
-    let status = fs::read_to_string(format!("/proc/{}/status", cluster.nodes.pid(1).unwrap()));
+    assert_node_within(cluster, 1, mebibytes);
+}
+
+pub(crate) fn assert_node_within(cluster: &Cluster, node: u32, mebibytes: u64) {
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.nodes.pid(node).unwrap()));
     let status = status.unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     let kibibytes: u64 = peak.trim().trim_end_matches(" kB").parse().unwrap();

@@ -53,7 +53,7 @@ pub use walk::Place;
 
 use crate::{
     keys::Account,
-    lease::{Reusable, Shelf},
+    lease::{MAX_KEPT_BYTES, Reusable, Shelf},
     numbers::NumberNames,
     operations::locate,
     overlay::Overlay,
@@ -170,6 +170,10 @@ impl Recorder {
             self.settle(limit, group);
         }
         self.end_pages(group.overlay);
+        // The changes are about to be copied once more.
+        if self.trail.clear() > MAX_KEPT_BYTES {
+            self.trail = Trail::default();
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 /// An entry of a hot group needs less. What a larger one has grown is given back.
-const MAX_KEPT_BYTES: usize = 512 << 10;
+pub(crate) const MAX_KEPT_BYTES: usize = 512 << 10;
 
 /// Where a thread keeps its spare.
 pub(crate) type Shelf<T> = Cell<Option<Box<T>>>;

@@ -3,6 +3,7 @@
 
 use crate::{Bookings, Stalls, headroom::Headroom};
 use quillmark_model::{GroupId, Moment, Strain};
+use quillmark_proto::limits::{OPERATIONS, VALUE_BYTES};
 use quillmark_transactions::{Clock, Holds};
 use std::{
     sync::{
@@ -102,10 +103,22 @@ pub(crate) struct LogBytes {
     pub(crate) pending: usize,
     /// Entries that are kept only for members that lag.
     pub(crate) retained: usize,
-    /// Those of `pending` that must wait for a leader or a majority. Such a group takes no more.
-    pub(crate) stranded: usize,
     /// Those of `pending` that the applier has yet to draft.
     pub(crate) undrafted: usize,
+    /// Whether `pending` must wait for a leader or a majority. Such a group takes no more.
+    pub(crate) is_stranded: bool,
+    /// Whether it is much, and waits only for another node that leads.
+    pub(crate) is_followed: bool,
+}
+
+impl LogBytes {
+    fn stranded(self) -> usize {
+        if self.is_stranded { self.pending } else { 0 }
+    }
+
+    fn followed(self) -> usize {
+        if self.is_followed { self.pending } else { 0 }
+    }
 }
 
 /// Whose large replies are held. Each kind has its own share: a read that finds no room can be sent
@@ -116,7 +129,7 @@ pub(crate) enum Holder {
     Read,
 }
 
-/// Counts a reply against a [`Budget`] until it is dropped.
+/// Counts a reply, or a write that has yet to be proposed, against a [`Budget`] until it is dropped.
 pub(crate) struct HeldBytes(Arc<AtomicUsize>, usize);
 
 impl Drop for HeldBytes {
@@ -138,6 +151,11 @@ pub struct Budget {
     retained_bytes: AtomicUsize,
     stranded_bytes: AtomicUsize,
     undrafted_bytes: AtomicUsize,
+    followed_bytes: AtomicUsize,
+    /// What the oversized writes in groups' queues will take, once they are proposed.
+    promised_bytes: Arc<AtomicUsize>,
+    /// What large intents will take as they end.
+    intended_bytes: AtomicUsize,
     /// Entries on their way to the store, and reads that wait at appliers.
     applying_bytes: AtomicUsize,
     /// Spooled entries from other nodes that are still in mailboxes.
@@ -191,6 +209,8 @@ impl Budget {
     const HAND_BACK_DELAY: Duration = Duration::from_millis(8);
     /// The same for a node that should not lead, where slowness does more harm.
     const RELIEF_DELAY: Duration = Duration::from_millis(30);
+    /// The allowances of a transaction whose every operation replaces the largest value.
+    const MAX_TRANSACTION_BYTES: usize = OPERATIONS * VALUE_BYTES / 4 * 5;
 
     /// A budget of which nothing is used.
     pub fn new(limits: Limits) -> Budget {
@@ -211,8 +231,13 @@ impl Budget {
     pub(crate) fn resize_log(&self, before: LogBytes, after: LogBytes) {
         resize(&self.pending_bytes, before.pending, after.pending);
         resize(&self.retained_bytes, before.retained, after.retained);
-        resize(&self.stranded_bytes, before.stranded, after.stranded);
+        resize(&self.stranded_bytes, before.stranded(), after.stranded());
         resize(&self.undrafted_bytes, before.undrafted, after.undrafted);
+        resize(&self.followed_bytes, before.followed(), after.followed());
+    }
+
+    pub(crate) fn resize_intents(&self, before: usize, after: usize) {
+        resize(&self.intended_bytes, before, after);
     }
 
     pub(crate) fn resize_index(&self, before: usize, after: usize) {
@@ -264,16 +289,16 @@ impl Budget {
 
     /// Whether to refuse requests. Retained entries never count: they can go to the spool.
     pub(crate) fn is_exhausted(&self) -> bool {
-        !self.is_within(self.limits.entry_bytes)
+        !self.is_within(0, self.limits.entry_bytes)
     }
 
-    /// Whether held replies and the entries that cannot be dropped take less than `limit`. Stranded ones may stay for
+    /// Whether held replies, the entries that cannot be dropped and `more` take less than `limit`. Stranded ones may stay for
     /// any time, so they count for only so much. But each further loss of a majority can add to them, so
     /// what they take beyond one and a half times the memory for entries counts again.
-    fn is_within(&self, limit: usize) -> bool {
+    fn is_within(&self, more: usize, limit: usize) -> bool {
         let most = self.limits.entry_bytes.saturating_add(self.limits.entry_bytes / 2);
         let excused = self.stranded_bytes.load(Relaxed).min(most).saturating_sub(limit - limit / 8);
-        (self.needed_bytes() + self.reply_bytes()).saturating_sub(excused) < limit
+        (self.needed_bytes() + self.reply_bytes()).saturating_sub(excused) + more < limit
     }
 
     /// Memory held by large replies that wait for a second copy.
@@ -281,9 +306,28 @@ impl Budget {
         self.held_bytes.iter().map(|it| it.load(Relaxed)).sum()
     }
 
-    /// Whether to take a write that stores a large reply, which is copied several times on its way.
-    pub(crate) fn has_room_for_large_replies(&self) -> bool {
-        self.is_within(self.limits.entry_bytes / 4)
+    /// Counts an oversized write, if there is room for one. What it stores is copied several times on its way.
+    ///
+    /// A step's values move only as its intent ends, which cannot be refused, so the intents count against it.
+    /// They may be its own transaction's, which must fit as a whole.
+    pub(crate) fn promise(&self, bytes: usize, is_step: bool) -> Option<HeldBytes> {
+        let before = self.promised_bytes.fetch_add(bytes, Relaxed);
+        let held = HeldBytes(self.promised_bytes.clone(), bytes);
+        let (mut more, mut limit) = (before, self.room_for_oversized());
+        if is_step {
+            more += self.intended_bytes.load(Relaxed);
+            limit = limit.max(Self::MAX_TRANSACTION_BYTES.saturating_sub(bytes));
+        }
+        self.is_within(more, limit).then_some(held)
+    }
+
+    /// The same for an entry of another leader. This node's own do not count, as below.
+    pub(crate) fn may_follow_oversized(&self) -> bool {
+        self.followed_bytes.load(Relaxed) < self.room_for_oversized()
+    }
+
+    fn room_for_oversized(&self) -> usize {
+        self.limits.entry_bytes / 4
     }
 
     /// Says how much more the disk can take. Entries count against that until it is said again.
@@ -494,7 +538,7 @@ mod tests {
     #[test]
     fn groups_that_lose_their_majorities_one_after_another_take_bounded_memory() {
         let budget = Budget::new(Limits { entry_bytes: 64_000, ..Limits::default() });
-        let stranded = LogBytes { pending: 1_000, retained: 0, stranded: 1_000, undrafted: 0 };
+        let stranded = LogBytes { pending: 1_000, is_stranded: true, ..LogBytes::default() };
         for _ in (0..1_000).take_while(|_| !budget.is_exhausted()) {
             budget.resize_log(LogBytes::default(), stranded);
         }

@@ -257,6 +257,16 @@ mod tests {
 
     #[test]
     fn all_shares_at_once_fit_whatever_memory_is_accepted() {
+        assert_all_shares_fit_beside(1);
+    }
+
+    #[test]
+    #[should_panic(expected = "MiB of")]
+    fn they_do_so_while_a_whole_map_is_fetched_that_differs_everywhere() {
+        assert_all_shares_fit_beside(2);
+    }
+
+    fn assert_all_shares_fit_beside(maps: u64) {
         let disk = tempfile::tempdir().unwrap();
         let sizes = (256..2048).chain((1..=256).map(|gib| gib << 10)).map(|mib| mib * MIB);
         let full = [4_800_000, 80_000_000].map(|groups| (240_000, groups));
@@ -265,7 +275,7 @@ mod tests {
             let map = MAX_SPANS.min(groups) * size_of::<quillmark_placement::Span>() as u64;
             for memory in sizes.clone().filter(|&it| check(it, replicas, groups).is_ok()) {
                 let shared = sum_of(Shares::new(memory, replicas, groups), disk.path());
-                let used = PROGRAM_BYTES + map + replicas * REPLICA_BYTES + shared;
+                let used = PROGRAM_BYTES + maps * map + replicas * REPLICA_BYTES + shared;
                 assert!(used < memory, "{} MiB of {}", used / MIB, memory / MIB);
             }
         }

@@ -139,7 +139,7 @@ impl Recorder {
         let Details { id, account, accounts, memo, is_transaction, keys } =
             postcard::from_bytes(details).ok()?;
         let (account, mut digits) = (Account::new(account), itoa::Buffer::new());
-        self.trail.clear();
+        self.trail.begin(usize::MAX);
         for (key, effect) in keys {
             let slot = standing_of(account, key, true, group.overlay);
             let Standing { waiting, value: before } = standing_in(slot, group.overlay)?;

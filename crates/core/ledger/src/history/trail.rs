@@ -17,6 +17,9 @@ pub(crate) struct Trail {
     bytes: Vec<u8>,
     /// Ascending.
     keys: Vec<Place>,
+    replaced_bytes: usize,
+    /// Replaced values beyond this are only counted.
+    max_replaced_bytes: usize,
 }
 
 struct Place {
@@ -27,12 +30,20 @@ struct Place {
 }
 
 impl Trail {
+    /// Begins that of another write. If it replaces more than this, it cannot be recorded.
+    pub(crate) fn begin(&mut self, max_replaced_bytes: usize) {
+        self.clear();
+        self.max_replaced_bytes = max_replaced_bytes;
+    }
+
     /// Adds what the next operation does.
     pub(crate) fn note(&mut self, KeyChange { key, before, after, delta }: KeyChange<'_>) {
         let after = after.map(|it| self.keep(it));
         match self.keys.binary_search_by_key(&key, |it| &self.bytes[it.key.clone()]) {
             Ok(at) => (self.keys[at].after, self.keys[at].delta) = (after, None),
             Err(at) => {
+                self.replaced_bytes += before.map_or(0, <[u8]>::len);
+                let before = before.filter(|_| self.is_whole());
                 let (key, before) = (self.keep(key), before.map(|it| self.keep(it)));
                 self.keys.insert(at, Place { key, before, after, delta });
             }
@@ -41,17 +52,19 @@ impl Trail {
 
     /// The size of the values that it has replaced, which history must store.
     pub(crate) fn replaced_bytes(&self) -> usize {
-        self.keys.iter().filter_map(|it| it.before.as_ref()).map(Range::len).sum()
+        self.replaced_bytes
     }
 
     /// Returns roughly the memory that it holds.
     pub(crate) fn clear(&mut self) -> usize {
         self.bytes.clear();
         self.keys.clear();
+        self.replaced_bytes = 0;
         self.bytes.capacity()
     }
 
     pub(super) fn keys(&self) -> impl ExactSizeIterator<Item = KeyChange<'_>> {
+        assert!(self.is_whole(), "a write beyond its allowance is being recorded");
         let at = |range: &Range<usize>| &self.bytes[range.clone()];
         self.keys.iter().map(move |it| KeyChange {
             key: at(&it.key),
@@ -59,6 +72,10 @@ impl Trail {
             after: it.after.as_ref().map(at),
             delta: it.delta,
         })
+    }
+
+    fn is_whole(&self) -> bool {
+        self.replaced_bytes <= self.max_replaced_bytes
     }
 
     fn keep(&mut self, bytes: &[u8]) -> Range<usize> {

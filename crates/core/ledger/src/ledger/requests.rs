@@ -15,7 +15,9 @@ use crate::{
 };
 use prost::Message;
 use quillmark_model::METADATA_GROUP;
-use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
+use quillmark_proto::{
+    Op, Refusal, Reply, Request, limits::REQUEST_BYTES, op::Kind, refusal::Reason,
+};
 
 /// How much a write may replace, and so move to history, without being proposed twice.
 pub(super) const USUAL_REPLACED_BYTES: usize = 512;
@@ -40,7 +42,7 @@ impl Ledger<'_> {
             return reply::replace(&mut self.encoded, reply);
         }
         let ops = request.ops.iter().map(OpRef::from);
-        let ending = self.run_operations(Account::new(&request.account), ops, false);
+        let ending = self.run_operations(Account::new(&request.account), ops, None);
         assert!(ending != Ending::Changed, "a write must go through the log");
         if !(self.summary.tally.has_intents() && self.is_held(request, &[])) {
             reply::finish(&mut self.encoded, self.summary.version, self.summary.time);
@@ -115,17 +117,17 @@ impl Ledger<'_> {
         self.summary.numbers = numbers;
     }
 
-    /// See [`operations::run`].
+    /// See [`operations::run`]. They leave a trail if they are given a limit for it.
     pub(crate) fn run_operations<'b>(
         &mut self,
         account: Account<'b>,
         ops: impl Iterator<Item = OpRef<'b>>,
-        leaves_trail: bool,
+        max_replaced_bytes: Option<usize>,
     ) -> Ending {
         let Ledger { overlay, summary, encoded, recorder, .. } = self;
-        let trail = leaves_trail.then(|| {
+        let trail = max_replaced_bytes.map(|most| {
             let trail = &mut recorder.get_or_insert_default().trail;
-            trail.clear();
+            trail.begin(most);
             trail
         });
         operations::run(account, ops, overlay, &mut summary.numbers, trail, encoded)
@@ -138,7 +140,9 @@ impl Ledger<'_> {
         identity: Option<&Identity>,
     ) -> Result<(), Oversized> {
         let (start, is_kept) = (self.savepoint(), self.keeps_history(account));
-        let ending = self.run_operations(account, write.ops(), is_kept);
+        // It is more than could fit, however the request is encoded.
+        let most = write.allowance as usize + write.encoded_ops.len() + REQUEST_BYTES;
+        let ending = self.run_operations(account, write.ops(), is_kept.then_some(most));
         self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
         let id = write.id.map_or(&[][..], |id| id);
         if self.summary.tally.has_intents() && self.is_held(&write.to_request(), id) {

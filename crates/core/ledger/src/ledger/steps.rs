@@ -73,7 +73,7 @@ impl Records for Ledger<'_> {
         let start = self.savepoint();
         let ops = leg.ops.iter().map(OpRef::from);
         let replaces = ops.clone().any(|op| matches!(op, OpRef::Put { .. } | OpRef::Delete { .. }));
-        self.run_operations(Account::new(&leg.account), ops, replaces);
+        self.run_operations(Account::new(&leg.account), ops, replaces.then_some(0));
         let recorder = self.recorder.as_ref().filter(|_| replaces);
         self.moved_bytes += recorder.map_or(0, |it| it.trail.replaced_bytes());
         self.roll_back(start);
@@ -127,7 +127,7 @@ impl Books for Ledger<'_> {
                 other => other,
             });
             let account = Account::new(&leg.account);
-            if self.run_operations(account, ops, true) == Ending::Changed {
+            if self.run_operations(account, ops, Some(usize::MAX)) == Ending::Changed {
                 self.record(account, label, true);
             }
         }

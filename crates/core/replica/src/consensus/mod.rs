@@ -211,7 +211,7 @@ impl Consensus {
         let log = self.engine.log();
         let retained = log.bytes_through(self.secured());
         let undrafted = log.bytes - log.bytes_through(drafted);
-        LogBytes { pending: log.bytes - retained, retained, stranded: 0, undrafted }
+        LogBytes { pending: log.bytes - retained, retained, undrafted, ..LogBytes::default() }
     }
 
     pub(crate) fn status(&self) -> Status {

@@ -183,7 +183,7 @@ impl<T> Member<T> {
             self.plan_prune(drafted.findings, turn);
             turn.budget.clock.hear_of_loss(drafted.findings.kept_after);
             if let Some(left) = drafted.findings.unfinished {
-                self.lasting.retention.reserve(left.room, turn);
+                bytes += self.lasting.retention.reserve(left.room, left.intents > 0, turn);
                 let news = (turn.group, left, drafted.findings.time);
                 turn.effects.unfinished.extend(self.consensus.is_leader().then_some(news));
             }

@@ -2,7 +2,7 @@
 
 use super::{Member, room, waiting::Waiting};
 use crate::Turn;
-use quillmark_ledger::Oversized;
+use quillmark_ledger::{Oversized, Step};
 use quillmark_model::{METADATA_GROUP, Strain, Urgency};
 use quillmark_proto::{Refusal, Request};
 
@@ -14,7 +14,16 @@ impl<T> Member<T> {
         ticket: T,
         turn: &mut Turn<'_, T>,
     ) {
-        let waiting = Waiting::new(request, oversized, ticket);
+        let mut waiting = Waiting::new(request, oversized, ticket);
+        if waiting.is_oversized {
+            let is_step = Step::of(&waiting.request).is_some();
+            waiting.promise = turn.budget.promise(waiting.weight(), is_step).map(Box::new);
+        }
+        if turn.world.is_room_short()
+            && room::is_deleting_step(&waiting.request, &self.consensus, turn)
+        {
+            waiting.note_only_deletes();
+        }
         // The metadata group must go on, since it may take a repair to free the memory.
         // Nor is a step turned away that ends an intent, for which other requests wait.
         if turn.group != METADATA_GROUP
@@ -55,7 +64,7 @@ impl<T> Member<T> {
                 && waiting.request.writes()
                 && self.lasting.pace.urgency(turn.now) == Urgency::Hot
         };
-        let is_short = waiting.is_oversized && !turn.budget.has_room_for_large_replies()
+        let is_short = waiting.is_oversized && waiting.promise.is_none()
             || turn.budget.is_exhausted() && !self.is_modest(waiting, turn);
         // Its group has just committed its first try, so it will hold that value for only a round trip.
         let is_brief = || {

@@ -3,8 +3,12 @@
 //! Followers keep what a laggard needs just as leaders do, since any of them may lead by the time
 //! it returns.
 
+use super::room::MUCH_BYTES;
 use crate::{SpoolTask, Turn, budget::LogBytes, consensus::Consensus};
 use std::mem;
+
+/// Those of a few payments, which need not be counted against memory.
+const USUAL_INTENT_BYTES: u32 = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Retention {
@@ -16,6 +20,8 @@ pub(super) struct Retention {
     pub(super) budgeted_bytes: LogBytes,
     /// How much of the disk is reserved for the copy's intents.
     reserved_bytes: u32,
+    /// How much of that counts against memory too.
+    intended_bytes: u32,
 }
 
 impl Retention {
@@ -70,11 +76,23 @@ impl Retention {
     pub(super) fn retire<T>(&mut self, turn: &mut Turn<'_, T>) {
         self.release(turn);
         self.account(LogBytes::default(), turn);
-        self.reserve(0, turn);
+        self.reserve(0, false, turn);
     }
 
-    pub(super) fn reserve<T>(&mut self, bytes: u32, turn: &Turn<'_, T>) {
+    /// Counts what the copy's transactions may come to store. Returns what those that have ended are
+    /// about to, if that is much.
+    pub(super) fn reserve<T>(
+        &mut self,
+        bytes: u32,
+        has_intents: bool,
+        turn: &Turn<'_, T>,
+    ) -> usize {
         turn.budget.disk.reserve(mem::replace(&mut self.reserved_bytes, bytes), bytes);
+        let after = if has_intents && bytes > USUAL_INTENT_BYTES { bytes } else { 0 };
+        let before = mem::replace(&mut self.intended_bytes, after);
+        turn.budget.resize_intents(before as usize, after as usize);
+        let ended = before.saturating_sub(after) as usize;
+        if ended > MUCH_BYTES { ended } else { 0 }
     }
 
     fn release<T>(&mut self, turn: &mut Turn<'_, T>) {
@@ -95,7 +113,7 @@ fn log_bytes<T>(
     turn: &Turn<'_, T>,
 ) -> LogBytes {
     let bytes = consensus.log_bytes(drafted);
-    let stranded =
-        if bytes.pending > 0 && is_stranded(consensus, turn) { bytes.pending } else { 0 };
-    LogBytes { stranded, ..bytes }
+    let is_stranded = bytes.pending > 0 && is_stranded(consensus, turn);
+    let is_followed = bytes.pending > MUCH_BYTES && !is_stranded && !consensus.is_leader();
+    LogBytes { is_stranded, is_followed, ..bytes }
 }

@@ -10,15 +10,17 @@ use crate::{
     consensus::{Consensus, memory_of},
     headroom::Claim,
 };
-use quillmark_ledger::{Command, Step};
+use quillmark_ledger::{Command, Step, Work};
 use quillmark_model::{Entry, METADATA_GROUP, NodeId, Presence, ReplicaId, Willingness};
-use quillmark_proto::{Refusal, Request, account_hash};
+use quillmark_proto::{Refusal, Request, account_hash, op::Kind};
 use std::mem;
 
 /// What even the smallest reserve keeps for entries that hold their groups up.
 const MAX_BLOCKING_BYTES: usize = 8 << 20;
 /// An entry that may store over so many times its own size mostly moves values that are stored already.
 const MOVED_PER_BYTE: usize = 16;
+/// Only an oversized write makes an entry grow by more than this.
+pub(super) const MUCH_BYTES: usize = 256 << 10;
 
 /// Why a request that has just arrived may add no data.
 pub(super) fn lacking_for<T>(
@@ -34,6 +36,24 @@ pub(super) fn lacking_for<T>(
         let refuses = |id| hashes.iter().any(|&hash| turn.world.refuses_account(id, hash));
         voter_without_room(consensus, turn, refuses).map(Refusal::account_too_large)
     })
+}
+
+/// Whether a request is a step that only deletes, and every voter has room left for the step that will end it.
+#[cold]
+pub(super) fn is_deleting_step<T>(
+    request: &Request,
+    consensus: &Consensus,
+    turn: &Turn<'_, T>,
+) -> bool {
+    let only_deletes = |work: &Work| {
+        let mut writes = work.legs().flat_map(|(_, leg)| &leg.ops).filter(|op| op.writes());
+        writes.all(|op| matches!(op.kind, Some(Kind::Delete(_))))
+    };
+    Step::of(request).as_ref().and_then(Step::work).is_some_and(only_deletes)
+        && voter_without_room(consensus, turn, |id| {
+            turn.world.presence(id).is_some_and(has_no_headroom)
+        })
+        .is_none()
 }
 
 /// Their hashes. A step has one for each of its legs in this group that writes.
@@ -151,7 +171,11 @@ pub(super) fn entries_taken<T>(
     if entries.iter().all(Command::is_bare) {
         return Some(entries.len());
     }
-    if turn.budget.is_behind_with_applying() {
+    let grows_much = |entry| Command::growth_of(entry) > MUCH_BYTES;
+    // What a group already holds may be stored only once its next entry has come.
+    let must_wait =
+        || consensus.log_bytes(0).pending <= MUCH_BYTES && entries.iter().any(grows_much);
+    if turn.budget.is_behind_with_applying() || !turn.budget.may_follow_oversized() && must_wait() {
         return None;
     }
     if turn.group == METADATA_GROUP || turn.budget.disk.take(bytes_of(entries), Claim::Follow) {

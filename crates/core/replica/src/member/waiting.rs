@@ -1,5 +1,6 @@
 //! A request in a group's queue, and what it will cost.
 
+use crate::budget::HeldBytes;
 use prost::Message;
 use quillmark_ledger::{Batch, Oversized};
 use quillmark_proto::{Request, limits::VALUE_BYTES, op::Kind};
@@ -17,12 +18,15 @@ pub(super) struct Waiting<T> {
     pub(super) ticket: T,
     /// The work of starting it. That of a large reply is charged once it is known.
     pub(super) cost: usize,
-    /// The part of `cost` that takes time, and no memory.
-    seeking: usize,
+    /// Their part of `cost` takes time, and no memory.
+    scans: u16,
     pub(super) allowance: u32,
     /// Whether it is known to store a large reply, or to move large values to history.
     pub(super) is_oversized: bool,
-    only_moves: bool,
+    /// Whether it adds data, if more is known of that than its operations show.
+    adds: Option<bool>,
+    /// The memory that an oversized one will take.
+    pub(super) promise: Option<Box<HeldBytes>>,
 }
 
 impl<T> Waiting<T> {
@@ -35,15 +39,16 @@ impl<T> Waiting<T> {
             Some(Oversized { reply_bytes, .. }) => (reply_bytes + reply_bytes / 4) as u32,
             None => Batch::usual_allowance(&request),
         };
-        let only_moves = oversized.is_none_or(|it| it.only_moves);
+        let adds = oversized.is_some_and(|it| !it.only_moves).then_some(true);
         Waiting {
             request,
             ticket,
             cost,
-            seeking,
+            scans: scans as u16,
             allowance,
             is_oversized: oversized.is_some(),
-            only_moves,
+            adds,
+            promise: None,
         }
     }
 
@@ -58,16 +63,21 @@ impl<T> Waiting<T> {
     }
 
     pub(super) fn adds_data(&self) -> bool {
-        !self.only_moves || self.request.adds_data()
+        self.adds.unwrap_or_else(|| self.request.adds_data())
+    }
+
+    /// Notes that it is a step whose legs add no data.
+    pub(super) fn note_only_deletes(&mut self) {
+        self.adds.get_or_insert(false);
     }
 
     /// Whether it is proposed again only to move about one value, at most, to history.
     pub(super) fn moves_one_value(&self) -> bool {
-        self.is_oversized && self.only_moves && self.allowance as usize <= 2 * VALUE_BYTES
+        self.is_oversized && self.adds != Some(true) && self.allowance as usize <= 2 * VALUE_BYTES
     }
 
     pub(super) fn is_small(&self) -> bool {
-        self.known_bytes() - self.seeking <= MAX_SMALL_BYTES
+        self.known_bytes() - usize::from(self.scans) * SCAN_OVERHEAD_BYTES <= MAX_SMALL_BYTES
     }
 
     /// Whether it is a small part of a payment, most of whose work falls to its home and is paced there.

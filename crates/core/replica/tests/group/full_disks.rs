@@ -95,3 +95,21 @@ fn a_follower_catches_up_with_deletes_that_move_much_of_its_headroom() {
     }
     assert_eq!(group.status(3).applied, group.status(1).applied);
 }
+
+#[test]
+fn a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom() {
+    let refusal_of = |ops: &[Op], without_headroom| {
+        let (mut group, mut step) = (written_once(), prepare(&["account"]));
+        (group.full, group.shortage.without_headroom) = (Some(3), without_headroom);
+        let Step::Prepare(it, _) = &mut step else { unreachable!() };
+        it.work.transact.legs[0].ops = ops.into();
+        group.replies.clear();
+        take_step(&mut group, step);
+        pass(&mut group, 1);
+        last_refusal(&group)
+    };
+    let (ops, full) = ([Op::delete("key"), Op::put("new", "")], Some(Refusal::disk_full(3)));
+    assert_eq!(refusal_of(&ops[..1], &[]), None);
+    assert_eq!(refusal_of(&ops, &[]), full);
+    assert_eq!(refusal_of(&ops[..1], &[3]), full);
+}

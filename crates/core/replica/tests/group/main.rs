@@ -8,6 +8,7 @@ mod fixture;
 mod forgetting;
 mod full_disks;
 mod handover;
+mod oversized;
 mod pace;
 mod reads;
 mod reinstatement;
