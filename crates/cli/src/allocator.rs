@@ -30,6 +30,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static SETTINGS: &c_char =
     unsafe { &*c"thp:always,metadata_thp:always,narenas:8,oversize_threshold:1048576".as_ptr() };
 
+/// A smaller node cannot spare the unused parts of huge pages, and has too few replicas to gain from them.
+const MIN_HUGE_PAGE_LIMIT: u64 = 512 << 20;
 /// A node is near its limit within an eighth of it, or within this. So the smallest always is.
 const MIN_MARGIN_BYTES: u64 = 256 << 20;
 /// The next look comes before a node that grows this fast could reach its limit.
@@ -44,6 +46,10 @@ const ARENAS: u32 = 32;
 
 /// Watches the process, so that freed pages do not take it past `limit`.
 pub(crate) fn keep_within(limit: u64) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    if limit < MIN_HUGE_PAGE_LIMIT {
+        nix::sys::prctl::set_thp_disable(true)?;
+    }
     let near = limit.saturating_sub(MIN_MARGIN_BYTES.max(limit / 8));
     let status = match File::open("/proc/self/status") {
         Ok(status) if near > 0 => status,
