@@ -22,7 +22,11 @@ A read whose results are over twice the limit is `INVALID` after one pass. One t
 A write now only counts what it replaces beyond its allowance, and the check of a leg counts all of it. No result changes. The second try is charged as in [bug 339](339-replies-outgrow-memory.md).
 A transaction's values move as its intents end, so those count against further oversized steps, and what they free counts until it is stored.
 
+The two reproductions for reads still failed in 8 of 10 runs on a crowded machine, at up to 288 MiB. No share counts what the apply threads work with, nor the unused parts of huge pages, which were 25 MiB even at rest.
+A node now has one such thread for each 40 MiB, up to sixteen, and no huge pages below 512 MiB. The margin is still thin, at 236 MiB, and only those reproductions test this part.
+
 ## Cost
 
 A node runs at most 256 gets of such reads at once, or scans in 16 groups, and as many again for groups that are late. Others wait their turn.
-While a node's intents are to move more than 20 MiB, or more than a quarter of its memory for entries if that is larger, further transactions that move large values get `BUSY`.
+While a node's intents are to move more than 24 MiB, or more than a quarter of its memory for entries if that is larger, further transactions that move large values get `BUSY`.
+A node of 256 MiB waits for six cold reads at once, in place of sixteen.

@@ -209,8 +209,8 @@ impl Budget {
     const HAND_BACK_DELAY: Duration = Duration::from_millis(8);
     /// The same for a node that should not lead, where slowness does more harm.
     const RELIEF_DELAY: Duration = Duration::from_millis(30);
-    /// The allowances of a transaction whose every operation replaces the largest value.
-    const MAX_TRANSACTION_BYTES: usize = OPERATIONS * VALUE_BYTES / 4 * 5;
+    /// The allowances of a transaction whose every operation replaces the largest value, and a fifth more for other writes.
+    const MAX_TRANSACTION_BYTES: usize = OPERATIONS * VALUE_BYTES / 2 * 3;
 
     /// A budget of which nothing is used.
     pub fn new(limits: Limits) -> Budget {
