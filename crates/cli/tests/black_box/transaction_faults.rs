@@ -48,6 +48,50 @@ async fn two_leaders_that_cannot_reach_each_other_make_payments_through_a_third_
     assert_eq!(balances(&cluster, &accounts).await, [10; 3]);
 }
 
+/// With an account that each node leads. Only the step links are singled out, which byte 8 of a hello tells.
+async fn cluster_with_step_links_singled_out() -> (Cluster, [String; 3]) {
+    let cluster = Cluster::launch(3, |it| it.proxied = true).await;
+    cluster.nodes.network().single_out(|hello| hello.get(8) == Some(&3));
+    cluster.shell("cluster wait").await.succeeds();
+    let accounts = [1, 2, 3].map(|node| account_in(cluster.group_led_by(node), "account"));
+    (cluster, accounts)
+}
+
+async fn pay_each(cluster: &Cluster, accounts: &[String; 3]) {
+    let legs = accounts.each_ref().map(|account| post(account, 1, None));
+    result(cluster.client.request(transact(legs)).await);
+}
+
+#[tokio::test]
+async fn payments_take_the_main_links_until_step_links_can_be_dialed() {
+    let (cluster, accounts) = cluster_with_step_links_singled_out().await;
+    cluster.nodes.network().cut_singled_out();
+    for _ in 0..10 {
+        pay_each(&cluster, &accounts).await;
+    }
+    assert_eq!(balances(&cluster, &accounts).await, [10; 3]);
+    assert_eq!(cluster.count(1, "step_links").await, 0);
+
+    cluster.nodes.network().heal_all();
+    let has_step_link = async || {
+        pay_each(&cluster, &accounts).await;
+        cluster.count(1, "step_links").await > 0
+    };
+    until("a step link is in use", has_step_link).await;
+}
+
+#[tokio::test]
+async fn payments_take_the_main_links_when_step_links_stall() {
+    let (cluster, accounts) = cluster_with_step_links_singled_out().await;
+    pay_each(&cluster, &accounts).await;
+    until("a step link is in use", async || cluster.count(1, "step_links").await > 0).await;
+    cluster.nodes.network().cut_singled_out();
+    for _ in 0..9 {
+        pay_each(&cluster, &accounts).await;
+    }
+    assert_eq!(balances(&cluster, &accounts).await, [10; 3]);
+}
+
 #[tokio::test]
 async fn an_intent_whose_home_has_no_majority_is_reported_keeps_its_room_and_stops_no_payment() {
     let mut cluster = Cluster::start(5).await;

@@ -14,6 +14,12 @@ pub(crate) fn to_client_port(node: u32) -> Link {
     (0, node)
 }
 
+/// The way that the connections chosen by [`Network::single_out`] need too.
+const SINGLED_OUT: Link = (0, 0);
+
+/// Tells a connection by the first bytes that its caller sends.
+type Pick = fn(&[u8]) -> bool;
+
 /// The links between a cluster's nodes. Clones control the same links.
 ///
 /// A cut is silent, like lost packets: nothing is closed, and what was sent on an open connection
@@ -23,6 +29,7 @@ pub(crate) fn to_client_port(node: u32) -> Link {
 pub struct Network {
     cuts: watch::Sender<BTreeSet<Link>>,
     forgettings: watch::Sender<()>,
+    pick: watch::Sender<Option<Pick>>,
 }
 
 impl Network {
@@ -34,6 +41,16 @@ impl Network {
     /// Holds back all that other nodes send to the client port of `node`, and leaves its peer port alone.
     pub fn cut_client_port(&self, node: u32) {
         self.cuts.send_if_modified(|cuts| cuts.insert(to_client_port(node)));
+    }
+
+    /// Chooses, by their first bytes, among the peer connections that are made from now on.
+    pub fn single_out(&self, pick: fn(&[u8]) -> bool) {
+        self.pick.send_replace(Some(pick));
+    }
+
+    /// Holds back what the callers send on those connections, and leaves all others alone.
+    pub fn cut_singled_out(&self) {
+        self.cuts.send_if_modified(|cuts| cuts.insert(SINGLED_OUT));
     }
 
     /// Undoes every cut.
@@ -67,7 +84,13 @@ impl Network {
         })
     }
 
-    async fn relay(self, mut caller: TcpStream, route: Route) -> io::Result<()> {
+    async fn relay(self, mut caller: TcpStream, mut route: Route) -> io::Result<()> {
+        let pick = self.pick.borrow().filter(|_| !route.is_to_client_port());
+        if let Some(pick) = pick {
+            let mut first = [0; 64];
+            let length = caller.peek(&mut first).await?;
+            route.outward.extend(pick(&first[..length]).then_some(SINGLED_OUT));
+        }
         if is_cut(&self.cuts.borrow(), &route.outward) {
             // A real cut would not have let this connection form, so none of it may ever arrive.
             let mut nowhere = tokio::io::sink();

@@ -29,6 +29,7 @@ pub(crate) struct Metrics {
     pub(crate) steps_sent: Counter,
     pub(crate) step_bytes: Gauge,
     pub(crate) step_links: Gauge,
+    pub(crate) step_detours: Counter,
     pub(crate) transactions_open: Gauge,
     pub(crate) stuck_groups: Gauge,
     pub(crate) first_stuck_group: Gauge,
@@ -87,6 +88,10 @@ impl Metrics {
             first_stuck_group: telemetry.gauge(
                 "first_stuck_group",
                 "The number of one group with a transaction that stays undecided",
+            ),
+            step_detours: telemetry.counter(
+                "step_detours_total",
+                "Batches of transaction steps or replies that took the main link to a node",
             ),
             step_links: telemetry
                 .gauge("step_links", "Connections for transaction steps, in either direction"),

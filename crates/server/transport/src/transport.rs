@@ -156,7 +156,16 @@ impl Transport {
     /// Sends an opaque control message. Never blocks. Notes of up to 16 KiB go before everything
     /// else, larger notes included.
     pub fn note(&self, to: NodeId, note: Bytes) {
-        self.post(self.0.links.load().get(&to), |outbox| outbox.push_note(&note, Instant::now()));
+        self.post_note(to, |outbox| outbox.push_note(&note, Instant::now()));
+    }
+
+    /// The same, but it goes with the large notes whatever its size, so that no number of them delays a heartbeat.
+    pub fn bulky_note(&self, to: NodeId, note: Bytes) {
+        self.post_note(to, |outbox| outbox.push_note_into(Lane::LargeNotes, &note, Instant::now()));
+    }
+
+    fn post_note(&self, to: NodeId, push: impl FnOnce(&mut Outbox) -> bool) {
+        self.post(self.0.links.load().get(&to), push);
         // The tasks write it, so a node whose runtime is stuck sends no heartbeats.
         self.take_unflushed().iter().for_each(|link| dialer::flush(link, &self.0));
     }

@@ -1,6 +1,6 @@
 //! Gives the manager its turns, and carries the steps that it sends and is sent.
 
-use super::{Mail, frames::Asked, links::Links, outbox::Outbox};
+use super::{Mail, frames::Asked, links::Links, main_link, outbox::Outbox};
 use crate::{
     Node,
     path::{Waiter, poller::read_sockets},
@@ -102,10 +102,15 @@ impl Driver {
                     }
                 }
                 Mail::Reply(from, reply) => calls.hear(from, reply, &routes, now),
-                Mail::Lost(to) => {
-                    links.forget(to);
+                Mail::Lost(to, end) => {
+                    links.forget(to, end, now);
                     calls.lose(to, &routes, now);
                 }
+                Mail::Frame(from, label, frame) if main_link::is_member(node, from) => {
+                    links.unpack(node, from, label, frame);
+                }
+                Mail::MainLinkFailed(to) if links.take_detoured(to) => calls.lose(to, &routes, now),
+                Mail::Frame(..) | Mail::MainLinkFailed(_) => {}
             }
         }
         calls.tick(&routes, now);

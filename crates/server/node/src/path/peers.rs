@@ -23,15 +23,20 @@ impl Inbound for Peers {
     }
 
     fn note(&self, from: NodeId, note: Bytes) {
-        self.0.control.offer_note(from, note);
+        match manager::Label::of(&note) {
+            Some((label, frame)) => self.0.manager.offer_frame(from, label, frame),
+            None => self.0.control.offer_note(from, note),
+        }
     }
 
     fn reset(&self, peer: NodeId) {
         self.0.control.tell(Event::LinkReset(peer));
+        self.0.manager.post(manager::Mail::MainLinkFailed(peer));
     }
 
     fn dial_failed(&self, node: NodeId, address: &str, failure: DialFailure) {
         self.0.control.tell(Event::DialFailed { node, address: address.into(), failure });
+        self.0.manager.post(manager::Mail::MainLinkFailed(node));
     }
 
     fn steps(&self, from: NodeId, stream: Bulk) {

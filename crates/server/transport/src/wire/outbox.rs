@@ -40,8 +40,13 @@ impl Outbox {
 
     /// The same for a note.
     pub(crate) fn push_note(&mut self, note: &Bytes, now: Instant) -> bool {
+        self.push_note_into(Lane::of_note(note), note, now)
+    }
+
+    /// The same, for a `lane` that carries notes.
+    pub(crate) fn push_note_into(&mut self, lane: Lane, note: &Bytes, now: Instant) -> bool {
         note.len() <= ITEM_LIMIT
-            && self.push_with(Lane::of_note(note), now, |bytes| {
+            && self.push_with(lane, now, |bytes| {
                 bytes.end().extend_from_slice(&(note.len() as u32).to_le_bytes());
                 bytes.append(note);
                 true
