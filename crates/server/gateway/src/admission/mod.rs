@@ -2,7 +2,7 @@
 //!
 //! Credits keep every later queue short by construction. As the node fills, the heaviest users meet
 //! a limit first: busy groups, then the connections with the most in flight, and only then everyone.
-//! The groups that ask for least are let in on any connection.
+//! The groups that ask for least are let in on any connection, and payments to hot groups give way to all quiet requests.
 
 mod demand;
 mod heat;
@@ -10,6 +10,7 @@ mod holdings;
 mod hot_groups;
 mod lightness;
 mod occupancy;
+mod precedence;
 mod pressure;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use holdings::Holdings;
 use hot_groups::{HotGroups, Share};
 use lightness::Lightness;
 use occupancy::Occupancy;
+use precedence::Precedence;
 use pressure::Pressure;
 use quillmark_proto::{GroupWindow, HotSpot};
 use std::time::{Duration, Instant};
@@ -78,6 +80,8 @@ pub(crate) struct Grant {
     charge: u32,
     generation: u32,
     pub(crate) hot: bool,
+    /// Whether none of its groups is hot.
+    is_quiet: bool,
 }
 
 /// Why a request was not let in.
@@ -119,6 +123,7 @@ pub(crate) struct Admission {
     leg_heat: Heat,
     demand: Demand,
     lightness: Lightness,
+    precedence: Precedence,
     pressure: Pressure,
     occupancy: Occupancy,
     bytes: u64,
@@ -136,6 +141,7 @@ impl Admission {
             leg_heat: Heat::new(now),
             demand: Demand::new(now),
             lightness: Lightness::new(now),
+            precedence: Precedence::new(now),
             pressure: Pressure::new(credits.target_delay, now),
             occupancy: Occupancy::new(now),
             bytes: 0,
@@ -174,7 +180,9 @@ impl Admission {
         let heat = self.heat.add(group, account, charge);
         let hot = heat > MAX_QUIET_HEAT;
         let heat = heat.max(leg_heat);
-        let light = self.lightness.add(heat) && !hot;
+        let is_quiet = heat <= MAX_QUIET_HEAT;
+        let goes_first = is_quiet && self.precedence.add(charge);
+        let light = self.lightness.add(heat) && !hot || goes_first;
         let share = hot.then(|| self.share(group, connection));
         let verdict = if !self.group_has_room(group, share.as_ref(), charge.into()) {
             Err(Busy::Group)
@@ -190,20 +198,33 @@ impl Admission {
         if hot {
             self.hot_groups.add(group, connection, charge.into());
         }
+        if leg_heat > MAX_QUIET_HEAT {
+            self.precedence.note_payment(charge);
+        }
         self.connection_places.add(connection, places);
-        Ok(Grant { connection, group, charge, generation: self.occupancy.add(places), hot })
+        Ok(Grant {
+            connection,
+            group,
+            charge,
+            generation: self.occupancy.add(places),
+            hot,
+            is_quiet,
+        })
     }
 
     /// Takes credits back. `took` is how long the request was in the node, if it ran. Returns
     /// the window to tell its client, if its group is hot.
     pub(crate) fn release(&mut self, grant: Grant, took: Option<Duration>) -> Option<GroupWindow> {
-        let Grant { connection, group, charge, generation, hot } = grant;
+        let Grant { connection, group, charge, generation, hot, is_quiet } = grant;
         let places = self.places(charge);
         self.bytes -= u64::from(charge);
         self.group_bytes.remove(group, charge.into());
         self.connection_places.remove(connection, places);
         self.occupancy.remove(generation, places);
         self.lightness.note_answer();
+        if is_quiet {
+            self.precedence.note_answer(charge);
+        }
         if hot {
             // It queued behind its own group, which says nothing about the node.
             self.hot_groups.remove(group, connection, charge.into());
@@ -238,6 +259,7 @@ impl Admission {
         self.heat.advance(now);
         self.hot_groups.advance(now);
         self.lightness.advance(now);
+        self.precedence.advance(now);
     }
 
     fn share(&self, group: u64, connection: u64) -> Share {

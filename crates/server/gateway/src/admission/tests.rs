@@ -1,3 +1,5 @@
+mod payments;
+
 use super::{weight::LEAST_CHARGE, *};
 use crate::requests::outline::Outline;
 use prost::Message;
@@ -227,22 +229,6 @@ fn overload_sheds_heavy_users_keeps_delay_low_and_ends() {
         assert!(server.offer(port.ask_quietly(9), port.now));
     }
     assert_eq!(port.admission.window(), Port::new().admission.window());
-}
-
-#[test]
-fn a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write() {
-    let (mut port, mut server) = (Port::new(), Server::default());
-    for millisecond in 0..2_000 {
-        let payments = if millisecond < 500 { 1 } else { 10 };
-        for turn in 0..10 {
-            (0..payments).for_each(|it| _ = server.offer(port.pay(1, it % 5), port.now));
-            let quiet =
-                if turn == 0 { port.pay(1, u64::MAX - millisecond) } else { port.ask_quietly(1) };
-            assert!(server.offer(quiet, port.now), "one was refused after {millisecond} ms");
-        }
-        let answered = server.run(&mut port).len();
-        assert!(millisecond < 500 || answered == 40, "the node ran out of work");
-    }
 }
 
 #[test]
