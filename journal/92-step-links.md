@@ -9,7 +9,7 @@ Nodes that make no payments should not talk.
 
 ## The options
 
-Only the last was built, so the others have no numbers.
+Only the last was built at first, so the others have no numbers. The second is now its fallback ([bug 437](bugs/437-blocked-peer-port-stopped-payments.md)).
 
 | Way | For | Against |
 |---|---|---|
