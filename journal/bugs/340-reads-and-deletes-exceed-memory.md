@@ -1,6 +1,6 @@
 # 340. Reads of many accounts, and deletes of large values, take a node past `--memory`
 
-**Status:** fixed. The tests are `reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass` and `reads_that_wait_for_late_groups_give_up_their_turns_and_are_bounded_too`. For deletes it is `deletes_of_large_values_all_get_done_within_memory`.
+**Status:** partly fixed: the deletes are, and the reads can still pass the limit. The expected failure is [memory.py](../../known-issues/plain/memory.py). The tests are `reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass` and `reads_that_wait_for_late_groups_give_up_their_turns_and_are_bounded_too`. For deletes it is `deletes_of_large_values_all_get_done_within_memory`.
 
 **Found by:** independent tests of the guards, the store and the core.
 
@@ -23,10 +23,11 @@ A write now only counts what it replaces beyond its allowance, and the check of 
 A transaction's values move as its intents end, so those count against further oversized steps, and what they free counts until it is stored.
 
 The two reproductions for reads still failed in 8 of 10 runs on a crowded machine, at up to 288 MiB. No share counts what the apply threads work with, nor the unused parts of huge pages, which were 25 MiB even at rest.
-A node now has one such thread for each 40 MiB, up to sixteen, and no huge pages below 512 MiB. The margin is still thin, at 236 MiB, and only those reproductions test this part.
+Below 512 MiB a node now uses no huge pages. One run without them peaked at 230 MiB, beside one with them at 272.
+Six apply threads in place of sixteen were tried on top of that, and undone: 2 of 6 runs still failed, at up to 278 MiB, and far more reads got `BUSY` in place of `INVALID`.
+The next suspect is a step's reply. Its credits return as it enters a link's outbox, and each outbox may hold 16 MiB beside the frame that is being sent, which no share counts.
 
 ## Cost
 
 A node runs at most 256 gets of such reads at once, or scans in 16 groups, and as many again for groups that are late. Others wait their turn.
 While a node's intents are to move more than 24 MiB, or more than a quarter of its memory for entries if that is larger, further transactions that move large values get `BUSY`.
-A node of 256 MiB waits for six cold reads at once, in place of sixteen.

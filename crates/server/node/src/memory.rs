@@ -133,12 +133,6 @@ impl Shares {
     }
 }
 
-/// They wait on cold reads, so there are more of them than there is work for when all is cached. But
-/// each takes about 4 MiB to work out the largest reply, and that must be a small part of the memory.
-pub(crate) fn apply_threads(memory: u64) -> usize {
-    (memory / (40 * MIB)).min(16) as usize
-}
-
 /// What the replicas and the map take, whatever the load.
 fn fixed_bytes(replicas: u64, groups: u64) -> u64 {
     replicas.saturating_mul(REPLICA_BYTES).saturating_add(groups.min(MAX_SPANS) * SPAN_BYTES)

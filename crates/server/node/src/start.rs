@@ -29,6 +29,8 @@ use tokio::{
     sync::oneshot,
 };
 
+/// They wait on cold reads, so there are more of them than there is work for when all is cached.
+const APPLY_THREADS: usize = 16;
 /// The pollers and the reserved workers, which run only quiet groups.
 const QUIET_WORKERS: usize = 3;
 /// How many tasks a runtime runs between looks at its sockets. On the poller, any more wait a beat.
@@ -81,8 +83,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         assemble(settings, identity, telemetry, &store, recovered, &links)?;
     let poller = links[0].handle().clone();
     let workers = start_workers(&node, links)?;
-    let count = crate::memory::apply_threads(node.settings.memory);
-    let appliers = Pool::start(&node.appliers, "apply", count, |_| ApplyWorker(node.clone()));
+    let appliers =
+        Pool::start(&node.appliers, "apply", APPLY_THREADS, |_| ApplyWorker(node.clone()));
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
     copies::start(&node);
