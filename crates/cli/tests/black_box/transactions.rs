@@ -67,6 +67,19 @@ async fn a_payment_runs_once_in_all_its_accounts_or_in_none_and_their_statements
 }
 
 #[tokio::test]
+async fn a_transaction_that_any_node_forwards_runs_at_its_first_try() {
+    let cluster = Cluster::start_with(3, &["--inject-fsync-delay", "30ms"]).await;
+    for node in 1..=3 {
+        let legs = [1, 2, 3].map(|leader| {
+            let account = account_in(cluster.group_led_by(leader), "account");
+            Leg::new(account, [Op::put(format!("by {node}"), "1")])
+        });
+        let reply = cluster.connect(node).await.ledger().execute(transact(legs)).await;
+        result(reply.unwrap().into_inner());
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_sends_a_step_is_denied_even_without_tls() {
     let cluster = Cluster::start(3).await;
     let (node, step) = (cluster.connect(1).await, request("a", [Kind::Step("any".into()).into()]));

@@ -4,7 +4,7 @@
 use crate::{Bookings, Stalls, headroom::Headroom};
 use quillmark_model::{GroupId, Moment, Strain};
 use quillmark_proto::limits::{OPERATIONS, VALUE_BYTES};
-use quillmark_transactions::{Clock, Holds};
+use quillmark_transactions::{Clock, Holds, LedGroups};
 use std::{
     sync::{
         Arc,
@@ -191,6 +191,8 @@ pub struct Budget {
     pub clock: Clock,
     /// What keeps history from expiring.
     pub holds: Holds,
+    /// Whoever gives the replicas their turns keeps this up to date.
+    pub led_groups: LedGroups,
 }
 
 impl Budget {

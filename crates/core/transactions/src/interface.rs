@@ -70,6 +70,8 @@ pub struct Surroundings<'a, T> {
     pub clock: &'a Clock,
     /// Whether most of a group's members are down, as far as this node knows.
     pub is_stopped: &'a dyn Fn(GroupId) -> bool,
+    /// Whether this node's replica of a group takes itself for the leader.
+    pub is_led: &'a dyn Fn(GroupId) -> bool,
     /// Whether a request's caller has cancelled it.
     pub is_withdrawn: fn(&T) -> bool,
 }

@@ -38,6 +38,7 @@ fn turn_amid(
         cluster_version: quillmark_model::Versions::BUILD.newest,
         clock,
         is_stopped,
+        is_led: &|_| true,
         is_withdrawn,
     };
     manager.turn(events, &outside, &mut actions);

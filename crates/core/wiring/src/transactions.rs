@@ -51,6 +51,7 @@ pub fn take_turn<I: Io>(
         clock,
         cluster_version: view.cluster_version(),
         is_stopped: &|group| is_stopped(&view, group),
+        is_led: &|group| io.budget().led_groups.contains(group),
         is_withdrawn: is_withdrawn::<I>,
     };
     let (mut actions, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());

@@ -80,9 +80,13 @@ impl<T> Desk<T> {
                 let is_shared = |it: &Part| self.windows.open_in(it.group) >= self.thrift.sharers;
                 let is_thrifty =
                     self.jobs.len() >= self.thrift.tasks && parts[1..].iter().all(is_shared);
-                let mut coordination =
-                    Coordination::begin((work, parts, ticket), repeat, owner, turn);
-                if is_repeat || !is_thrifty {
+                // If the request must go to another node, it should meet no intents of its own there.
+                let is_home_first = is_repeat || !(turn.outside.is_led)(group);
+                let mut coordination = Coordination::begin((work, parts, ticket), repeat, turn);
+                if !is_home_first {
+                    coordination.ask_others(owner, turn);
+                }
+                if is_home_first || !is_thrifty {
                     standing = coordination.ask_home(now);
                 }
                 Task::Coordination(coordination)

@@ -73,13 +73,11 @@ enum Phase {
 }
 
 impl<T> Coordination<T> {
-    /// Asks the other groups for their votes. The home is asked once they are in, unless [`Self::ask_home`] comes first.
-    /// In a `repeat` it must, for they are then asked only once the home has voted.
+    /// [`Self::ask_others`] or [`Self::ask_home`] must follow, or both. Whoever is left is asked once those votes are in.
     pub(crate) fn begin(
         (work, parts, ticket): (Work, Vec<Part>, T),
         repeat: Option<Duration>,
-        owner: u64,
-        turn: &mut Turn<'_, T>,
+        turn: &Turn<'_, T>,
     ) -> Coordination<T> {
         let account_of = |part: &Part| work.transact.legs[part.legs[0]].account.clone();
         let unsent = (0..).zip(&parts).skip(1).map(|(place, part)| {
@@ -91,14 +89,10 @@ impl<T> Coordination<T> {
         let it = Coordination::new(work.attempt, parts, Some(ticket));
         let withheld = Some(Box::new(Prepare { work, role }));
         let (is_repeat, usual_vote) = (repeat.is_some(), repeat.unwrap_or_default());
-        let mut it = Coordination { withheld, unsent, deadline, is_repeat, usual_vote, ..it };
-        if !is_repeat {
-            it.ask_others(owner, turn);
-        }
-        it
+        Coordination { withheld, unsent, deadline, is_repeat, usual_vote, ..it }
     }
 
-    fn ask_others(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
+    pub(crate) fn ask_others(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
         for (part, prepare) in (1..).zip(std::mem::take(&mut self.unsent)) {
             let it = &mut self.participants[usize::from(part)];
             (it.awaited, it.asked_at, it.must_be_told) =

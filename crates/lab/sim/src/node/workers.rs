@@ -85,6 +85,7 @@ impl Simulation {
         }
         if (before.role, before.term) != (status.role, status.term) {
             trace!(self, "node {node} group {} is now {status:?}", group as i64);
+            self.process(node).budget.led_groups.set(group, status.role == Role::Leader);
         }
         if self.is_ghost(node) {
             return self.soon(node, Step::EndTurn(group, effects));

@@ -3,7 +3,7 @@
 use super::{Waiter, priority::priority_for};
 use crate::Node;
 use quillmark_model::{GroupId, METADATA_GROUP};
-use quillmark_replica::{Effects, Input, Replica, Visit};
+use quillmark_replica::{Effects, Input, Replica, Role, Visit};
 use quillmark_scheduler::{Duty, Handler, Inbox};
 use quillmark_telemetry::Stage;
 use quillmark_wiring as wiring;
@@ -76,6 +76,7 @@ impl Handler for Worker {
         let after = replica.status().role;
         if before != after && group != METADATA_GROUP {
             node.metrics.role_changed(before, after);
+            node.budget.led_groups.set(group, after == Role::Leader);
         }
         timer.map(|moment| node.clock.instant(moment))
     }

@@ -202,3 +202,20 @@ fn reads_that_wait_for_a_transaction_which_cannot_end_do_not_keep_payments_from_
     }
     simulation.demand_balanced_books();
 }
+
+#[test]
+fn a_transaction_that_comes_by_a_follower_meets_no_intent_of_its_own() {
+    at_each_pace(&[1, 2, 3, 4, 5], |simulation, commit| {
+        for &follower in &simulation.nodes_of(0)[1..] {
+            let legs = (0..GROUPS).map(|group| on(group, Op::put("note", "1")));
+            let number = simulation.begin_order(whole(legs.collect(), ""), 55 * SECOND);
+            simulation.deliver_payment(number, 0, follower);
+            assert!(simulation.run_until(commit, |it| it.was_refused(number)));
+            simulation.send_to_leader(number);
+            simulation.outcome_within(10 * commit, number);
+            simulation.run_for(10 * commit);
+        }
+        let counts = simulation.check_books();
+        assert_eq!(counts.get("steps: held") + counts.get("steps: outranked"), 0);
+    });
+}
