@@ -29,4 +29,5 @@ A complaint seemed enough for a leader whose client port no node reaches. But on
 
 ## The test
 
-`cli/tests/black_box/lasting.rs` crosses eleven operations with seven lasting faults, and asks each sound node.
+`cli/tests/black_box/lasting.rs` crosses eleven operations with seven lasting faults, and asks each sound node. It found bugs 400 to 403.
+A move is the exception: a node that cannot reach the metadata group's leader still gives `UNAVAILABLE`, for the reason of bug 223.

@@ -1,6 +1,6 @@
 # 329. With links cut there is no time for a cut, and a removal is never reported
 
-**Status:** fixed. The tests are `everything_works_while_each_node_reaches_only_two_others` and `everything_works_beside_a_cut_link`.
+**Status:** fixed. The tests are `there_is_a_cut_though_each_node_reaches_only_two_others` and `a_removal_beyond_a_cut_link_is_reported`.
 
 **Found by:** an independent check of clients' requests against the promises, on b7620627.
 

@@ -56,6 +56,7 @@ mod laggards;
 mod lanes;
 mod last_release;
 mod last_sound_copy;
+mod lasting;
 mod leaders;
 mod ledger;
 mod ledger_time;

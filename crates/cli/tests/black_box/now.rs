@@ -1,9 +1,9 @@
 //! A cut needs only a majority of each group's voters, wherever a move has got to.
 
 use crate::harness::{Cluster, until};
-use quillmark_proto::InspectRequest;
+use quillmark_proto::{InspectRequest, NowRequest};
 
-async fn await_move(cluster: &Cluster, node: u32) {
+pub(crate) async fn await_move(cluster: &Cluster, node: u32) {
     let mut admin = cluster.connect(node).await.admin();
     let is_moving =
         async || admin.inspect(InspectRequest {}).await.unwrap().get_ref().groups_moving > 0;
@@ -50,5 +50,18 @@ async fn there_is_a_cut_without_the_target_of_a_move_and_any_one_voter() {
         cluster.pause(voter).await;
         await_trial_balance(&cluster).await;
         cluster.nodes.resume(voter).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn there_is_a_cut_though_each_node_reaches_only_two_others() {
+    let cluster = crate::partitions::cut(5, 5, &[]).await;
+    for (a, b) in [(1, 3), (2, 4), (3, 5), (4, 1), (5, 2)] {
+        cluster.nodes.network().cut(a, b);
+        cluster.nodes.network().cut(b, a);
+    }
+    for node in 1..=5 {
+        let mut changes = cluster.connect(node).await.changes();
+        until("there is a time", async || changes.now(NowRequest::default()).await.is_ok()).await;
     }
 }

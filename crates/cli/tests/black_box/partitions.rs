@@ -1,7 +1,7 @@
 //! Cuts that hit client ports too. A node's map names its own proxies, so a client that takes its
 //! map from one node is cut off from the same nodes as that one.
 
-use crate::harness::{Cluster, GROUPS, Load, TIMEOUT, account_in, pipeline, request, until};
+use crate::harness::{Cluster, GROUPS, Load, Move, TIMEOUT, account_in, pipeline, request, until};
 use crate::python_client::{PythonClient, accounts};
 use futures::future::join_all;
 use quillmark_client::{Client, Op, Options};
@@ -108,4 +108,11 @@ async fn a_copy_that_is_cut_off_from_its_leader_says_so_before_a_listing_gives_i
         tokio::time::timeout(Duration::from_secs(2), read).await.is_ok()
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_removal_beyond_a_cut_link_is_reported() {
+    let cluster = cut(5, 5, &[3]).await;
+    let moving = Move::new(&[cluster.group_led_by(1)], 3, 4).insist(cluster.connect(5).await);
+    tokio::time::timeout(TIMEOUT, moving).await.expect("the removal is never reported");
 }

@@ -158,8 +158,14 @@ impl Peers {
         self.missed.lock().get(&node) == Some(&Missed::Again)
     }
 
+    /// Who is to relay a request: one of its group's `holders`, or any other node if none of those is in reach.
+    pub(crate) fn next_relay(&self, holders: Vec<u32>, backend: &impl Backend) -> Option<u32> {
+        let others = || backend.members().into_iter().filter(|&it| Some(it) != backend.id());
+        self.next_in_reach(holders).or_else(|| self.next_in_reach(others().collect()))
+    }
+
     /// Those of `nodes` that are not out of reach take turns, since a call may have time for only one.
-    pub(crate) fn next_in_reach(&self, mut nodes: Vec<u32>) -> Option<u32> {
+    fn next_in_reach(&self, mut nodes: Vec<u32>) -> Option<u32> {
         nodes.retain(|&node| !self.is_out_of_reach(node));
         let place = self.turn.fetch_add(1, Relaxed).checked_rem(nodes.len())?;
         Some(nodes[place])

@@ -7,7 +7,7 @@ use crate::{
 };
 use quillmark_liveness::Monitor;
 use quillmark_model::{BootId, Moment, NodeId};
-use quillmark_placement::{DiskState, Map};
+use quillmark_placement::{Change, Command, DiskState, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -64,6 +64,18 @@ struct PendingRequest {
     redirections: u32,
     /// Whether a copy may have gone through other nodes.
     is_relayed: bool,
+}
+
+impl PendingRequest {
+    /// An operator's command may not, since a late copy could outlive its refusal. Its caller can ask
+    /// another node. But an expiry is never refused, and a late copy of it changes nothing.
+    fn may_take_detour(&self) -> bool {
+        !matches!(self.purpose, Purpose::Operator(_))
+            || matches!(
+                self.metadata_request,
+                MetadataRequest::Command(Command::Change { change: Change::ExpireHistory(_), .. })
+            )
+    }
 }
 
 impl PendingRequests {
@@ -175,8 +187,7 @@ impl PendingRequests {
         {
             let request =
                 || Body::MetadataRequest(pending_id, pending_request.metadata_request.clone());
-            // An operator's command takes no detour. Its caller can ask another node.
-            if !matches!(pending_request.purpose, Purpose::Operator(_)) {
+            if pending_request.may_take_detour() {
                 if pending_request.asked.is_some() || pending_request.redirections == 0 {
                     pending_request.is_relayed |= self.detours.follow(request, outbox);
                 }

@@ -179,7 +179,8 @@ impl<B: Backend> Call<'_, B> {
     /// to find that out for itself.
     fn way_round(&self, node: u32) -> Option<u32> {
         let LedgerService { peers, backend, .. } = self.ledger;
-        let other = peers.is_out_of_reach(node).then(|| peers.next_in_reach(self.holders()))??;
+        let other =
+            peers.is_out_of_reach(node).then(|| peers.next_relay(self.holders(), &**backend))??;
         peers.complain_of(node, backend);
         Some(other)
     }
