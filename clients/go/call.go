@@ -44,6 +44,7 @@ type call struct {
 	patience   time.Duration
 	open       map[*node]bool // The nodes whose copies await an answer.
 	awaited    *node          // That of the latest copy, until any has been refused.
+	sentAt     time.Time      // When that left.
 	outcomes   chan outcome
 	pause      time.Duration
 	wasLost    bool
@@ -139,8 +140,11 @@ func (c *call) run(ctx context.Context, closed <-chan struct{}) (*wire.Reply, er
 
 // sendCopy sends one if that may help, and says how long to wait before the next.
 func (c *call) sendCopy(ctx context.Context) time.Duration {
-	if c.awaited != nil {
-		// While a node replies to others it is only slow, and further copies would make it slower.
+	if c.awaited != nil && c.awaited.repliedThrough.get().After(c.sentAt) {
+		// Later calls have overtaken it. Perhaps only this node cannot reach the group, or else the group is slow.
+		c.patience *= 2
+	} else if c.awaited != nil {
+		// While a node replies to earlier calls it is only slow, and further copies would make it slower.
 		if wait := c.patience - time.Since(c.awaited.repliedAt.get()); wait > 0 {
 			return wait
 		}
@@ -149,7 +153,7 @@ func (c *call) sendCopy(ctx context.Context) time.Duration {
 	if c.awaited = c.cluster.next(c.open); c.awaited == nil {
 		return c.nextPause()
 	}
-	c.open[c.awaited] = true
+	c.open[c.awaited], c.sentAt = true, time.Now()
 	go func(n *node, request *wire.Request) {
 		reply, sentAt := &wire.Reply{}, time.Now()
 		refused := n.call(ctx, "/quillmark.v1.Ledger/Execute", c.cluster.name, request, reply)

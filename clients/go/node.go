@@ -24,10 +24,11 @@ const (
 
 // node makes calls to one address.
 type node struct {
-	address      string
-	connection   *grpc.ClientConn
-	repliedAt    instant
-	shunnedUntil instant // Until then it is asked only if no other can be.
+	address        string
+	connection     *grpc.ClientConn
+	repliedAt      instant
+	repliedThrough instant // When the latest call that it has replied to was made.
+	shunnedUntil   instant // Until then it is asked only if no other can be.
 }
 
 // refusal is a call that brought no reply.
@@ -59,10 +60,11 @@ func dial(address string, settings *tls.Config) (*node, error) {
 // call is refused by a node of another cluster than the one that is named. An empty name suits any.
 func (n *node) call(ctx context.Context, method, cluster string, request, reply any) *refusal {
 	var trailers metadata.MD
-	headers := &headers{cluster: cluster}
+	headers, sentAt := &headers{cluster: cluster}, time.Now()
 	err := n.connection.Invoke(ctx, method, request, reply, grpc.Trailer(&trailers), grpc.PerRPCCredentials(headers))
 	if err == nil {
-		n.repliedAt.set(time.Now())
+		n.repliedAt.raise(time.Now())
+		n.repliedThrough.raise(sentAt)
 		return nil
 	}
 	refused := &refusal{reason: wire.Refusal_OUTCOME_UNKNOWN, message: status.Convert(err).Message()}
@@ -87,7 +89,7 @@ func (n *node) call(ctx context.Context, method, cluster string, request, reply 
 }
 
 func (n *node) shun() {
-	n.shunnedUntil.set(time.Now().Add(shunTime))
+	n.shunnedUntil.raise(time.Now().Add(shunTime))
 }
 
 // headers names a call's cluster. gRPC asks for it once it has a connection, and before it sends each copy.
@@ -112,5 +114,12 @@ type instant struct{ sinceStart atomic.Int64 }
 
 var start = time.Now()
 
-func (i *instant) get() time.Time   { return start.Add(time.Duration(i.sinceStart.Load())) }
-func (i *instant) set(to time.Time) { i.sinceStart.Store(int64(to.Sub(start))) }
+func (i *instant) get() time.Time { return start.Add(time.Duration(i.sinceStart.Load())) }
+
+func (i *instant) raise(to time.Time) {
+	for next := int64(to.Sub(start)); ; {
+		if old := i.sinceStart.Load(); old >= next || i.sinceStart.CompareAndSwap(old, next) {
+			return
+		}
+	}
+}

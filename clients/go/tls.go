@@ -28,13 +28,9 @@ func LoadTLS(directory, name string) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s.crt and %s.key are not a certificate and its key in PEM: %w", own, name, err)
 	}
-	path, roots := filepath.Join(directory, "authority.crt"), x509.NewCertPool()
-	authority, err := os.ReadFile(path)
+	roots, err := readAuthorities(filepath.Join(directory, "authority.crt"))
 	if err != nil {
 		return nil, err
-	}
-	if !roots.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("%s is not a certificate in PEM", path)
 	}
 	revoked, err := readRevoked(filepath.Join(directory, "revoked"))
 	if err != nil {
@@ -50,6 +46,26 @@ func LoadTLS(directory, name string) (*tls.Config, error) {
 		return err
 	}
 	return &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots, ServerName: serverName, VerifyConnection: judge}, nil
+}
+
+// readAuthorities takes the certificates one by one, since Go would silently pass over any that is damaged
+// or does not begin its line.
+func readAuthorities(path string) (*x509.CertPool, error) {
+	const begin = "-----BEGIN CERTIFICATE-----"
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots, parts := x509.NewCertPool(), strings.Split(string(text), begin)[1:]
+	if len(parts) == 0 {
+		return nil, fmt.Errorf("%s is not a certificate in PEM", path)
+	}
+	for place, part := range parts {
+		if !roots.AppendCertsFromPEM([]byte(begin + strings.TrimSuffix(part, "\uFEFF"))) {
+			return nil, fmt.Errorf("certificate %d of %s is damaged", place+1, path)
+		}
+	}
+	return roots, nil
 }
 
 // readRevoked never takes a list that cannot be read for an empty one.

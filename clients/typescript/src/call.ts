@@ -32,7 +32,6 @@ export class Call {
   readonly #request: Request;
   readonly #isWrite: boolean;
   readonly #graceMs: number;
-  readonly #patienceMs: number;
   /** By `performance.now`. */
   readonly #deadline: number;
   readonly #settle: (outcome: Done | Error) => void;
@@ -40,6 +39,7 @@ export class Call {
   readonly #open = new Map<Node, () => void>();
   #bytes: Buffer;
   #timer?: NodeJS.Timeout;
+  #patienceMs: number;
   #pauseMs = FIRST_PAUSE_MS;
   #wasLost = false;
   #isOver = false;
@@ -86,7 +86,8 @@ export class Call {
       else this.#refused(node, read);
     });
     this.#open.set(node, cancel);
-    this.#after(this.#patienceMs, () => this.#check(node));
+    const sentAt = performance.now();
+    this.#after(this.#patienceMs, () => this.#check(node, sentAt));
   }
 
   /** The client has been closed. */
@@ -94,11 +95,17 @@ export class Call {
     this.#fail(errors.Closed, "the client is closed");
   }
 
-  /** While a node replies to others it is only slow, and further copies would make it slower. */
-  #check(node: Node): void {
+  #check(node: Node, sentAt: number): void {
+    if (node.repliedThrough > sentAt) {
+      // Later calls have overtaken it. Perhaps only this node cannot reach the group, or else the group is slow.
+      this.#patienceMs *= 2;
+      this.send();
+      return;
+    }
+    // While a node replies to earlier calls it is only slow, and further copies would make it slower.
     const left = node.repliedAt + this.#patienceMs - performance.now();
     if (left > 0 && this.#timeToSend() > 0) {
-      this.#after(left, () => this.#check(node));
+      this.#after(left, () => this.#check(node, sentAt));
       return;
     }
     if (left <= 0) node.shunnedUntil = performance.now() + SHUN_MS;

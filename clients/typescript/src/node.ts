@@ -36,6 +36,8 @@ export class Node {
   readonly address: string;
   /** When it last gave a reply, by `performance.now`. */
   repliedAt = Number.NEGATIVE_INFINITY;
+  /** When the latest call that it has replied to was made. */
+  repliedThrough = Number.NEGATIVE_INFINITY;
   /** Until then it is asked only if no other can be. */
   shunnedUntil = 0;
   readonly #client: grpc.Client;
@@ -69,8 +71,12 @@ export class Node {
   ): () => void {
     const headers = new grpc.Metadata();
     if (cluster) headers.set(CLUSTER_HEADER, cluster);
+    const sentAt = performance.now();
     const finish = (error: grpc.ServiceError | null, reply?: Buffer) => {
-      if (!error) this.repliedAt = performance.now();
+      if (!error) {
+        this.repliedAt = performance.now();
+        this.repliedThrough = Math.max(this.repliedThrough, sentAt);
+      }
       ended(error ? refusal(error) : (reply ?? Buffer.of()));
     };
     const path = `/quillmark.v1.${method}`;

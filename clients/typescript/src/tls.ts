@@ -17,9 +17,8 @@ export const SERVER_NAME = "node.quillmark.internal";
  */
 export function credentials(directory: string, name = "client"): ChannelCredentials {
   const read = (file: string) => readFileSync(join(directory, file));
-  const [ca, cert, key] = [read("authority.crt"), read(`${name}.crt`), read(`${name}.key`)];
-  const authority = join(directory, "authority.crt");
-  naming(`${authority} is not a certificate in PEM`, () => new X509Certificate(ca.toString()));
+  const ca = readAuthorities(join(directory, "authority.crt"));
+  const [cert, key] = [read(`${name}.crt`), read(`${name}.key`)];
   const pair = `${join(directory, name)}.crt and ${name}.key`;
   const context = naming(`${pair} are not a certificate and its key in PEM`, () =>
     createSecureContext({ ca, cert, key }),
@@ -27,6 +26,17 @@ export function credentials(directory: string, name = "client"): ChannelCredenti
   const revoked = readRevoked(join(directory, "revoked"));
   return ChannelCredentials.createFromSecureContext(context, {
     checkServerIdentity: (_, it) => checkServerIdentity(SERVER_NAME, it) ?? judge(it, revoked),
+  });
+}
+
+/** OpenSSL would silently pass over any that is damaged, or does not begin its line. */
+function readAuthorities(path: string): string[] {
+  const begin = "-----BEGIN CERTIFICATE-----";
+  const parts = readFileSync(path, "utf8").replaceAll("\uFEFF", "").split(begin).slice(1);
+  if (!parts.length) throw new Error(`${path} is not a certificate in PEM`);
+  return parts.map((part, place) => {
+    const problem = `certificate ${place + 1} of ${path} is damaged`;
+    return naming(problem, () => new X509Certificate(begin + part).toString());
   });
 }
 

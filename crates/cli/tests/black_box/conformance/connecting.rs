@@ -66,6 +66,35 @@ async fn certificates_are_judged_on_both_sides() {
 }
 
 #[tokio::test]
+async fn no_authority_in_a_file_is_passed_over() {
+    let cluster = Cluster::start_secure().await;
+    let drivers = [super::Language::Go, super::Language::TypeScript].map(Driver::start);
+    let (foreign, first) = (cluster.path("foreign"), [cluster.address(1)]);
+    let authority = Authority::open(&cluster.path("certs")).unwrap();
+    let certs = authority.issue_to("reader", Role::Client, true).unwrap();
+    quillmark_tls::generate(&foreign, []).unwrap();
+    let [own, other] =
+        [&certs, &foreign].map(|it| fs::read_to_string(it.join("authority.crt")).unwrap());
+    let (own, other) = (own.trim(), other.trim());
+    for text in [
+        format!("\u{feff}{own}\n"),
+        format!("\u{feff}{own}\n{other}\n").replace('\n', "\r\n"),
+        format!("{other}\n\u{feff}{own}\n"),
+        format!("{own}\u{feff}{other}"),
+        format!("{own}{other}"),
+        format!("{other}{own}"),
+    ] {
+        fs::write(certs.join("authority.crt"), &text).unwrap();
+        for it in &drivers {
+            let outcome = it.connect(&first, TIMEOUT, Some(&certs)).await;
+            assert!(outcome.is_ok(), "{it}: {outcome:?} with {text:?}");
+        }
+    }
+    fs::write(certs.join("authority.crt"), format!("{own}\n{}", &other[..100])).unwrap();
+    all_name(&none_connects(&drivers, &first, Some(&certs)).await, "authority.crt");
+}
+
+#[tokio::test]
 async fn one_live_address_is_enough_but_a_mistyped_one_is_named() {
     let (mut cluster, drivers) = (Cluster::start(3).await, drivers());
     let (dead, live) = (cluster.address(1), cluster.address(2));

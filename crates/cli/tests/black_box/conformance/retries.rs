@@ -15,7 +15,13 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use quillmark_proto::{Refusal, Request, refusal::Reason, unix_micros};
 use serde_json::{Value, json};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 /// For a call that is meant to run out of time.
 const BRIEF: Duration = Duration::from_secs(4);
@@ -42,10 +48,7 @@ async fn play(
             seen.push(Request { tag: 0, ..request.clone() });
             script(seen.len() - 1, request)
         });
-        cluster.map.lock().nodes.truncate(3);
-        let addresses: Vec<_> =
-            cluster.map.lock().nodes.iter().map(|it| it.client_address.clone()).collect();
-        let it = connected(it, &addresses, timeout, None).await;
+        let it = connected_to_three(it, &cluster, timeout).await;
         match ending {
             "done" => drop(it.ok(call.clone()).await),
             error => it.fails(call.clone(), json!([error])).await,
@@ -53,6 +56,13 @@ async fn play(
         (it, copies.lock().clone())
     }))
     .await
+}
+
+async fn connected_to_three(driver: Driver, cluster: &FakeCluster, timeout: Duration) -> Driver {
+    cluster.map.lock().nodes.truncate(3);
+    let addresses: Vec<_> =
+        cluster.map.lock().nodes.iter().map(|it| it.client_address.clone()).collect();
+    connected(driver, &addresses, timeout, None).await
 }
 
 /// All copies of the write must be the same.
@@ -92,6 +102,30 @@ async fn a_write_is_resent_unchanged_until_it_is_answered() {
         _ => Act::Commit,
     };
     write(TIMEOUT, "done", script).await;
+}
+
+/// So does a node whose map lacks the group's leader.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_is_resent_if_its_node_holds_it_and_answers_others() {
+    let outcomes = join_all(drivers().map(async |it| {
+        let is_first = AtomicBool::new(true);
+        let cluster = FakeCluster::start(move |_, request| {
+            let is_held = request.account == "alice" && is_first.swap(false, SeqCst);
+            if is_held { Act::Ignore } else { Act::Commit }
+        });
+        let it = connected_to_three(it, &cluster, TIMEOUT).await;
+        let (held, other) = (put(), json!(["put", "bob", "k", "v"]));
+        let others = async {
+            loop {
+                it.ok(other.clone()).await;
+            }
+        };
+        let outcome =
+            tokio::select! { outcome = it.call(&held) => outcome, never = others => never };
+        (it.to_string(), outcome)
+    }))
+    .await;
+    assert!(outcomes.iter().all(|it| it.1.is_ok()), "{outcomes:#?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
