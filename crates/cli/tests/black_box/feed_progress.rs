@@ -40,7 +40,11 @@ pub(crate) async fn read_at(
     timeout(TIMEOUT, read).await.expect("the stream neither gets on nor ends")
 }
 
-async fn write_many(cluster: &Cluster, accounts: impl Iterator<Item = String>, bytes: usize) {
+pub(crate) async fn write_many(
+    cluster: &Cluster,
+    accounts: impl Iterator<Item = String>,
+    bytes: usize,
+) {
     let put = async |(number, account): (usize, String)| {
         cluster.client.put(account, number.to_string(), vec![b'v'; bytes]).await.unwrap();
     };

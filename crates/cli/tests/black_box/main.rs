@@ -36,6 +36,7 @@ mod exit_codes;
 mod export_damage;
 mod feed;
 mod feed_command;
+mod feed_faults;
 mod feed_progress;
 mod footers;
 mod formats;

@@ -53,7 +53,9 @@ pub enum Refused {
     Expired(u64),
     #[error("this node does not have the latest map yet")]
     NotReady,
-    #[error("most of the nodes that hold these accounts do not answer this one")]
+    #[error(
+        "this node is cut off: most of those that hold these accounts do not answer it, or its map is stale"
+    )]
     CutOff,
 }
 

@@ -16,6 +16,8 @@ const RETRY: Duration = Duration::from_millis(500);
 const IN_FLIGHT: usize = 32;
 /// A node whose news is always ahead is waited for through no more polls than this.
 const MAX_HASTY_POLLS: u32 = 64;
+/// A node that fails a read is passed over for so many times as long as it kept the stream waiting.
+const PASSED_OVER: u32 = 20;
 
 #[derive(Default)]
 pub(crate) struct Sources {
@@ -36,6 +38,8 @@ struct Source {
     /// How many reports in a row have had more news.
     hasty_polls: u32,
     has_failed: bool,
+    /// It may answer polls, which need only its memory, while its disk hangs.
+    passed_over_until: Option<Moment>,
     is_wanted: bool,
 }
 
@@ -82,6 +86,16 @@ impl Sources {
 
     pub(crate) fn answers(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|it| !it.has_failed)
+    }
+
+    pub(crate) fn reads(&self, node: NodeId, now: Moment) -> bool {
+        self.nodes.get(&node).is_none_or(|it| it.passed_over_until <= Some(now))
+    }
+
+    pub(crate) fn note_failed_read(&mut self, node: NodeId, asked_at: Moment, now: Moment) {
+        if let Some(Source { passed_over_until: until, .. }) = self.nodes.get_mut(&node) {
+            *until = Some(now + (now - asked_at) * PASSED_OVER).max(*until);
+        }
     }
 
     pub(crate) fn next_due(&self) -> Option<Moment> {

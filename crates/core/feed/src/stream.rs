@@ -1,6 +1,7 @@
 //! One call of `Follow`.
 
 mod catching_up;
+mod headway;
 
 use crate::{
     Answer, Batch, Question, Refused, Report,
@@ -14,6 +15,7 @@ use crate::{
     strides::Strides,
 };
 use bytes::Bytes;
+use headway::Headway;
 use quillmark_ledger::News;
 use quillmark_model::{GroupId, MapVersion, Moment, NodeId};
 use quillmark_proto::Change;
@@ -28,8 +30,6 @@ use std::{
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Between two of those, so that a dead node's idle groups are not all woken at once.
 const ENTRY_PAUSE: Duration = Duration::from_millis(2);
-/// A stream that most nodes do not answer ends after so many reviews in a row without progress.
-const REVIEWS_CUT_OFF: u32 = 2;
 
 /// It takes the answers to its [calls](Stream::calls), and gives batches.
 pub struct Stream {
@@ -55,11 +55,7 @@ pub struct Stream {
     next_entry: Moment,
     /// When those are next looked for, and the ledger time that will then be overdue.
     review: Option<(Moment, u64)>,
-    /// The watermark at the last review.
-    reviewed: Option<u64>,
-    /// Whether it has stood still since the one before.
-    is_held_up: bool,
-    reviews_cut_off: u32,
+    headway: Headway,
     map_version: MapVersion,
     /// By group, and the time that it follows.
     early: BTreeMap<(GroupId, u64), News>,
@@ -95,7 +91,8 @@ pub struct Token {
 #[derive(Debug, Clone, Copy)]
 enum Subject {
     Poll,
-    Lot(u64),
+    /// With when it was asked for.
+    Lot(u64, Moment),
     Group(GroupId),
 }
 
@@ -131,9 +128,7 @@ impl Stream {
             overdue: 0,
             next_entry: Moment(0),
             review: None,
-            reviewed: None,
-            is_held_up: false,
-            reviews_cut_off: 0,
+            headway: Headway::default(),
             map_version: 0,
             early: BTreeMap::new(),
             early_bytes: 0,
@@ -168,7 +163,7 @@ impl Stream {
         }
         self.begin_in_bulk(outside);
         while let Some((number, questions)) = self.bulk.next_questions() {
-            let subject = Subject::Lot(number);
+            let subject = Subject::Lot(number, now);
             calls.extend(
                 questions.map(|(node, question)| Call { token: Token { node, subject }, question }),
             );
@@ -186,6 +181,11 @@ impl Stream {
         (calls, timers.into_iter().flatten().chain(self.outlet.next_due(now)).min())
     }
 
+    /// Notes the version of the map that a node had when it answered.
+    pub fn hear_of_map(&mut self, version: MapVersion) {
+        self.headway.hear_of_map(version);
+    }
+
     /// Takes the answer to a call.
     pub fn hear(
         &mut self,
@@ -199,7 +199,10 @@ impl Stream {
                 self.coverage.forget(node, &self.sources)
             }
             (Subject::Poll, _) => {}
-            (Subject::Lot(number), answer) => {
+            (Subject::Lot(number, asked_at), answer) => {
+                if !matches!(answer, Answer::Excerpts(_)) {
+                    self.sources.note_failed_read(node, asked_at, now);
+                }
                 for (group, page) in self.bulk.hear(number, node, answer) {
                     match page {
                         Some(page) => {
@@ -228,10 +231,10 @@ impl Stream {
         }
         if self.coverage.advance(self.through, &self.sources) {
             self.outlet.raise(self.coverage.watermark());
-            (self.is_held_up, self.reviews_cut_off) = (false, 0);
+            self.headway.note_rise();
         }
         self.begin_stride();
-        if self.reviews_cut_off < REVIEWS_CUT_OFF { Ok(()) } else { Err(Refused::CutOff) }
+        if self.headway.is_cut_off() { Err(Refused::CutOff) } else { Ok(()) }
     }
 
     fn take_report(&mut self, node: NodeId, mut report: Report, now: Moment) {
@@ -306,14 +309,12 @@ impl Stream {
             self.sources.want(&(outside.holders)(self.coverage.groups.clone()), outside.now);
         }
         let next = if self.sources.are_heard() { self.ledger_time.min(self.through) } else { 0 };
-        let watermark = self.coverage.watermark();
-        self.is_held_up = self.reviewed.replace(watermark) == Some(watermark);
+        self.headway.begin_review(self.coverage.watermark());
         let Some((_, overdue)) = self.review.replace((outside.now + PATIENCE, next)) else {
             return;
         };
-        let is_cut_off =
-            self.is_held_up && self.outlet.is_empty() && self.sources.are_most_silent();
-        self.reviews_cut_off = if is_cut_off { self.reviews_cut_off + 1 } else { 0 };
+        let is_unanswered = self.outlet.is_empty() && self.sources.are_most_silent();
+        self.headway.judge(outside.map_version, is_unanswered);
         self.coverage.regroup(overdue, &self.sources);
         if self.coverage.watermark() < overdue {
             Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));

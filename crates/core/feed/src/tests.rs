@@ -1,11 +1,12 @@
 //! Reports that a cluster makes only for moments, so that the simulator seldom meets them.
 
 use crate::{
-    Answer, Lead, Report, Seat, Stance, Stream, Surroundings, is_closed, strides::Strides,
+    Answer, Lead, Question, Refused, Report, Seat, Stance, Stream, Surroundings, is_closed,
+    strides::Strides,
 };
 use quillmark_model::{Applied, BootId, CopyId, Membership, Moment, NodeId, Position, ReplicaId};
 use quillmark_proto::Change;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 const CLOSING: u64 = 100;
 
@@ -73,6 +74,74 @@ fn no_closing_covers_a_copy_that_lags_or_has_been_voted_out() {
     for (node, version, index) in [(3, 1, 8), (3, 2, 9), (4, 1, 9)] {
         assert!(!is_closed(&reports(), 0, &copy(ReplicaId::new(node, version), index), CLOSING));
     }
+}
+
+/// Runs a stream for a minute, on a node that has map 1 while those that answer have `their_map`.
+fn follow(has_leader: bool, their_map: u64) -> Result<(), Refused> {
+    let (mut stream, mut reports) = (Stream::new(0..1, 0..=u64::MAX, (0, u64::MAX)), reports());
+    if !has_leader {
+        reports.get_mut(&1).unwrap().stances.clear();
+    }
+    for closing in 1..60 {
+        let now = Moment(0) + Duration::from_secs(closing);
+        let outside =
+            Surroundings { now, ledger_time: closing, map_version: 1, holders: &|_| [1, 2].into() };
+        for call in stream.calls(&outside).0 {
+            let answer = match call.question {
+                Question::Poll(_) => {
+                    Answer::Report(Report { closing, ..reports[&call.token.node].clone() })
+                }
+                _ => Answer::Again(0),
+            };
+            stream.hear_of_map(their_map);
+            stream.hear(call.token, answer, now)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stale_map_ends_a_stream_only_if_that_is_held_up() {
+    assert_eq!(follow(false, 2), Err(Refused::CutOff));
+    assert_eq!([follow(true, 2), follow(false, 1)], [Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_node_that_answers_polls_and_no_read_is_passed_over_for_a_while() {
+    let (mut stream, mut reports) = (Stream::new(0..3, 0..=u64::MAX, (0, u64::MAX)), reports());
+    let report = reports.remove(&1).unwrap();
+    let at = |seconds| Moment(0) + Duration::from_secs(seconds);
+    // Node 2 tells of a change, and node 1 lets any read time out.
+    let mut readers_of = |group, second| {
+        let (lead, mut readers) = (Lead { last_change: 1, ..Lead::default() }, Vec::new());
+        for now in [at(second), at(second + 1)] {
+            let outside = Surroundings {
+                now,
+                ledger_time: 0,
+                map_version: 1,
+                holders: &|_| [1, 2, 3].into(),
+            };
+            for call in stream.calls(&outside).0 {
+                let stances = Vec::from_iter(
+                    (call.token.node == 2).then_some((group, Stance::Leading(lead))),
+                );
+                match call.question {
+                    Question::Poll(_) => {
+                        let report =
+                            Answer::Report(Report { closing: 0, stances, ..report.clone() });
+                        stream.hear(call.token, report, now).unwrap();
+                    }
+                    Question::Read { .. } => readers.push(call.token),
+                    _ => {}
+                }
+            }
+        }
+        for &token in readers.iter().filter(|it| it.node == 1) {
+            stream.hear(token, Answer::Again(0), at(second + 6)).unwrap();
+        }
+        Vec::from_iter(readers.iter().map(|it| it.node))
+    };
+    assert_eq!([readers_of(0, 0), readers_of(1, 60), readers_of(2, 600)], [[1, 2], [2, 3], [1, 2]]);
 }
 
 #[test]

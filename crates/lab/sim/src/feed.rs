@@ -159,6 +159,11 @@ impl Simulation {
         if let Some((call, answer)) = answer
             && let Some(token) = running.calls.remove(&call)
         {
+            if let Answer::Report(_) = answer
+                && let Some(view) = self.running(token.node).and_then(|it| it.view.as_ref())
+            {
+                running.stream.hear_of_map(view.map().version());
+            }
             running.stream.hear(token, answer, self.clocks(running.node).0)?;
         }
         while self.consumers[number].busy_until <= self.event_queue.now()

@@ -19,7 +19,7 @@ impl Stream {
             self.sent_pages.note(group, &changes, through);
         }
         if !changes.is_empty() {
-            self.reviews_cut_off = 0;
+            self.headway.note_changes_read();
         }
         self.outlet.add(changes);
         if rest.is_none() {
@@ -45,7 +45,7 @@ impl Stream {
             || self.behind.is_empty() && self.bulk.is_empty() && !self.readings.are_under_way();
         let start = match self.coverage.watermark() {
             watermark if watermark >= self.strides.goal => Some(watermark),
-            _ => self.strides.awaited.filter(|_| self.is_held_up && is_read()),
+            _ => self.strides.awaited.filter(|_| self.headway.is_held_up && is_read()),
         };
         if let Some(start) = start {
             self.strides.go_on_from(start, self.coverage.open().len());
@@ -134,12 +134,12 @@ impl Stream {
         Stretch { after, through, hashes, from: Place::default() }
     }
 
-    /// Those that answer, if any does.
+    /// Those that answer polls, if any does. Among those, the same for reads.
     fn holders(&self, group: GroupId, outside: &Surroundings<'_>) -> Vec<NodeId> {
         let mut holders = Vec::from_iter((outside.holders)(group..group + 1));
-        if holders.iter().any(|&it| self.sources.answers(it)) {
-            holders.retain(|&it| self.sources.answers(it));
-        }
+        let merit = |&it: &NodeId| (self.sources.answers(it), self.sources.reads(it, outside.now));
+        let best = holders.iter().map(merit).max();
+        holders.retain(|it| Some(merit(it)) == best);
         holders
     }
 }

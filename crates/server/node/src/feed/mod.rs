@@ -15,9 +15,11 @@ use crate::Node;
 use quillmark_proto::FeedMessage;
 use quillmark_telemetry::{Counter, Gauge, Telemetry};
 use serde::{Serialize, de::DeserializeOwned};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::{runtime::Handle, sync::Semaphore};
 
+/// A node's first report may have to read thousands of heads.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const REPORTS_AT_ONCE: usize = 4;
 /// Each keeps one read of the disk under way.
 const READERS: usize = 4;
@@ -69,10 +71,12 @@ fn encode(message: &impl Serialize) -> FeedMessage {
     FeedMessage { encoded, ..FeedMessage::default() }
 }
 
-/// The asker's own map may be stale, and its stream must not go on over a past that has changed here.
+/// The asker's own map may be stale. Its stream must then neither wait, nor go on over a past that has changed here.
 fn encode_answer(node: &Node, answer: &impl Serialize) -> FeedMessage {
-    let recoveries = node.view.load().as_ref().map_or(0, |it| it.map().retention().recoveries);
-    FeedMessage { recoveries, ..encode(answer) }
+    let view = node.view.load_full();
+    let (recoveries, map_version) =
+        view.map_or((0, 0), |it| (it.map().retention().recoveries, it.map().version()));
+    FeedMessage { recoveries, map_version, ..encode(answer) }
 }
 
 fn decode<T: DeserializeOwned>(message: &FeedMessage) -> Option<T> {

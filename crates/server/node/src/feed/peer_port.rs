@@ -2,7 +2,7 @@
 //!
 //! A stream begins with the cluster's name. Then it carries a question and its answer at a time.
 
-use super::answer_peer;
+use super::{CALL_TIMEOUT, answer_peer};
 use crate::Node;
 use parking_lot::Mutex;
 use prost::Message;
@@ -16,8 +16,6 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-/// A node's first report may have to read thousands of heads.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the peer port is used, before the client port is tried again.
 const DETOUR_TIME: Duration = Duration::from_secs(5);
 const STREAMS_PER_NODE: usize = 4;

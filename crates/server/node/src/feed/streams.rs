@@ -1,17 +1,17 @@
 //! `Changes.Follow`: carries a stream's calls, and passes its batches on.
 
-use super::{answers::answer, decode, encode, peer_port};
+use super::{CALL_TIMEOUT, answers::answer, decode, encode, peer_port};
 use crate::{Node, beginning};
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
 use quillmark_gateway::{ChangeBatches, Room};
-use quillmark_proto::{ChangeBatch, FollowRequest};
+use quillmark_proto::{ChangeBatch, FeedMessage, FollowRequest};
 use quillmark_wiring::feed as wiring;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 use tonic::Status;
 
@@ -93,10 +93,11 @@ impl Follower {
                         return Ok(());
                     }
                 }
-                Some(Ok((token, answer, recoveries))) = calls.join_next() => {
-                    if recoveries > self.cursor.recoveries {
+                Some(Ok((token, answer, envelope))) = calls.join_next() => {
+                    if envelope.recoveries > self.cursor.recoveries {
                         return Err(status(Refused::Recovered));
                     }
+                    stream.hear_of_map(envelope.map_version);
                     stream.hear(token, answer, node.clock.now()).map_err(status)?;
                 }
                 () = sleep_until(wake.unwrap_or(sent_at)), if wake.is_some() => {}
@@ -111,16 +112,17 @@ impl Follower {
     }
 }
 
-/// Also returns the recoveries that another node has counted.
-async fn carry(node: Arc<Node>, Call { token, question }: Call) -> (Token, Answer, u32) {
-    if token.node == node.settings.id {
-        return (token, answer(&node, question).await, 0);
-    }
+/// Also returns the message in which another node's answer came. This node's own disk may hang like any other.
+async fn carry(node: Arc<Node>, Call { token, question }: Call) -> (Token, Answer, FeedMessage) {
     let asked = async {
+        if token.node == node.settings.id {
+            let answer = timeout(CALL_TIMEOUT, answer(&node, question)).await.ok()?;
+            return Some((token, answer, FeedMessage::default()));
+        }
         let message = peer_port::ask(&node, token.node, encode(&question)).await?;
-        Some((token, decode(&message)?, message.recoveries))
+        Some((token, decode(&message)?, message))
     };
-    asked.await.unwrap_or((token, Answer::Again(0), 0))
+    asked.await.unwrap_or((token, Answer::Again(0), FeedMessage::default()))
 }
 
 fn status(refused: Refused) -> Status {
