@@ -1,4 +1,4 @@
-"""Behind a proxy that repeats calls by itself, the Go client never says "not run" of a write that ran."""
+"""Behind a proxy that repeats calls, the Go client never says "not run" of a write that ran."""
 
 import json
 import subprocess
@@ -10,7 +10,7 @@ from harness import Cluster, get, grpc, main, promised, say, staged
 
 
 def start_proxy(cluster):
-    """Two nodes die before the reply to the first write gets out, so that is repeated at the third."""
+    """Two nodes die before the first write is answered, so it is repeated at the third."""
 
     def pass_on(method, request, context):
         def ask(node):
