@@ -1,6 +1,7 @@
 """Mutual TLS."""
 
 import asyncio
+import codecs
 import re
 import ssl
 from pathlib import Path
@@ -25,17 +26,23 @@ def credentials(directory: str | Path, name: str = "client") -> grpc.ChannelCred
     """
     arguments.instance("name", name, str)
     files = [Path(directory, it) for it in ("authority.crt", f"{name}.key", f"{name}.crt")]
-    usual = grpc.ssl_channel_credentials(*(file.read_bytes() for file in files))
+    usual = grpc.ssl_channel_credentials(*(_read(file).encode() for file in files))
     context, revoked = _load(*files), _read_revoked(Path(directory, "revoked"))
     return Unrevoked(usual, files, context, revoked) if revoked else usual
+
+
+def _read(path: Path) -> str:
+    """As ASCII, and with each BEGIN at the start of a line. Readers of PEM pass over any other."""
+    text = path.read_bytes().replace(codecs.BOM_UTF8, b"").replace(b"-----BEGIN", b"\n-----BEGIN")
+    return "".join(line.strip().decode("ascii", "backslashreplace") + "\n" for line in text.splitlines())
 
 
 def _load(authority: Path, key: Path, certificate: Path) -> ssl.SSLContext:
     """gRPC checks nothing until it connects, and an empty key then aborts the interpreter."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     try:
-        context.load_verify_locations(authority)
-    except ssl.SSLError as error:
+        context.load_verify_locations(cadata=_read(authority))
+    except (ssl.SSLError, ValueError) as error:
         raise ValueError(f"{authority} is not a certificate in PEM") from error
     try:
         context.load_cert_chain(certificate, key, password="")
@@ -61,7 +68,7 @@ class Unrevoked(grpc.ChannelCredentials):
     ):
         super().__init__(usual._credentials)
         _, key, certificate = files
-        self._pair, self._revoked = (key.read_bytes(), certificate.read_bytes()), revoked
+        self._pair, self._revoked = (_read(key).encode(), _read(certificate).encode()), revoked
         self._context = context
 
     def pinned_to(self, certificates: set[str]) -> grpc.ChannelCredentials:
@@ -94,7 +101,7 @@ class Unrevoked(grpc.ChannelCredentials):
 def _read_revoked(path: Path) -> set[str]:
     """A list that cannot be read is never taken for an empty one."""
     try:
-        lines = path.read_text().lower().split("\n")
+        lines = _read(path).lower().split("\n")
     except FileNotFoundError:
         if path.is_symlink():
             raise

@@ -157,7 +157,11 @@ def unusable_files(address, certs):
         Path(copy, name).write_bytes(contents)
         with raises(ValueError, name):
             Client([address], credentials(copy))
-    with Client([address], credentials(certs), timeout=30) as client:
+    # The authority follows another certificate, as an editor and `cat` may leave them.
+    copy = shutil.copytree(certs, f"{certs}-copy", dirs_exist_ok=True)
+    first, second = (Path(certs, it).read_text() for it in ("admin.crt", "authority.crt"))
+    Path(copy, "authority.crt").write_text(f"\ufeff{first.rstrip()}\ufeff{second}", "utf-8")
+    with Client([address], credentials(copy), timeout=30) as client:
         assert client.add("alice", "n", 1) == 1
 
 

@@ -2,8 +2,9 @@
 
 use crate::{
     Error, Holder, Role, SERVER_NAME,
-    files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_pem},
+    files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_certificates, read_pem},
     fingerprint::fingerprint,
+    role_of,
 };
 use quillmark_model::NodeId;
 use rcgen::{
@@ -53,9 +54,13 @@ fn has_certificate(directory: &Path, name: impl Display) -> Result<bool, Error> 
     }
 }
 
-/// Adds the certificate at `path` to the list in `directory`, and returns where that list is.
+/// Adds the certificates at `path` to the list in `directory`, and returns where that list is.
 pub fn revoke(directory: &Path, path: &Path) -> Result<PathBuf, Error> {
-    let (_, certificate) = read_pem::<CertificateDer>(path)?;
+    let (_, mut certificates) = read_certificates(path)?;
+    certificates.retain(|it| role_of(std::slice::from_ref(it)).is_some());
+    if certificates.is_empty() {
+        return Err(Error::NoHolder(path.into()));
+    }
     let list = directory.join(REVOKED);
     let append = || {
         // A new list at a link's missing target would lack all that was revoked before.
@@ -66,7 +71,10 @@ pub fn revoke(directory: &Path, path: &Path) -> Result<PathBuf, Error> {
         let earlier = io::read_to_string(&file)?;
         let gap = if earlier.is_empty() || earlier.ends_with('\n') { "" } else { "\n" };
         let comment = path.display().to_string().replace('\n', " ");
-        file.write_all(format!("{gap}{} {comment}\n", fingerprint(&certificate)).as_bytes())?;
+        let lines = Vec::from_iter(
+            certificates.iter().map(|it| format!("{} {comment}\n", fingerprint(it))),
+        );
+        file.write_all([gap, &lines.concat()].concat().as_bytes())?;
         sync(&file, &list)
     };
     append().map_err(Error::file(&list))?;

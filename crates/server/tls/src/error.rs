@@ -16,6 +16,13 @@ pub enum Error {
     Pem { path: PathBuf, source: rustls::pki_types::pem::Error },
     #[error("{path} is not a certificate for {role}")]
     WrongRole { path: PathBuf, role: Role },
+    #[error("no authority in authority.crt has signed {0}")]
+    Unsigned(PathBuf),
+    #[error(
+        "{0} holds no certificate of a node, an operator or an application. To stop trusting an \
+         authority, remove it from authority.crt"
+    )]
+    NoHolder(PathBuf),
     #[error("a name must be 1 to 63 lower-case letters, digits and hyphens, which {0:?} is not")]
     Name(String),
     #[error(

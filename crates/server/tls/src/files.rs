@@ -18,8 +18,14 @@ pub(crate) fn key_path(directory: &Path, name: impl std::fmt::Display) -> PathBu
     directory.join(format!("{name}.key"))
 }
 
+/// The text, without what editors and `cat` leave before a BEGIN. A reader of PEM passes over one that does not start its line.
 pub(crate) fn read(path: &Path) -> Result<String, Error> {
-    std::fs::read_to_string(path).map_err(Error::file(path))
+    let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
+    let tidy = |line: &str| {
+        let line = line.replace('\u{feff}', "").replace("-----BEGIN", "\n-----BEGIN");
+        [line.trim(), "\n"].concat()
+    };
+    Ok(text.lines().map(tidy).collect())
 }
 
 pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<(String, T), Error> {

@@ -11,9 +11,12 @@ use crate::{
 use quillmark_model::NodeId;
 use quillmark_proto::{Credentials, unix_micros};
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    CertificateError::{BadSignature, UnknownIssuer},
+    ClientConfig,
+    Error::InvalidCertificate,
+    RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier},
-    pki_types::{CertificateDer, PrivateKeyDer},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime},
     server::WebPkiClientVerifier,
 };
 use std::{
@@ -187,6 +190,13 @@ impl Files {
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let of_clients =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        // Such a node would close its links to all that have certificates like its own.
+        let verdict = of_clients.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
+        if let (Role::Node(_), Err(InvalidCertificate(UnknownIssuer | BadSignature))) =
+            (role, verdict)
+        {
+            return Err(Error::Unsigned(path));
+        }
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(of_clients.clone())
