@@ -435,3 +435,15 @@ async fn the_first_format_can_still_be_restored() {
     restore_sample(&cluster).await;
     assert_eq!(export(&cluster).await, fs::read_to_string(format!("{SAMPLE}.jsonl")).unwrap());
 }
+
+#[tokio::test]
+async fn a_backup_begins_though_every_sync_takes_seconds() {
+    let mut cluster = Cluster::start(3).await;
+    populate(&cluster).await;
+    cluster
+        .nodes
+        .set_node_arguments(vec!["--workers=2".into(), "--inject-fsync-delay=1500ms".into()]);
+    cluster.restart_all().await;
+    cluster.shell("cluster wait").await.succeeds();
+    run(cluster.command("backup").arg(cluster.path("series"))).await.succeeds();
+}

@@ -78,6 +78,13 @@ async fn a_cluster_of_the_last_release_rolls_forward_and_back_under_payments_a_f
                 let nodes = holders(cluster, group).await;
                 let spare = (1..=4).find(|it| !nodes.contains(it)).unwrap();
                 Move::new(&[group], nodes[0], spare).finish(cluster).await;
+                if (round, node) == (0, 1) {
+                    // Only nodes that cannot confirm their maps are left.
+                    cluster.nodes.pause(node).unwrap();
+                    run(cluster.command("backup").arg(cluster.path("series"))).await.succeeds();
+                    cluster.nodes.resume(node).unwrap();
+                    cluster.shell("cluster wait").await.succeeds();
+                }
                 let days = 2 + 4 * round + node;
                 cluster.shell(&format!("history keep {days}d")).await.succeeds();
                 run(cluster.command("backup").arg(cluster.path("series"))).await.succeeds();

@@ -1,11 +1,15 @@
 //! What the cluster's map says of history and of restores, as its metadata group confirms it.
 
 use crate::Reader;
-use anyhow::{Result, bail, ensure};
-use futures::{StreamExt, stream};
+use anyhow::{Context, Result, bail, ensure};
+use futures::{
+    StreamExt,
+    future::ready,
+    stream::{self, FuturesUnordered},
+};
 use quillmark_client::NodeConnection;
 use quillmark_proto::{
-    ChangeRequest, GetRetentionRequest, InspectRequest, Retention, change_request::Change,
+    ChangeRequest, GetRetentionRequest, InspectRequest, Node, Retention, change_request::Change,
 };
 use std::time::Instant;
 use tonic::{Code, Response, Status};
@@ -15,16 +19,24 @@ const NODES_AT_ONCE: usize = 3;
 
 impl Reader {
     /// It has every edit that was acknowledged before this call. Nodes of 0.3.0 cannot confirm their maps,
-    /// so if there are no others, this is one node's word.
+    /// so if no other does, it goes by the newest map that most nodes show.
     pub async fn retention(&self) -> Result<Retention> {
         let confirmed =
             self.ask_any(async |it| it.admin().get_retention(GetRetentionRequest {}).await);
         if let Some(retention) = confirmed.await? {
             return Ok(retention);
         }
-        let inspected = self.ask_any(async |it| it.admin().inspect(InspectRequest {}).await);
-        let Some(inspection) = inspected.await? else { bail!("no node can be inspected") };
-        Ok(Retention { keep_history_seconds: inspection.keep_history_seconds, ..<_>::default() })
+        let inspect = async |node: &Node| {
+            let mut admin = self.client.node(node.id).await.ok()?.admin();
+            let it = admin.inspect(InspectRequest {}).await.ok()?.into_inner();
+            (it.map_version > 0).then_some((it.map_version, it.keep_history_seconds))
+        };
+        let map = self.client.map();
+        let asked: FuturesUnordered<_> = map.nodes().iter().map(inspect).collect();
+        let most = asked.filter_map(ready).take(map.nodes().len() / 2 + 1);
+        let answers: Vec<_> = most.take_until(tokio::time::sleep(self.timeout)).collect().await;
+        let (_, keep_history_seconds) = answers.into_iter().max().context("no node answered")?;
+        Ok(Retention { keep_history_seconds, ..<_>::default() })
     }
 
     /// Has the map say that a restore is unfinished, unless that has changed since `edits` were counted.
@@ -66,8 +78,8 @@ impl Reader {
         Ok(())
     }
 
-    /// The first answer, or `None` if no node that can be reached knows the call.
-    async fn ask_any<T>(
+    /// The first answer, or `None` if there is none and some node does not know the call.
+    pub(crate) async fn ask_any<T>(
         &self,
         call: impl AsyncFn(NodeConnection) -> Result<Response<T>, Status>,
     ) -> Result<Option<T>> {
@@ -93,7 +105,7 @@ impl Reader {
                     None => {}
                 }
             }
-            if is_unknown && failure.is_none() {
+            if is_unknown {
                 return Ok(None);
             }
             ensure!(

@@ -8,15 +8,14 @@ use crate::{
     slice::{self, sum_of},
     succession::{Candidate, ensure_may_add, ensure_not_overtaken},
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use quillmark_proto::{
     BackupIndex, BackupManifest, BackupPlan, BeginBackupReply, BeginBackupRequest, HashRange,
     Retention, UnprovedGroup, unix_micros,
 };
-use std::{collections::BTreeMap, ops::Range, time::Duration};
-use tonic::Code;
+use std::{collections::BTreeMap, ops::Range};
 
 /// Enough to share out evenly, and to lose little at an interruption.
 const USUAL_SLICES: u64 = 256;
@@ -24,7 +23,6 @@ const MAX_SLICE_GROUPS: u64 = 1024;
 /// So that a node reads for one slice while it uploads for another.
 const SLICES_PER_NODE: usize = 3;
 const CHECKS_AT_ONCE: usize = 16;
-const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What to make of the backups that a repository already has.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -118,19 +116,8 @@ async fn plan(
 /// Tells the first node that answers, and returns what that says of the cluster.
 async fn announce(reader: &Reader, repository: &Repository) -> Result<BeginBackupReply> {
     let request = BeginBackupRequest { location: repository.path_of("") };
-    for node in reader.client.map().nodes() {
-        // Connecting has a limit of its own, which allows for a slow lookup of the node's name.
-        let Ok(node) = reader.client.node(node.id).await else { continue };
-        let mut archive = node.archive();
-        match tokio::time::timeout(ANNOUNCE_TIMEOUT, archive.begin_backup(request.clone())).await {
-            Ok(Ok(reply)) => return Ok(reply.into_inner()),
-            Ok(Err(status)) if status.code() == Code::PermissionDenied => {
-                bail!("{}", status.message())
-            }
-            _ => {}
-        }
-    }
-    bail!("no node answered")
+    let told = reader.ask_any(async |it| it.archive().begin_backup(request.clone()).await);
+    told.await?.context("no node makes backups")
 }
 
 struct Saver<'a> {
