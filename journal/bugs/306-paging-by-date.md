@@ -17,7 +17,7 @@ A `datetime` has microseconds, and writes that arrive together are nanoseconds a
 A change's `date` is a `datetime` that keeps its ledger time, [in the name of its zone](386-date-cannot-be-stored.md).
 
 A date that has been stored as text has lost that, and no rounding is right for it: up skips lines, and down repeats them. So `statement` refuses to begin after a plain date with a fraction of a second
-if several lines share it. `follow` may repeat changes anyway, so it begins a microsecond earlier.
+if several lines share it. [Bug 428](428-paging-by-time-skips-ties.md) and [bug 429](429-follow-begins-early.md) were what this fix got wrong.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The fix of bug 306 returned a subclass of `datetime`, and began a feed a microse
 
 ## Fix
 
-The date is a plain `datetime`, and its zone's name carries the ledger time. A feed whose earlier start is too old begins at the date itself.
+The date is a plain `datetime`, and its zone's name carries the ledger time. A feed [no longer begins early](429-follow-begins-early.md).
 
 ## Cost
 

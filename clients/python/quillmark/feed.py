@@ -9,7 +9,7 @@ import grpc
 
 from . import arguments, errors
 from . import quillmark_pb2 as wire
-from .history import EARLIEST, Change, Time, ledger_time, may_be_rounded
+from .history import EARLIEST, Change, Time, ledger_time
 from .names import lookup_seconds
 from .node import CLUSTER_HEADER, Node, has_trailer
 from .patience import Patience
@@ -68,12 +68,10 @@ class Feed:
         place = (place - 1) % count
         first, end = (-(-(it << 64) // count) for it in (place, place + 1))
         self._request = wire.FollowRequest(first_hash=first, last_hash=end - 1)
-        self._start = start
         if isinstance(start, bytes):
             self._request.cursor = start
         else:
-            # Other changes may share a rounded date. They may come again, but must not be skipped.
-            self._request.after = ledger_time(start) - (1000 if may_be_rounded(start) else 0)
+            self._request.after = ledger_time(start)
         if through is not None:
             self._request.through = max(ledger_time(through), EARLIEST)
         self._nodes, self._timeout, self.has_more = nodes, timeout, True
@@ -85,17 +83,6 @@ class Feed:
         self._search: Search | None = None
 
     async def next(self) -> Batch:
-        try:
-            return await self._next()
-        except errors.TooOld:
-            # History may have been expired through the very date that was given.
-            start = self._start
-            if isinstance(start, bytes) or not 0 < self._request.after < ledger_time(start):
-                raise
-        self._request.after = ledger_time(start)
-        return await self._next()
-
-    async def _next(self) -> Batch:
         fresh = self._round(time.monotonic() + self._timeout)
         search, self._search = self._search or fresh, None
         while True:

@@ -1,6 +1,7 @@
 """Ledger times, and an account's history."""
 
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta, timezone
 
@@ -40,9 +41,11 @@ def _exact_time(date: datetime) -> int | None:
     return None
 
 
-def may_be_rounded(when: object) -> bool:
-    """Whether it could be a change's date that has lost its nanoseconds, as in a database."""
-    return isinstance(when, datetime) and when.microsecond != 0 and _exact_time(when) is None
+def _width(when: object) -> int:
+    """How many times it could be the date of. One from a database has been rounded."""
+    if not isinstance(when, datetime):
+        return 0
+    return 1 if _exact_time(when) else 1000 if when.microsecond else 0
 
 
 def ledger_time(when: Time) -> int:
@@ -104,14 +107,17 @@ class Pages:
             0 if it is None else max(ledger_time(it), EARLIEST) for it in (after, through)
         )
         self._reverse = arguments.instance("reverse", reverse, bool)
-        self._may_be_rounded = may_be_rounded(after)
+        self._width = _width(after)
         self.has_more = True
 
     async def next(self, send: Send) -> list[Change]:
-        if self._may_be_rounded:
-            if len(await Pages(self._account, self._after - 1000, self._after).next(send)) > 1:
-                raise errors.Invalid("several lines have that date: give a `time` as `after`")
-            self._may_be_rounded = False
+        if self._width:
+            # History may have been expired through that very date.
+            with suppress(errors.TooOld):
+                of_date = Pages(self._account, self._after - self._width, self._after)
+                if len(await of_date.next(send)) > 1:
+                    raise errors.Invalid("several lines have that date: give a `time` as `after`")
+            self._width = 0
         page = await self._ask(send, wire.Statement(limit=PAGE_CHANGES, reverse=self._reverse))
         self.has_more = page.more
         if page.more and self._reverse:

@@ -9,6 +9,7 @@ from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
 from itertools import pairwise
 from unittest import TestCase
+from unittest.mock import Mock
 
 from quillmark import (
     AsyncClient,
@@ -23,6 +24,8 @@ from quillmark import (
     TooOld,
     ops,
 )
+from quillmark import quillmark_pb2 as wire
+from quillmark.history import Change, Pages
 
 raises = TestCase().assertRaisesRegex
 
@@ -87,7 +90,9 @@ def dates(client, lines):
         assert client.get_at("shop", "balance", date) == first.keys[b"balance"].value
     for date in datetime.fromisoformat(exact.isoformat()), exact.astimezone(zone):
         TestCase().assertRaisesRegex(Invalid, "several", next, client.statement("shop", after=date))
-        assert second in [it for batch in client.follow(date, through=date) for it in batch.changes]
+        assert not [it for batch in client.follow(date, through=date) for it in batch.changes]
+    cursor = next(client.follow(first.time)).cursor
+    TestCase().assertRaises(Invalid, next, client.follow(cursor, through=first.time // 10**9))
     earlier = lines[0].date - timedelta(microseconds=1)
     assert [*client.statement("shop", after=earlier)] == lines
 
@@ -102,7 +107,30 @@ def expired(address, through, last):
         TestCase().assertRaises(TooOld, list, client.follow(date - tick, through=last))
 
 
+async def begin_after(date, lines_with_it):
+    """A stand-in for a node says what lines the date has."""
+
+    async def send(request):
+        wanted, page = request.ops[0].statement, wire.StatementResult()
+        if wanted.through:
+            page.changes.extend(lines_with_it())
+        return wire.Reply(done=wire.Done(results=[wire.OpResult(statement=page)]))
+
+    return await Pages("shop", date, None).next(send)
+
+
+def dates_of_tied_and_expired_lines():
+    line = wire.Change(time=1_800_000_000_000_000_500)
+    date = Change.of(line).date
+    assert asyncio.run(begin_after(date, lambda: [line])) == []
+    TestCase().assertRaisesRegex(
+        Invalid, "several", asyncio.run, begin_after(date, lambda: [line] * 2)
+    )
+    assert asyncio.run(begin_after(date.astimezone(UTC), Mock(side_effect=TooOld()))) == []
+
+
 def pages(address):
+    dates_of_tied_and_expired_lines()
     lines = asyncio.run(fill_and_read(address))
     assert [int(it.keys[b"balance"].value) for it in lines] == [*range(1, 1101)]
     with Client([address], timeout=30) as client:

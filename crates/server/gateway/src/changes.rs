@@ -43,6 +43,7 @@ impl<B: Backend> Changes for AdminService<B> {
         call: Request<FollowRequest>,
     ) -> Result<Response<ChangeBatches>, Status> {
         let (owner, request) = (Caller::of(&call).owner(), call.into_inner());
+        check_time(request.through).map_err(invalid)?;
         if let Some(Start::After(after)) = request.start {
             check_span(after, request.through).map_err(invalid)?;
             // Only a start that seems to be ahead depends on the other nodes.
