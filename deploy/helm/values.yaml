@@ -9,7 +9,8 @@ groups: 240000
 # Values of the label topology.kubernetes.io/zone: three or more, or none. Never reorder them, since
 # the first zone's nodes are numbered from 1, the second's from 1001, and so on.
 zones: []
-# In each zone, or in all if there are none. Retire a node before you lower this.
+# In each zone, or in all if there are none. It takes four in all to rebuild a dead node's replicas.
+# Retire a node before you lower this.
 nodes: 3
 
 storage:

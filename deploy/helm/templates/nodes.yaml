@@ -39,11 +39,23 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- include "quillmark.labels" . | nindent 18 }}
-      securityContext:
-        runAsNonRoot: true
-        fsGroup: 7100
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: { type: RuntimeDefault }
+      securityContext: {{- include "quillmark.podSecurity" . | nindent 8 }}
+      initContainers:
+        - name: certificates
+          image: {{ quote .Values.image }}
+          restartPolicy: Always
+          command: [sh, -c, {{ .Files.Get "copy-certificates.sh" | toJson }}, sh, /secret, /own]
+          env: {{- include "quillmark.nodeId" . | nindent 12 }}
+          startupProbe:
+            exec: { command: [sh, -c, "test -e /own/node-$NODE_ID.key"] }
+            periodSeconds: 1
+            failureThreshold: 60
+          resources:
+            limits: { cpu: 100m, memory: 32Mi }
+          securityContext: {{- include "quillmark.containerSecurity" . | nindent 12 }}
+          volumeMounts:
+            - { name: secret, mountPath: /secret }
+            - { name: certs, mountPath: /own }
       containers:
         - name: node
           image: {{ required "set image to one made from deploy/Containerfile" .Values.image | quote }}
@@ -61,10 +73,7 @@ spec:
             - {{ quote . }}
             {{- end }}
           env:
-            - name: NODE_ID
-              valueFrom:
-                fieldRef:
-                  fieldPath: metadata.labels['apps.kubernetes.io/pod-index']
+            {{- include "quillmark.nodeId" . | nindent 12 }}
             - { name: QUILLMARK_CLUSTER, value: /etc/quillmark/cluster/cluster.toml }
             - { name: QUILLMARK_TLS, value: /etc/quillmark/certs }
           ports:
@@ -85,22 +94,31 @@ spec:
             grpc: { port: 7300 }
             timeoutSeconds: 5
           resources: {{- toYaml .Values.resources | nindent 12 }}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: { drop: [ALL] }
+          securityContext: {{- include "quillmark.containerSecurity" . | nindent 12 }}
           volumeMounts:
             - { name: data, mountPath: /var/lib/quillmark }
             - { name: cluster, mountPath: /etc/quillmark/cluster }
-            - { name: certs, mountPath: /etc/quillmark/certs }
+            - { name: certs, mountPath: /etc/quillmark/certs, readOnly: true }
       volumes:
         - name: cluster
           configMap:
             name: {{ .Release.Name }}
         - name: certs
+          emptyDir: { medium: Memory }
+        - name: secret
           secret:
             secretName: {{ required "set tlsSecret to a Secret with the certificates" .Values.tlsSecret | quote }}
             defaultMode: 0440
+            # There may be no list of revoked certificates.
+            optional: true
+            items:
+              - { key: authority.crt, path: authority.crt }
+              - { key: revoked, path: revoked }
+              {{- range $index := until (int .Values.nodes) }}
+              {{- $name := printf "node-%d" (add (mul $place 1000) $index 1) }}
+              - { key: {{ $name }}.crt, path: {{ $name }}.crt }
+              - { key: {{ $name }}.key, path: {{ $name }}.key }
+              {{- end }}
   volumeClaimTemplates:
     - metadata:
         name: data
