@@ -55,7 +55,7 @@ enum Action {
         /// The node's id
         node: u32,
     },
-    /// Start no more moves to even out the nodes
+    /// Start no more moves, except repairs and your own
     PauseRebalancer,
     /// Undo pause-rebalancer
     ResumeRebalancer,
