@@ -18,4 +18,4 @@ If no node confirms them and some node is old, the command takes the newest map 
 
 ## Cost
 
-None, but that the command may first wait out its timeout for the new node.
+None, but that the command waits 5 s for a silent new node.

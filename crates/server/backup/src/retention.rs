@@ -11,11 +11,13 @@ use quillmark_client::NodeConnection;
 use quillmark_proto::{
     ChangeRequest, GetRetentionRequest, InspectRequest, Node, Retention, change_request::Change,
 };
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tonic::{Code, Response, Status};
 
 /// So that a node which is cut off holds nothing up.
 const NODES_AT_ONCE: usize = 3;
+/// How long the others are awaited once a node has said that it does not know a call.
+const FOR_NEWER_NODES: Duration = Duration::from_secs(5);
 
 impl Reader {
     /// It has every edit that was acknowledged before this call. Nodes of 0.3.0 cannot confirm their maps,
@@ -93,7 +95,10 @@ impl Reader {
             let nodes = Vec::from_iter(self.client.map().nodes().iter().map(|it| it.id));
             let mut answers = stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
             let (mut failure, mut is_unknown) = (None, false);
-            while let Some(answer) = answers.next().await {
+            let limit = |is_unknown| if is_unknown { FOR_NEWER_NODES } else { Duration::MAX };
+            while let Ok(Some(answer)) =
+                tokio::time::timeout(limit(is_unknown), answers.next()).await
+            {
                 match answer.map(|it| it.map_err(|status| (status.code(), status))) {
                     Some(Ok(answer)) => return Ok(Some(answer.into_inner())),
                     Some(Err((Code::Unimplemented, _))) => is_unknown = true,
