@@ -14,7 +14,7 @@ A reader of PEM passes over a BEGIN that does not start its line, and one certif
 
 ## Fix
 
-Every file of the directory is read without such marks, and with each BEGIN on a line of its own, in Rust and in Python. A node also refuses authorities of which none has signed its own certificate, and keeps the ones that it has.
+Every file of the directory is read without such marks, and with each BEGIN on a line of its own, in Rust and in Python. At a reload, a node also refuses authorities of which none has signed its own certificate, and keeps the ones that it has.
 
 ## Cost
 

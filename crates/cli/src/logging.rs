@@ -6,7 +6,7 @@ use std::{
     backtrace::{Backtrace, BacktraceStatus},
     fs::File,
     io::{self, IsTerminal, Write, stderr},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     panic::{self, PanicHookInfo},
     path::PathBuf,
     thread,
@@ -57,6 +57,21 @@ struct AuditFile {
     lines: Vec<u8>,
 }
 
+impl AuditFile {
+    fn append(&self, lines: &[u8]) -> io::Result<()> {
+        let mut file =
+            File::options().read(true).append(true).create(true).mode(0o640).open(&self.path)?;
+        // A full disk or a power cut can leave half a line, which would spoil the next.
+        let mut last = *b"\n";
+        if let Some(offset) = file.metadata()?.len().checked_sub(1) {
+            file.read_at(&mut last, offset)?;
+        }
+        let gap: &[u8] = if last == *b"\n" { b"" } else { b"\n" };
+        file.write_all(&[gap, lines].concat())?;
+        file.sync_data()
+    }
+}
+
 impl Write for AuditFile {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         self.lines.write(line)
@@ -66,8 +81,7 @@ impl Write for AuditFile {
     fn flush(&mut self) -> io::Result<()> {
         let lines = std::mem::take(&mut self.lines);
         if !lines.is_empty() {
-            let file = File::options().append(true).create(true).mode(0o640).open(&self.path);
-            if let Err(error) = file.and_then(|mut it| it.write_all(&lines).and(it.sync_data())) {
+            if let Err(error) = self.append(&lines) {
                 let lines = String::from_utf8_lossy(&lines);
                 tracing::error!(%error, %lines, "cannot write the audit log");
             }
@@ -94,6 +108,14 @@ mod tests {
         command.args(["--exact", thread::current().name().unwrap()]).env(VICTIM, "1");
         command.env("RUST_BACKTRACE", "0").env_remove("QUILLMARK_LOG");
         command
+    }
+
+    #[test]
+    fn half_a_line_in_the_audit_log_spoils_no_other() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let log = AuditFile { path: file.path().into(), lines: Vec::new() };
+        ["{}\n{", "{}\n", "{}\n"].iter().for_each(|it| log.append(it.as_bytes()).unwrap());
+        assert_eq!(io::read_to_string(file).unwrap(), "{}\n{\n{}\n{}\n");
     }
 
     #[test]

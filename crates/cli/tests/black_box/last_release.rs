@@ -75,7 +75,8 @@ async fn a_cluster_of_the_last_release_rolls_forward_and_back_under_payments_a_f
                 cluster.shell("cluster wait").await.succeeds();
                 trade(cluster, node).await;
                 let group = u64::from(15 * (node - 1) + round);
-                let nodes = holders(cluster, group).await;
+                let all = async || Some(holders(cluster, group).await).filter(|it| it.len() == 3);
+                let nodes = find("the restarted replica shows its role", all).await;
                 let spare = (1..=4).find(|it| !nodes.contains(it)).unwrap();
                 Move::new(&[group], nodes[0], spare).finish(cluster).await;
                 if (round, node) == (0, 1) {

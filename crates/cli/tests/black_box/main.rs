@@ -53,6 +53,7 @@ mod init;
 mod inodes;
 mod interim_disks;
 mod internal_messages;
+mod interruptions;
 mod laggards;
 mod lanes;
 mod last_release;

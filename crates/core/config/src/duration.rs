@@ -10,8 +10,8 @@ use std::time::Duration;
 
 /// As good as for ever, and still safe to add to a clock's reading, or to count in nanoseconds.
 const LONGEST: Duration = Duration::from_secs(100 * 365 * 24 * 3_600);
-/// Months and years have their lengths from this day on.
-const FIRST_DAY: Date = Date::constant(2001, 1, 1);
+/// The 48 months from this day on have every sequence of lengths.
+const FIRST_DAY: Date = Date::constant(2000, 1, 1);
 
 /// Why a text is no length of time.
 #[derive(Debug, thiserror::Error)]
@@ -23,7 +23,7 @@ pub enum Invalid {
     Negative,
 }
 
-/// Reads one. Beyond a hundred years, all are alike.
+/// Reads one. Months and years are as long as they can be, so that nothing is kept for less. Beyond a hundred years, all are alike.
 pub fn parse(text: &str) -> Result<Duration, Invalid> {
     let span = match text.trim() {
         "0" => Span::new(),
@@ -33,7 +33,8 @@ pub fn parse(text: &str) -> Result<Duration, Invalid> {
         return Err(Invalid::Negative);
     }
     // It fails only past the calendar's end.
-    Ok(span.to_duration(FIRST_DAY).map_or(LONGEST, |length| length.unsigned_abs().min(LONGEST)))
+    let from = |day| span.to_duration(day).map_or(LONGEST, |it| it.unsigned_abs().min(LONGEST));
+    Ok(FIRST_DAY.series(Span::new().months(1)).take(48).map(from).fold(Duration::ZERO, Ord::max))
 }
 
 /// For serde's `with`, on a `Duration` or an `Option` of one.
@@ -73,7 +74,9 @@ mod tests {
             ("2 hours 1 second", 7_201.0),
             ("7d", 604_800.0),
             ("1week", 604_800.0),
-            ("1y", 31_536_000.0),
+            ("2mo", 62.0 * 86_400.0),
+            ("1y", 366.0 * 86_400.0),
+            ("7y", 2_557.0 * 86_400.0),
         ] {
             assert_eq!(parse(text).unwrap(), Duration::from_secs_f64(seconds), "{text}");
         }

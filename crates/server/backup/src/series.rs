@@ -53,9 +53,15 @@ impl Place {
 
     /// That of the latest backup, which must be an unfinished one of `cluster`.
     pub(crate) async fn resume(repository: &Repository, cluster: &[u8]) -> Result<Place> {
-        let id = repository.backups().await?.pop().context("there is no backup to resume")?;
+        let id = repository
+            .backups()
+            .await?
+            .pop()
+            .context("there is no backup to resume. Begin a new one")?;
         let plan = repository.read::<BackupPlan>(&plan_name(&id)).await?;
-        let (plan, checksum) = plan.with_context(|| format!("backup {id} has no plan"))?;
+        let (plan, checksum) = plan.with_context(|| {
+            format!("backup {id} has no plan, and has copied nothing. Begin a new one")
+        })?;
         ensure!(plan.cluster == cluster, "backup {id} is of another cluster");
         let manifest = repository.read::<BackupManifest>(&manifest_name(&id)).await?;
         ensure!(manifest.is_none(), "backup {id} is complete already");

@@ -128,6 +128,10 @@ impl Authority {
     /// need, and returns that folder. It renews one that has been deleted from there.
     pub fn issue_to(&self, name: &str, role: Role, is_read_only: bool) -> Result<PathBuf, Error> {
         let (names, folder) = (Holder::dns_names(name, is_read_only)?, self.directory.join(name));
+        // No node could start with a folder in the list's place.
+        if name == REVOKED {
+            return Err(Error::ReservedName);
+        }
         let authority = read(&certificate_path(&self.directory, AUTHORITY))?;
         let its_authority = certificate_path(&folder, AUTHORITY);
         let holds = |role| exists(&certificate_path(&folder, role));

@@ -25,6 +25,8 @@ pub enum Error {
     NoHolder(PathBuf),
     #[error("a name must be 1 to 63 lower-case letters, digits and hyphens, which {0:?} is not")]
     Name(String),
+    #[error("`revoked` is the list of revoked certificates; choose another name")]
+    ReservedName,
     #[error(
         "{0} already has a certificate; revoke that and delete its folder, or choose another name"
     )]

@@ -190,10 +190,10 @@ impl Files {
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let of_clients =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        // Such a node would close its links to all that have certificates like its own.
+        // A reload would then close the links to all that have certificates like this one.
         let verdict = of_clients.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
-        if let (Role::Node(_), Err(InvalidCertificate(UnknownIssuer | BadSignature))) =
-            (role, verdict)
+        if generation > 0
+            && matches!(verdict, Err(InvalidCertificate(UnknownIssuer | BadSignature)))
         {
             return Err(Error::Unsigned(path));
         }

@@ -1,6 +1,6 @@
 //! The files of a certificate directory, as people save and join them.
 
-use quillmark_tls::{Error, Identity, Role, generate, revoke};
+use quillmark_tls::{Authority, Error, Identity, Role, generate, revoke};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use std::fs;
 use tempfile::TempDir;
@@ -59,4 +59,13 @@ fn every_certificate_in_a_file_is_revoked() {
     let refusal: Error =
         revoke(directory.path(), &directory.path().join("authority.crt")).unwrap_err();
     assert!(refusal.to_string().contains("remove it from"), "{refusal}");
+}
+
+#[test]
+fn no_application_takes_the_name_of_the_list() {
+    let directory = cluster();
+    let issued =
+        Authority::open(directory.path()).unwrap().issue_to("revoked", Role::Client, false);
+    assert!(issued.is_err());
+    Identity::load(directory.path(), Role::Node(1)).unwrap();
 }
