@@ -1921,3 +1921,9 @@ These have had no second reader. [Entry 148](../148-four-seeds.md) has their tra
 | 302000805, 320006828 | The oracle noted which disks a node heard when `trust-disks` was sent, and the node goes by those that it hears 50 µs later. In the first it got its map in between, so the oracle missed the word altogether. [This was mended before](simulator-for-0.3.md#seeds), in a commit that never landed. | It looks when the word arrives. A word for another boot still excuses nothing. |
 The oracle of ledger time demanded two clocks for any lead, also of a sole survivor, and failed seed 260000209. That node cannot tell a clock that is ahead from a long outage, after which it [must tell the time](../bugs/381-sole-survivor-has-no-present.md).
 The oracle now excuses the error that a clock has while all its neighbours' disks are declared destroyed, and nothing else.
+## Dates, durations and the last release
+
+- `dates`, in the Python client's tests, demanded that a feed from a rounded date gives changes from before that date. That was [bug 429](../bugs/429-follow-begins-early.md), and it now demands that none comes.
+- `every_usual_spelling_is_read` took a year for 365 days, which was [bug 449](../bugs/449-months-are-too-short.md).
+- `unusable_files` ends by connecting with a badly joined `authority.crt` in place of a clean one, which other tests use.
+- The roll from the last release failed once in its staging. It took a restarted node whose replica had no role yet for one without a replica, and asked for a move to it, which was rightly refused. It now waits for three holders.

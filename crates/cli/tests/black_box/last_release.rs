@@ -4,7 +4,7 @@ use crate::{
     backup::{export, replace},
     feed::{follow_until, now, read_all, span, trade},
     formats::{SAMPLES, exported_from, start_on_sample, unpack},
-    harness::{Cluster, GROUPS, Load, Move, Payments, QUILLMARK, TIMEOUT, run},
+    harness::{Cluster, GROUPS, Load, Move, Payments, QUILLMARK, TIMEOUT, find, run},
     scrub::{await_all_alike, holders, total},
 };
 use quillmark_model::Versions;
