@@ -82,7 +82,10 @@ async fn a_cluster_of_the_last_release_rolls_forward_and_back_under_payments_a_f
                 if (round, node) == (0, 1) {
                     // Only nodes that cannot confirm their maps are left.
                     cluster.nodes.pause(node).unwrap();
-                    run(cluster.command("backup").arg(cluster.path("series"))).await.succeeds();
+                    // It may wait out its own timeout for that node.
+                    let backup = cluster.command("backup").arg(cluster.path("series")).output();
+                    let output = tokio::time::timeout(4 * TIMEOUT, backup).await.unwrap().unwrap();
+                    assert!(output.status.success(), "{output:?}");
                     cluster.nodes.resume(node).unwrap();
                     cluster.shell("cluster wait").await.succeeds();
                 }
