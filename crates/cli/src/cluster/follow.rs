@@ -233,7 +233,7 @@ impl Goal {
             Goal::Drained(node) => {
                 // A node that is down has no leaderships left to hand over.
                 let leaders = match view_of(&cluster, node)?.health.as_str() {
-                    "down" => 0,
+                    "down" if !is_heard(target, client, node).await => 0,
                     _ => status(target, client, node).await?.leaders,
                 };
                 (leaders, format!("node {node} leads {leaders} groups"))
@@ -272,6 +272,19 @@ async fn leaders_awaited(target: &Target, client: &Client, cluster: &Inspection)
     };
     let nodes = cluster.nodes.iter().filter(can_lead).filter(|it| it.leaders > 0);
     Ok(try_join_all(nodes.map(shortfall)).await?.into_iter().sum())
+}
+
+/// Whether any other node hears `node`. One cut link is enough for one of them to take it for down.
+async fn is_heard(target: &Target, client: &Client, node: u32) -> bool {
+    let hears = async |other: u32| {
+        let ask = async |it: NodeConnection| it.admin().inspect(InspectRequest {}).await;
+        let cluster = target.ask(client, other, ask).await?;
+        ensure!(!["down", "unknown"].contains(&view_of(&cluster, node)?.health.as_str()));
+        Ok(())
+    };
+    let map = client.map();
+    let others = map.nodes().iter().filter(|it| it.id != node);
+    select_ok(others.map(|it| Box::pin(hears(it.id)))).await.is_ok()
 }
 
 /// The view of the quickest of a few nodes that are up to date.

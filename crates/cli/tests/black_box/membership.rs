@@ -140,6 +140,21 @@ async fn a_drained_node_leads_nothing_until_it_is_resumed() {
 }
 
 #[tokio::test]
+async fn a_drain_is_followed_to_its_end_though_one_node_takes_the_drained_one_for_down() {
+    let cluster = Cluster::launch(3, |it| (it.proxied, it.groups) = (true, 9_000)).await;
+    cluster.shell("cluster wait").await.succeeds();
+    for _ in 0..3 {
+        cluster.nodes.network().cut(1, 3);
+        cluster.nodes.network().cut(3, 1);
+        until("the cut is noticed", async || cluster.count(1, "peers_down").await > 0).await;
+        cluster.shell("cluster drain 3").await.succeeds();
+        assert_eq!(cluster.status(3, &[]).await.leaders, 0);
+        cluster.nodes.network().heal_all();
+        cluster.shell("cluster resume 3").await.succeeds();
+    }
+}
+
+#[tokio::test]
 async fn a_change_that_cannot_be_made_is_refused_with_a_reason() {
     let cluster = Cluster::start(3).await;
     cluster.shell("cluster retire 1").await.fails_with("node");
