@@ -7,6 +7,7 @@
 //! A *thrifty* coordinator asks the home last, which then votes and decides in one entry and takes no locks. To the
 //! other groups that is only a Prepare that reached the home late. The client waits for two rounds.
 
+mod confirmation;
 mod lateness;
 
 use super::Standing;
@@ -43,6 +44,8 @@ pub(crate) struct Coordination<T> {
     may_repeat: bool,
     /// Whether an earlier attempt ended so.
     is_repeat: bool,
+    /// Whether a read of the home has shown that an abort may go there.
+    is_confirmed: bool,
 }
 
 struct Participant {
@@ -57,6 +60,7 @@ struct Participant {
 
 enum Awaited {
     Vote,
+    Confirmation,
     Decision,
     Resolution,
 }
@@ -120,6 +124,7 @@ impl<T> Coordination<T> {
         let mut it = Coordination::new(attempt, parts, None);
         if let [vote] = votes[..] {
             it.participants[HOME].vote = Some(vote);
+            it.participants[HOME].asked_at = turn.outside.now;
             for place in 1..it.participants.len() {
                 it.ask(place, &Step::Inquire(attempt), Awaited::Vote, owner, turn);
             }
@@ -156,6 +161,7 @@ impl<T> Coordination<T> {
             is_late: false,
             may_repeat: false,
             is_repeat: false,
+            is_confirmed: false,
         }
     }
 
@@ -175,6 +181,7 @@ impl<T> Coordination<T> {
                 self.end_at_home(if answer.is_some() { busy() } else { reply }, turn)
             }
             (Awaited::Vote, _) => self.note_objection(place, reply),
+            (Awaited::Confirmation, answer) => self.note_confirmation(answer, &reply, turn),
             (Awaited::Decision, answer) => self.note_decision(answer, turn),
             (Awaited::Resolution, answer) => from.has_followed = answer == Some(Answer::Ended),
         }
@@ -239,6 +246,9 @@ impl<T> Coordination<T> {
         let Some(verdict) = votes.map(Verdict::Commit).or_else(|| objection.clone()) else {
             return;
         };
+        if self.awaits_confirmation(&verdict, owner, turn) {
+            return;
+        }
         let step = Step::Decide(self.attempt, verdict.clone());
         self.ask(HOME, &step, Awaited::Decision, owner, turn);
         self.phase = Phase::Deciding(match verdict {

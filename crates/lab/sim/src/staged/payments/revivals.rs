@@ -5,7 +5,7 @@ use crate::{
     event_queue::{MILLISECOND, SECOND},
     payments::whole,
     simulation::Simulation,
-    world::Packet,
+    world::{Absence, Packet},
 };
 use quillmark_ledger::Step;
 use quillmark_model::{GroupId, NodeId};
@@ -152,4 +152,28 @@ fn a_revived_group_finds_the_commit_in_a_third_group_if_the_home_has_lost_it_all
     });
     assert_eq!(stage.revived_balance(), 7);
     assert_eq!(stage.simulation.counts.get("recover: commits traced"), 1);
+}
+
+#[test]
+fn a_home_that_is_revived_from_its_deposed_leader_makes_the_leg_that_a_successor_committed() {
+    for awake_for in [0, SECOND, 15 * SECOND] {
+        let mut stage = Stage::new();
+        let Stage { simulation, nodes, .. } = &mut stage;
+        let (leader, lost) = (nodes[0], &nodes[1..]);
+        let payee = simulation
+            .group_where(|it| it[0] != leader && !lost.iter().all(|node| it.contains(node)));
+        simulation.network.filters.push(Box::new(|_, _, it| matches!(it, Packet::Stepped(..))));
+        simulation.ask(transfer(0, payee, 7, None));
+        simulation.run_for(50 * MILLISECOND);
+        let absences = [Absence::partition(&[leader], simulation.nodes()), Absence::Paused(leader)];
+        absences.iter().for_each(|it| simulation.begin_absence(it.clone()));
+        simulation.network.filters.clear();
+        simulation.run_for(15 * SECOND);
+        assert!(!simulation.oracle.has_unfinished(payee));
+        simulation.lose(lost);
+        absences.iter().for_each(|it| simulation.end_absence(it));
+        simulation.run_for(awake_for);
+        stage.revive();
+        assert_eq!(stage.revived_balance(), -7);
+    }
 }
