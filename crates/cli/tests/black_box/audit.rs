@@ -53,6 +53,16 @@ async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_grou
 
 #[tokio::test]
 async fn a_recovery_lists_the_survivors_intents_and_they_end_though_the_group_has_one_voter() {
+    lists_intents(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "no intent is listed")]
+async fn it_lists_them_though_the_survivor_has_crashed() {
+    lists_intents(true).await;
+}
+
+async fn lists_intents(has_crashed: bool) {
     let mut cluster = Cluster::start_with(3, &["--inject-fsync-delay=100ms"]).await;
     let [(home, payer), (_, shop)] =
         [([1, 2, 3], "payer"), ([2, 1, 3], "shop")].map(|it| account_on(&cluster, it.0, it.1));
@@ -76,10 +86,14 @@ async fn a_recovery_lists_the_survivors_intents_and_they_end_though_the_group_ha
         () = pay => {}
         () = strand => {}
     }
+    if has_crashed {
+        cluster.kill(1).await;
+        cluster.restart(1).await;
+    }
     destroy(&mut cluster, [2, 3]).await;
     let said = cluster.shell("cluster recover --yes").await.succeeds();
     let legs = format!("on '{payer}' add 'balance' -30 on '{shop}' add 'balance' 30");
-    assert!(said.contains(&legs), "{said}");
+    assert!(said.contains(&legs), "no intent is listed: {said}");
     let (sum, audit) =
         (cluster.shell("trial-balance").await.succeeds(), cluster.shell("audit").await);
     let changes =
