@@ -1,4 +1,4 @@
-//! Small writes that store much take no node past `--memory`.
+//! Small requests that store or find much take no node past `--memory`.
 
 use crate::{
     greed::assert_node_within,
@@ -12,14 +12,23 @@ use quillmark_proto::{
 
 const GROUPS: u64 = 900;
 
-async fn with_values(groups: u64, values: usize) -> (Cluster, Vec<String>) {
-    let cluster = Cluster::launch(3, |options| {
+async fn small_nodes(count: u32) -> Cluster {
+    Cluster::launch(count, |options| {
         options.groups = GROUPS;
         options.node_arguments = vec!["--memory=256MiB".into(), UNTHROTTLED.into()];
     })
-    .await;
+    .await
+}
+
+async fn with_values(groups: u64, values: usize) -> (Cluster, Vec<String>) {
+    let cluster = small_nodes(3).await;
     let accounts =
         Vec::from_iter((0..groups).map(|group| account_among(GROUPS, group, "documents")));
+    put_values(&cluster, &accounts, values).await;
+    (cluster, accounts)
+}
+
+async fn put_values(cluster: &Cluster, accounts: &[String], values: usize) {
     let value = Vec::from_iter((0..VALUE_BYTES).map(|_| rand::random::<u8>()));
     let fill = async |account: &String| {
         for keys in Vec::from_iter(0..values).chunks(3) {
@@ -27,8 +36,13 @@ async fn with_values(groups: u64, values: usize) -> (Cluster, Vec<String>) {
             cluster.client.execute(account.clone(), puts).await.unwrap();
         }
     };
-    stream::iter(&accounts).for_each_concurrent(32, fill).await;
-    (cluster, accounts)
+    stream::iter(accounts).for_each_concurrent(32, fill).await;
+}
+
+async fn accounts_led_by(cluster: &Cluster, node: u32) -> Vec<String> {
+    let status = cluster.status(node, &Vec::from_iter(0..GROUPS)).await;
+    let led = status.described.iter().filter(|it| it.role() == Role::Leader);
+    led.map(|it| account_among(GROUPS, it.group, "documents")).collect()
 }
 
 fn deletes(count: usize) -> Vec<Op> {
@@ -85,4 +99,32 @@ async fn deletes_of_large_values_all_get_done_within_memory() {
     join_all(accounts.iter().map(delete)).await;
     cluster.shell("cluster wait").await.succeeds();
     assert_within_memory(&cluster);
+}
+
+#[tokio::test]
+async fn large_reads_that_many_nodes_ask_of_one_stay_within_its_memory() {
+    const NODES: u32 = 8;
+    let cluster = small_nodes(NODES).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let led = join_all((1..=NODES).map(|node| accounts_led_by(&cluster, node))).await;
+    let large = &led[0][..15];
+    put_values(&cluster, large, 15).await;
+    let gets = Vec::from_iter((0..15).map(|key| Op::get(key.to_string())));
+    let keep_reading = async |node: u32| {
+        let accounts = led[node as usize - 1][..1].iter().chain(large);
+        let legs = Vec::from_iter(accounts.map(|it| Leg::new(it.clone(), gets.clone())));
+        let node = cluster.connect(node).await;
+        for _ in 0..10 {
+            _ = node.ledger().execute(transact(legs.clone())).await;
+        }
+    };
+    join_all((2..=NODES).flat_map(|node| [node; 3]).map(keep_reading)).await;
+    (1..=NODES).for_each(|node| assert_node_within(&cluster, node, 256));
+
+    let legs = Vec::from_iter(large.iter().map(|it| Leg::new(it.clone(), gets.clone())));
+    until("such a read is found too large", async || {
+        let reply = cluster.connect(1).await.ledger().execute(transact(legs.clone())).await;
+        reply.is_err_and(|it| it.message().contains("the results would exceed"))
+    })
+    .await;
 }

@@ -39,6 +39,7 @@ pub use history::{
 pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};
 pub use memory::{Flaw, MemoryData};
+pub use operations::SCAN_BYTES;
 pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
 pub use transactions::{

@@ -2,6 +2,8 @@
 
 mod scan;
 
+pub use scan::SCAN_BYTES;
+
 use crate::{
     encoding::{OpenField, Writer, string_key},
     entry::OpRef,

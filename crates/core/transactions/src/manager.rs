@@ -87,8 +87,9 @@ impl<T> Manager<T> {
         desk.inspect_tasks(turn);
         desk.windows.ring(turn);
         desk.fill_room(turn);
+        let others = [desk.gates.looks.fill_room(turn), desk.jobs.timer(outside.now)];
         let timers = [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers];
-        timers.into_iter().filter_map(|it| it.next()).chain(desk.jobs.timer(outside.now)).min()
+        timers.into_iter().map(|it| it.next()).chain(others).flatten().min()
     }
 
     /// How many transactions, statements and leftovers it is seeing to.
@@ -155,8 +156,12 @@ impl<T> Desk<T> {
             self.gates.release(group, reader, turn);
             return turn.reply(Some(ticket), Answer::Ended.at(0));
         }
-        let asker = Asker::Outside(Caller::new(ticket));
-        let mut passage = Passage::new(group, request, step.as_ref(), asker);
+        let caller = Caller::new(ticket);
+        let mut passage =
+            Passage::new(group, request, step.as_ref(), Asker::Outside(caller.clone()));
+        if self.gates.has_no_room_for(&passage, turn) {
+            return turn.reply(caller.take(), Refusal::busy(20_000));
+        }
         passage.lacks_deadline = step.is_some();
         self.gates.enter(passage, turn);
     }

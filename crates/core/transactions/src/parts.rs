@@ -1,7 +1,7 @@
 //! A transaction's legs, by group.
 
 use crate::interface::Turn;
-use quillmark_ledger::Work;
+use quillmark_ledger::{SCAN_BYTES, Work};
 use quillmark_model::{GroupId, Versions};
 use quillmark_proto::{
     Leg, Transact,
@@ -9,6 +9,9 @@ use quillmark_proto::{
     op::Kind,
 };
 use smallvec::{SmallVec, smallvec};
+
+/// A scan ends with the entry that takes it past its bound.
+const LONGEST_SCAN: usize = SCAN_BYTES + VALUE_BYTES;
 
 /// The legs that one group has.
 pub(crate) struct Part {
@@ -52,17 +55,22 @@ impl Part {
 
     /// About the most that a read of its legs can find.
     pub(crate) fn most_result_bytes(&self, whole: &Transact) -> usize {
-        let ops = self.legs.iter().flat_map(|&place| &whole.legs[place].ops);
-        let bytes = ops.map(|op| match &op.kind {
-            Some(Kind::Scan(scan)) if scan.limit == 0 => BATCH_BYTES,
-            Some(Kind::Scan(scan)) => scan.limit as usize * VALUE_BYTES,
-            _ => VALUE_BYTES,
-        });
-        bytes.sum::<usize>().min(BATCH_BYTES)
+        most_result_bytes(self.legs.iter().map(|&place| &whole.legs[place]))
     }
 
     /// A bit for each of its legs.
     pub(crate) fn mask(&self) -> u16 {
         self.legs.iter().map(|place| 1 << place).sum()
     }
+}
+
+/// About the most that a read of these legs, all in one group, can find.
+pub(crate) fn most_result_bytes<'a>(legs: impl IntoIterator<Item = &'a Leg>) -> usize {
+    let ops = legs.into_iter().flat_map(|leg| &leg.ops);
+    let bytes = ops.map(|op| match &op.kind {
+        Some(Kind::Scan(scan)) if scan.limit == 0 => LONGEST_SCAN,
+        Some(Kind::Scan(scan)) => LONGEST_SCAN.min(scan.limit as usize * VALUE_BYTES),
+        _ => VALUE_BYTES,
+    });
+    bytes.sum::<usize>().min(BATCH_BYTES)
 }

@@ -1,3 +1,5 @@
+mod large_reads;
+
 use crate::{Action, Clock, Event, Manager, Surroundings, Thrift, time_for_cut};
 use quillmark_ledger::{Answer, Step};
 use quillmark_model::{Assignment, Horizon, Moment, ReplicaId};

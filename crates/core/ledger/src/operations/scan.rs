@@ -11,7 +11,7 @@ use std::ops::Range;
 
 const DEFAULT_ENTRIES: u32 = 100;
 /// Scans stop once a reply is this large, which keeps a turn short.
-const SCAN_BYTES: usize = 128 << 10;
+pub const SCAN_BYTES: usize = 128 << 10;
 /// The field of a result that says so.
 const MORE: [u8; 2] = [varint_key(3), 1];
 

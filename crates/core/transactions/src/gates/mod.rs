@@ -5,6 +5,7 @@
 //! transactions from the accounts that are waited for. All this is only scheduling.
 
 mod gate;
+mod looks;
 mod passage;
 
 pub(crate) use gate::LONGEST_NOTICE;
@@ -15,6 +16,7 @@ use crate::{
     timers::Timers,
 };
 use gate::Gate;
+use looks::Looks;
 use quillmark_ledger::Attempt;
 use quillmark_model::GroupId;
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
@@ -35,6 +37,7 @@ pub(crate) struct Gates<T> {
     /// Only groups with a recent conflict have one.
     gates: BTreeMap<GroupId, Gate<T>>,
     pub(crate) timers: Timers,
+    pub(crate) looks: Looks<T>,
 }
 
 impl<T> Default for Gates<T> {
@@ -44,6 +47,7 @@ impl<T> Default for Gates<T> {
             running_in: FxHashMap::default(),
             gates: BTreeMap::new(),
             timers: Timers::default(),
+            looks: Looks::default(),
         }
     }
 }
@@ -51,6 +55,12 @@ impl<T> Default for Gates<T> {
 impl<T> Gates<T> {
     pub(crate) fn is_idle(&self) -> bool {
         self.running.is_empty() && self.gates.is_empty()
+    }
+
+    /// Whether `passage` is a look, and too many of those wait their turns.
+    pub(crate) fn has_no_room_for(&self, passage: &Passage<T>, turn: &Turn<'_, T>) -> bool {
+        let bytes = passage.most_result_bytes;
+        bytes > 0 && self.looks.is_crowded(bytes, turn.outside.now)
     }
 
     pub(crate) fn enter(&mut self, passage: Passage<T>, turn: &mut Turn<'_, T>) {
@@ -70,6 +80,9 @@ impl<T> Gates<T> {
     /// The request that `token` was given to, if it is one of these.
     pub(crate) fn take(&mut self, token: Token) -> Option<Passage<T>> {
         let passage = self.running.remove(&token.owner)?;
+        if passage.most_result_bytes > 0 {
+            self.looks.end(token.owner, passage.most_result_bytes);
+        }
         let running = self.running_in.get_mut(&passage.group).expect("it was counted");
         *running -= 1;
         if *running == 0 {
@@ -192,7 +205,13 @@ impl<T> Gates<T> {
             request.deadline_unix_micros = request.deadline_unix_micros.min(latest);
         }
         let (Asker::Outside(caller) | Asker::Task(_, caller)) = &passage.asker;
-        turn.actions.push(Action::Submit { group, request, token, caller: caller.clone() });
+        let submit = Action::Submit { group, request, token, caller: caller.clone() };
+        // A look at a stopped group would use up its whole turn.
+        if passage.most_result_bytes > 0 && !(turn.outside.is_stopped)(group) {
+            self.looks.queue(token.owner, passage.most_result_bytes, submit, turn.outside.now);
+        } else {
+            turn.actions.push(submit);
+        }
         self.running.insert(token.owner, passage);
     }
 }

@@ -3,6 +3,7 @@
 use crate::{
     Caller,
     interface::{Token, accounts_of},
+    parts::most_result_bytes,
 };
 use bytes::Bytes;
 use quillmark_ledger::{Attempt, Prepare, Role, Step};
@@ -30,6 +31,8 @@ pub(crate) struct Passage<T> {
     pub(crate) lacks_deadline: bool,
     /// Present if it wants all writes held back.
     pub(super) reader: Option<Attempt>,
+    /// What it could find, if it is a look.
+    pub(super) most_result_bytes: usize,
     /// When it was first held.
     pub(super) since: Option<Moment>,
     /// Which of its gate's shuttings is for its sake, once it has been held.
@@ -57,9 +60,11 @@ impl<T> Passage<T> {
             None => vec![request.account.clone()],
         };
         let born = step.and_then(Step::work).map(|work| work.attempt.born);
-        let reader = match step {
-            Some(Step::Look { reader, .. } | Step::LookAgain { reader, .. }) => *reader,
-            _ => None,
+        let (reader, most_result_bytes) = match step {
+            Some(Step::Look { reader, legs } | Step::LookAgain { reader, legs, .. }) => {
+                (*reader, most_result_bytes(&legs.legs))
+            }
+            _ => (None, 0),
         };
         Passage {
             group,
@@ -72,6 +77,7 @@ impl<T> Passage<T> {
                 Some(Step::Prepare(Prepare { role: Role::Away { .. }, .. }, _))
             ),
             reader,
+            most_result_bytes,
             lacks_deadline: false,
             since: None,
             shutting: 0,

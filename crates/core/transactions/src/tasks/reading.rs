@@ -81,15 +81,17 @@ impl<T> Reading<T> {
         Standing::Queued { bytes, has_begun: !self.present.is_empty() }
     }
 
-    /// What it has found, and the most that it may yet find.
+    /// What it has found, and the most that it may yet find. That is found even if the client has had its answer.
     pub(crate) fn charge(&self) -> Charge {
         let of = |(place, part): (usize, &Part)| {
-            let found = part.legs.iter().map(|&leg| self.legs[leg].encoded_len());
+            let found =
+                part.legs.iter().filter_map(|&leg| self.legs.get(leg)).map(Message::encoded_len);
             let most = part.most_result_bytes(&self.transact);
             if self.awaits(place) { most } else { most.min(found.sum()) }
         };
-        let bytes =
-            if self.legs.is_empty() { 0 } else { self.parts.iter().enumerate().map(of).sum() };
+        // What comes for nobody is dropped at once, so it takes no room from late reads that are still wanted.
+        let is_abandoned = self.is_late && self.ticket.is_none();
+        let bytes = if is_abandoned { 0 } else { self.parts.iter().enumerate().map(of).sum() };
         Charge { bytes, is_late: self.is_late }
     }
 
@@ -131,6 +133,10 @@ impl<T> Reading<T> {
                 self.present[place] = (Seen { version: reply.version, time: reply.time }, digest);
                 if self.awaited == 0 {
                     self.conclude(turn);
+                } else if self.value_bytes() > HOPELESS_BYTES
+                    && let Err(refusal) = LegResult::fit(&mut self.legs)
+                {
+                    self.end(refusal, turn);
                 }
             }
             Some(Outcome::Refusal(it)) if it.reason() == Reason::Invalid => self.end(it, turn),
@@ -173,6 +179,12 @@ impl<T> Reading<T> {
         }
         let message = "a leg's group kept changing, or was busy or out of reach".into();
         self.end(Refusal { message, ..Refusal::busy(10_000) }, turn);
+    }
+
+    /// What the present pass has found that, unlike a scan, cannot be cut short.
+    fn value_bytes(&self) -> usize {
+        let results = self.legs.iter().flat_map(|leg| &leg.results);
+        results.filter_map(|it| it.value.as_ref()).map(|value| value.len()).sum()
     }
 
     fn awaits(&self, place: usize) -> bool {

@@ -7,10 +7,10 @@ use crate::{
 };
 use prost::Message;
 use quillmark_coordinator::{Health, View};
-use quillmark_ledger::Attempt;
+use quillmark_ledger::{Attempt, Step};
 use quillmark_model::{GroupId, Moment, NodeId, World};
 use quillmark_priority::Priority;
-use quillmark_proto::{Refusal, Reply, Request};
+use quillmark_proto::{Reply, Request};
 use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Thrift, Token};
 use quillmark_wiring::{
     submit,
@@ -148,15 +148,22 @@ fn admit(
 ) -> Option<Box<dyn FnOnce(Reply) + Send>> {
     let (tag, taken) = (std::mem::take(&mut step.tag), node.metrics.step_bytes.clone());
     if taken.get() >= STEP_CREDITS * (1 + u64::from(step.ends_work())) {
-        outbox.push(&Reply { tag, ..Refusal::busy(20_000).into() });
+        outbox.refuse(tag);
         return None;
     }
     let charge =
         (step.encoded_len() + if step.writes() { STEP_CHARGE } else { READ_CHARGE }) as i64;
     taken.add(charge);
+    let is_look = !step.writes()
+        && matches!(Step::of(step), Some(Step::Look { .. } | Step::LookAgain { .. }));
+    let allowance = is_look.then(|| node.manager.findings.clone());
     Some(Box::new(move |reply| {
         taken.add(-charge);
-        outbox.push(&Reply { tag, ..reply });
+        let reply = Reply { tag, ..reply };
+        match allowance.filter(|_| reply.encoded_len() > READ_CHARGE) {
+            Some(allowance) => outbox.push_finding(&reply, &allowance),
+            None => outbox.push(&reply),
+        }
     }))
 }
 

@@ -1,6 +1,7 @@
 //! How the manager's thread is reached.
 
 use super::{
+    findings::NodeAllowance,
     frames::{self, Asked, Label},
     outbox::Outbox,
     step_link::End,
@@ -50,6 +51,7 @@ pub(crate) struct Handle {
     pub(super) has_mail: Notify,
     /// What each [`Mail::Frame`] that waits takes, in all.
     frame_bytes: AtomicUsize,
+    pub(super) findings: NodeAllowance,
     shut: RwLock<FxHashSet<GroupId>>,
     /// Spares plain writes that lock.
     is_any_shut: AtomicBool,

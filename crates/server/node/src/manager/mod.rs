@@ -4,6 +4,7 @@
 //! They are connections to the peer port, where no client has a place. Where none works, steps take the main link.
 
 mod driver;
+mod findings;
 mod frames;
 mod handle;
 mod links;

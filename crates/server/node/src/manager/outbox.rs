@@ -1,10 +1,13 @@
 //! What waits to be written to a step link. All that one turn of the manager adds leaves in one frame.
+//! But each large reply to a read has a frame of its own, and payments go ahead of those.
 
+use super::findings::{self, LinkAllowance, NodeAllowance};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
+use quillmark_proto::{Refusal, Reply};
 use quillmark_transport::BulkSender;
-use std::{convert::Infallible, io, mem};
+use std::{collections::VecDeque, convert::Infallible, io, mem};
 use tokio::sync::Notify;
 
 /// A link that falls this far behind is ended. Its calls then go on without it.
@@ -15,11 +18,15 @@ pub(crate) struct Outbox {
     state: Mutex<State>,
     has_frame: Notify,
     closed: Notify,
+    allowance: LinkAllowance,
 }
 
 #[derive(Default)]
 struct State {
     frame: Vec<u8>,
+    findings: VecDeque<Bytes>,
+    /// Whether a frame has gone ahead of the first of those.
+    is_finding_due: bool,
     is_closed: bool,
     is_probe_due: bool,
     /// How often silence has been counted since the first frame that nothing has followed from the other end.
@@ -35,9 +42,10 @@ impl State {
         if mem::take(&mut self.is_probe_due) {
             return Ok(Some(Bytes::new()));
         }
-        if self.frame.is_empty() {
-            return Ok(None);
+        if mem::take(&mut self.is_finding_due) || self.frame.is_empty() {
+            return Ok(self.findings.pop_front());
         }
+        self.is_finding_due = !self.findings.is_empty();
         self.silence.get_or_insert(0);
         Ok(Some(mem::take(&mut self.frame).into()))
     }
@@ -54,6 +62,23 @@ impl Outbox {
             self.has_frame.notify_one();
         }
         message.encode_length_delimited(&mut state.frame).expect("a vector grows");
+    }
+
+    /// Adds a large reply to a read, or refuses that read if too many wait. It never ends the link.
+    pub(super) fn push_finding(&self, reply: &Reply, node: &NodeAllowance) {
+        let Some(frame) = findings::frame(reply, &self.allowance, node) else {
+            return self.refuse(reply.tag);
+        };
+        let mut state = self.state.lock();
+        if !state.is_closed {
+            state.findings.push_back(frame);
+            self.has_frame.notify_one();
+        }
+    }
+
+    /// Answers a step with `BUSY`.
+    pub(super) fn refuse(&self, tag: u64) {
+        self.push(&Reply { tag, ..Refusal::busy(20_000).into() });
     }
 
     /// Ends its link, and drops whatever is pushed from now on.
@@ -114,5 +139,45 @@ impl Outbox {
             () = self.closed.notified() => Err(io::ErrorKind::ConnectionAborted.into()),
             end = sending => end,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::frames::split, *};
+    use quillmark_proto::{OpResult, limits::RESULT_BYTES};
+    use std::iter;
+
+    fn with_findings(count: u64, node: &NodeAllowance) -> Outbox {
+        let found = OpResult { value: Some(vec![0; RESULT_BYTES].into()), ..OpResult::default() };
+        let outbox = Outbox::default();
+        for tag in 0..count {
+            outbox.push_finding(&Reply { tag, ..Reply::done(found.clone(), 1) }, node);
+        }
+        outbox
+    }
+
+    /// Empties it, and returns the tags of the replies that are no refusals.
+    fn done(outbox: &Outbox) -> Vec<u64> {
+        let frames = iter::from_fn(|| outbox.state.lock().take_frame().unwrap());
+        let replies = frames.flat_map(split::<Reply>).map(Result::unwrap);
+        replies.filter(|it| it.refusal().is_none()).map(|it| it.tag).collect()
+    }
+
+    #[test]
+    fn a_backlog_of_reads_neither_ends_a_link_nor_keeps_a_vote_waiting() {
+        let outbox = with_findings(32, &NodeAllowance::default());
+        outbox.push(&Reply { tag: 99, ..Reply::done(OpResult::default(), 1) });
+        assert_eq!(done(&outbox), Vec::from_iter(iter::once(99).chain(0..16)));
+    }
+
+    #[test]
+    fn findings_count_against_the_node_until_they_are_sent_or_their_link_ends() {
+        let node = &NodeAllowance::default();
+        let stalled = with_findings(16, node);
+        let _being_sent = stalled.state.lock().take_frame();
+        assert_eq!(done(&with_findings(16, node)).len(), 8);
+        stalled.close();
+        assert_eq!(done(&with_findings(16, node)).len(), 16);
     }
 }
