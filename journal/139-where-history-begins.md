@@ -33,6 +33,7 @@ What nodes have found can be merged in any order, so each asks every other once.
 
 - A batch's date seemed to be the time of its writes. It is a second earlier, so the last second under 0.2 was still answered. Only a run with the released builds showed that.
 - Heads alone seemed enough at the first start. But a small cluster has all its writes in the log, even after a clean stop.
+- The stored heads and the log's entries seemed to be all. But the head of a recent snapshot is [only in the log](bugs/457-new-disks-forget-the-beginning.md).
 - The earliest of the nodes' last writes seemed a fair bound. But a node with only idle groups knows nothing of the busy ones. So that time counts only once all have answered.
 
 ## Limits

@@ -1,7 +1,9 @@
 //! Version 0.2 kept no history, so no reader is told of the time before an upgrade from it.
 
+use crate::backup_recovery::destroy;
 use crate::formats::{start_on_sample, unpack};
-use crate::harness::{Cluster, GROUPS, account_in, find, scratch};
+use crate::harness::{Cluster, GROUPS, account_in, find, scratch, until};
+use crate::scrub::total;
 use quillmark_client::{Error, Op};
 use quillmark_proto::Statement;
 
@@ -69,6 +71,38 @@ async fn the_time_before_an_upgrade_is_too_old_also_after_a_restart_and_a_restor
     assert_begins_by(&cluster, upgraded).await;
     cluster.restart_all().await;
     assert_begins_by(&cluster, upgraded).await;
+}
+
+/// Afterwards every copy has come as a snapshot, and no node remembers what another told it.
+/// With only three nodes no replica moves away, which would make its node flush.
+async fn replace_every_disk_and_restart(cluster: &mut Cluster) {
+    until("all are adopted", async || total(cluster, "unadopted_copies").await == 0).await;
+    for node in cluster.nodes.ids() {
+        let disk = cluster.inspect(node).await.disk;
+        destroy(cluster, &[node]).await;
+        let command = format!("cluster destroyed {node} --disk {disk:x} --yes");
+        until("its disk is missed", async || cluster.shell(&command).await.is_success()).await;
+        cluster.restart(node).await;
+        cluster.shell("cluster wait").await.succeeds();
+    }
+    cluster.restart_all().await;
+}
+
+#[tokio::test]
+async fn the_time_before_an_upgrade_is_too_old_after_every_disk_was_replaced() {
+    let mut cluster = start_on_sample("disks-8", &[]).await;
+    replace_every_disk_and_restart(&mut cluster).await;
+    let past = cluster.client.get_at(account_in(0, "still"), "balance", EARLY).await;
+    assert_eq!(past, Err(Error::TooOld));
+    cluster.shell(&format!("export --at {EARLY}")).await.fails_with("too old");
+}
+
+#[tokio::test]
+async fn new_disks_show_the_older_data_even_if_every_group_has_changes() {
+    let mut cluster = start_on_sample("disks-8", &[]).await;
+    let first = write_everywhere(&cluster).await;
+    replace_every_disk_and_restart(&mut cluster).await;
+    assert_begins_by(&cluster, first - 1).await;
 }
 
 #[tokio::test]

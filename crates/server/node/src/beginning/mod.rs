@@ -66,6 +66,7 @@ pub(crate) fn note_restored(node: &Node, time: u64) {
 }
 
 async fn run(node: &Node, material: Material, stored: Beginning) {
+    material.await_snapshots(node).await;
     let (mut material, mut beginning) = (Some(material), Beginning::default());
     loop {
         let view = node.view.load_full();

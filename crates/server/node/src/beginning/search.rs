@@ -2,19 +2,29 @@
 
 use crate::Node;
 use quillmark_ledger::{Beginning, Scanner, UsedHead};
-use quillmark_model::{Applied, Data, Entry, GroupId, LogRecord, Stored};
+use quillmark_model::{Applied, CopyId, Data, Entry, GroupId, LogRecord, Stored};
 use quillmark_proto::{group_of, limits::RESTORE_ACCOUNT};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep},
+};
 
 /// For each of the two readings, while statements wait.
 const READING_BYTES: usize = 16 << 20;
 /// What a copy counts as at least.
 const COPY_BYTES: usize = 16 << 10;
+/// A copy that is not there so long after its replica was loaded has been removed meanwhile.
+const INSTALL_PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(5);
 
 /// The heads of the node's copies, and the entries that they may lack.
 #[derive(Default)]
 pub(crate) struct Material {
     heads: Vec<(GroupId, UsedHead)>,
     logs: Vec<(Vec<Entry>, Option<UsedHead>)>,
+    /// The groups whose snapshot only the log knows of, each with the copy that it replaces.
+    arriving: Vec<(GroupId, Option<CopyId>)>,
     /// When this disk was taken over from version 0.2, if it was.
     upgraded: Option<u64>,
 }
@@ -30,13 +40,32 @@ impl Material {
         for (&group, stored) in groups.into_iter().filter(|it| *it.0 < count) {
             let head = stored.applied.as_ref().and_then(|it| head_of(group, it, count));
             material.heads.extend(head.map(|it| (group, it)));
-            if let Some(LogRecord::Tail(tail)) = &stored.record
-                && !tail.entries.is_empty()
-            {
-                material.logs.push((tail.entries.clone(), head));
+            let Some(LogRecord::Tail(tail)) = &stored.record else { continue };
+            let snapshot = tail.restore.as_ref().and_then(|it| head_of(group, it, count));
+            if let Some(snapshot) = snapshot {
+                material.heads.push((group, snapshot));
+                material.arriving.push((group, stored.applied.as_ref().map(|it| it.copy)));
+            }
+            if !tail.entries.is_empty() {
+                material.logs.push((tail.entries.clone(), snapshot.or(head)));
             }
         }
         material
+    }
+
+    /// A snapshot can be read only once its replica has been loaded, and has installed it again.
+    pub(super) async fn await_snapshots(&self, node: &Node) {
+        let mut loaded_at = None;
+        for &(group, replaced) in &self.arriving {
+            while block_in_place(|| node.state.applied(group)).map(|it| it.copy) == replaced {
+                if node.loaded.load(Relaxed)
+                    && loaded_at.get_or_insert_with(Instant::now).elapsed() > INSTALL_PATIENCE
+                {
+                    return;
+                }
+                sleep(POLL).await;
+            }
+        }
     }
 
     /// As a restore has left them. May block.
@@ -52,7 +81,7 @@ impl Material {
 
     /// Also returns the copies that may have an earlier change than any that was found. May block.
     pub(super) fn search(self, node: &Node) -> (Beginning, Vec<(GroupId, UsedHead)>) {
-        let Material { mut heads, logs, upgraded } = self;
+        let Material { mut heads, logs, upgraded, .. } = self;
         let mut found = Beginning::default();
         heads.iter().for_each(|(_, head)| found.note_head(head));
         logs.into_iter().for_each(|(entries, head)| found.note_log(&entries, head.as_ref()));
