@@ -4,12 +4,15 @@
 //! began. So what is known of the others holds whatever this node's own wall clock does.
 
 mod present;
+mod probation;
 mod time_of_day;
 
 pub use present::Excused;
+pub use probation::Probation;
 pub use time_of_day::{ClockTrouble, TimeOfDay};
 
 use present::{Heard, Present};
+use probation::Unconfirmed;
 use quillmark_model::{Moment, STEP_PROBATION};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -46,15 +49,6 @@ pub(crate) struct Reading {
     answers: Option<(u64, u64)>,
 }
 
-/// A step ahead that a node does not yet trust. A node that has started since did not see it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Probation {
-    /// The time without that step.
-    steady_unix_micros: u64,
-    /// For how much longer it will keep to that.
-    left: Duration,
-}
-
 /// What is known of the clock of one boot of a neighbour.
 #[derive(Debug, Default)]
 pub(crate) struct PeerClock {
@@ -69,10 +63,16 @@ pub(crate) struct PeerClock {
 
 impl PeerClock {
     /// `reading` was taken after what it answers was sent and held, and before now.
-    pub(crate) fn hear(&mut self, reading: Reading, is_for_this_boot: bool, own: &Clocks) {
+    /// Returns the first of those moments, if it answers this boot.
+    pub(crate) fn hear(
+        &mut self,
+        reading: Reading,
+        is_for_this_boot: bool,
+        own: &Clocks,
+    ) -> Option<Moment> {
         self.heard = Some((reading.moment, own.now));
         let answers = reading.answers.filter(|it| is_for_this_boot && it.0 >= own.stepped_at.0);
-        let Some((asked, held)) = answers else { return };
+        let (asked, held) = answers?;
         let earliest = Moment(asked.saturating_add(held)).min(own.now);
         let [least, most] = [own.now, earliest].map(|at| origin(reading.unix_micros, at));
         let narrowed = self.bounds.map(|old| (old.0.max(least), old.1.min(most)));
@@ -84,6 +84,7 @@ impl PeerClock {
             (self.bounds, self.bounded_origin) = (Some((least, most)), stated);
         }
         self.is_borne_out = reading.is_borne_out;
+        Some(earliest)
     }
 
     pub(crate) fn forget(&mut self) {
@@ -130,6 +131,7 @@ pub(crate) struct Clocks {
     steady: Option<i64>,
     /// Until when it keeps to `steady`, while the time is ahead of that.
     probation_until: Option<Moment>,
+    unconfirmed: Option<Unconfirmed>,
     /// Since when it has had a time to keep to, and so would have seen a step.
     watching_since: Option<Moment>,
     pub(crate) verdict: TimeOfDay,
@@ -193,6 +195,7 @@ impl Clocks {
         let is_same = |old: &i64| agreed.is_some_and(|new| new.abs_diff(*old) <= JITTER_MICROS);
         self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);
         self.verdict.is_overruled = is_overruled;
+        self.drop_unconfirmed();
         self.judge_present(own, peers.clone(), neighbours);
         self.steady();
         self.count_majority(peers, neighbours);
@@ -248,6 +251,7 @@ impl Clocks {
             // A clock that goes back by itself must not put its own correction on probation.
             let new = self.last_agreed.filter(|&it| !agree(it, new)).map_or(new, |it| it.max(new));
             self.steady = unless_near(self.steady, new);
+            self.unconfirmed = None;
         }
         if let Some(limit) = self.present.limit() {
             let limited = self.steady.map_or(limit, |it| it.min(limit));
@@ -256,6 +260,7 @@ impl Clocks {
         // Clocks that go back together may be returning from a jump, though too few are heard to tell.
         let is_agreed = self.verdict.agreed.is_some() && !self.verdict.is_overruled;
         self.verdict.has_present = self.present.allows(new) || self.present.exists() && is_agreed;
+        self.verdict.has_present &= self.unconfirmed.is_none();
     }
 
     fn judge_present<'a>(
@@ -292,23 +297,6 @@ impl Clocks {
 
     pub(crate) fn hear_of_ledger_time(&mut self, time: u64) {
         self.present.hear_of_ledger_time(time);
-    }
-
-    pub(crate) fn probation(&self) -> Option<Probation> {
-        let left = self.probation_until? - self.now;
-        let steady_unix_micros = self.now.0.saturating_add_signed(self.steady?);
-        Some(Probation { steady_unix_micros, left })
-    }
-
-    /// Takes up a neighbour's probation, if it began too early for this node to see the step.
-    pub(crate) fn join(&mut self, Probation { steady_unix_micros, left }: Probation) {
-        let Some(lasted) = STEP_PROBATION.checked_sub(left) else { return };
-        let has_missed_it = self.watching_since.is_none_or(|since| self.now - since < lasted);
-        if has_missed_it && self.probation_until.is_none() {
-            self.watching_since.get_or_insert(self.now);
-            self.steady = Some(origin(steady_unix_micros, self.now));
-            self.probation_until = Some(self.now + left);
-        }
     }
 
     fn note(&mut self, trouble: Option<ClockTrouble>) {

@@ -236,8 +236,8 @@ impl Monitor {
     }
 
     /// Takes that in.
-    pub fn hear_of_probation(&mut self, probation: Probation) {
-        self.clocks.join(probation);
+    pub fn hear_of_probation(&mut self, from: NodeId, probation: Probation) {
+        self.clocks.join(from, probation);
     }
 
     /// Takes in a ledger time that was given out before this boot had compared its clock.
@@ -262,7 +262,9 @@ impl Monitor {
             self.counter += 1;
             peer.meet(&heartbeat, self.counter, &self.frame_filter);
             if let Some(clock) = peer.clock_mut() {
-                clock.hear(heartbeat.reading, heartbeat.echo.is_some(), &self.clocks);
+                let sent_after =
+                    clock.hear(heartbeat.reading, heartbeat.echo.is_some(), &self.clocks);
+                self.clocks.confirm(from, sent_after);
             }
             peer.hear(heartbeat, self.now < self.drowsy_until, &self.frame_filter, self.now);
         }

@@ -1,6 +1,6 @@
 //! Monitors whose wall clocks the test sets, joined by links with a delay.
 
-use quillmark_liveness::{ClockTrouble, Health, Heartbeat, Monitor};
+use quillmark_liveness::{ClockTrouble, Health, Heartbeat, Monitor, Probation};
 use quillmark_model::{BootId, Disk, DiskId, Moment, NodeId};
 
 const MILLISECOND: u64 = 1_000;
@@ -18,7 +18,7 @@ struct Node {
     is_paused: bool,
     /// How long what it sends takes to arrive.
     delay: u64,
-    inbox: Vec<(u64, NodeId, Heartbeat)>,
+    inbox: Vec<(u64, NodeId, Heartbeat, Option<Probation>)>,
 }
 
 struct Nodes {
@@ -78,12 +78,14 @@ impl Nodes {
         let ((moment, wall), peers) = (self.clocks(index), self.nodes.len() - 1);
         let Node { monitor, inbox, delay, .. } = &mut self.nodes[index];
         monitor.advance(moment, wall);
-        for (_, from, heartbeat) in inbox.extract_if(.., |it| it.0 <= self.now).take(peers) {
+        for (_, from, heartbeat, word) in inbox.extract_if(.., |it| it.0 <= self.now).take(peers) {
+            word.into_iter().for_each(|it| monitor.hear_of_probation(from, it));
             monitor.receive(from, heartbeat);
         }
         let arrival = self.now + *delay;
-        for (to, heartbeat) in monitor.heartbeats() {
-            self.nodes[to as usize].inbox.push((arrival, index as NodeId, heartbeat));
+        let (heartbeats, word) = (monitor.heartbeats(), monitor.probation());
+        for (to, heartbeat) in heartbeats {
+            self.nodes[to as usize].inbox.push((arrival, index as NodeId, heartbeat, word));
         }
     }
 
@@ -96,6 +98,13 @@ impl Nodes {
         let (moment, wall) = self.clocks(node);
         let time = self.nodes[node].monitor.time_of_day().unix_micros(moment, wall);
         (time as i64 - (EPOCH + self.now) as i64) / SECOND as i64
+    }
+
+    /// The same for the time that it dates writes by, if it does.
+    fn date_error_of(&self, node: usize) -> Option<i64> {
+        let ((moment, wall), time) = (self.clocks(node), self.nodes[node].monitor.time_of_day());
+        let steady = time.steady_unix_micros(moment, time.unix_micros(moment, wall));
+        time.has_present().then(|| (steady as i64 - (EPOCH + self.now) as i64) / SECOND as i64)
     }
 
     /// The same for the time that it takes a majority to agree on.
@@ -428,4 +437,21 @@ fn a_time_that_two_of_five_agreed_on_is_not_followed_once_a_node_has_fewer_neigh
         nodes.run_checking(SECOND, is_not_ahead);
     }
     assert_eq!(nodes.agreed_error_of(0), Some(0));
+}
+
+#[test]
+fn a_late_word_of_a_probation_dates_no_write_early() {
+    for error_afterwards in [0, 500] {
+        let mut nodes = Nodes::new(&[0, 0, 0]);
+        nodes.nodes.iter_mut().for_each(|it| it.error = 500);
+        nodes.run(SECOND);
+        nodes.restart(0, 500);
+        nodes.nodes[0].is_paused = true;
+        nodes.run(SECOND);
+        nodes.nodes.iter_mut().for_each(|it| it.error = error_afterwards);
+        nodes.run(20 * SECOND);
+        nodes.nodes[0].is_paused = false;
+        nodes.run_checking(10 * SECOND, |it| assert_eq!(it.date_error_of(0).unwrap_or(0), 0));
+        assert_eq!(nodes.date_error_of(0), Some(0));
+    }
 }

@@ -349,3 +349,8 @@ fn the_seed_in_which_a_recalled_replica_awaits_a_former_voter_holds() {
 fn the_seed_in_which_a_disk_falls_silent_while_the_word_of_trust_is_on_its_way_holds() {
     assert_eq!(quillmark_sim::run_all(320_006_828..320_006_829, 1).failures, []);
 }
+
+#[test]
+fn the_seed_in_which_word_of_a_probation_comes_six_seconds_late_holds() {
+    assert_eq!(quillmark_sim::run_all(800_000_706..800_000_707, 1).failures, []);
+}

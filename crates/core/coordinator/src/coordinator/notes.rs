@@ -110,7 +110,7 @@ impl Coordinator {
             (Body::Heartbeat(..), _) => {}
             (Body::Superseded(boot), _) => self.hear_of_boot(self.disk.node, boot),
             (Body::Moved(claims), _) => self.addresses.hear(claims, now, outbox),
-            (Body::Probation(probation), _) => self.monitor.hear_of_probation(probation),
+            (Body::Probation(probation), _) => self.monitor.hear_of_probation(from, probation),
             (Body::Unreached, _) => self.hear_complaint(from),
             (Body::Urge, _) => self.metadata_client.urge(now),
             (Body::Ping, _) => drop(outbox.send(from, Body::Pong)),

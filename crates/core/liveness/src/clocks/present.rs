@@ -9,7 +9,7 @@ use quillmark_model::{FAR_AHEAD, Moment};
 use std::time::Duration;
 
 /// Once a node hears one neighbour, it hears within this time all others that run and can reach it.
-const ROLL_CALL: Duration = Duration::from_secs(5);
+pub(super) const ROLL_CALL: Duration = Duration::from_secs(5);
 /// How often it looks at whom it can do without, from then on.
 const REVIEW: Duration = Duration::from_secs(1);
 const FAR_MICROS: i64 = FAR_AHEAD.as_micros() as i64;
