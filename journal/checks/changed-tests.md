@@ -1919,6 +1919,18 @@ These have had no second reader. [Entry 148](../148-four-seeds.md) has their tra
 | 640000106 | `disks_rightly_awaited` lets a move wait for a silent replica, unless that takes the place of an absent voter. It looked for that voter in every membership since the last seal. Here an earlier swap had dropped it, and all three voters ran. The leader rightly gives no running voter's place to a silent replica (`drops_absent` in `reconfigure.rs`). | The exception does not hold if the latest membership has voters to drop, and all of those run. This is looser in that case alone: the operator may then act. What is demanded of service is unchanged. |
 | 402000782 | A lasting cut was drawn between node 5 and itself, and stopped its manager's steps to its own replica. A real node hands those over within its process. | No lasting cut stops such a step. The draws are the same. |
 | 302000805, 320006828 | The oracle noted which disks a node heard when `trust-disks` was sent, and the node goes by those that it hears 50 µs later. In the first it got its map in between, so the oracle missed the word altogether. [This was mended before](simulator-for-0.3.md#seeds), in a commit that never landed. | It looks when the word arrives. A word for another boot still excuses nothing. |
+
+A second reader, who wrote none of these, compared each with the product's code:
+
+| Seed | Was the old one wrong? | Is the new one as strict as it can be? |
+|---|---|---|
+| 495001846 | Yes. A head's sums cover all only after an adoption (`Head::is_whole`). | Yes. It is still an equality, and the surplus is from the oracle's own record. |
+| 640000106 | Yes. `next_step` looks only at the current voters. | It was not: one proposal that never committed could excuse the wait. Now the last committed membership and every proposal since must each drop only voters that run. The seed passes. |
+| 402000782 | Yes. The node's driver hands such a step over without a link. | Yes. No demand has changed. |
+| 302000805, 320006828 | Yes. The node waives the disks that are absent from its view as it handles the word. | Yes. It reads the view at that moment, for that boot alone. |
+
+That reader changed one more, which has had no second reader. In seed 9402001194, on 1925a8c0, an inherited intent of an aborted attempt rightly ended by the commit of a resend. `legs.rs` then demanded the first attempt's leg of the home, whose copy had aborted it and had nothing of the resend.
+A group is now excused only if it has not committed the attempt, and a log shows that very commit for a later attempt at the request. The later attempt's legs are demanded as before.
 The oracle of ledger time demanded two clocks for any lead, also of a sole survivor, and failed seed 260000209. That node cannot tell a clock that is ahead from a long outage, after which it [must tell the time](../bugs/381-sole-survivor-has-no-present.md).
 The oracle now excuses the error that a clock has while all its neighbours' disks are declared destroyed, and nothing else.
 ## Dates, durations and the last release

@@ -74,15 +74,17 @@ impl Simulation {
             let wanted = &map.assignment(group).expect("the map has every group").wanted;
             // A wanted replica that is silent cannot catch up, and so cannot be made a voter.
             // One that was a voter before need only be present, if it takes the place of an absent one.
-            let mut outgoing =
-                memberships.iter().flat_map(|it| &it.voters).filter(|id| !wanted.contains(id));
-            // One that an earlier swap has dropped has no place left to take.
-            let latest = memberships.last().into_iter().flat_map(|it| &it.voters);
-            let left = Vec::from_iter(latest.filter(|id| !wanted.contains(id)));
-            let drops_only_present =
-                !left.is_empty() && left.iter().all(|&&id| self.view_of(id).is_some());
+            // One that an earlier swap has dropped has no place left to take, once that swap is committed.
+            let outgoing = |it: &Membership| {
+                Vec::from_iter(it.voters.iter().copied().filter(|id| !wanted.contains(id)))
+            };
+            let is_absent = |id| self.view_of(id).is_none();
+            let current =
+                &memberships[memberships.len() - 1 - self.oracle.proposed_memberships(group)..];
+            let drops_only_present = (current.iter().map(outgoing))
+                .all(|left| !left.is_empty() && !left.into_iter().any(is_absent));
             let drops_absent =
-                !drops_only_present && outgoing.any(|&id| self.view_of(id).is_none());
+                !drops_only_present && memberships.iter().flat_map(outgoing).any(is_absent);
             let is_stuck = wanted.iter().any(|id| {
                 (group == METADATA_GROUP
                     || !drops_absent

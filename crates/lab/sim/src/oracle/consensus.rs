@@ -106,6 +106,10 @@ impl Group {
         self.memberships[sealed..].iter().chain(&self.proposed).map(|(_, it)| it.clone()).collect()
     }
 
+    pub(super) fn proposed_memberships(&self) -> usize {
+        self.proposed.len()
+    }
+
     /// The highest version of a replica that any leader has tried to make a voter.
     pub(super) fn newest_voter(&self) -> MapVersion {
         self.newest_voter

@@ -228,6 +228,11 @@ impl Oracle {
         self.groups.get(&group).map_or_else(|| bootstrap().into_iter().collect(), Group::in_force)
     }
 
+    /// How many of those, at their end, are not committed.
+    pub(crate) fn proposed_memberships(&self, group: GroupId) -> usize {
+        self.groups.get(&group).map_or(0, Group::proposed_memberships)
+    }
+
     /// Whether the other members have reason to think that `replica` was ever a voter. The map does
     /// not say how many voters the metadata group has.
     pub(crate) fn may_have_voted(&self, group: GroupId, replica: ReplicaId) -> bool {

@@ -3,6 +3,7 @@
 //! An attempt commits at one time in all the logs that are left. If it has in any, then every group whose log
 //! has its vote has each of its legs once, at that time. A group that was not revived is
 //! excused if the home has nothing left of the attempt, since it cannot tell that from an abort.
+//! An inherited intent may end by the commit of a later attempt at its request. That binds no group that has not done so.
 
 use crate::{
     Counts,
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 struct Logged {
     votes: Vec<(GroupId, u64, Prepare)>,
     commits: BTreeSet<u64>,
+    committers: BTreeSet<GroupId>,
 }
 
 impl Oracle {
@@ -25,7 +27,8 @@ impl Oracle {
         if self.maps.latest().is_none() {
             return;
         }
-        for (attempt, Logged { votes, commits }) in self.logged_attempts(groups) {
+        let all = self.logged_attempts(groups);
+        for (&attempt, Logged { votes, commits, committers }) in &all {
             assert!(commits.len() <= 1, "{attempt:?} has committed at the times {commits:?}");
             let has_home = votes.iter().any(|it| matches!(it.2.role, Role::Home { .. }));
             let is_judged = !self.books.undone.contains(&attempt);
@@ -45,8 +48,14 @@ impl Oracle {
                     let Some(Outcome::Done(done)) = reply.outcome else { continue };
                     let changes = done.results[0].statement.iter().flat_map(|it| &it.changes);
                     let made = changes.filter(|it| it.request_id == attempt.id[..]).count();
+                    let is_of_later_attempt = || {
+                        let mut later = all.range(attempt..).skip(1);
+                        later
+                            .any(|(other, it)| other.id == attempt.id && it.commits.contains(&time))
+                    };
                     assert!(
-                        made == 1,
+                        made == 1
+                            || made == 0 && !committers.contains(group) && is_of_later_attempt(),
                         "group {group} held a leg of {attempt:?}, and made it {made} times"
                     );
                     counts.add("recover: legs checked", self.books.is_void.into());
@@ -81,7 +90,9 @@ impl Oracle {
                     }
                     _ => continue,
                 };
-                all.entry(attempt).or_default().commits.extend(time);
+                let logged = all.entry(attempt).or_default();
+                logged.commits.extend(time);
+                logged.committers.extend(time.map(|_| group));
             }
         }
         all
