@@ -24,5 +24,5 @@ Dropping such entries at the revival was rejected by reading. A survivor cannot 
 
 Such an abort takes one more round, with no sync. Commits and prompt aborts are as before.
 
-The read cannot cover a leader that is cut off or paused between it and the abort, or whose replica refuses it as `BUSY`. Nor does a group that is no home read anything once its inquiry is answered.
-Each of those takes one more fault, besides the pause and the two lost disks. `audit` lists the payment.
+The read cannot cover a leader that is cut off or paused between it and the abort, or whose replica refuses it as `BUSY`.
+Each of those takes one more fault, besides the pause and the two lost disks. `audit` lists the payment. The same in a group that is no home was [417](417-deposed-leader-undoes-a-forgotten-commit.md).

@@ -197,7 +197,10 @@ impl<T> Desk<T> {
             }
             &Role::Away { ref home, place } => {
                 let home = turn.group_of(home);
-                Task::Inquiry(Inquiry { group, attempt, place }.begin(home, owner, turn))
+                let (vote, began) = (leftover.votes[0], turn.outside.now);
+                Task::Inquiry(
+                    Inquiry { group, attempt, place, vote, began }.begin(home, owner, turn),
+                )
             }
         };
         self.jobs.insert(owner, Job { task, group, attempt, weight: Weight::default() });

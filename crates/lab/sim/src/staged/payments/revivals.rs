@@ -177,3 +177,65 @@ fn a_home_that_is_revived_from_its_deposed_leader_makes_the_leg_that_a_successor
         assert_eq!(stage.revived_balance(), -7);
     }
 }
+
+#[test]
+fn a_deposed_leader_that_is_told_of_no_decision_keeps_its_intent_for_the_revival() {
+    let mut stage = Stage::new();
+    let Stage { simulation, nodes, .. } = &mut stage;
+    let (leader, lost) = (nodes[0], &nodes[1..]);
+    let payer =
+        simulation.group_where(|it| it[0] != leader && !lost.iter().all(|node| it.contains(node)));
+    simulation.withhold_steps(|_, it| matches!(it, Step::Resolve(..) | Step::Inquire(_)));
+    simulation.ask(transfer(payer, 0, 7, None));
+    simulation.run_for(2 * SECOND);
+    // Its inquiry is on its way, while its successor ends the intent and the home forgets.
+    simulation.network.filters.clear();
+    simulation.withhold_steps(move |from, _| from == leader);
+    let absences = [Absence::partition(&[leader], simulation.nodes()), Absence::Paused(leader)];
+    absences.iter().for_each(|it| simulation.begin_absence(it.clone()));
+    simulation.run_for(4 * SECOND);
+    assert!(!simulation.oracle.has_unfinished(0));
+    let third = (1..GROUPS).find(|&it| it != payer).unwrap();
+    let next = simulation.ask(transfer(payer, third, 1, None));
+    assert!(matches!(simulation.outcome_within(2 * SECOND, next), Outcome::Done(_)));
+    simulation.lose(lost);
+    simulation.run_for(SECOND);
+    simulation.network.filters.clear();
+    absences.iter().for_each(|it| simulation.end_absence(it));
+    simulation.run_for(SECOND);
+    stage.revive();
+    assert_eq!(stage.revived_balance(), 7);
+}
+
+#[test]
+fn a_home_that_is_barred_while_it_awaits_its_revival_makes_the_leg_that_a_successor_committed() {
+    let mut stage = Stage::new();
+    let Stage { simulation, nodes, .. } = &mut stage;
+    let (leader, lost) = (nodes[0], &nodes[1..]);
+    let payee =
+        simulation.group_where(|it| it[0] != leader && !lost.iter().all(|node| it.contains(node)));
+    // No vote is late, and no call ends unanswered.
+    simulation.scenario.trade.as_mut().unwrap().stretch = 100;
+    let is_vote = move |_, to, it: &Packet| to == leader && matches!(it, Packet::Stepped(..));
+    simulation.network.filters.push(Box::new(is_vote));
+    simulation.ask(transfer(0, payee, 7, None));
+    simulation.run_for(50 * MILLISECOND);
+    let cut = Absence::partition(&[leader], simulation.nodes());
+    simulation.begin_absence(cut.clone());
+    simulation.run_for(15 * SECOND);
+    assert!(!simulation.oracle.has_unfinished(payee));
+    simulation.lose(lost);
+    simulation.network.filters.clear();
+    simulation.end_absence(&cut);
+    // Any abort arrives once the group takes writes again, and before its traces have ended.
+    simulation.withhold_steps(|_, it| matches!(it, Step::Decide(..) | Step::Trace(_)));
+    simulation.run_for(2 * SECOND);
+    simulation.recover_once();
+    simulation.run_for(5 * SECOND);
+    simulation.network.filters.clear();
+    simulation.withhold_steps(|_, it| matches!(it, Step::Trace(_)));
+    simulation.run_for(2 * SECOND);
+    simulation.network.filters.clear();
+    simulation.replace_and_repair();
+    assert_eq!(stage.revived_balance(), -7);
+}
