@@ -72,6 +72,12 @@ impl<T> Member<T> {
                 return self.note_snapshot_status(from, to, ending, turn);
             }
             Body::NotLeading if term >= self.consensus.term() => {
+                // One that repeats this cannot win. A voter that has missed its promotion would not show that by standing.
+                if self.lasting.election.live_leader(turn.world).is_none()
+                    && !self.consensus.membership().votes(self.id())
+                {
+                    self.ask_for_notice(turn);
+                }
                 return self.lasting.election.disown(from);
             }
             Body::RequestVote { leader_transfer: false, .. } if self.is_loyal(from, turn) => return,

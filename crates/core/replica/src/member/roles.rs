@@ -131,14 +131,22 @@ impl<T> Member<T> {
         let seek_at = seek_at.unwrap_or_else(|| next_reminder(turn));
         let is_due = seek_at <= turn.now;
         if is_due || reviewing && presence.willingness == Willingness::Unwilling {
-            let members = world.assignment(turn.group)?.replicas();
-            for other in members.filter(|&it| it != id && world.presence(it).is_some()) {
-                let body = Body::AppendRejected { index: 0, hint: Position::default() };
-                turn.send(id, other, self.consensus.term(), body, Urgency::Lazy);
-            }
+            self.ask_for_notice(turn)?;
         }
         self.lasting.seek_at = Some(if is_due { next_reminder(turn) } else { seek_at });
         self.lasting.seek_at
+    }
+
+    /// Tells the members that are present that it has no leader. `None` if it may not speak, or knows of none.
+    pub(super) fn ask_for_notice(&self, turn: &mut Turn<'_, T>) -> Option<()> {
+        let (id, world) = (self.id(), turn.world);
+        world.presence(id)?;
+        let members = world.assignment(turn.group)?.replicas();
+        for other in members.filter(|&it| it != id && world.presence(it).is_some()) {
+            let body = Body::AppendRejected { index: 0, hint: Position::default() };
+            turn.send(id, other, self.consensus.term(), body, Urgency::Lazy);
+        }
+        Some(())
     }
 
     /// Whether every member is present and has been for a while, and this leader keeps its vote. That is

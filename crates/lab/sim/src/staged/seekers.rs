@@ -6,6 +6,7 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Packet},
 };
+use quillmark_model::METADATA_GROUP;
 use quillmark_placement::{Change, Command};
 use quillmark_replica::Role;
 
@@ -35,5 +36,34 @@ fn a_follower_that_is_cut_off_from_a_useless_leader_stands_once_the_third_voter_
         simulation.run_for(SECOND);
         assert_eq!(simulation.status(to, 0).unwrap().role, Role::Learner);
         assert!(simulation.takes_write(0, 0, 50 * SECOND), "seed {seed}");
+    }
+}
+
+#[test]
+fn followers_that_are_cut_off_from_a_former_leader_stand_beside_a_voter_that_missed_its_promotion()
+{
+    for seed in 0..SEEDS {
+        let (mut simulation, group) = (Simulation::calm(seed, 6, 1), METADATA_GROUP);
+        simulation.run_for(SECOND);
+        let mut nodes = simulation.nodes_of(group);
+        let leads = |it: &Simulation, node| it.status(node, group).unwrap().role == Role::Leader;
+        nodes.sort_by_key(|&node| !leads(&simulation, node));
+        let [leader, one, other, away, from] = nodes[..] else { unreachable!() };
+        let to = simulation.nodes().find(|it| !nodes.contains(it)).unwrap();
+        simulation.stop_before(group, to, |it| !it.outgoing.is_empty());
+        simulation.lose(&[from]);
+        simulation.declare_graves();
+        simulation
+            .await_state("it has moved", |it| it.latest_map().replica_on(group, from).is_none());
+
+        simulation.begin_absence(Absence::partition(&[away], simulation.nodes()));
+        let links = [one, other].into_iter().flat_map(|it| [(leader, it), (it, leader)]);
+        simulation.begin_absence(Absence::Cut(links.collect()));
+        simulation.command_at(leader, Change::PauseRebalancer(true).into());
+        simulation.await_state("it has stood down", |it| !leads(it, leader));
+        simulation.network.filters.clear();
+        assert_eq!(simulation.status(to, group).unwrap().role, Role::Learner);
+        assert!(simulation.groups_owed_service().contains(&group));
+        simulation.demand_service(30 * SECOND);
     }
 }
