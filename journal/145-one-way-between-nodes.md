@@ -19,11 +19,13 @@ So in a ring of five, where every group served, there was no backup (bug 329), a
 The caller probes directly first. Then it searches breadth first among eight nodes, with probes and never with the call, so a call runs at most once. A route is kept for 5 s, and a failure for 1 s.
 In a larger cluster each failure brings on the next eight, so a chain whose relays are never among the same eight is not found.
 
-Forwarded requests and steps keep their own relays, since they look for a group's leader, whichever node that is. `ReadGroups` is a stream and is not relayed: its caller takes another copy.
+Forwarded requests and steps keep their own relays, since they look for a group's leader, whichever node that is. A request whose relay was no help follows these routes too (bug 403). So does `ReadGroups`, by a method of its own, since it is a stream (bug 402).
 
 ## Wrong guesses
 
 Relaying seemed enough for listings. But a copy that is cut off from its leader is behind, and waited a second to catch up. It now refuses at once.
+
+It seemed that a reader could always take another copy, and that some holder could always relay a request. In a ring neither is so.
 
 A complaint seemed enough for a leader whose client port no node reaches. But one that clients reach goes on leading, so the feed needs the peer port too (bug 398).
 

@@ -1,6 +1,6 @@
 # 401. A node that reached no other member of a group could not forward to it
 
-**Status:** fixed. The test is `everything_works_beside_two_cut_links`, which must get as far as bug 402.
+**Status:** fixed. The test is `all_but_repair_works_beside_two_cut_links`.
 
 **Found by:** the test that crosses every operation with every lasting fault.
 

@@ -2,7 +2,7 @@
 
 use crate::{Client, Error, NodeConnection, client::MAX_REQUEST_TIMEOUT};
 use futures::{StreamExt, stream::FuturesUnordered};
-use quillmark_proto::CLUSTER_HEADER;
+use quillmark_proto::{CLUSTER_HEADER, GetStatusRequest};
 use rustc_hash::FxHashSet;
 use std::{collections::VecDeque, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -12,6 +12,15 @@ use tonic::{Code, Response, Status};
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl Client {
+    /// A connection to some node that has just answered.
+    pub async fn any_node(&self) -> Result<NodeConnection, Error> {
+        let greet = |node: NodeConnection| async move {
+            let status = node.cluster().get_status(GetStatusRequest::default()).await?;
+            Ok(status.map(|_| node))
+        };
+        self.ask_any(PAUSE, greet).await
+    }
+
     /// Makes a call to one node after another, and round again, until one answers or the timeout is over.
     /// Each has a `head_start` on the next, or a quarter of the time left if that is less.
     pub(crate) async fn ask_any<T, F: Future<Output = Result<Response<T>, Status>>>(

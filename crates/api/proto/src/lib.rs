@@ -23,6 +23,8 @@ pub use text::shown;
 
 /// Has `Execute` look for the leader only once, and return a refusal as a reply.
 pub const RELAY_HEADER: &str = "quillmark-relay";
+/// The id of the node whose copies `Archive.RelayGroups` is to send.
+pub const HOLDER_HEADER: &str = "quillmark-holder";
 
 /// The compiled `.proto` files, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

@@ -12,13 +12,15 @@ use crate::{
 use futures::future::{join_all, select_all};
 use quillmark_client::{NodeConnection, Op};
 use quillmark_proto::{
-    ExpireRequest, Leg, ListAccountsRequest, NowRequest, Reply, Request, Statement, op::Kind,
-    replica_status::Role,
+    ExpireRequest, HOLDER_HEADER, Leg, ListAccountsRequest, NowRequest, ReadGroupsRequest, Reply,
+    Request, Statement, op::Kind, replica_status::Role,
 };
 use std::collections::BTreeSet;
 use tokio::time::timeout;
 
 const GROUPS: u64 = 12;
+/// The cuts that leave five nodes in a ring.
+const RING: [(u32, u32); 5] = [(1, 3), (2, 4), (3, 5), (4, 1), (5, 2)];
 
 struct Trial {
     cluster: Cluster,
@@ -41,6 +43,11 @@ async fn changes_in_statement(node: &NodeConnection, group: u64) -> usize {
     let statement = Kind::Statement(Statement { limit: 100, ..<_>::default() });
     let reply = execute(node, "a statement comes", request(&account(group), [statement.into()]));
     result(reply.await).statement.unwrap().changes.len()
+}
+
+async fn assert_lists_all(node: &NodeConnection) {
+    let list = async || node.accounts().list(ListAccountsRequest::default()).await.ok();
+    assert_eq!(find("a listing comes", list).await.get_ref().accounts.len() as u64, GROUPS);
 }
 
 impl Trial {
@@ -88,13 +95,17 @@ impl Trial {
     }
 
     async fn run(mut self) {
+        self.run_all_but_repair().await;
+        self.repair().await;
+    }
+
+    async fn run_all_but_repair(&self) {
         self.expire().await;
         self.write_and_pay().await;
         self.read().await;
         self.follow().await;
         self.copy_out().await;
         self.move_replica().await;
-        self.repair().await;
     }
 
     async fn expire(&self) {
@@ -132,8 +143,7 @@ impl Trial {
             let counts = join_all((0..GROUPS).map(|it| changes_in_statement(node, it))).await;
             assert_eq!(counts, [3 * self.sound.len(); GROUPS as usize]);
 
-            let list = async || node.accounts().list(ListAccountsRequest::default()).await.ok();
-            assert_eq!(find("a listing comes", list).await.get_ref().accounts.len() as u64, GROUPS);
+            assert_lists_all(node).await;
         })
         .await;
     }
@@ -229,18 +239,40 @@ async fn everything_works_beside_a_cut_link() {
     Trial::of(5, None).await.cut(&[(1, 2)]).run().await;
 }
 
-/// Node 1 reaches no current copy of some group, and `ReadGroups` is not relayed.
 #[tokio::test]
-#[should_panic(expected = "until a listing comes")]
-async fn everything_works_beside_two_cut_links() {
-    Trial::of(5, None).await.cut(&[(1, 2), (1, 3)]).run().await;
+async fn all_but_repair_works_beside_two_cut_links() {
+    Trial::of(5, None).await.cut(&[(1, 2), (1, 3)]).run_all_but_repair().await;
 }
 
-/// Some node gets no statement. A listing would fail as with two cut links.
 #[tokio::test]
-#[should_panic(expected = "gave up waiting")]
-async fn everything_works_while_each_node_reaches_only_two_others() {
-    Trial::of(5, None).await.cut(&[(1, 3), (2, 4), (3, 5), (4, 1), (5, 2)]).run().await;
+async fn all_but_repair_works_while_each_node_reaches_only_two_others() {
+    Trial::of(5, None).await.cut(&RING).run_all_but_repair().await;
+}
+
+/// The planner takes a node that most others miss for dead, as a voter and as a target. Two cut links do the same.
+#[tokio::test]
+#[should_panic(expected = "is repaired")]
+async fn a_node_that_dies_in_a_ring_is_repaired() {
+    Trial::of(5, None).await.cut(&RING).repair().await;
+}
+
+#[tokio::test]
+async fn statements_and_listings_get_from_one_end_of_a_chain_to_the_other() {
+    let trial = Trial::of(4, None).await.cut(&[(1, 3), (1, 4), (2, 4)]);
+    let read = async |_, node: &NodeConnection| {
+        let counts = join_all((0..GROUPS).map(|it| changes_in_statement(node, it))).await;
+        assert_eq!(counts, [1; GROUPS as usize]);
+        assert_lists_all(node).await;
+    };
+    trial.at_each(read).await;
+
+    let first = trial.cluster.connect(1).await;
+    let reaches_last = async || {
+        let mut call = tonic::Request::new(ReadGroupsRequest::default());
+        call.metadata_mut().insert(HOLDER_HEADER, 4.into());
+        first.archive().relay_groups(call).await.is_ok()
+    };
+    until("a read of copies passes three relays", reaches_last).await;
 }
 
 #[tokio::test]

@@ -31,6 +31,7 @@ mod clocks;
 mod contents;
 mod copies;
 mod cut;
+mod detours;
 mod export;
 mod freezer;
 mod latest;

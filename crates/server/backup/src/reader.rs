@@ -1,11 +1,11 @@
 //! A client that reads whole groups: their barriers, and which node to ask for each.
 
-use crate::Pieces;
+use crate::{Pieces, detours::Detours};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use parking_lot::Mutex;
 use quillmark_client::{Client, Committed, Error, Op};
-use quillmark_proto::{Piece, ReadGroupsRequest, WantedGroup, group_of, piece::Kind};
+use quillmark_proto::{Piece, ReadGroupsRequest, Request, WantedGroup, group_of, piece::Kind};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
@@ -27,7 +27,10 @@ pub struct Reader {
     pub(crate) timeout: Duration,
     /// For each group, a number whose bytes name an account there.
     probes: Vec<u32>,
+    detours: Detours,
     failures: Mutex<BTreeMap<u32, Instant>>,
+    /// The same, by the nodes of the group too. Groups on the same nodes are cut off alike.
+    failed_copies: Mutex<BTreeMap<Vec<u32>, BTreeMap<u32, Instant>>>,
     /// The nodes that cannot store their own blocks, and why.
     pub(crate) relayed: Mutex<BTreeMap<u32, String>>,
     /// The nodes that were waited for until the time was up, in place of a copy that could not be
@@ -41,8 +44,19 @@ impl Reader {
     /// `timeout` bounds the wait for each answer. With millions of groups, this takes a second.
     pub fn new(client: Client, timeout: Duration) -> Reader {
         let probes = probes(client.map().groups());
-        let (failures, relayed, awaited_in_vain, restore_edits) = Default::default();
-        Reader { client, timeout, probes, failures, relayed, awaited_in_vain, restore_edits }
+        let (detours, failures, failed_copies, relayed, awaited_in_vain, restore_edits) =
+            Default::default();
+        Reader {
+            client,
+            timeout,
+            probes,
+            detours,
+            failures,
+            failed_copies,
+            relayed,
+            awaited_in_vain,
+            restore_edits,
+        }
     }
 
     /// The nodes that could not write to the repository, so that their share came by way of this
@@ -104,7 +118,14 @@ impl Reader {
     ) -> Result<Committed, Error> {
         let began = Instant::now();
         loop {
-            match self.client.execute(account.clone(), ops.to_vec()).await {
+            let request = Request { account: account.clone(), ops: ops.to_vec(), ..<_>::default() };
+            let outcome = match request.writes() {
+                true => self.client.request(request).await.try_into(),
+                false => {
+                    self.detours.read(&self.client, request, self.timeout.saturating_mul(2)).await
+                }
+            };
+            match outcome {
                 Err(Error::Busy | Error::Expired | Error::Unavailable | Error::OutcomeUnknown)
                     if self.pause_to_retry(began).await => {}
                 outcome => return outcome,
@@ -122,6 +143,14 @@ impl Reader {
         self.failures.lock().insert(node, Instant::now());
     }
 
+    pub(crate) fn note_failed_copy(&self, group: u64, node: u32) {
+        self.note_failure(node);
+        let (mut copies, avoidance) = (self.failed_copies.lock(), avoidance(self.timeout));
+        copies.retain(|_, nodes| nodes.values().any(|at| at.elapsed() < avoidance));
+        let holders = self.client.map().nodes_of(group).to_vec();
+        copies.entry(holders).or_default().insert(node, Instant::now());
+    }
+
     /// The nodes that have failed lately.
     pub(crate) fn avoided(&self) -> Vec<u32> {
         let (failures, avoidance) = (self.failures.lock(), avoidance(self.timeout));
@@ -133,20 +162,19 @@ impl Reader {
     pub(crate) fn node_for(&self, group: u64, excluded: &[u32]) -> Option<u32> {
         let (map, failures) = (self.client.map(), self.failures.lock());
         let avoidance = avoidance(self.timeout);
-        let failed_at = |node: &u32| failures.get(node).filter(|at| at.elapsed() < avoidance);
-        let nodes = map.nodes_of(group).iter().copied();
-        nodes.filter(|node| !excluded.contains(node)).min_by_key(failed_at)
+        let (nodes, copies) = (map.nodes_of(group), self.failed_copies.lock());
+        let failed_at = |node: &u32| {
+            [copies.get(nodes), Some(&*failures)]
+                .map(|it| it?.get(node).filter(|at| at.elapsed() < avoidance))
+        };
+        nodes.iter().copied().filter(|node| !excluded.contains(node)).min_by_key(failed_at)
     }
 
     /// Starts a call. Its stream has no heartbeats, and fails if the node falls silent, or a block
     /// is no longer the one that was proved.
     pub(crate) async fn open(&self, node: u32, request: ReadGroupsRequest) -> Pieces {
         let (timeout, silent) = (self.timeout, || Status::deadline_exceeded("it does not answer"));
-        let call = async {
-            let connection = self.client.node(node).await;
-            let connection = connection.map_err(|error| Status::unavailable(error.to_string()))?;
-            connection.archive().read_groups(request).await
-        };
+        let call = self.detours.read_groups(&self.client, node, request);
         let pieces = match tokio::time::timeout(timeout, call).await.unwrap_or(Err(silent())) {
             Ok(response) => response.into_inner(),
             Err(status) => {

@@ -14,6 +14,8 @@ use tonic::{Code, Status};
 /// How often a group may be begun anew after an attempt that got somewhere. Without a bound, a bad
 /// block in the middle of every copy would be tried for ever.
 const MAX_SETBACKS: u32 = 8;
+/// After so many failures each of a group's copies has had its turn.
+const COPIES: u32 = 3;
 
 /// What comes next in a walk. Blocks and extents may be wrong until their group has ended.
 pub(crate) enum Step {
@@ -64,11 +66,13 @@ struct Trouble {
     /// Whether the present attempt has.
     has_advanced: bool,
     setbacks: u32,
+    failures: u32,
 }
 
 impl Trouble {
     /// Notes a failure, and returns since when there has been nothing else.
     fn note_failure(&mut self) -> Instant {
+        self.failures += 1;
         if mem::take(&mut self.has_advanced) && self.setbacks < MAX_SETBACKS {
             (self.since, self.setbacks) = (None, self.setbacks + 1);
         }
@@ -222,7 +226,7 @@ impl<'a> Walk<'a> {
         if let Code::PermissionDenied | Code::Unimplemented | Code::OutOfRange = status.code() {
             bail!("node {node} refused: {reason}");
         } else if is_nodes_fault {
-            self.reader.note_failure(node);
+            self.reader.note_failed_copy(group, node);
         } else {
             // Finding that out is progress, and happens once for each node.
             if self.direct.contains(&node) {
@@ -243,6 +247,9 @@ impl<'a> Walk<'a> {
             bail!(
                 "no replica could send group {group}; the last one tried was on node {node}: {reason}"
             );
+        }
+        if self.trouble.failures < COPIES {
+            return Ok(());
         }
         // If the group has moved, this is redirected, and that has the client fetch the map.
         self.reader.barrier(group).await.map(drop)

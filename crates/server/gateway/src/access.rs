@@ -33,6 +33,7 @@ impl Access {
             | "Admin/Condemn"
             | "Admin/InjectFault"
             | "Archive/BeginBackup"
+            | "Archive/RelayGroups"
             | "Changes/Expire" => Access::Admin,
             "Admin/ReadRecords"
             | "Admin/ReadMembership"

@@ -59,7 +59,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
     pub(crate) timekeeper: Arc<Timekeeper<B>>,
-    relays: NodeCalls<B>,
+    pub(crate) relays: NodeCalls<B>,
     pub(crate) feed_memory: Arc<Pool>,
     pub(crate) overview: Overview,
     pub(crate) history: LatencyHistory,

@@ -1,11 +1,12 @@
 //! The `Accounts` and `Archive` services. Any caller may read, as any may read an account.
 
-use crate::{Backend, Pieces, admin::AdminService, connection::caller::Caller};
+use crate::{Backend, Pieces, admin::AdminService, connection::caller::Caller, node_calls::Relays};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use quillmark_proto::{
-    BackupDestination, BeginBackupReply, BeginBackupRequest, InitRequest, ListAccountsReply,
-    ListAccountsRequest, ReadGroupsRequest, Refusal, accounts_server::Accounts,
-    archive_server::Archive,
+    BackupDestination, BeginBackupReply, BeginBackupRequest, HOLDER_HEADER, InitRequest,
+    ListAccountsReply, ListAccountsRequest, ReadGroupsRequest, Refusal, accounts_server::Accounts,
+    archive_client::ArchiveClient, archive_server::Archive,
 };
 use std::{collections::HashSet, hash::BuildHasher};
 use tonic::{Request, Response, Status};
@@ -72,6 +73,7 @@ impl<B: Backend> Accounts for AdminService<B> {
 #[tonic::async_trait]
 impl<B: Backend> Archive for AdminService<B> {
     type ReadGroupsStream = Pieces;
+    type RelayGroupsStream = Pieces;
 
     async fn begin_backup(
         &self,
@@ -103,5 +105,41 @@ impl<B: Backend> Archive for AdminService<B> {
         }
         let pieces = self.backend.read_groups(call.into_inner(), place.room())?;
         Ok(Response::new(place.relay(pieces)))
+    }
+
+    async fn relay_groups(
+        &self,
+        call: Request<ReadGroupsRequest>,
+    ) -> Result<Response<Pieces>, Status> {
+        // The holder takes the read for this node's, so it would not give way to a backup as a client's must.
+        let caller = Caller::of(&call);
+        let is_allowed = match &call.get_ref().destination {
+            Some(destination) => self.destinations.allow(caller, destination),
+            None => caller.is_admin() || caller.may_give(format_args!("RelayGroups")),
+        };
+        if !is_allowed {
+            return Err(Status::permission_denied("this needs the admin role"));
+        }
+        let holder =
+            call.metadata().get(HOLDER_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        let holder: u32 = holder.ok_or_else(|| {
+            Status::invalid_argument(format!("the header `{HOLDER_HEADER}` must name a node"))
+        })?;
+        let chosen = Relays::read(call.metadata()).map_err(Status::invalid_argument)?;
+        let place = self.group_reads.enter(caller).ok_or_else(|| self.too_many_reads())?;
+        let Some((next, further)) = self.relays.next_hop(holder, chosen).await else {
+            return Err(Status::unavailable(format!("no route leads to node {holder}")));
+        };
+        let (mut next, mut call) =
+            (ArchiveClient::new(next.channel()), Request::new(call.into_inner()));
+        let pieces = match further {
+            Some(relays) => {
+                call.metadata_mut().insert(HOLDER_HEADER, holder.into());
+                relays.write(call.metadata_mut());
+                next.relay_groups(call).await?
+            }
+            None => next.read_groups(call).await?,
+        };
+        Ok(Response::new(place.relay(pieces.into_inner().boxed())))
     }
 }

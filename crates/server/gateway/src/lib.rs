@@ -89,9 +89,15 @@ pub async fn serve<B: Backend>(
     let peers = Arc::new(Peers::new(options.tls.as_ref(), move || node.cluster()));
     let calls = Arc::new(NodeCalls::sharing(backend.clone(), peers.clone()));
     let surveyor = Surveyor::new(backend.clone(), calls.clone(), telemetry.clone());
-    let timekeeper = Timekeeper::new(backend.clone(), calls);
-    let ledger =
-        LedgerService::new(backend.clone(), shared.clone(), peers, &options, closing.clone());
+    let timekeeper = Timekeeper::new(backend.clone(), calls.clone());
+    let ledger = LedgerService::new(
+        backend.clone(),
+        shared.clone(),
+        peers,
+        calls,
+        &options,
+        closing.clone(),
+    );
     let admin = Arc::new(AdminService::new(
         backend.clone(),
         shared.clone(),

@@ -1,9 +1,10 @@
 //! Connections to the client ports of other nodes, for forwarding and for [`NodeCalls`](crate::NodeCalls).
 
-use crate::Backend;
+use crate::{Backend, node_calls::Relays};
 use parking_lot::Mutex;
 use quillmark_proto::{
-    ClusterName, NamedChannel, Refusal, Reply, Request, dial, ledger_client::LedgerClient,
+    ClusterName, NamedChannel, RELAY_HEADER, Refusal, Reply, Request, dial,
+    ledger_client::LedgerClient,
 };
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
@@ -43,6 +44,13 @@ const PATIENT_PING_TIMEOUT: Duration = Duration::from_secs(10);
 const PATIENT_CONNECTIONS: usize = 16;
 /// The pause between probes of a node that has been complained of.
 const RECALL_PAUSE: Duration = Duration::from_secs(1);
+
+/// How much further a forwarded request may go.
+pub(crate) enum Onward {
+    Nowhere,
+    /// Through these further relays, if any, and then to the leader.
+    Through(Relays),
+}
 
 pub(crate) struct Peers {
     tls: Option<Identity>,
@@ -258,14 +266,22 @@ impl Peer {
         self.channel.clone()
     }
 
-    /// `header` says how much further the request may go.
     pub(crate) async fn forward(
         &self,
         request: Request,
         (deadline, time_left): (u64, Duration),
-        header: &'static str,
+        onward: Onward,
     ) -> Reply {
         let mut call = tonic::Request::new(request);
+        let header = match onward {
+            Onward::Nowhere => FORWARDED_HEADER,
+            Onward::Through(relays) => {
+                if !relays.is_empty() {
+                    relays.write(call.metadata_mut());
+                }
+                RELAY_HEADER
+            }
+        };
         call.metadata_mut().insert(header, MetadataValue::from_static("1"));
         call.metadata_mut().insert(DEADLINE_HEADER, deadline.into());
         call.metadata_mut().insert(TIME_LEFT_HEADER, (time_left.as_micros() as u64).into());

@@ -4,9 +4,11 @@
 //! hop is the plain call, which a node of any version answers.
 
 mod questions;
+mod relays;
 mod search;
 
 pub use questions::Question;
+pub(crate) use relays::Relays;
 
 use crate::{
     Backend,
@@ -98,6 +100,33 @@ impl<B: Backend> NodeCalls<B> {
     /// Whether a call to `node` would be made.
     pub async fn reaches(&self, node: u32) -> bool {
         self.route_to(node).await.is_some()
+    }
+
+    /// The relays by which `node` was last reached. It never waits: a search that is due serves later calls.
+    pub(crate) fn last_relays_to(self: &Arc<Self>, node: u32) -> Option<Relays> {
+        let detour = self.detours.lock().entry(node).or_default().clone();
+        let last = detour.found.lock().clone();
+        if detour.recent().is_none() && detour.failures.try_lock().is_ok() {
+            let calls = self.clone();
+            tokio::spawn(async move { calls.find_detour(node, &detour).await });
+        }
+        Some(Relays::along(&last?.0?))
+    }
+
+    /// The next node on a stream's way to `node`, and if that is a relay, those after it. A route is
+    /// found unless one was `chosen`. The connection is new, so that a slow reader holds up nothing else.
+    pub(crate) async fn next_hop(
+        &self,
+        node: u32,
+        chosen: Option<Relays>,
+    ) -> Option<(Arc<Peer>, Option<Relays>)> {
+        let relays = match chosen {
+            Some(relays) => relays,
+            None => Relays::along(&self.route_to(node).await?.1),
+        };
+        let (relay, further) = relays.split_first().unzip();
+        let next = relay.unwrap_or(node);
+        Some((self.peers.connect(next, self.backend.client_address(next)?)?, further))
     }
 
     /// `Admin.Relay`.

@@ -3,7 +3,8 @@
 use crate::{
     Backend,
     connection::{backlog::Waited, caller::Caller},
-    peers::FORWARDED_HEADER,
+    node_calls::Relays,
+    peers::{FORWARDED_HEADER, Onward},
     replies::{queue::SMALL_REPLY_BYTES, ticket::Destination},
     requests::deadline::CallDeadline,
     requests::ingress::{self, expired, invalid},
@@ -19,6 +20,7 @@ use quillmark_proto::{
     RELAY_HEADER, Refusal, Reply, Request, group_of, refusal::Reason, reply::Outcome,
 };
 use std::{
+    collections::BTreeSet,
     iter, slice,
     sync::{Arc, LazyLock},
     time::{Duration, Instant},
@@ -45,6 +47,8 @@ pub(crate) async fn run<B: Backend>(
     let caller = Caller::of(&call);
     let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
     let is_relay = call.metadata().contains_key(RELAY_HEADER);
+    let relays = Relays::read(call.metadata()).map_err(|why| ledger.shared.refuse(invalid(why)))?;
+    let further = is_relay.then(|| relays.unwrap_or_default());
     let deadline = CallDeadline::of(&call);
     let outline =
         Outline::of(call.get_ref()).map_err(|(_, why)| ledger.shared.refuse(invalid(why)))?;
@@ -68,7 +72,7 @@ pub(crate) async fn run<B: Backend>(
     yield_now().await;
 
     let call = Call { ledger, caller, outline, request, deadline: began + allowed };
-    match if forwarded { call.try_here().await } else { call.find_leader(is_relay).await } {
+    match if forwarded { call.try_here().await } else { call.find_leader(further).await } {
         // The forwarding node does the redirecting, so it needs the refusal whole, hint and all.
         Reply { outcome: Some(Outcome::Refusal(refusal)), .. } if !forwarded && !is_relay => {
             Err(ledger.shared.refuse(refusal))
@@ -94,21 +98,24 @@ struct Call<'a, B> {
 }
 
 impl<B: Backend> Call<'_, B> {
-    async fn find_leader(&self, is_relay: bool) -> Reply {
+    /// If this node is a relay, `further` has those that come after it.
+    async fn find_leader(&self, further: Option<Relays>) -> Reply {
         let (charge, placed) = (self.outline.weight().charge, || (self.group(), self.holders()));
         let Some(place) = self.ledger.search_room.enter(self.caller.owner(), charge, placed) else {
             // Calls stuck on other groups must not keep this one from a leader that is right here.
             return cut_short(self.try_here().await);
         };
+        if let Some(further) = further {
+            return self.relay(further).await;
+        }
         match place.search {
-            _ if is_relay => self.relay().await,
             Search::UntilDeadline => self.persist(RedirectPolicy::new(&self.request)).await,
             Search::Brief => cut_short(self.persist(RedirectPolicy::brief(&self.request)).await),
         }
     }
 
     /// Asks no node twice, and stops at the first that may have run the request.
-    async fn relay(&self) -> Reply {
+    async fn relay(&self, further: Relays) -> Reply {
         // Its sender tries again, but cannot say how long earlier copies went unanswered.
         let patience = RedirectPolicy::new(&self.request).patience();
         let patience = patience.map(|least| least.max(self.time_left() / 2));
@@ -120,11 +127,19 @@ impl<B: Backend> Call<'_, B> {
             let may_go_on = refusal.reason() == Reason::NotLeader
                 && tried.len() <= MAX_RELAY_ATTEMPTS
                 && !self.time_left().is_zero();
-            let mut nodes = iter::once(refusal.leader).chain(self.guesses());
-            let Some(node) = nodes.find(|node| may_go_on && !tried.contains(node)) else { break };
+            let (nodes, onward) = match further.split_first() {
+                Some((next, rest)) => (vec![next], Onward::Through(rest)),
+                None => {
+                    (iter::once(refusal.leader).chain(self.guesses()).collect(), Onward::Nowhere)
+                }
+            };
+            let Some(node) = nodes.into_iter().find(|node| may_go_on && !tried.contains(node))
+            else {
+                break;
+            };
             tried.push(node);
             reply = match self.ledger.backend.client_address(node) {
-                Some(address) => self.try_at(node, address, patience, FORWARDED_HEADER).await,
+                Some(address) => self.try_at(node, address, patience, onward).await,
                 None => Refusal::not_leader(0).into(),
             };
         }
@@ -137,7 +152,7 @@ impl<B: Backend> Call<'_, B> {
         let mut reply = self.try_here().await;
         let (mut last, mut guesses, mut relays, mut is_relayed) = (0, 0, 0, false);
         let fate = LazyLock::new(|| self.ledger.search_room.queue(self.group(), self.holders()));
-        let mut turn = None;
+        let (mut turn, mut gone_round) = (None, BTreeSet::new());
         loop {
             let (node, after) = match redirect_policy.next(reply, self.time_left()) {
                 Step::Answer(reply) => return reply,
@@ -157,18 +172,22 @@ impl<B: Backend> Call<'_, B> {
             }
             // Every other attempt that has no hint to go by.
             is_relayed = node == 0 && !is_relayed && Instant::now() >= relay_at;
-            let (node, header) = match node {
-                _ if is_relayed => (next_of(&self.holders(), last, &mut relays), RELAY_HEADER),
-                0 => (next_of(&self.guesses(), last, &mut guesses), FORWARDED_HEADER),
-                hinted => (hinted, FORWARDED_HEADER),
+            let (node, onward) = match node {
+                _ if is_relayed => (
+                    next_of(&self.holders(), last, &mut relays),
+                    Onward::Through(Relays::default()),
+                ),
+                0 => (next_of(&self.guesses(), last, &mut guesses), Onward::Nowhere),
+                hinted => (hinted, Onward::Nowhere),
             };
-            let (node, header) =
-                self.way_round(node).map_or((node, header), |it| (it, RELAY_HEADER));
+            let way_round = self.way_round(node, &mut gone_round);
+            let (node, onward) = way_round
+                .map_or((node, onward), |(relay, further)| (relay, Onward::Through(further)));
             last = node;
             let address = if node == 0 { None } else { self.ledger.backend.client_address(node) };
             let (began, patience) = (Instant::now(), redirect_policy.patience());
             reply = match address {
-                Some(address) => self.try_at(node, address, patience, header).await,
+                Some(address) => self.try_at(node, address, patience, onward).await,
                 None => self.try_here().await,
             };
             redirect_policy.took(began.elapsed());
@@ -177,12 +196,19 @@ impl<B: Backend> Call<'_, B> {
 
     /// Who is to relay at once, if earlier calls have found `node` out of reach. This one may not live
     /// to find that out for itself.
-    fn way_round(&self, node: u32) -> Option<u32> {
-        let LedgerService { peers, backend, .. } = self.ledger;
-        let other =
-            peers.is_out_of_reach(node).then(|| peers.next_relay(self.holders(), &**backend))??;
+    ///
+    /// That relay may be cut off from `node` too. So every other attempt follows a route that probes have found.
+    fn way_round(&self, node: u32, gone_round: &mut BTreeSet<u32>) -> Option<(u32, Relays)> {
+        let LedgerService { peers, calls, backend, .. } = self.ledger;
+        if !peers.is_out_of_reach(node) {
+            return None;
+        }
+        let follows_route = !gone_round.insert(node) && gone_round.remove(&node);
+        let routed = follows_route.then(|| calls.last_relays_to(node)?.split_first()).flatten();
+        let in_turn = || Some((peers.next_relay(self.holders(), &**backend)?, Relays::default()));
+        let way = routed.or_else(in_turn)?;
         peers.complain_of(node, backend);
-        Some(other)
+        Some(way)
     }
 
     fn group(&self) -> u64 {
@@ -231,7 +257,7 @@ impl<B: Backend> Call<'_, B> {
         node: u32,
         address: String,
         patience: Option<Duration>,
-        header: &'static str,
+        onward: Onward,
     ) -> Reply {
         let LedgerService { peers, backend, .. } = self.ledger;
         let Some(peer) = peers.reach_or_complain((node, address), self.time_left(), backend).await
@@ -244,7 +270,7 @@ impl<B: Backend> Call<'_, B> {
         self.ledger.shared.tally.forwarded.add(1);
         let deadline_unix_micros = self.outline.deadline_unix_micros;
         let as_it_came = Request { deadline_unix_micros, ..self.request.clone() };
-        let reply = timeout(time, peer.forward(as_it_came, deadline, header)).await;
+        let reply = timeout(time, peer.forward(as_it_came, deadline, onward)).await;
         reply.unwrap_or_else(|_| unknown("the leader did not answer in time"))
     }
 

@@ -1,7 +1,7 @@
 //! What the calls of the `Ledger` service share.
 
 use crate::{
-    Backend, Options,
+    Backend, NodeCalls, Options,
     peers::Peers,
     requests::search_room::SearchRoom,
     shared::{Shared, pool::Pool},
@@ -13,6 +13,7 @@ pub(crate) struct LedgerService<B> {
     pub(crate) backend: Arc<B>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) peers: Arc<Peers>,
+    pub(super) calls: Arc<NodeCalls<B>>,
     pub(crate) pipelines: Arc<Pool>,
     pub(super) search_room: SearchRoom,
     pub(crate) closing: CancellationToken,
@@ -23,6 +24,7 @@ impl<B: Backend> LedgerService<B> {
         backend: Arc<B>,
         shared: Arc<Shared>,
         peers: Arc<Peers>,
+        calls: Arc<NodeCalls<B>>,
         options: &Options,
         closing: CancellationToken,
     ) -> LedgerService<B> {
@@ -30,6 +32,7 @@ impl<B: Backend> LedgerService<B> {
             backend,
             shared,
             peers,
+            calls,
             pipelines: Pool::new(options.pipelines as u64),
             search_room: SearchRoom::new(options.credits.node_bytes),
             closing,

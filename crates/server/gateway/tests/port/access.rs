@@ -29,7 +29,7 @@ const METHODS: [(&str, &str); 3] = [
         "Cluster/Move Admin/NoteBackup Admin/Init Admin/Change Admin/ListSurvivors Admin/Revive \
          Admin/ListIntents Admin/EndIntent \
          Admin/InspectCopy Admin/Mend Admin/Condemn Admin/InjectFault Archive/BeginBackup \
-         Changes/Expire",
+         Archive/RelayGroups Changes/Expire",
     ),
     (
         "node",
