@@ -9,7 +9,7 @@ and [one alone](bugs/381-sole-survivor-has-no-present.md) had no time. A leader 
 
 ## The rule
 
-A time is a node's *present* once most of the clocks that count have reached it, and are at most a minute beyond it. Failing that, the last present goes on by the monotonic clock. A leader without one refuses writes.
+A time is a node's *present* once most of the clocks that count have reached it, and are at most a minute beyond it. Failing that, the last present goes on by the monotonic clock. A leader without one refuses writes, and [gives way](bugs/456-leader-without-a-present.md) to a node that has one.
 
 The clocks that count are the node's own and all its neighbours', but for those that it can do without:
 
@@ -36,7 +36,7 @@ The second row rests on the rule for restarts. A restarted replica is silent unt
 
 Each of these nodes sees just what it would see if the other clocks were the wrong ones.
 
-- Two that have just started, and are over a minute apart, refuse writes. Nearer than that they go by the earlier. One that is over a minute behind ledger time has no say, which is wrong only if ledger time was ahead already.
+- Two nodes, or [two halves](bugs/455-half-the-clocks-stop-writes.md), that have just started, and are over a minute apart, refuse writes. Nearer than that they go by the earlier. One that is over a minute behind ledger time has no say, which is wrong only if ledger time was ahead already.
 - Nodes that can serve a group, have just started, are wrong alike and hear no other clock are believed. So is a sole survivor.
 - Too few that step ahead together keep their present, though the step may be right. If they step back together, they date writes by that, so that ledger time stands still.
 
@@ -44,6 +44,7 @@ A node hears only its neighbours. So clocks that are most of one neighbourhood a
 
 ## Wrong guesses
 
+- That one time is enough to try. What the first clocks agreed on can be later than any that most bear out.
 - That two nodes behind a cut cannot be told from two that return first from an outage, so that one of the two cases must go wrong. They cannot, but neither pair may serve, so both can wait.
 - That a node without a present could date writes by the latest time that it had heard. A new cluster has heard none.
 - That too few clocks which go far back together should date no write. In seed 500000008 they were returning from a jump behind a cut, and a group with a majority and right clocks refused writes.

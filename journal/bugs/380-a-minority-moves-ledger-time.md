@@ -1,6 +1,6 @@
 # 380. Two wrong clocks of five moved ledger time for good
 
-**Status:** fixed. The test is `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone`, with its neighbours in `staged/ledger_time.rs`.
+**Status:** open in part. The test is `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone`, with its neighbours in `staged/ledger_time.rs`. The expected failure is `clocks_that_are_most_of_one_neighbourhood_but_few_in_the_cluster_leave_ledger_time_alone`.
 
 **Found by:** an independent test of the fixes of ledger time.
 
@@ -21,3 +21,8 @@ A first attempt, 9bf094ad, lacked that refusal, and was undone since a new clust
 ## Cost
 
 Writes can be refused for 5 s after a start. That is only while half of a node's neighbours are down and the rest have just started too. No format changes.
+
+## What is left
+
+Clocks that are most of one neighbourhood are believed there, and ledger time spreads from that node to all. An independent test of the fixes showed it with one zone of three a year ahead, on 18 nodes of which one was down. 0.3.0 has it too.
+A node would have to count clocks that it has no link to, or count by zones. Neither has been tried, for lack of time.

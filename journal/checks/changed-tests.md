@@ -1933,6 +1933,7 @@ That reader changed one more, which has had no second reader. In seed 9402001194
 A group is now excused only if it has not committed the attempt, and a log shows that very commit for a later attempt at the request. The later attempt's legs are demanded as before.
 The oracle of ledger time demanded two clocks for any lead, also of a sole survivor, and failed seed 260000209. That node cannot tell a clock that is ahead from a long outage, after which it [must tell the time](../bugs/381-sole-survivor-has-no-present.md).
 The oracle now excuses the error that a clock has while all its neighbours' disks are declared destroyed, and nothing else.
+A second reader found that too wide, since it covered later jumps. It now covers one reading of a boot that keeps the metadata and has no present, and another only if that was far behind ledger time.
 ## Dates, durations and the last release
 
 - `dates`, in the Python client's tests, demanded that a feed from a rounded date gives changes from before that date. That was [bug 429](../bugs/429-follow-begins-early.md), and it now demands that none comes.

@@ -58,7 +58,7 @@ pub(crate) struct PeerClock {
     bounds: Option<(i64, i64)>,
     /// Its origin by its own monotonic clock, when those were first drawn. A step shows in that.
     bounded_origin: i64,
-    is_borne_out: bool,
+    pub(crate) is_borne_out: bool,
 }
 
 impl PeerClock {
@@ -291,8 +291,12 @@ impl Clocks {
         self.present.review(self.now, excused);
     }
 
+    pub(crate) fn is_present_overdue(&self) -> bool {
+        self.present.is_overdue()
+    }
+
     pub(crate) fn go_on_alone(&mut self) {
-        self.present.go_on_alone(origin(self.unix_micros, self.now));
+        self.present.go_on_alone(origin(self.unix_micros, self.now), self.now);
     }
 
     pub(crate) fn hear_of_ledger_time(&mut self, time: u64) {

@@ -349,8 +349,7 @@ impl Monitor {
     /// The neighbours that are present, and want to hand everything over.
     pub fn unwilling(&self) -> BTreeSet<NodeId> {
         let is_unwilling = |it: Presence| it.willingness == Willingness::Unwilling;
-        let sightings =
-            self.peers.values().map(|peer| peer.sighting(&self.condition.client_port, self.now));
+        let sightings = self.peers.values().map(|peer| peer.sighting(&self.condition, self.now));
         sightings.filter(|it| it.presence.is_some_and(is_unwilling)).map(|it| it.node).collect()
     }
 
@@ -375,11 +374,8 @@ impl Monitor {
             refused_accounts: refused_accounts.into(),
             sees,
         };
-        let mut sightings: Vec<_> = self
-            .peers
-            .values()
-            .map(|peer| peer.sighting(&self.condition.client_port, self.now))
-            .collect();
+        let mut sightings: Vec<_> =
+            self.peers.values().map(|peer| peer.sighting(&self.condition, self.now)).collect();
         sightings.insert(sightings.partition_point(|peer| peer.node < node), own);
         let symptom = self.condition.limp.verdict;
         LivenessSnapshot { sightings, time_of_day: self.time_of_day(), symptom }
@@ -395,6 +391,9 @@ impl Monitor {
         self.clocks.recall(absent.filter_map(Peer::clock));
         self.condition.is_clock_wrong =
             self.time_of_day().trouble().is_some_and(|it| it != ClockTrouble::Disputed);
+        self.condition.lacks_present = self.clocks.is_present_overdue()
+            && !self.condition.is_clock_wrong
+            && self.peers.values().any(Peer::knows_the_time);
         if self.returning {
             self.condition.unsettle(self.now);
             self.returning = self.peers.values().all(|peer| peer.present().is_none());

@@ -2,8 +2,8 @@
 
 use crate::{
     Fitness, FrameFilter, Health, Heartbeat, SETTLING, SUSPICION, Sighting, Symptom,
-    client_port::ClientPort,
     clocks::PeerClock,
+    fitness::Condition,
     flaps::Flaps,
     heartbeat::Echo,
     limp::{Link, Testimony},
@@ -230,7 +230,13 @@ impl Peer {
         self.session.as_ref().map_or(0, |session| session.latest.sequence)
     }
 
-    pub(crate) fn sighting(&self, own_port: &ClientPort, now: Moment) -> Sighting {
+    /// Whether it keeps to a present, or knows the time well enough to call its own clock wrong.
+    pub(crate) fn knows_the_time(&self) -> bool {
+        let is_borne_out = self.clock().is_some_and(|it| it.is_borne_out);
+        self.present().is_some_and(|it| is_borne_out || it.report.fitness == Fitness::WrongClock)
+    }
+
+    pub(crate) fn sighting(&self, own: &Condition, now: Moment) -> Sighting {
         let presence = self.present().and_then(|latest| {
             let willingness = match latest.report.fitness.willingness()? {
                 Willingness::Willing if now < self.settling_until => Willingness::Settling,
@@ -240,8 +246,9 @@ impl Peer {
                 boot: latest.boot,
                 willingness,
                 is_disk_full: latest.report.is_disk_full,
-                is_better_reached: own_port.is_worse_than_that_of(self.node)
-                    && latest.report.fitness != Fitness::Leaving,
+                is_better_reached: own.client_port.is_worse_than_that_of(self.node)
+                    && latest.report.fitness != Fitness::Leaving
+                    || own.lacks_present && latest.report.fitness == Fitness::WrongClock,
                 is_unreachable: false,
                 is_store_stalled: false,
             })

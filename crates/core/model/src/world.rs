@@ -93,7 +93,8 @@ pub struct Presence {
     pub willingness: Willingness,
     /// Whether its groups must refuse writes that add data.
     pub is_disk_full: bool,
-    /// Whether clients reach it, while nobody reaches this node. It is then the better leader, even if unwilling.
+    /// Whether writes get through there but not here, where no client reaches or none can be dated.
+    /// It is then the better leader, even if unwilling.
     pub is_better_reached: bool,
     /// Whether nobody reaches its client port. A node knows this only of itself.
     pub is_unreachable: bool,

@@ -44,11 +44,18 @@ impl Simulation {
         }
     }
 
-    /// Whether it has been told that the disks of all its neighbours are destroyed.
-    pub(crate) fn is_sole_survivor(&self, node: NodeId) -> bool {
+    /// Whether it has no present, keeps the metadata, and has been told that the disks of all its neighbours are destroyed.
+    pub(crate) fn goes_by_own_clock(&self, node: NodeId) -> bool {
         self.running(node).and_then(|it| it.view.as_ref()).is_some_and(|view| {
             let disk = |node| Some(Disk { node, id: view.map().node(node)?.disk() });
-            view.map().watched(node).into_iter().filter_map(disk).all(|it| view.is_destroyed(it))
+            !view.time_of_day().has_present()
+                && view.map().metadata().replicas().any(|it| it.node() == node)
+                && view
+                    .map()
+                    .watched(node)
+                    .into_iter()
+                    .filter_map(disk)
+                    .all(|it| view.is_destroyed(it))
         })
     }
 

@@ -42,7 +42,8 @@ pub(super) struct Present {
     reached: Option<i64>,
     /// The latest ledger time that this boot was told of as it began.
     ledger_unix_micros: u64,
-    excused: Excused,
+    /// `None` until the roll call is over.
+    excused: Option<Excused>,
     most_heard: usize,
     /// When to look at who is excused, while too few clocks would bear out the time if none were.
     review_at: Option<Moment>,
@@ -56,6 +57,11 @@ impl Present {
 
     pub(super) fn exists(&self) -> bool {
         self.origin.is_some()
+    }
+
+    /// Whether there is none, though every clock in reach has been heard.
+    pub(super) fn is_overdue(&self) -> bool {
+        self.origin.is_none() && self.excused.is_some()
     }
 
     /// Whether there is a present, and a write that is dated by `origin` would not be far before it.
@@ -79,13 +85,15 @@ impl Present {
 
     pub(super) fn review(&mut self, now: Moment, excused: impl FnOnce() -> Excused) {
         if self.review_at.is_some_and(|at| at <= now) {
-            (self.excused, self.review_at) = (excused(), Some(now + REVIEW));
+            (self.excused, self.review_at) = (Some(excused()), Some(now + REVIEW));
         }
     }
 
     /// No other clock is left, so nothing could bear out a later step of this one. A write still takes a second.
-    pub(super) fn go_on_alone(&mut self, own: i64) {
-        self.reached.get_or_insert(own);
+    ///
+    /// A time that is far behind ledger time is known to be wrong, so the clock is taken anew until it is not.
+    pub(super) fn go_on_alone(&mut self, own: i64, now: Moment) {
+        self.reached = self.reached.filter(|&it| !self.is_past(it, now)).or(Some(own));
     }
 
     pub(super) fn judge(&mut self, mut heard: Heard, neighbours: usize, now: Moment) {
@@ -95,36 +103,61 @@ impl Present {
             (self.excused, self.review_at) = Default::default();
         }
         let unheard = (neighbours + 1).saturating_sub(heard.all.len());
-        if let [earlier, later] = &mut heard.all[..]
-            && heard.are_deadlocked
-            && self.is_past(*earlier, now)
-        {
-            *earlier = *later;
+        if heard.all.len() == 2 && heard.are_deadlocked {
+            self.break_tie(&mut heard.all, now);
         }
         let Heard { all, borne_out, agreed, .. } = heard;
         let median = all[(all.len() - 1) / 2];
         let time = agreed.map_or(median, |it| it.max(median));
-        let has_reached = |it: &&i64| time.saturating_sub(**it) <= TOLERANCE_MICROS as i64;
-        let bears_out = |it: &&i64| has_reached(it) && it.saturating_sub(time) <= FAR_MICROS;
         let is_most = |votes: usize, unheard| votes > 1 && 2 * votes > all.len() + unheard;
 
-        let votes = all.iter().filter(bears_out).count();
+        let votes = votes_for(time, &all);
         if is_most(votes, unheard) {
             (self.excused, self.review_at) = Default::default();
         } else {
             self.review_at.get_or_insert(now + ROLL_CALL);
         }
-        let counted = unheard.saturating_sub(self.excused.shut_out);
+        let excused = self.excused.unwrap_or_default();
+        let counted = unheard.saturating_sub(excused.shut_out);
         // A neighbour that has kept to a present speaks for the clocks that bore that out.
         let is_first = self.origin.is_none()
             && match borne_out.is_empty() {
-                true => self.excused.all_at_first && is_most(votes, 0),
-                false => borne_out.iter().all(|it| bears_out(&it)),
+                true => excused.all_at_first && is_most(votes, 0),
+                false => borne_out.iter().all(|&it| bears_out(it, time)),
             };
         if is_most(votes, counted) || is_first {
             self.origin = Some(time);
-        } else if is_most(all.iter().filter(has_reached).count(), counted) {
+        } else if is_most(all.iter().filter(|&&it| has_reached(it, time)).count(), counted) {
             self.reached = Some(time);
         }
+        // No further clock is to be expected, so the latest time that most bear out will do.
+        if self.origin.is_none() && (unheard == 0 || self.is_overdue()) {
+            let mut clocks = all.clone();
+            if self.is_overdue() && borne_out.is_empty() {
+                self.break_tie(&mut clocks, now);
+            }
+            let mut times = clocks[..clocks.len().div_ceil(2)].iter().copied();
+            self.origin = times.rfind(|&it| is_most(votes_for(it, &clocks), counted));
+        }
     }
+
+    /// If just half of the sorted `clocks` are far behind ledger time, they side with the earliest of the rest.
+    fn break_tie(&self, clocks: &mut [i64], now: Moment) {
+        let (past, rest) = clocks.split_at_mut(clocks.partition_point(|&it| self.is_past(it, now)));
+        if past.len() == rest.len() {
+            past.fill(rest[0]);
+        }
+    }
+}
+
+fn has_reached(clock: i64, time: i64) -> bool {
+    time.saturating_sub(clock) <= TOLERANCE_MICROS as i64
+}
+
+fn bears_out(clock: i64, time: i64) -> bool {
+    has_reached(clock, time) && clock.saturating_sub(time) <= FAR_MICROS
+}
+
+fn votes_for(time: i64, clocks: &[i64]) -> usize {
+    clocks.iter().filter(|&&it| bears_out(it, time)).count()
 }

@@ -4,7 +4,7 @@ use super::aged;
 use crate::Io;
 use bytes::{Buf, Bytes};
 use quillmark_coordinator::{Event, View};
-use quillmark_model::{Moment, Versions, World};
+use quillmark_model::{FAR_AHEAD, Moment, Versions, World};
 use std::{collections::BTreeMap, mem, time::Duration};
 
 const KEY: &str = "doubtful-dates";
@@ -60,6 +60,13 @@ impl Doubt {
                 if time.saturating_sub(at) > retention.keep_for() =>
             {
                 State::None
+            }
+            // The step has come back. Clocks that are far behind ledger time may yet return without a probation.
+            (State::Ended { at, lag }, None, Some(time))
+                if time + PRECISION < at
+                    && Duration::from_nanos(self.ledger_time) <= time + FAR_AHEAD =>
+            {
+                State::Ended { at: time, lag: lag.saturating_sub(at - time) }
             }
             (state, None, _) => state,
         };

@@ -183,8 +183,10 @@ impl Simulation {
         let error = self.machine(node).clock_error;
         self.oracle.clocks.note(node, error);
         self.oracle.ledger_time.note_error(node, error);
-        if error > 0 && self.is_sole_survivor(node) {
-            self.oracle.ledger_time.note_last_clock(error);
+        if self.goes_by_own_clock(node) {
+            let process = self.process(node);
+            let (boot, time) = ((node, process.started_at), process.budget.clock.horizon().time);
+            self.oracle.ledger_time.note_last_clock(boot, error, time, EPOCH + now);
         }
         let wall = (EPOCH + now).saturating_add_signed(error);
         (Moment(now - self.process(node).started_at), wall)

@@ -1,6 +1,6 @@
 //! Ledger time is ahead of the true time, and a write is dated behind it, only as far as two clocks have been.
 
-use crate::event_queue::{MILLISECOND, SECOND};
+use crate::event_queue::{MILLISECOND, Micros, SECOND};
 use quillmark_model::{FAR_AHEAD, NodeId};
 use std::collections::BTreeMap;
 
@@ -15,6 +15,8 @@ pub(crate) struct LedgerTime {
     pushed: i64,
     /// Each begins at a ceiling, up to a second further on.
     boots: i64,
+    /// The error that each sole survivor took up, by its node and its start.
+    taken: BTreeMap<(NodeId, Micros), i64>,
 }
 
 impl LedgerTime {
@@ -30,8 +32,19 @@ impl LedgerTime {
     }
 
     /// The only clock that is left has this error, and so most clocks have.
-    pub(crate) fn note_last_clock(&mut self, error: i64) {
-        self.pushed = self.pushed.max(error);
+    /// A boot takes it once, and again only if what it took is far behind its ledger `time`.
+    pub(crate) fn note_last_clock(
+        &mut self,
+        boot: (NodeId, Micros),
+        error: i64,
+        time: u64,
+        truth: u64,
+    ) {
+        let least = lead(time, truth) - FAR_AHEAD.as_micros() as i64;
+        if self.taken.get(&boot).is_none_or(|&it| it < least) {
+            self.taken.insert(boot, error);
+            self.pushed = self.pushed.max(error);
+        }
     }
 
     pub(crate) fn note_push(&mut self, time: u64, truth: u64) {

@@ -103,6 +103,18 @@ fn so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_re
 }
 
 #[test]
+fn changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_returned() {
+    let mut simulation = written();
+    simulation.set_all_clocks(DAY as i64 / 2);
+    simulation.run_for(66 * SECOND);
+    simulation.set_all_clocks(0);
+    simulation.run_for(5 * SECOND);
+    simulation.keep_for(20 * SECOND);
+    simulation.write_everywhere();
+    simulation.demand_expiry_within(2 * HOLD + 60 * SECOND);
+}
+
+#[test]
 fn a_clock_that_steps_while_its_node_is_cut_off_expires_nothing() {
     let mut simulation = written();
     let cuts = [1, 2].map(|node| Absence::partition(&[node], simulation.nodes()));

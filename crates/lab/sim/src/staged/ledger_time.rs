@@ -11,11 +11,11 @@ use quillmark_model::NodeId;
 use quillmark_wiring::time::may_pass_over;
 use std::time::Duration;
 
-const YEAR: i64 = 365 * 86_400 * SECOND as i64;
+pub(super) const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 
 impl Simulation {
     /// Asks every running node for a closing ten times a second, as a stream does.
-    fn poll_for(&mut self, seconds: u64) {
+    pub(super) fn poll_for(&mut self, seconds: u64) {
         for _ in 0..10 * seconds {
             for node in self.nodes() {
                 if self.is_awake(node) {
@@ -50,7 +50,7 @@ impl Simulation {
     }
 
     #[track_caller]
-    fn demand_true_time(&mut self, node: NodeId) {
+    pub(super) fn demand_true_time(&mut self, node: NodeId) {
         let time = self.process(node).budget.clock.horizon().time / 1_000;
         let truth = EPOCH + self.event_queue.now();
         assert!(time.abs_diff(truth) < SECOND, "node {node} has {time} at {truth}");

@@ -23,6 +23,7 @@ mod needs;
 mod obstacles;
 mod partings;
 mod payments;
+mod present;
 mod receipts;
 mod relayed_floors;
 mod reports;
