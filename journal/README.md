@@ -130,12 +130,17 @@ Older entries name files and flags as they were then, and `inf` in a table means
 135. [Expiry needs a majority](135-expiry-needs-a-majority.md).
 136. [Facts about the whole ledger live in the map](136-facts-in-the-map.md).
 137. [Intents after a loss](137-intents-after-a-loss.md).
-138. [138. Who may call, and for how long](138-who-may-call.md).
-139. [139. Where history begins](139-where-history-begins.md).
+138. [Who may call, and for how long](138-who-may-call.md).
+139. [Where history begins](139-where-history-begins.md).
 140. [Waiting for events, and not for timers](140-waiting-for-events.md).
-141. [141. Verdicts when the nodes see different clusters](141-verdicts.md).
-142. [142. Judging a leader by its progress](142-judging-by-progress.md).
-143. [143. Every consumer that keeps reading gets there](143-every-consumer-gets-there.md).
+141. [Verdicts when the nodes see different clusters](141-verdicts.md).
+142. [Judging a leader by its progress](142-judging-by-progress.md).
+143. [Every consumer that keeps reading gets there](143-every-consumer-gets-there.md).
+144. [The present](144-the-present.md).
+145. [One way for a node to call another](145-one-way-between-nodes.md).
+146. [Moves that do not get on](146-moves-that-do-not-get-on.md).
+147. [Memory for oversized writes, and erasing entries](147-oversized-writes-and-erasure.md).
+148. [The seeds that 0.3.0 left failing](148-four-seeds.md).
 
 ## Checks
 
@@ -157,6 +162,8 @@ How the promises were checked, and what each check found.
 - [A thirteenth time](checks/promises/thirteenth-check.md). The verifier and chaos, with hot links and the upgrade, on commit bd2b70c2. It showed no wrong answer, and three simulated groups that did not serve.
 - [A fourteenth time](checks/promises/fourteenth-check.md). The verifier and chaos, with payments, the feed and TLS, on commit 74508b11. It showed no wrong answer, and two runs that failed on time.
 - [A fifteenth time](checks/promises/fifteenth-check.md). The verifier, chaos, the four clients, expiry and a rolling upgrade, mostly on commit 8f6ae255. It showed no wrong answer.
+- [A sixteenth time](checks/promises/sixteenth-check.md) and [a seventeenth](checks/promises/seventeenth-check.md). Records of requests against [the 156 promises of 0.3.0](checks/promises/promises-of-0.3.0.md). They found five bugs and three.
+- [The admitted faults of 0.3.0](checks/older-faults.md). What has become of each.
 - [Trying to create or lose money](checks/creating-money.md). Payments, cuts and the feed, tried from outside. It found two ways, both by a restore.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
 - [Release checks](checks/release-checks.md). The long runs of the simulator and of `quillmark chaos` for version 0.2, the failed ones included.
@@ -174,6 +181,7 @@ How the promises were checked, and what each check found.
 Measurements and hunts for a cause.
 
 - [Results on one machine](investigations/results-on-one-machine.md) and [on many](investigations/results-on-many-machines.md). What earlier builds measured. The raw runs are in [data/](data).
+- [The cost of the fixes of 0.3.1](investigations/cost-of-the-fixes.md). The storm, against 0.3.0.
 - [Three failures](investigations/three-failures.md). Naive designs that drain, delete and tick, run against ours.
 - [Against etcd](investigations/against-etcd.md). The same load on etcd, and what makes that fair.
 - [Baseline](investigations/baseline.md). The first version that ran the storm, against later ones.

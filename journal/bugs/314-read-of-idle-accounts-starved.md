@@ -20,3 +20,6 @@ That step needs cluster version 10. At either version the reader goes on until i
 ## Cost
 
 There is one new step, `LookAgain`, from cluster version 10 on. A read of accounts that are all being paid holds up writes to their groups: with ten such accounts, for up to 57 ms with syncs of 5 ms, 0.7 s with 50 ms and 20 s with 600 ms.
+
+The fix holds only once every node has it. With syncs of 40 ms and 15 payers, 0 of 8 reads of their 16 accounts were answered on four nodes of 0.3.0, 0 of 8 with two of them upgraded, and 24 of 24 with all.
+That is the likely reason why the roll from the last release has failed on a crowded machine, where such a read got `BUSY` for a minute.

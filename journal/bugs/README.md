@@ -300,7 +300,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 293 | [A slow backup was listed after a newer one, so `restore` lacked payments](293-older-backup-hides-a-newer.md) | fixed | `the_latest_backup_is_that_of_the_latest_cut_whatever_its_id` | A field in the plan, which 0.3.0 ignores |
 | 294 | [After an I/O error on the latest folder, `restore` took the backup before it](294-unreadable-folder.md) | fixed | `a_folder_that_cannot_be_read_is_not_passed_over` | None |
 | 295 | [A recovery dropped legs that the surviving copy held](295-recover-drops-a-surviving-leg.md) | fixed | `a_revived_group_ends_its_intents_as_the_other_groups_did_though_they_have_forgotten` | Ending an inherited intent reads one account's history in each group that is asked |
-| 296 | [Behind HAProxy, Go said "not run" of writes that had moved money](296-go-not-run-but-ran.md) | fixed | `TestTheRefusalOfACopyThatGRPCResentLeavesTheOutcomeUnknown` | A write that gRPC resent harmlessly, and that is refused until its deadline, now ends as unknown |
+| 296 | [Behind HAProxy, Go said "not run" of writes that had moved money](296-go-not-run-but-ran.md) | fixed |  | A write that gRPC resent harmlessly, and that is refused until its deadline, now ends as unknown |
 | 297 | [The manual's archive script lost changes when two runs overlapped](297-archive-runs-overlap.md) | fixed | `a_run_of_the_manuals_recipe_leaves_the_files_of_an_unfinished_one_alone` | The script needs `flock` |
 | 298 | [A node that was cut off gave a backup an old `history keep`](298-stale-node-shortens-history.md) | fixed | `a_node_that_is_cut_off_gives_its_old_setting_to_no_backup_and_no_operator` | A backup and `history` now need a majority of the metadata group as they begin |
 | 299 | [`recover` took back `history keep`, and history that had survived was deleted](299-recover-takes-back-history-keep.md) | fixed | `no_history_expires_by_a_revived_setting_until_an_operator_has_confirmed_it` | History grows until an operator confirms the setting |
@@ -312,7 +312,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 305 | [A cursor file that was a link was replaced, and the consumer later missed changes](305-linked-cursor-file.md) | fixed | `a_cursor_file_is_one_file_by_any_of_its_names_and_has_one_consumer_at_a_time` | None |
 | 306 | [Paging by Python's `date` skipped lines of a statement](306-paging-by-date.md) | fixed | `dates` | One more request for a statement that begins after such a plain date, and rarely a refusal |
 | 307 | [A year was taken for nanoseconds, and a feed could start in the future](307-year-taken-for-nanoseconds.md) | fixed | `a_date_or_a_unix_time_in_digits_is_not_taken_for_nanoseconds` | Dates from 1970 to 1973 are refused, but for the very first moment |
-| 308 | [The guide's `refund` could return without paying](308-refund-pays-nothing.md) | fixed | `refunds` | Whoever copied the recipe must change it |
+| 308 | [The guide's `refund` could return without paying](308-refund-pays-nothing.md) | fixed | `guide.py` | Whoever copied the recipe must change it |
 | 309 | [A restore brought back changes that had been expired](309-restore-undoes-an-expiry.md) | fixed | `a_restored_cluster_finishes_an_expiry_that_was_acknowledged_before_its_backup` | None in speed |
 | 310 | [A node whose disk hung on reads kept leading](310-hung-reads-keep-the-lead.md) | fixed | `a_node_whose_reads_hang_hands_its_groups_over_and_no_other_is_safe_to_stop` | Two plain stores for each read that may need the disk, and for each step of a scan |
 | 311 | [With one link cut, the tools approved a stop that ended all service](311-stop-beside-a-cut-link.md) | fixed | `a_leader_may_not_stop_while_its_followers_do_not_hear_each_other` | A cluster with such a link is degraded, so `cluster wait` and `/readyz` wait until it is mended |
@@ -331,9 +331,9 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 324 | [One node that was cut off raised the alert for a total outage](324-alert-from-a-cut-off-node.md) | fixed |  | Operators must load the new rules, and change their dashboards |
 | 325 | [With one node or zone down during a move, there was no cut](325-no-cut-amid-a-move.md) | fixed | `there_is_a_cut_though_a_node_dies_while_its_new_disk_is_filled` | A second round of calls, only where the first is not enough |
 | 326 | [One cut link stopped the feed](326-feed-stops-at-a-cut-link.md) | fixed | `a_stream_gets_round_cut_links` | A question for a silent node fails after three probes, about 0.75 s, where it took one |
-| 327 | [One cut link stops the repair of a dead node, or a move](327-repair-waits-for-a-cut-link.md) | open | `repair` |  |
+| 327 | [One cut link stops the repair of a dead node, or a move](327-repair-waits-for-a-cut-link.md) | fixed | `a_dead_node_is_repaired_whichever_link_is_cut` | Up to two more handovers for such a move |
 | 328 | [Two cut links stopped all payments between two groups](328-payment-found-no-relay.md) | fixed | `a_group_whose_nodes_are_out_of_reach_gets_its_steps_by_any_node_that_reaches_it` | Steps for a group that has stopped also occupy other nodes, for half a second each |
-| 329 | [With links cut there is no time for a cut, and a removal is never reported](329-no-cut-across-cut-links.md) | open | `ring` |  |
+| 329 | [With links cut there is no time for a cut, and a removal is never reported](329-no-cut-across-cut-links.md) | fixed | `there_is_a_cut_though_each_node_reaches_only_two_others` | A call to a silent node fails after about 0.5 s, where it took 0.25 s, and costs up to eight other nodes a probe each second |
 | 330 | [While some groups were down, a consumer that returned got nothing of the others](330-feed-withholds-sound-groups.md) | fixed | `a_consumer_that_returns_gets_the_sound_groups_while_others_are_down` | Such a consumer waits 2 to 4 s for the sound groups |
 | 331 | [After a quiet spell the watermark took no steps](331-watermark-takes-no-steps.md) | fixed | `a_burst_after_a_quiet_spell_comes_in_steps_and_without_repeats` | Catching up takes more reads |
 | 332 | [Over a slow link the feed never got on](332-feed-over-a-slow-link.md) | fixed | `a_batch_of_the_feed_that_takes_seconds_arrives` | A consumer that is behind gets eight times as many batches, and may commit as much more often |
@@ -343,8 +343,8 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 336 | [The feed was refused though nothing had expired](336-feed-refused-though-nothing-expired.md) | fixed | `an_expiry_that_takes_nothing_refuses_no_consumer` | A consumer that has fallen behind expiry is told once such a group is read, and may get other accounts' changes first |
 | 337 | [A restart ended a hold on history](337-restart-ends-a-hold.md) | fixed | `a_hold_binds_a_leader_that_was_down_when_it_was_taken` | Nothing expires for a minute after most of those nodes have restarted |
 | 338 | [While its reader was slow, an export lost its connection and its hold](338-slow-reader-breaks-export.md) | fixed | `an_export_that_waits_for_its_reader_renews_its_hold_and_outlasts_its_connections` | A large group is read from its beginning after each pause of a minute |
-| 339 | [Small writes with large replies take a node past `--memory`](339-replies-outgrow-memory.md) | open | `replies` |  |
-| 340 | [Reads of many accounts, and deletes of large values, take a node past `--memory`](340-reads-and-deletes-exceed-memory.md) | partly fixed: the reads are, and the deletes are not | `reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass` | A node runs at most 256 gets of such reads at once, or scans in 16 groups, and as many again for groups that are late |
+| 339 | [Small writes with large replies take a node past `--memory`](339-replies-outgrow-memory.md) | fixed | `small_writes_with_large_replies_stay_within_memory` | More of a burst gets `BUSY` |
+| 340 | [Reads of many accounts, and deletes of large values, take a node past `--memory`](340-reads-and-deletes-exceed-memory.md) | partly fixed: the deletes are, and the reads can still pass the limit | `reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass` | A node runs at most 256 gets of such reads at once, or scans in 16 groups, and as many again for groups that are late |
 | 341 | [With deadlines of a second, the Go client never left a dead machine](341-go-kept-calling-a-dead-machine.md) | fixed | `calls_with_brief_timeouts_leave_a_silent_machine` | A call with under 3 s sends its second copy sooner |
 | 342 | [The TypeScript client never reconnected to a node that had hung, and could not exit](342-typescript-handshakes-had-no-end.md) | fixed | `a_handshake_that_is_never_answered_is_begun_again` | A handshake must end within 10 s |
 | 343 | [Python's `close()`, or any call, could hang in a signal handler](343-python-hung-in-a-signal-handler.md) | fixed | `a_signal_handler_can_call_and_close_at_any_point_of_a_call` | None is known |
@@ -356,12 +356,12 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 349 | [With the manual's two users, one node that could not write failed every backup](349-command-cannot-write-a-share.md) | fixed | `the_group_may_add_to_a_folder_that_a_node_made_if_the_commands_umask_says_so` | None |
 | 350 | [A restore that was interrupted at its very end could not be finished](350-restore-interrupted-at-its-end.md) | fixed | `a_restore_that_is_interrupted_at_its_very_end_is_finished_though_history_has_expired` | One more write for each restore |
 | 351 | [A cluster with history and no keys could not be backed up](351-emptied-cluster-has-no-backup.md) | fixed | `a_cluster_with_history_and_no_keys_is_backed_up` | A backup of an empty cluster that 0.3.0 left unfinished cannot be resumed |
-| 352 | [After `mend --accept` of a copy with a damaged key, no backup succeeds](352-accepted-copy-cannot-be-backed-up.md) | open | `run` |  |
+| 352 | [After `mend --accept` of a copy with a damaged key, no backup succeeded](352-accepted-copy-cannot-be-backed-up.md) | fixed | `an_accepted_copy_that_had_a_damaged_key_can_be_backed_up_and_restored` | An acceptance reads its copy once more, or four times more if it deletes anything |
 | 353 | [A folder that was named for a span of dates passed for a partial backup](353-folder-named-for-dates.md) | fixed | `a_folder_that_is_named_for_dates_is_no_backup_but_an_emptied_backup_is` | Two more requests for each such folder |
 | 354 | [`retire` was accepted with nowhere to go, and `cluster wait` did not wait for it](354-retire-with-nowhere-to-go.md) | fixed | `a_node_is_not_retired_if_only_a_drained_one_could_take_its_replicas` | `cluster wait` does not end while a retirement is held up |
 | 355 | [When one group's move was called off, `move` stopped following the others](355-move-gives-up-on-the-others.md) | fixed | `a_move_that_was_called_off_for_one_group_is_still_followed_for_the_others` | None in speed or format |
 | 356 | [A restore left no line in any audit log](356-unaudited-restore.md) | fixed | `a_restore_is_in_the_audit_log` | Each write of a restore takes a lock and formats a short text |
-| 357 | [A removed replica's values stay in the log's files](357-removed-bytes-stay.md) | open | `run` |  |
+| 357 | [A removed replica's values stay in the log's files](357-removed-bytes-stay.md) | fixed | `entries_leave_the_log_its_spares_and_old_checkpoints_though_the_store_restarts` | After each wave of removals the log's files are made anew, which is at most about 350 MiB, with one checkpoint and one merge of the heads |
 | 358 | [Names of equal hash ended every listing, a note from the future hid later backups, and a node of 0.2 refused payments](358-equal-hashes-and-a-future-backup.md) | fixed | `accounts_of_one_hash_are_listed_in_pages_of_bounded_size` | A node still reads all the names of one hash for each of their pages |
 | 359 | [A flood of payments to a few merchants got quiet writes refused](359-payments-cost-quiet-writes.md) | open, though far fewer are missed | `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write` | On a nearly full node, every payment that shares a hot fee account may be refused, whichever shop it is for |
 | 360 | [Payments to one stopped group made payments among sound groups fail](360-stopped-group-filled-other-windows.md) | fixed | `payments_to_a_stopped_group_hold_up_none_that_share_a_payer_or_a_fee_account` | None has been measured |
@@ -375,25 +375,62 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 368 | [`status` suggested a `destroyed` that would cost a group its majority](368-advice-that-costs-a-majority.md) | fixed | `destroying_a_disk_is_suggested_only_if_its_groups_keep_a_majority` | A census works out such advice twice |
 | 369 | [`status` went by the map of a node that was cut off](369-status-goes-by-a-stale-map.md) | fixed | `the_map_of_a_node_that_is_cut_off_decides_nothing` | These commands make one more call to each node |
 | 370 | [One node's fault failed `/healthz` on all nodes](370-every-node-repeats-one-verdict.md) | fixed | `the_probes_do_not_repeat_the_verdict_of_a_node_that_cannot_ask_all_others` | A cluster that is not healthy makes three surveys where it made one |
-| 371 | [Restarting both ends of a cut link stops their groups](371-restarts-across-a-cut-link.md) | open | `restarts` |  |
-| 372 | [A dead node is not fenced while its seat in the metadata group cannot be refilled](372-dead-node-is-never-fenced.md) | open | `fence` |  |
+| 371 | [Restarting both ends of a cut link stops their groups](371-restarts-across-a-cut-link.md) | fixed, from cluster version 10 | `every_group_serves_after_both_ends_of_a_cut_link_have_restarted` | Two more kinds of note are relayed, which waits for cluster version 10 |
+| 372 | [A dead node is not fenced while its seat in the metadata group cannot be refilled](372-dead-node-is-never-fenced.md) | fixed | `a_dead_node_is_fenced_though_the_heir_to_its_seat_is_cut_off_from_the_leader` | The metadata group may have three members where it had five, until a fifth node can take a copy |
 | 373 | [A leader with a stalled store kept its groups if its followers were unwilling](373-no-willing-successor.md) | fixed | `a_leader_whose_reads_hang_gives_way_even_to_followers_that_would_rather_not_lead` | A drained or slow node may lead while another has stalled |
 | 374 | [A busy group's move never ended if its target's syncs were slower](374-busy-group-never-moves.md) | fixed | `a_busy_group_is_moved_to_a_node_whose_syncs_are_slower` | A handover to such a member holds requests for as long as it is behind |
-| 375 | [Repair sends groups to a node whose store has stalled](375-repair-goes-to-a-stalled-node.md) | open | `repair_beside_a_stalled_store` |  |
-| 376 | [One large delete stopped its group, on disks that were not full](376-delete-too-large-for-followers.md) | fixed, by the change for bugs 280 and 319 |  | None of its own |
+| 375 | [Repair sends groups to a node whose store has stalled](375-repair-goes-to-a-stalled-node.md) | fixed | `neither_a_repair_nor_a_retirement_waits_for_a_node_that_takes_no_copies` | A move that is only very slow can lose what it had copied, twice |
+| 376 | [One large delete stopped its group, on disks that were not full](376-delete-too-large-for-followers.md) | fixed, by the change for bugs 280 and 319 | `a_follower_that_is_just_above_its_reserve_takes_the_largest_delete` | None of its own |
 | 377 | [Expired request ids in a replica without a leader slowed its node's hot groups](377-stranded-request-ids.md) | fixed | `a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards` | That group's first write afterwards waits for the rebuilding |
 | 378 | [A move waited without limit for a sender whose disk hung](378-move-awaits-hung-sender.md) | fixed | `a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver` | A sender that needs over 10 s to prepare its copy is passed over too, so a snapshot may be sent twice |
 | 379 | [A retirement went past a shelved copy while its node restarted](379-retirement-passes-a-silent-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | There, a node that dies while it is being retired holds its moves up for `--repair-after` |
-| 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | open, since its fix was undone | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | None at present |
-| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | open, since its fix was undone |  | None at present |
-| 382 | [`Now` passes over a slow leader](382-now-passes-over-a-slow-leader.md) | open |  | A feed that starts from `Now` can lack writes that were sent just after it, within the difference between the clocks |
+| 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | fixed | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | Writes can be refused for 5 s after a start |
+| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | fixed | `a_sole_survivor_that_has_restarted_has_a_present` | Nothing in speed or format |
+| 382 | [`Now` passed over a slow leader](382-now-passes-over-a-slow-leader.md) | open in part | `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now` | `Now` can take 2 s longer while a node does not answer it |
 | 383 | [An inherited intent whose third group was lost never ended](383-intent-with-a-lost-witness.md) | fixed | `an_inherited_intent_whose_third_group_is_lost_ends_as_the_payers_leg_did` | The reply to `ListIntents` has one more field |
 | 384 | [During a rolling upgrade, held history expired](384-old-nodes-outvote-a-hold.md) | fixed | `a_node_that_is_too_old_to_speak_of_holds_has_not_said_that_there_are_none` | Upgraded nodes expire nothing until most of the metadata group is upgraded |
-| 385 | [A restart could hide the first payments after an upgrade from 0.2](385-old-clock-hides-payments.md) | open in part | `a_restart_does_not_move_a_stored_beginning_past_recorded_changes` | None |
+| 385 | [A restart could hide the first payments after an upgrade from 0.2](385-old-clock-hides-payments.md) | fixed | `a_restart_does_not_move_a_stored_beginning_past_recorded_changes` | None in speed or format |
 | 386 | [Python's exact `date` could not be stored in SQLite, and a feed from an expiry's date was refused](386-date-cannot-be-stored.md) | fixed | `dates` | A date that is moved to another zone counts as rounded |
 | 387 | [Requests that waited long at a gate could stop their group](387-crowded-gate-stops-a-group.md) | fixed |  | A read can starve, as in bug 313, if over 1,024 payments arrive while its gate is shut |
 | 388 | [During a rolling upgrade, one read stopped all writes to its groups](388-read-in-an-upgrade-stops-writes.md) | fixed | `a_read_gives_up_and_opens_its_gates_if_a_group_goes_on_changing_though_writes_are_held_back` | Such a read can starve until the upgrade is over, as it did in 0.3.0 |
 | 389 | [With slow lookups, Python's `now()` and `accounts()` always failed](389-now-with-slow-lookups.md) | fixed | `the_python_client_tells_the_time_though_lookups_outlast_its_timeout` | The calls still keep to their timeout, so they fail until the first lookup is over |
 | 390 | [The TypeScript client never freed a lost socket](390-typescript-kept-lost-sockets.md) | fixed |  | A few small objects for each connection |
 | 391 | [Reads of a stopped group starved a node's other reads of several accounts](391-doomed-reads-starve-others.md) | fixed | `reads_that_need_a_stopped_group_do_not_queue_ahead_of_others` | None |
-| 392 | [Two copies with different damage can agree on a vote](392-two-damaged-copies-agree-on-a-vote.md) | open | `two_copies_with_different_damage_do_not_agree_on_a_vote` |  |
+| 392 | [Two copies with different damage could agree on a vote](392-two-damaged-copies-agree-on-a-vote.md) | fixed | `two_copies_with_different_damage_do_not_agree_on_a_vote` | It takes effect only with `cluster upgrade`, since it changes receipts |
+| 393 | [Two newly started nodes could date writes by a clock that was far behind](393-two-new-boots-misdate-writes.md) | fixed | `two_nodes_that_start_far_apart_date_no_write_until_a_clock_is_set` | Two such nodes refuse writes until a clock is set or a third node runs |
+| 394 | [One bad head silenced its whole node for `Now`](394-one-bad-head-ends-cuts.md) | fixed | `a_bad_head_counts_against_a_cut_only_in_its_own_group` | Two optional fields in `GetHorizon` |
+| 395 | [Just after a restore, a statement could begin later than history does](395-late-beginning-after-a-restore.md) | fixed | `the_time_before_an_upgrade_is_too_old_also_after_a_restart_and_a_restore` | A statement can take a second longer just after its node has started while another is down |
+| 398 | [The feed waited for a leader whose client port no node could reach](398-feed-waits-for-a-closed-client-port.md) | fixed | `the_feed_gets_past_a_leader_whose_client_port_only_clients_reach` | The peer port has a new kind of stream, at most four from each node |
+| 399 | [A retired node was believed on its links for good](399-departed-node-was-believed.md) | fixed | `a_node_that_has_given_its_last_word_is_no_longer_believed` | None in speed or format |
+| 400 | [A node that was cut off from the metadata group's leader took no expiry](400-expiry-beyond-a-cut-link.md) | fixed | `everything_works_beside_a_cut_link` | None |
+| 401 | [A node that reached no other member of a group could not forward to it](401-only-holders-relay-requests.md) | fixed | `everything_works_beside_two_cut_links` | Calls for a group whose other nodes are all dead also occupy the remaining nodes, for up to 250 ms for each of those |
+| 402 | [A node that reaches no current copy of some group lists no accounts](402-listing-reaches-no-copy.md) | open | `everything_works_beside_two_cut_links` |  |
+| 403 | [In a ring of five, some node gets no statement](403-no-statement-in-a-ring.md) | open | `everything_works_while_each_node_reaches_only_two_others` |  |
+| 404 | [A full node deleted its copy though another node could have taken the group](404-surrender-beside-a-node-with-room.md) | fixed, from cluster version 10 | `no_copy_is_surrendered_while_another_node_can_take_its_group` | One new command, which waits for cluster version 10 |
+| 405 | [Two replicas stayed in one zone for good, and even zones were called misspelt](405-old-pins-keep-replicas-in-one-zone.md) | fixed | `zones_are_parted_after_a_move_off_one_that_was_down_whatever_was_moved_before` | An earlier move may be undone, if nothing else parts the zones |
+| 410 | [A node that ran out of inodes exited, with no `BUSY` first](410-inodes-run-out.md) | fixed | `a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_deletes` | Writes are refused with 511 inodes still free, and `disk_free_bytes` then shows less than `df` does |
+| 411 | [A full disk refused a transaction that only deletes](411-transaction-of-deletes-on-a-full-disk.md) | fixed | `a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_deletes` | None while there is room |
+| 412 | [`--memory` has no share for a second map](412-second-map.md) | open | `they_do_so_while_a_whole_map_is_fetched_that_differs_everywhere` |  |
+| 415 | [Nobody stood for election beside a voter that had forgotten its promotion](415-nobody-stands-beside-a-seeker.md) | fixed | `a_follower_that_is_cut_off_from_a_useless_leader_stands_once_the_third_voter_seeks_one` | The group still waits for that word, which comes every 20 to 30 s |
+| 422 | [History that was made just after the clocks stepped ahead expired at once](422-a-step-ahead-expires-new-history.md) | open in part | `so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart` | Two syncs for each step, and one stored value at version 10 |
+| 423 | [In a rolling upgrade, no backup succeeded while the upgraded node was cut off](423-no-backup-beside-a-cut-off-new-node.md) | fixed | `a_cluster_of_the_last_release_rolls_forward_and_back_under_payments_a_feed_and_faults` | None, but that the command waits 5 s for a silent new node |
+| 424 | [With syncs of 1.5 s no backup could begin](424-no-backup-on-slow-disks.md) | fixed | `a_backup_begins_though_every_sync_takes_seconds` | Up to three nodes record a backup in their audit logs |
+| 425 | [A byte-order mark or a missing newline silently dropped an authority](425-authority-is-silently-dropped.md) | fixed | `no_authority_is_lost_to_the_way_its_file_was_saved` | None |
+| 426 | [A feed from a cursor took an end in seconds, and gave nothing](426-cursor-with-an-end-in-seconds.md) | fixed | `dates` | None |
+| 427 | [A consumer whose node had a stale map stalled silently](427-feed-on-a-stale-node.md) | fixed | `a_node_whose_map_lacks_a_leader_ends_its_streams` | A consumer on such a node waits about ten seconds before it moves |
+| 428 | [Going on from a line's time, as the guide advised, skipped payments](428-paging-by-time-skips-ties.md) | fixed | `dates_of_tied_and_expired_lines` | One more request for a statement that begins after a line's date |
+| 429 | [Python's `follow` gave changes from before its start](429-follow-begins-early.md) | fixed | `dates` | None |
+| 430 | [`certs --revoke` revoked only the first certificate in its file](430-revoke-takes-only-the-first.md) | fixed | `every_certificate_in_a_file_is_revoked` | None |
+| 431 | [One node's hung disk stopped the feed](431-feed-beside-a-hung-disk.md) | fixed | `streams_at_every_node_get_round_a_disk_that_hangs` | A consumer that is catching up still waits 5 s for a hung disk, once in 100 s |
+| 432 | [One cut link made every listing time out](432-listing-fails-at-one-cut-link.md) | fixed | `a_copy_that_is_cut_off_from_its_leader_says_so_before_a_listing_gives_it_up` | For 10 s after a node has failed, a listing proves the groups that have no other second copy, which reads all their keys |
+| 433 | [Go and TypeScript kept failing calls at a node with a stale map](433-go-and-typescript-at-a-stale-node.md) | fixed | `a_write_is_resent_if_its_node_holds_it_and_answers_others` | A call to a group that is slow by itself now leaves a copy at up to three nodes in 5 s, where it left one |
+| 434 | [Go and TypeScript passed over authorities in `authority.crt`](434-go-and-typescript-drop-an-authority.md) | fixed | `no_authority_in_a_file_is_passed_over` | A file with one sound and one damaged certificate is now refused |
+| 435 | [A proxy that repeats calls can make a write that ran look refused](435-a-proxy-that-repeats-calls.md) | open |  | None so far |
+| 437 | [A peer port that was blocked one way stopped payments, while every check said healthy](437-blocked-peer-port-stopped-payments.md) | fixed | `payments_take_the_main_links_until_step_links_can_be_dialed` | It waits for cluster version 10, since 0.3.0 neither reads steps on the main link nor answers probes |
+| 441 | [Every pod could read every key, and the manual let Prometheus write](441-every-pod-reads-every-key.md) | fixed | `scripts/check-chart` | One more pod, and one more container in each |
+| 442 | [A forwarded transaction blocked itself](442-forwarded-transaction-blocks-itself.md) | fixed | `a_transaction_that_comes_by_a_follower_meets_no_intent_of_its_own` | A transaction takes a second round if its node comes to lead the home only after it has arrived |
+| 443 | [With one link cut, `cluster drain` ended early](443-drain-ends-early.md) | fixed | `a_drain_is_followed_to_its_end_though_one_node_takes_the_drained_one_for_down` | Draining a node that is down asks all the others, and waits up to `--timeout` for any that is silent |
+| 444 | [A leader that woke from a pause aborted committed payments, and a recovery made that stand](444-woken-leader-aborts-a-committed-payment.md) | fixed | `a_home_that_is_revived_from_its_deposed_leader_makes_the_leg_that_a_successor_committed` | Such an abort takes one more round, with no sync |
+| 445 | [After the survivor has crashed, `recover` lists none of its intents](445-recover-lists-no-intents-after-a-crash.md) | open | `it_lists_them_though_the_survivor_has_crashed` | None |
+| 449 | [`history keep 7y` could delete history that was younger](449-months-are-too-short.md) | fixed | `every_usual_spelling_is_read` | None |
+| 450 | [Two small ones: a torn line spoilt the next in the audit log, and an application could take the name `revoked`](450-torn-audit-line.md) | fixed | `half_a_line_in_the_audit_log_spoils_no_other` | None |
