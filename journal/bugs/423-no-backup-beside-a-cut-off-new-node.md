@@ -18,4 +18,4 @@ If no node confirms them and some node is old, the command takes the newest map 
 
 ## Cost
 
-None, but that the command waits 5 s for a silent new node.
+The command waits up to 7 s longer for a silent new node. As in 0.3.0, it may also wait out its own timeout for a node that has only just been paused: 40 s against 37 with `--timeout 30s`.

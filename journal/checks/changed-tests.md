@@ -1940,3 +1940,6 @@ A second reader found that too wide, since it covered later jumps. It now covers
 - `every_usual_spelling_is_read` took a year for 365 days, which was [bug 449](../bugs/449-months-are-too-short.md).
 - `unusable_files` ends by connecting with a badly joined `authority.crt` in place of a clean one, which other tests use.
 - The roll from the last release failed once in its staging. It took a restarted node whose replica had no role yet for one without a replica, and asked for a move to it, which was rightly refused. It now waits for three holders.
+- That roll has a new step, a backup beside a paused node. Its first limit of 55 s failed twice, and is now 220 s: the command may wait out its own timeout of 30 s for that node, as 0.3.0's does.
+
+A second reader agreed, but that `dates` could no longer catch a feed that starts late. It now can.

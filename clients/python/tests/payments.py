@@ -91,6 +91,9 @@ def dates(client, lines):
     for date in datetime.fromisoformat(exact.isoformat()), exact.astimezone(zone):
         TestCase().assertRaisesRegex(Invalid, "several", next, client.statement("shop", after=date))
         assert not [it for batch in client.follow(date, through=date) for it in batch.changes]
+    before = datetime.fromisoformat(exact.isoformat()) - timedelta(microseconds=1)
+    batches = client.follow(before, through=second.time)
+    assert first in [it for batch in batches for it in batch.changes]
     cursor = next(client.follow(first.time)).cursor
     TestCase().assertRaises(Invalid, next, client.follow(cursor, through=first.time // 10**9))
     earlier = lines[0].date - timedelta(microseconds=1)

@@ -5,7 +5,8 @@ use crate::harness::{Cluster, request, until};
 use crate::security::await_audit;
 use quillmark_client::{NodeConnection, Op};
 use quillmark_proto::{
-    BeginBackupRequest, NowRequest, ReadRecordsRequest, Request, limits::RESTORE_ACCOUNT,
+    BeginBackupRequest, NowRequest, ReadRecordsRequest, RelayRequest, Request,
+    limits::RESTORE_ACCOUNT,
 };
 use quillmark_tls::{Identity, Role};
 use std::fs;
@@ -40,6 +41,9 @@ async fn holds_a_restores_writes_later_pages_and_long_locations_are_in_the_audit
     let node = open(Role::Node(2)).await;
     _ = node.admin().read_records(ReadRecordsRequest { group: 3, start: vec![0].into() }).await;
     await_audit(&cluster, &["ReadRecordsRequest { group: 3"]).await;
+    let (ahead, path) = (vec![3], "/quillmark.v1.Admin/Mend".into());
+    _ = node.admin().relay(RelayRequest { ahead, path, ..<_>::default() }).await;
+    await_audit(&cluster, &["node-2", "Relay { to: 3", "Admin/Mend", "\"allowed\":true"]).await;
     let location = "/folder".repeat(500);
     _ = node.archive().begin_backup(BeginBackupRequest { location: location.clone() }).await;
     await_audit(&cluster, &[&location]).await;

@@ -2,11 +2,7 @@
 
 use crate::Reader;
 use anyhow::{Context, Result, bail, ensure};
-use futures::{
-    StreamExt,
-    future::ready,
-    stream::{self, FuturesUnordered},
-};
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use quillmark_client::NodeConnection;
 use quillmark_proto::{
     ChangeRequest, GetRetentionRequest, InspectRequest, Node, Retention, change_request::Change,
@@ -14,8 +10,8 @@ use quillmark_proto::{
 use std::time::{Duration, Instant};
 use tonic::{Code, Response, Status};
 
-/// So that a node which is cut off holds nothing up.
-const NODES_AT_ONCE: usize = 3;
+/// The next node is asked after this long, so that one which is cut off holds nothing up.
+const HEAD_START: Duration = Duration::from_secs(2);
 /// How long the others are awaited once a node has said that it does not know a call.
 const FOR_NEWER_NODES: Duration = Duration::from_secs(5);
 
@@ -92,13 +88,22 @@ impl Reader {
         };
         let began = Instant::now();
         loop {
-            let nodes = Vec::from_iter(self.client.map().nodes().iter().map(|it| it.id));
-            let mut answers = stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
+            let map = self.client.map();
+            let (mut nodes, mut asked) = (map.nodes().iter(), FuturesUnordered::new());
             let (mut failure, mut is_unknown) = (None, false);
-            let limit = |is_unknown| if is_unknown { FOR_NEWER_NODES } else { Duration::MAX };
-            while let Ok(Some(answer)) =
-                tokio::time::timeout(limit(is_unknown), answers.next()).await
-            {
+            loop {
+                let next = nodes.next();
+                asked.extend(next.map(|it| ask(it.id)));
+                let limit = match next {
+                    Some(_) => HEAD_START,
+                    None if is_unknown => FOR_NEWER_NODES,
+                    None => Duration::MAX,
+                };
+                let answer = match tokio::time::timeout(limit, asked.next()).await {
+                    Ok(Some(answer)) => answer,
+                    _ if next.is_some() => continue,
+                    _ => break,
+                };
                 match answer.map(|it| it.map_err(|status| (status.code(), status))) {
                     Some(Ok(answer)) => return Ok(Some(answer.into_inner())),
                     Some(Err((Code::Unimplemented, _))) => is_unknown = true,

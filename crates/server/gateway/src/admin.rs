@@ -344,6 +344,12 @@ impl<B: Backend> Admin for AdminService<B> {
 
     async fn relay(&self, call: Request<RelayRequest>) -> Outcome<RelayReply> {
         let _room = self.room_for_command()?;
+        // The last node sees only the certificate of the one before it.
+        if let RelayRequest { ahead, path, .. } = call.get_ref()
+            && let Some(to) = ahead.last().filter(|_| !path.is_empty())
+        {
+            Caller::of(&call).may_go_on_with(format_args!("Relay {{ to: {to}, path: {path:?} }}"));
+        }
         self.relays.relay(call.into_inner()).await.map(Response::new)
     }
 
