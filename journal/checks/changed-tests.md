@@ -1943,3 +1943,10 @@ A second reader found that too wide, since it covered later jumps. It now covers
 - That roll has a new step, a backup beside a paused node. Its first limit of 55 s failed twice, and is now 220 s: the command may wait out its own timeout of 30 s for that node, as 0.3.0's does.
 
 A second reader agreed, but that `dates` could no longer catch a feed that starts late. It now can.
+
+## A cold scan
+
+This has had no second reader.
+
+`a_cold_scan_reads_only_the_runs_that_have_its_account` failed 2 runs of 60 on a crowded machine. A trace of its reads showed why: it wrote every balance three times, so a merge
+replaced those files during the count, and the new one's filter had yet to be read. Each balance is now written once. The counts that it demands are the same.

@@ -73,10 +73,11 @@ fn a_cold_scan_reads_only_the_runs_that_have_its_account() {
     let node = Node::open(&directory);
     for run in 0..RUNS {
         let own = (run..ACCOUNTS).step_by(RUNS as usize);
-        let entries = own.flat_map(|it| {
+        let entries = own.clone().flat_map(|it| {
             [ENTRIES, HISTORY].map(|section| (key(section, it, b"entry"), Some(payload(it, 1_000))))
         });
-        let balances = (0..ACCOUNTS).map(|it| (key(NUMBERS, it, BALANCE), Some("7".into())));
+        // None is overwritten, or a merge would replace the files amid the count.
+        let balances = own.map(|it| (key(NUMBERS, it, BALANCE), Some("7".into())));
         node.state.write(1, &applied(2 + run), &Vec::from_iter(entries.chain(balances)));
         node.flush();
     }
