@@ -14,9 +14,9 @@ Polls went only to client ports. A leader hands over when requests cannot be for
 
 ## Fix
 
-From cluster version 10, a poll that finds no route goes to the peer port (`node/src/feed/peer_port.rs`). At either version it also complains, as a forwarded request does.
+From cluster version 10, a poll that finds no route goes to the peer port (`node/src/feed/peer_port.rs`).
 
 ## Cost
 
 The peer port has a new kind of stream, at most four from each node. Every 5 s one poll waits about 0.5 s while the client port is tried again.
-At version 9 the feed still waits for such a leader if clients reach it. So it does at any version if the peer link to that leader is cut as well.
+At version 9 the feed still waits for such a leader, unless a forwarded request makes that hand over. So it does at any version if the peer link to that leader is cut as well.

@@ -15,7 +15,7 @@ pub(crate) struct Calls {
 impl Node {
     /// For work that needs a leader, and soon asks again.
     pub(crate) fn polls(&self) -> &NodeCalls<Front> {
-        self.calls.polls.get_or_init(|| self.new_calls(WithoutRoute::Complain))
+        self.calls.polls.get_or_init(|| self.new_calls(WithoutRoute::Fail))
     }
 
     /// For all other work, which would sooner wait for a slow node than do without it.

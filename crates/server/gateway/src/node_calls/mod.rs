@@ -47,8 +47,6 @@ pub struct NodeCalls<B> {
 pub enum WithoutRoute {
     /// It fails.
     Fail,
-    /// It fails, and the node is told on its link, so that it hands over what it leads.
-    Complain,
     /// It is made all the same, since the node may only be slow. Its connection bears a longer silence too.
     Wait,
 }
@@ -168,7 +166,6 @@ impl<B: Backend> NodeCalls<B> {
         }
         match self.without_route {
             WithoutRoute::Fail => {}
-            WithoutRoute::Complain => self.peers.complain_of(node, &self.backend),
             // A firewall may have forgotten the old connection.
             WithoutRoute::Wait => return Some((self.peers.connect(node, address)?, vec![node])),
         }

@@ -25,8 +25,7 @@ const HEADS_AT_ONCE: usize = 512;
 #[derive(PartialEq)]
 enum Outcome {
     Untouched,
-    Begun,
-    Done,
+    Touched,
 }
 
 struct NoPermit;
@@ -46,7 +45,7 @@ pub(super) async fn run(node: Arc<Node>, mut schedule: Schedule) {
     }
 }
 
-/// Returns whether it has left any group that was due.
+/// Returns whether any group was due.
 async fn go_round(node: &Arc<Node>, through: Thresholds) -> Result<bool, NoPermit> {
     let (permits, mut is_partial) = (Permits::default(), false);
     for groups in own_groups(node).chunks(HEADS_AT_ONCE).map(Vec::from) {
@@ -58,8 +57,9 @@ async fn go_round(node: &Arc<Node>, through: Thresholds) -> Result<bool, NoPermi
         extents.retain(|(_, extent)| extent.is_due(through));
         let expiries = stream::iter(extents).map(|due| expire(node, due, through, &permits));
         let outcomes: Vec<_> = expiries.buffer_unordered(GROUPS_AT_ONCE).try_collect().await?;
-        is_partial |= outcomes.iter().any(|it| *it != Outcome::Done);
-        if outcomes.iter().any(|it| *it != Outcome::Untouched) {
+        // Even a group that is done may yet commit a transaction at a time that has expired.
+        is_partial |= !outcomes.is_empty();
+        if outcomes.contains(&Outcome::Touched) {
             node.state.engine().after_flush(FLUSH_WITHIN, || ());
         }
         sleep(STEP_PAUSE).await;
@@ -97,11 +97,10 @@ async fn expire(
         sleep(STEP_PAUSE).await;
         step = match result {
             Some(Some(next)) => next,
-            Some(None) if through == wanted => return Ok(Outcome::Done),
-            _ => return Ok(Outcome::Begun),
+            _ => return Ok(Outcome::Touched),
         };
         if permits.limit(node).await.ok_or(NoPermit)?.min(through) != through {
-            return Ok(Outcome::Begun);
+            return Ok(Outcome::Touched);
         }
     }
 }
