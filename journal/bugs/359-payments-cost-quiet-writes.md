@@ -1,6 +1,6 @@
 # 359. A flood of payments to a few merchants got quiet writes refused
 
-**Status:** open until three runs of three miss none, though both known causes are fixed. The test is `a_flood_of_payments_gives_way_to_bursts_of_quiet_writes`, with `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write`, and the expected failure is `sale` in [targets.toml](../../known-issues/targets.toml).
+**Status:** fixed. The test is `a_flood_of_payments_gives_way_to_bursts_of_quiet_writes`, with `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write`. The scenario is [sale.toml](../../known-issues/sale.toml).
 
 **Found by:** an independent run of the benchmark, with more payments than the cluster carries.
 
@@ -38,10 +38,10 @@ Sparing them whenever any such payment was let in would have let a flood over qu
 |---|---|---|---|---|---|
 | Traced, without the sums | 9 s | 1,571, and 55 in the warm-up | 52 ms | 24,500 | 3.0 ms |
 | Traced, with them | 15 to 18 s | 0 and 0 | 47 and 50 ms | 24,100 and 23,800 | 2.9 and 2.7 ms |
+| be0b9a14 | 9 to 54 s | 0, 0 and 0 | 55, 59 and 51 ms | 21,700, 24,600 and 23,900 | 3.3, 2.8 and 2.8 ms |
 | bab260b5 | 670 to 910 s | 0, 136 and 61,921 | 100 ms, 154 ms, and over 1% missed | 11,200, 7,700 and 6,300 | 7.8, 13.6 and 11.9 ms |
 
 The last three ran on a starved host, and their misses were not traced. The quiet load alone may at times have been more than it carried, but no run shows that.
-Three runs on an idle host are still needed.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bugs
 
-A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Bugs 279 to 379 are those of version 0.3.0, and later ones were found while those were being fixed. Numbers 119 and 174 are unused. Each file says how the bug showed, what caused it,
+A review of commit 7c70588 reproduced bugs 1 to 76, and later numbers were found while those were being fixed. Bugs 279 to 379 are those of version 0.3.0, and later ones were found while those were being fixed. Some numbers are unused. Each file says how the bug showed, what caused it,
 how it was fixed, which tests show that, and what the fix cost. Those that are still open have [an expected failure](../../known-issues/README.md).
 
 The table names one test and the chief cost of each, and the file has the rest. "Format" and "Protocol" mean that one changed. [What the fixes cost the storm](../checks/cost-of-the-fixes.md) was measured for all of them together.
