@@ -13,6 +13,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -48,6 +49,9 @@ func LoadTLS(directory, name string) (*tls.Config, error) {
 	return &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots, ServerName: serverName, VerifyConnection: judge}, nil
 }
 
+// commentedOut matches a line in which some mark, such as #, comes before a BEGIN.
+var commentedOut = regexp.MustCompile(`(?m)^[ \t\x{FEFF}]*[^-\s\x{FEFF}].*-----BEGIN`)
+
 // readAuthorities takes the certificates one by one, since Go would silently pass over any that is damaged
 // or does not begin its line.
 func readAuthorities(path string) (*x509.CertPool, error) {
@@ -56,6 +60,7 @@ func readAuthorities(path string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, err
 	}
+	text = commentedOut.ReplaceAll(text, nil)
 	roots, parts := x509.NewCertPool(), strings.Split(string(text), begin)[1:]
 	if len(parts) == 0 {
 		return nil, fmt.Errorf("%s is not a certificate in PEM", path)

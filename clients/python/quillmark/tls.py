@@ -32,8 +32,9 @@ def credentials(directory: str | Path, name: str = "client") -> grpc.ChannelCred
 
 
 def _read(path: Path) -> str:
-    """As ASCII, and with each BEGIN at the start of a line. Readers of PEM pass over any other."""
-    text = path.read_bytes().replace(codecs.BOM_UTF8, b"").replace(b"-----BEGIN", b"\n-----BEGIN")
+    """As ASCII, and without what editors and `cat` leave before a BEGIN, which would hide it."""
+    text = path.read_bytes().replace(codecs.BOM_UTF8, b"")
+    text = text.replace(b"----------BEGIN", b"-----\n-----BEGIN")
     return "".join(line.strip().decode("ascii", "backslashreplace") + "\n" for line in text.splitlines())
 
 

@@ -32,7 +32,9 @@ export function credentials(directory: string, name = "client"): ChannelCredenti
 /** OpenSSL would silently pass over any that is damaged, or does not begin its line. */
 function readAuthorities(path: string): string[] {
   const begin = "-----BEGIN CERTIFICATE-----";
-  const parts = readFileSync(path, "utf8").replaceAll("\uFEFF", "").split(begin).slice(1);
+  const text = readFileSync(path, "utf8").replaceAll("\uFEFF", "");
+  const commentedOut = /^[ \t]*[^-\s].*-----BEGIN/gm;
+  const parts = text.replace(commentedOut, "").split(begin).slice(1);
   if (!parts.length) throw new Error(`${path} is not a certificate in PEM`);
   return parts.map((part, place) => {
     const problem = `certificate ${place + 1} of ${path} is damaged`;

@@ -22,7 +22,7 @@ pub(crate) fn key_path(directory: &Path, name: impl std::fmt::Display) -> PathBu
 pub(crate) fn read(path: &Path) -> Result<String, Error> {
     let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
     let tidy = |line: &str| {
-        let line = line.replace('\u{feff}', "").replace("-----BEGIN", "\n-----BEGIN");
+        let line = line.replace('\u{feff}', "").replace("----------BEGIN", "-----\n-----BEGIN");
         [line.trim(), "\n"].concat()
     };
     Ok(text.lines().map(tidy).collect())

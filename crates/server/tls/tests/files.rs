@@ -69,3 +69,14 @@ fn no_application_takes_the_name_of_the_list() {
     assert!(issued.is_err());
     Identity::load(directory.path(), Role::Node(1)).unwrap();
 }
+
+#[test]
+fn an_authority_that_is_commented_out_is_not_trusted() {
+    let (own, other) = (cluster(), cluster());
+    let [first, second] = [&other, &own].map(|it| text(it, "authority.crt"));
+    for comment in [format!("#{first}"), format!("# {}\n", first.replace('\n', "\n# "))] {
+        fs::write(own.path().join("authority.crt"), comment + &second).unwrap();
+        let node = Identity::load(own.path(), Role::Node(1)).unwrap();
+        assert!(admits(&node, &own, "client.crt") && !admits(&node, &other, "client.crt"));
+    }
+}

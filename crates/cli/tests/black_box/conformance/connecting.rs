@@ -83,6 +83,7 @@ async fn no_authority_in_a_file_is_passed_over() {
         format!("{own}\u{feff}{other}"),
         format!("{own}{other}"),
         format!("{other}{own}"),
+        format!("# {}\n{own}", other.replace('\n', "\n# ")),
     ] {
         fs::write(certs.join("authority.crt"), &text).unwrap();
         for it in &drivers {
