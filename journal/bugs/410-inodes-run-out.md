@@ -1,6 +1,6 @@
 # 410. A node that ran out of inodes exited, with no `BUSY` first
 
-**Status:** fixed. The test is `a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_deletes`.
+**Status:** fixed. The test is `a_disk_with_few_inodes_takes_deletes_but_no_new_data`.
 
 **Found by:** [a check of suspects](../checks/suspects.md).
 

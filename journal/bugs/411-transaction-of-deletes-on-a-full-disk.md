@@ -1,6 +1,6 @@
-# 411. A full disk refused a transaction that only deletes
+# 411. A full disk refuses a transaction that only deletes
 
-**Status:** fixed. The tests are `a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_deletes` and `a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom`.
+**Status:** open, since its fix was undone. The expected failure is `a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom`.
 
 **Found by:** [an attempt to create money](../checks/creating-money.md).
 
@@ -12,11 +12,8 @@ It got `BUSY`, though the manual says that deletes go on.
 
 Every step that begins work counted as adding data, whatever its legs did.
 
-## Fix
+## What was tried
 
-While some disk is short of room, a leader reads the step. If its legs in that group neither put nor add, it goes on as a plain delete does.
-It is still refused once any voter's headroom is nearly gone, since its intent needs another entry to end.
-
-## Cost
-
-None while there is room. Nothing that is sent or stored has changed.
+A step whose legs neither put nor add went on as a plain delete does. An independent test then stopped a cluster for good, in three runs of three: two leaders each
+let in an intent of 7 MB within a fifth of the headroom. Together they were owed more than that, so every later entry was refused, even the steps that would have ended them.
+That is worse than a refusal, so the change was undone. A fix must first give such steps room that no intent can take. The same may be possible just above the reserve, which was not tried.

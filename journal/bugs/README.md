@@ -408,8 +408,8 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 403 | [In a ring of five, some node gets no statement](403-no-statement-in-a-ring.md) | open | `everything_works_while_each_node_reaches_only_two_others` |  |
 | 404 | [A full node deleted its copy though another node could have taken the group](404-surrender-beside-a-node-with-room.md) | fixed, from cluster version 10 | `no_copy_is_surrendered_while_another_node_can_take_its_group` | One new command, which waits for cluster version 10 |
 | 405 | [Two replicas stayed in one zone for good, and even zones were called misspelt](405-old-pins-keep-replicas-in-one-zone.md) | fixed | `zones_are_parted_after_a_move_off_one_that_was_down_whatever_was_moved_before` | An earlier move may be undone, if nothing else parts the zones |
-| 410 | [A node that ran out of inodes exited, with no `BUSY` first](410-inodes-run-out.md) | fixed | `a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_deletes` | Writes are refused with 511 inodes still free, and `disk_free_bytes` then shows less than `df` does |
-| 411 | [A full disk refused a transaction that only deletes](411-transaction-of-deletes-on-a-full-disk.md) | fixed | `a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_deletes` | None while there is room |
+| 410 | [A node that ran out of inodes exited, with no `BUSY` first](410-inodes-run-out.md) | fixed | `a_disk_with_few_inodes_takes_deletes_but_no_new_data` | Writes are refused with 511 inodes still free, and `disk_free_bytes` then shows less than `df` does |
+| 411 | [A full disk refused a transaction that only deletes](411-transaction-of-deletes-on-a-full-disk.md) | fixed | `a_disk_with_few_inodes_takes_deletes_but_no_new_data` | None while there is room |
 | 412 | [`--memory` has no share for a second map](412-second-map.md) | open | `they_do_so_while_a_whole_map_is_fetched_that_differs_everywhere` |  |
 | 415 | [Nobody stood for election beside a voter that had forgotten its promotion](415-nobody-stands-beside-a-seeker.md) | fixed | `a_follower_that_is_cut_off_from_a_useless_leader_stands_once_the_third_voter_seeks_one` | The group still waits for that word, which comes every 20 to 30 s |
 | 422 | [History that was made just after the clocks stepped ahead expired at once](422-a-step-ahead-expires-new-history.md) | open in part | `so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart` | Two syncs for each step, and one stored value at version 10 |

@@ -1950,3 +1950,10 @@ This has had no second reader.
 
 `a_cold_scan_reads_only_the_runs_that_have_its_account` failed 2 runs of 60 on a crowded machine. A trace of its reads showed why: it wrote every balance three times, so a merge
 replaced those files during the count, and the new one's filter had yet to be read. Each balance is now written once. The counts that it demands are the same.
+
+## Lasting faults, and inodes
+
+These have had no second reader. Both tests are new since 0.3.0.
+
+- Two rows of `lasting.rs` were expected to fail as a whole. They now pass without their repair, which is bug 451 and has an expected failure for the ring alone.
+- The test of a disk with few inodes now deletes by a plain write, since the fix of [bug 411](../bugs/411-transaction-of-deletes-on-a-full-disk.md) was undone.

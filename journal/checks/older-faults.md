@@ -36,7 +36,7 @@ A review gathered 64 faults and gaps from the documents, journal and tests of b7
 | K30 | An unadopted group with one disk destroyed and one member behind since the upgrade waits for `cluster mend --accept`, group by group, even if its copy is sound. | Not settled yet. |
 | K31 | Very many small legs with one ledger time in one account (about fifty nodes voting the same nanosecond, likelier after a clock was ahead) could make a history page that no restore can load. | Open. Shown in the ledger alone, with 1,000 legs given one time by hand (expected failure `so_can_very_many_small_ones`); on real nodes it takes fifty or more that vote one nanosecond. No fix was built: a budget for small legs costs every payment a lock, votes spread by attempt change every payment's time, and both wait for version 10. |
 | K32 | A follower with a slow disk, or a flood of small writes, outruns compaction until the node refuses work. | Open. Not attempted. By reading it is back-pressure (BUSY, no loss), which only faster compaction would remove; the 8 GiB test was not run. |
-| K33 | A node exits 74 with no `BUSY` first when inodes run out (**real**, journal/checks/suspects.md), or when another program takes all free space at once (journal/bugs/102-compaction-has-no-floor.md). | Fixed. Only the inodes (bug 410): `a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_deletes`. Another program that takes the last inodes or bytes at once still stops a node; the other parts were not looked at. |
+| K33 | A node exits 74 with no `BUSY` first when inodes run out (**real**, journal/checks/suspects.md), or when another program takes all free space at once (journal/bugs/102-compaction-has-no-floor.md). | Fixed. Only the inodes (bug 410): `a_disk_with_few_inodes_takes_deletes_but_no_new_data`. Another program that takes the last inodes or bytes at once still stops a node; the other parts were not looked at. |
 | K34 | Once a Python process's event loop lags by a second, its clients take every node for silent and their redialing keeps it lagging: 0% of 5,000 clients were served in two runs on a crowded machine. | Not settled yet. |
 | K35 | Not settled, all on crowded machines before 0.3: with 75,000 groups service returned only after minutes; with 640,000, large moves timed out; a restart beside a dead node took 17 s to serve; a full node did not surrender its copy in 55 s; large snapshots crawl. | Not settled yet. |
 | K36 | Forwarded calls for a sound group get `BUSY` if many stopped groups on the very same nodes fill their share. | Open. Read, not changed. BUSY for a sound group needs the search room and its holders' share full; the gateway cannot tell such a group from stopped ones on the same nodes without an attempt, and the refusal is retryable. The slow way to the metadata leader is the random walk of coordinator/metadata/detours.rs; a breadth-first search like gateway/node_calls' could replace it, and was not tried. No test. |

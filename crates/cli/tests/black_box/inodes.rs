@@ -8,11 +8,11 @@ use nix::{
     mount::{MsFlags, mount},
     sys::statvfs::statvfs,
 };
-use quillmark_proto::{Leg, Op};
+use quillmark_proto::Op;
 use tonic::Code;
 
 #[tokio::test]
-async fn a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_deletes() {
+async fn a_disk_with_few_inodes_takes_deletes_but_no_new_data() {
     let Some(cluster) = start(512).await else { return };
     let accounts = [0, 1].map(|group| account_in(group, "documents"));
     for account in &accounts {
@@ -35,8 +35,7 @@ async fn a_disk_with_few_inodes_takes_no_new_data_but_takes_a_transaction_of_del
         until("it is refused", async || put(account).await == Some(Code::ResourceExhausted)).await;
     }
     assert!(cluster.status(3, &[]).await.disk_full);
-    let legs = accounts.clone().map(|account| Leg::new(account, [Op::delete("old")]));
-    cluster.client.transact(legs, "").await.unwrap();
+    cluster.client.execute(accounts[1].clone(), [Op::delete("old")]).await.unwrap();
     assert_eq!(cluster.client.get(accounts[1].clone(), "old").await.unwrap(), None);
 
     leave_inodes(10_000);

@@ -19,11 +19,6 @@ impl<T> Member<T> {
             let is_step = Step::of(&waiting.request).is_some();
             waiting.promise = turn.budget.promise(waiting.weight(), is_step).map(Box::new);
         }
-        if turn.world.is_room_short()
-            && room::is_deleting_step(&waiting.request, &self.consensus, turn)
-        {
-            waiting.note_only_deletes();
-        }
         // The metadata group must go on, since it may take a repair to free the memory.
         // Nor is a step turned away that ends an intent, for which other requests wait.
         if turn.group != METADATA_GROUP

@@ -276,6 +276,8 @@ impl<T> Member<T> {
         assert!(kept.iter().all(Command::is_intact), "an entry has been damaged in memory");
         (self.lasting.is_condemned, self.lasting.salvaged) = (false, None);
         self.lasting.forget_drafts();
+        // As after a restart, the next transaction says what the new copy needs.
+        self.lasting.retention.reserve(0, false, turn);
         self.requests.abandon(snapshot.leader.node(), turn);
         self.consensus =
             Dormant::new(snapshot.applied.clone(), self.consensus.hard_state(), kept).wake();

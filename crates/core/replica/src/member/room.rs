@@ -10,9 +10,9 @@ use crate::{
     consensus::{Consensus, memory_of},
     headroom::Claim,
 };
-use quillmark_ledger::{Command, Step, Work};
+use quillmark_ledger::{Command, Step};
 use quillmark_model::{Entry, METADATA_GROUP, NodeId, Presence, ReplicaId, Willingness};
-use quillmark_proto::{Refusal, Request, account_hash, op::Kind};
+use quillmark_proto::{Refusal, Request, account_hash};
 use std::mem;
 
 /// What even the smallest reserve keeps for entries that hold their groups up.
@@ -36,24 +36,6 @@ pub(super) fn lacking_for<T>(
         let refuses = |id| hashes.iter().any(|&hash| turn.world.refuses_account(id, hash));
         voter_without_room(consensus, turn, refuses).map(Refusal::account_too_large)
     })
-}
-
-/// Whether a request is a step that only deletes, and every voter has room left for the step that will end it.
-#[cold]
-pub(super) fn is_deleting_step<T>(
-    request: &Request,
-    consensus: &Consensus,
-    turn: &Turn<'_, T>,
-) -> bool {
-    let only_deletes = |work: &Work| {
-        let mut writes = work.legs().flat_map(|(_, leg)| &leg.ops).filter(|op| op.writes());
-        writes.all(|op| matches!(op.kind, Some(Kind::Delete(_))))
-    };
-    Step::of(request).as_ref().and_then(Step::work).is_some_and(only_deletes)
-        && voter_without_room(consensus, turn, |id| {
-            turn.world.presence(id).is_some_and(has_no_headroom)
-        })
-        .is_none()
 }
 
 /// Their hashes. A step has one for each of its legs in this group that writes.

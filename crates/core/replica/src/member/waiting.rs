@@ -66,11 +66,6 @@ impl<T> Waiting<T> {
         self.adds.unwrap_or_else(|| self.request.adds_data())
     }
 
-    /// Notes that it is a step whose legs add no data.
-    pub(super) fn note_only_deletes(&mut self) {
-        self.adds.get_or_insert(false);
-    }
-
     /// Whether it is proposed again only to move about one value, at most, to history.
     pub(super) fn moves_one_value(&self) -> bool {
         self.is_oversized && self.adds != Some(true) && self.allowance as usize <= 2 * VALUE_BYTES

@@ -97,6 +97,7 @@ fn a_follower_catches_up_with_deletes_that_move_much_of_its_headroom() {
 }
 
 #[test]
+#[should_panic(expected = "a step of deletes is refused")]
 fn a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom() {
     let refusal_of = |ops: &[Op], without_headroom| {
         let (mut group, mut step) = (written_once(), prepare(&["account"]));
@@ -109,7 +110,7 @@ fn a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom() {
         last_refusal(&group)
     };
     let (ops, full) = ([Op::delete("key"), Op::put("new", "")], Some(Refusal::disk_full(3)));
-    assert_eq!(refusal_of(&ops[..1], &[]), None);
+    assert_eq!(refusal_of(&ops[..1], &[]), None, "a step of deletes is refused");
     assert_eq!(refusal_of(&ops, &[]), full);
     assert_eq!(refusal_of(&ops[..1], &[3]), full);
 }
