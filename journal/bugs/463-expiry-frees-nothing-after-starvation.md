@@ -11,4 +11,4 @@ In one run the disks were watched: each stayed at about 116 of 192 MiB, no threa
 
 ## What was tried
 
-It passed 8 runs of 8 with less load, two of them on two cores beside six busy loops. The cause is not known. Perhaps the changes do expire, and no merge is then due.
+It passed with less load, and also on two cores beside six or eighteen busy loops. The cause is not known. Perhaps the changes do expire, and no merge is then due.

@@ -31,7 +31,7 @@ A review gathered 64 faults and gaps from the documents, journal and tests of b7
 | K25 | A returning node's log wrote nothing for 2 to 7 s while it caught up, and it was put out as limping. | Not settled yet. |
 | K26 | Bug 80: with syncs over 200 ms (a metadata member) or 1 s (any node), a node stopped cleanly just after another failed waits for that one after its restart, and so may every edit of the map. | Open. No new attempt. With three metadata members bug 80's two indistinguishable histories rule a fix out; with five, or with syncs over a second, one is not ruled out. |
 | K27 | A connected majority does not serve during the five "waits", such as a restart while another member is away (always on three nodes), until that disk returns or an operator acts. | Cannot be fixed while one old disk must lose nothing: the model's controls `OneAnswer`, `NoLogFloor` and `TrustOldCopy` drop the waits and fail. The wait beside a cut link is gone (371). `trust-disks` could drop a departed disk's floor, but that floor may be the only sign of a lost write, so it stays. |
-| K28 | A group also stops when one voter's disk is full (`Put` and `Add`, and a `Transact` of deletes, with no fix recorded, though the manual says that deletes go on), or with a member away while the other two disagree or one has stalled. | Fixed. Only its `Transact` of deletes (bug 411): `a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom`. Its other parts were not looked at. |
+| K28 | A group also stops when one voter's disk is full (`Put` and `Add`, and a `Transact` of deletes, with no fix recorded, though the manual says that deletes go on), or with a member away while the other two disagree or one has stalled. | Open. A fix for its `Transact` of deletes was undone (bug 411). Its other parts were not looked at. |
 | K29 | A damaged leader, a laggard and a cut link left a group unserved for as long as the cut lasted. | Fixed. 800205366 was traced and fixed by 86f3da89 (journal 77), with a_damaged_leader_makes_way_though_its_copy_stops_and_resumes_again_and_again; 813017462's case is a_damaged_leader_makes_way_though_the_laggard_that_it_reaches_is_damaged_too. Both pass; the old seeds were not replayed. |
 | K30 | An unadopted group with one disk destroyed and one member behind since the upgrade waits for `cluster mend --accept`, group by group, even if its copy is sound. | Not settled yet. |
 | K31 | Very many small legs with one ledger time in one account (about fifty nodes voting the same nanosecond, likelier after a clock was ahead) could make a history page that no restore can load. | Open. Shown in the ledger alone, with 1,000 legs given one time by hand (expected failure `so_can_very_many_small_ones`); on real nodes it takes fifty or more that vote one nanosecond. No fix was built: a budget for small legs costs every payment a lock, votes spread by attempt change every payment's time, and both wait for version 10. |

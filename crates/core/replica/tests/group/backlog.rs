@@ -83,3 +83,17 @@ fn a_backlog_does_not_wait_for_a_prune_that_was_planned_for_outcomes() {
     pass(&mut group, 1);
     assert!(has_settled(&mut group, 1));
 }
+
+#[test]
+fn a_snapshot_ends_what_was_reserved_for_the_old_copys_intents() {
+    let mut group = Group::new();
+    take_step(&mut group, prepare(&["payee"]));
+    pass(&mut group, 2);
+    group.turn(2, Some(Input::Condemn(crate::fixture::id(2))));
+    take_step(&mut group, Step::Resolve(ATTEMPT, None));
+    pass(&mut group, 2);
+    assert_eq!(group.node(1).budget.reserved_disk_bytes(), 0);
+    assert!(group.node(2).budget.reserved_disk_bytes() > 0);
+    group.send_snapshot();
+    assert_eq!(group.node(2).budget.reserved_disk_bytes(), 0);
+}
