@@ -344,7 +344,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 337 | [A restart ended a hold on history](337-restart-ends-a-hold.md) | fixed | `a_hold_binds_a_leader_that_was_down_when_it_was_taken` | Nothing expires for a minute after most of those nodes have restarted |
 | 338 | [While its reader was slow, an export lost its connection and its hold](338-slow-reader-breaks-export.md) | fixed | `an_export_that_waits_for_its_reader_renews_its_hold_and_outlasts_its_connections` | A large group is read from its beginning after each pause of a minute |
 | 339 | [Small writes with large replies take a node past `--memory`](339-replies-outgrow-memory.md) | fixed | `small_writes_with_large_replies_stay_within_memory` | More of a burst gets `BUSY` |
-| 340 | [Reads of many accounts, and deletes of large values, take a node past `--memory`](340-reads-and-deletes-exceed-memory.md) | partly fixed: the deletes are, and the reads can still pass the limit | `reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_after_one_pass` | A node runs at most 256 gets of such reads at once, or scans in 16 groups, and as many again for groups that are late |
+| 340 | [Reads of many accounts, and deletes of large values, take a node past `--memory`](340-reads-and-deletes-exceed-memory.md) | fixed | `large_reads_that_many_nodes_ask_of_one_stay_within_its_memory` | A node runs at most 256 gets of such reads at once, or 85 scans, and as many again for groups that are late |
 | 341 | [With deadlines of a second, the Go client never left a dead machine](341-go-kept-calling-a-dead-machine.md) | fixed | `calls_with_brief_timeouts_leave_a_silent_machine` | A call with under 3 s sends its second copy sooner |
 | 342 | [The TypeScript client never reconnected to a node that had hung, and could not exit](342-typescript-handshakes-had-no-end.md) | fixed | `a_handshake_that_is_never_answered_is_begun_again` | A handshake must end within 10 s |
 | 343 | [Python's `close()`, or any call, could hang in a signal handler](343-python-hung-in-a-signal-handler.md) | fixed | `a_signal_handler_can_call_and_close_at_any_point_of_a_call` | None is known |
@@ -363,7 +363,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 356 | [A restore left no line in any audit log](356-unaudited-restore.md) | fixed | `a_restore_is_in_the_audit_log` | Each write of a restore takes a lock and formats a short text |
 | 357 | [A removed replica's values stay in the log's files](357-removed-bytes-stay.md) | fixed | `entries_leave_the_log_its_spares_and_old_checkpoints_though_the_store_restarts` | After each wave of removals the log's files are made anew, which is at most about 350 MiB, with one checkpoint and one merge of the heads |
 | 358 | [Names of equal hash ended every listing, a note from the future hid later backups, and a node of 0.2 refused payments](358-equal-hashes-and-a-future-backup.md) | fixed | `accounts_of_one_hash_are_listed_in_pages_of_bounded_size` | A node still reads all the names of one hash for each of their pages |
-| 359 | [A flood of payments to a few merchants got quiet writes refused](359-payments-cost-quiet-writes.md) | open, though far fewer are missed | `a_flood_of_payments_from_quiet_payers_to_hot_merchants_costs_no_quiet_write` | On a nearly full node, every payment that shares a hot fee account may be refused, whichever shop it is for |
+| 359 | [A flood of payments to a few merchants got quiet writes refused](359-payments-cost-quiet-writes.md) | fixed | `a_flood_of_payments_gives_way_to_bursts_of_quiet_writes` | On a nearly full node, every payment that shares a hot fee account may be refused, whichever shop it is for |
 | 360 | [Payments to one stopped group made payments among sound groups fail](360-stopped-group-filled-other-windows.md) | fixed | `payments_to_a_stopped_group_hold_up_none_that_share_a_payer_or_a_fee_account` | None has been measured |
 | 361 | [A debit waits for the floor of an undecided one](361-debit-waits-for-anothers-floor.md) | no fix is possible within the rule of replay |  | None |
 | 362 | [A restore that was refused had already raised `history keep`](362-refused-restore-changes-history-keep.md) | fixed | `a_restore_that_is_refused_changes_no_setting` | None |
@@ -384,8 +384,8 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 377 | [Expired request ids in a replica without a leader slowed its node's hot groups](377-stranded-request-ids.md) | fixed | `a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards` | That group's first write afterwards waits for the rebuilding |
 | 378 | [A move waited without limit for a sender whose disk hung](378-move-awaits-hung-sender.md) | fixed | `a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver` | A sender that needs over 10 s to prepare its copy is passed over too, so a snapshot may be sent twice |
 | 379 | [A retirement went past a shelved copy while its node restarted](379-retirement-passes-a-silent-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | There, a node that dies while it is being retired holds its moves up for `--repair-after` |
-| 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | fixed | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | Writes can be refused for 5 s after a start |
-| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | fixed | `a_sole_survivor_that_has_restarted_has_a_present` | Nothing in speed or format |
+| 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | open in part | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | Writes can be refused for 5 s after a start |
+| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | open in part | `a_sole_survivor_that_has_restarted_has_a_present` | Nothing in speed or format |
 | 382 | [`Now` passed over a slow leader](382-now-passes-over-a-slow-leader.md) | open in part | `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now` | `Now` can take 2 s longer while a node does not answer it |
 | 383 | [An inherited intent whose third group was lost never ended](383-intent-with-a-lost-witness.md) | fixed | `an_inherited_intent_whose_third_group_is_lost_ends_as_the_payers_leg_did` | The reply to `ListIntents` has one more field |
 | 384 | [During a rolling upgrade, held history expired](384-old-nodes-outvote-a-hold.md) | fixed | `a_node_that_is_too_old_to_speak_of_holds_has_not_said_that_there_are_none` | Upgraded nodes expire nothing until most of the metadata group is upgraded |
@@ -403,18 +403,21 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 398 | [The feed waited for a leader whose client port no node could reach](398-feed-waits-for-a-closed-client-port.md) | fixed | `the_feed_gets_past_a_leader_whose_client_port_only_clients_reach` | The peer port has a new kind of stream, at most four from each node |
 | 399 | [A retired node was believed on its links for good](399-departed-node-was-believed.md) | fixed | `a_node_that_has_given_its_last_word_is_no_longer_believed` | None in speed or format |
 | 400 | [A node that was cut off from the metadata group's leader took no expiry](400-expiry-beyond-a-cut-link.md) | fixed | `everything_works_beside_a_cut_link` | None |
-| 401 | [A node that reached no other member of a group could not forward to it](401-only-holders-relay-requests.md) | fixed | `everything_works_beside_two_cut_links` | Calls for a group whose other nodes are all dead also occupy the remaining nodes, for up to 250 ms for each of those |
-| 402 | [A node that reaches no current copy of some group lists no accounts](402-listing-reaches-no-copy.md) | open | `everything_works_beside_two_cut_links` |  |
-| 403 | [In a ring of five, some node gets no statement](403-no-statement-in-a-ring.md) | open | `everything_works_while_each_node_reaches_only_two_others` |  |
+| 401 | [A node that reached no other member of a group could not forward to it](401-only-holders-relay-requests.md) | fixed | `all_but_repair_works_beside_two_cut_links` | Calls for a group whose other nodes are all dead also occupy the remaining nodes, for up to 250 ms for each of those |
+| 402 | [A node that reached no current copy of some group listed no accounts](402-listing-reaches-no-copy.md) | fixed | `all_but_repair_works_beside_two_cut_links` | A read or a copy that takes over 500 ms to begin may be asked for twice |
+| 403 | [In a ring of five, a node could not forward to some groups](403-no-statement-in-a-ring.md) | fixed | `all_but_repair_works_while_each_node_reaches_only_two_others` | A node whose requests find no way to another searches for one, about once a second |
 | 404 | [A full node deleted its copy though another node could have taken the group](404-surrender-beside-a-node-with-room.md) | fixed, from cluster version 10 | `no_copy_is_surrendered_while_another_node_can_take_its_group` | One new command, which waits for cluster version 10 |
 | 405 | [Two replicas stayed in one zone for good, and even zones were called misspelt](405-old-pins-keep-replicas-in-one-zone.md) | fixed | `zones_are_parted_after_a_move_off_one_that_was_down_whatever_was_moved_before` | An earlier move may be undone, if nothing else parts the zones |
 | 410 | [A node that ran out of inodes exited, with no `BUSY` first](410-inodes-run-out.md) | fixed | `a_disk_with_few_inodes_takes_deletes_but_no_new_data` | Writes are refused with 511 inodes still free, and `disk_free_bytes` then shows less than `df` does |
-| 411 | [A full disk refused a transaction that only deletes](411-transaction-of-deletes-on-a-full-disk.md) | fixed | `a_disk_with_few_inodes_takes_deletes_but_no_new_data` | None while there is room |
+| 411 | [A full disk refuses a transaction that only deletes](411-transaction-of-deletes-on-a-full-disk.md) | open, since its fix was undone | `a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom` |  |
 | 412 | [`--memory` has no share for a second map](412-second-map.md) | open | `they_do_so_while_a_whole_map_is_fetched_that_differs_everywhere` |  |
 | 415 | [Nobody stood for election beside a voter that had forgotten its promotion](415-nobody-stands-beside-a-seeker.md) | fixed | `a_follower_that_is_cut_off_from_a_useless_leader_stands_once_the_third_voter_seeks_one` | The group still waits for that word, which comes every 20 to 30 s |
+| 416 | [A late word of a probation dated writes early](416-late-word-of-a-probation.md) | fixed | `a_late_word_of_a_probation_dates_no_write_early` | A node that has just started refuses writes for up to 5 s after a late word |
+| 417 | [A deposed leader undid its leg of a forgotten commit, and a recovery made that stand](417-deposed-leader-undoes-a-forgotten-commit.md) | fixed, but for the two cases under Cost | `a_deposed_leader_that_is_told_of_no_decision_keeps_its_intent_for_the_revival` | Undoing an intent after a late answer takes one more round, with no sync |
+| 418 | [Nobody stood for election beside a voter that had missed its promotion](418-no-election-beside-a-missed-promotion.md) | fixed | `followers_that_are_cut_off_from_a_former_leader_stand_beside_a_voter_that_missed_its_promotion` | A few small messages every 2 s while that lasts |
 | 422 | [History that was made just after the clocks stepped ahead expired at once](422-a-step-ahead-expires-new-history.md) | open in part | `so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart` | Two syncs for each step, and one stored value at version 10 |
-| 423 | [In a rolling upgrade, no backup succeeded while the upgraded node was cut off](423-no-backup-beside-a-cut-off-new-node.md) | fixed | `a_cluster_of_the_last_release_rolls_forward_and_back_under_payments_a_feed_and_faults` | None, but that the command waits 5 s for a silent new node |
-| 424 | [With syncs of 1.5 s no backup could begin](424-no-backup-on-slow-disks.md) | fixed | `a_backup_begins_though_every_sync_takes_seconds` | Up to three nodes record a backup in their audit logs |
+| 423 | [In a rolling upgrade, no backup succeeded while the upgraded node was cut off](423-no-backup-beside-a-cut-off-new-node.md) | fixed | `a_cluster_of_the_last_release_rolls_forward_and_back_under_payments_a_feed_and_faults` | The command waits up to 7 s longer for a silent new node |
+| 424 | [With syncs of 1.5 s no backup could begin](424-no-backup-on-slow-disks.md) | fixed | `a_backup_begins_though_every_sync_takes_seconds` | None |
 | 425 | [A byte-order mark or a missing newline silently dropped an authority](425-authority-is-silently-dropped.md) | fixed | `no_authority_is_lost_to_the_way_its_file_was_saved` | None |
 | 426 | [A feed from a cursor took an end in seconds, and gave nothing](426-cursor-with-an-end-in-seconds.md) | fixed | `dates` | None |
 | 427 | [A consumer whose node had a stale map stalled silently](427-feed-on-a-stale-node.md) | fixed | `a_node_whose_map_lacks_a_leader_ends_its_streams` | A consumer on such a node waits about ten seconds before it moves |
@@ -434,3 +437,15 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 445 | [After the survivor has crashed, `recover` lists none of its intents](445-recover-lists-no-intents-after-a-crash.md) | open | `it_lists_them_though_the_survivor_has_crashed` | None |
 | 449 | [`history keep 7y` could delete history that was younger](449-months-are-too-short.md) | fixed | `every_usual_spelling_is_read` | None |
 | 450 | [Two small ones: a torn line spoilt the next in the audit log, and an application could take the name `revoked`](450-torn-audit-line.md) | fixed | `half_a_line_in_the_audit_log_spoils_no_other` | None |
+| 451 | [A repair waits if it needs a node that most others miss](451-no-repair-beside-a-node-that-most-miss.md) | open | `a_node_that_dies_in_a_ring_is_repaired` | Those groups stay on two copies until a link or the node returns |
+| 455 | [Two clocks of four that were 2 s behind stopped every write](455-half-the-clocks-stop-writes.md) | fixed | `four_nodes_that_start_in_turn_take_writes_though_two_clocks_are_behind` | Writes are then dated by the earlier half, up to a minute early |
+| 456 | [A node without a present led every group](456-leader-without-a-present.md) | fixed | `a_node_that_gets_no_present_gives_way_to_one_that_has_kept_it_beside_a_wrong_clock` | Writes are refused for some 5 s before the hand-over |
+| 457 | [After every disk was replaced, the time before an upgrade from 0.2 was answered wrongly](457-new-disks-forget-the-beginning.md) | fixed | `the_time_before_an_upgrade_is_too_old_after_every_disk_was_replaced` | None in format or protocol, or for writes |
+| 458 | [Expiry stopped after the clocks had jumped ahead and returned](458-expiry-stops-after-a-jump.md) | fixed | `changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_returned` | One more sync for each return |
+| 459 | [No audit log named the node behind a relayed call](459-relay-hides-the-caller.md) | fixed | `holds_a_restores_writes_later_pages_and_long_locations_are_in_the_audit_log` | A few lines a minute while a link is cut |
+| 460 | [A feed on a node that could dial no client port drew all leaders to that node](460-feed-takes-the-lead.md) | fixed, by undoing half of the fix of bug 398 |  | At version 9 the feed waits for such a leader, as in 0.3.0 |
+| 461 | [Listings fail while no node reaches one node's client port](461-no-listing-beside-a-closed-client-port.md) | open | `client_ports.py` |  |
+| 462 | [`history expire` could leave the latest payment for an hour](462-expiry-misses-a-late-commit.md) | fixed by reading, and not confirmed | `what_has_expired_is_too_old_for_a_cut_and_stays_so_after_a_restore` | One more round on a node that leads all its due groups |
+| 463 | [On a starved machine, `history expire` can leave full disks full](463-expiry-frees-nothing-after-starvation.md) | open | `expiry_empties_disks_on_which_deletes_have_taken_all_that_they_may` |  |
+| 464 | [An authority that was commented out was trusted again, or kept nodes from starting](464-commented-out-authority.md) | fixed | `an_authority_that_is_commented_out_is_not_trusted` | None |
+| 465 | [A snapshot left the old copy's intents counted](465-snapshot-keeps-a-reservation.md) | fixed | `a_snapshot_ends_what_was_reserved_for_the_old_copys_intents` | The new copy's own intents are not counted until its group's next transaction or election |
