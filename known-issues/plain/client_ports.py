@@ -3,9 +3,10 @@
 import subprocess
 import time
 
-import quillmark
 from faults import Faulty, within
 from harness import main, promised
+
+import quillmark
 
 
 def drop(cluster, calls):
