@@ -20,6 +20,8 @@ Until then a later word replaces it, and it is dropped after 5 s without one.
 
 Two simpler rules failed the seed: to believe any fresh heartbeat after the word, and any before it. The word had been overtaken, and its own heartbeat did not follow it.
 
+Seed 9000000458 got past that: a word that was 6.7 s old was followed by a fresh heartbeat. So words must also have agreed for half a second, which a new boot now waits.
+
 ## Cost
 
 A node that has just started refuses writes for up to 5 s after a late word. With round trips of over a second, it does so until the probation ends. Nothing that is sent changes.

@@ -1,12 +1,15 @@
 //! How a node that has just started takes up its neighbours' probation of a step ahead.
 //!
 //! Their word does not say when it was sent, and its time is early by as long as it took. So at first it only holds ledger
-//! time back. It dates writes, and is passed on, once the heartbeat that was sent with it has proved to be fresh.
+//! time back. It dates writes, and is passed on, once a later word has borne it out, and the heartbeat after that has proved to be fresh.
 
 use super::{Clocks, TOLERANCE_MICROS, origin, present::ROLL_CALL};
 use quillmark_model::{Moment, NodeId, STEP_PROBATION};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+
+/// Words must agree for this long. A fresh heartbeat may follow an old word whose own was lost.
+const AGREEING_FOR: Duration = Duration::from_millis(500);
 
 /// A step ahead that a node does not yet trust. A node that has started since did not see it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +26,8 @@ pub(super) struct Unconfirmed {
     /// Who sent it, until that node's next heartbeat.
     sender: Option<NodeId>,
     heard_at: Moment,
+    /// Since when each word has given the time of the one before.
+    agreeing_since: Moment,
     /// What the node kept to before.
     steady: Option<i64>,
 }
@@ -41,8 +46,13 @@ impl Clocks {
         let has_missed_it = self.watching_since.is_none_or(|since| self.now - since < lasted);
         if has_missed_it && (self.probation_until.is_none() || self.unconfirmed.is_some()) {
             let steady = self.unconfirmed.as_ref().map_or(self.steady, |it| it.steady);
-            self.unconfirmed = Some(Unconfirmed { sender: Some(from), heard_at: self.now, steady });
-            self.steady = Some(origin(steady_unix_micros, self.now));
+            let (told, heard_at) = (origin(steady_unix_micros, self.now), self.now);
+            let agrees = self.steady.is_some_and(|it| it.abs_diff(told) <= TOLERANCE_MICROS);
+            let earlier = self.unconfirmed.as_ref().filter(|_| agrees);
+            let agreeing_since = earlier.map_or(heard_at, |it| it.agreeing_since);
+            self.unconfirmed =
+                Some(Unconfirmed { sender: Some(from), heard_at, agreeing_since, steady });
+            self.steady = Some(told);
             self.probation_until = Some(self.now + left);
         }
     }
@@ -52,6 +62,7 @@ impl Clocks {
         let fresh = sent_after.filter(|it| self.now.0 - it.0 <= TOLERANCE_MICROS);
         let is_proved = |it: &mut Unconfirmed| {
             it.sender.take_if(|sender| *sender == from).is_some()
+                && it.heard_at - it.agreeing_since >= AGREEING_FOR
                 && fresh.is_some_and(|sent| sent <= it.heard_at)
         };
         if self.unconfirmed.take_if(is_proved).is_some() {
