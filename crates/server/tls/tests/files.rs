@@ -75,8 +75,10 @@ fn an_authority_that_is_commented_out_is_not_trusted() {
     let (own, other) = (cluster(), cluster());
     let [first, second] = [&other, &own].map(|it| text(it, "authority.crt"));
     for comment in [format!("#{first}"), format!("# {}\n", first.replace('\n', "\n# "))] {
-        fs::write(own.path().join("authority.crt"), comment + &second).unwrap();
+        fs::write(own.path().join("authority.crt"), first.clone() + &second).unwrap();
         let node = Identity::load(own.path(), Role::Node(1)).unwrap();
+        fs::write(own.path().join("authority.crt"), comment + &second).unwrap();
+        node.reload().unwrap();
         assert!(admits(&node, &own, "client.crt") && !admits(&node, &other, "client.crt"));
     }
 }
