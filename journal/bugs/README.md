@@ -449,3 +449,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 463 | [On a starved machine, `history expire` can leave full disks full](463-expiry-frees-nothing-after-starvation.md) | open | `expiry_empties_disks_on_which_deletes_have_taken_all_that_they_may` |  |
 | 464 | [An authority that was commented out was trusted again, or kept nodes from starting](464-commented-out-authority.md) | fixed | `an_authority_that_is_commented_out_is_not_trusted` | None |
 | 465 | [A snapshot left the old copy's intents counted](465-snapshot-keeps-a-reservation.md) | fixed | `a_snapshot_ends_what_was_reserved_for_the_old_copys_intents` | The new copy's own intents are not counted until its group's next transaction or election |
+| 466 | [A disk that fills under a large deleting intent leaves it undecided](466-disk-fills-under-an-intent.md) | open |  |  |

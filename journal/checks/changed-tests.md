@@ -1946,14 +1946,14 @@ A second reader agreed, but that `dates` could no longer catch a feed that start
 
 ## A cold scan
 
-This has had no second reader.
+A second reader agreed, but noted that no balance is now in several runs.
 
 `a_cold_scan_reads_only_the_runs_that_have_its_account` failed 2 runs of 60 on a crowded machine. A trace of its reads showed why: it wrote every balance three times, so a merge
 replaced those files during the count, and the new one's filter had yet to be read. Each balance is now written once. The counts that it demands are the same.
 
 ## Lasting faults, and inodes
 
-These have had no second reader. Both tests are new since 0.3.0.
+Both tests are new since 0.3.0. A second reader found the first stricter than before, and the second looser.
 
 - Two rows of `lasting.rs` were expected to fail as a whole. They now pass without their repair, which is bug 451 and has an expected failure for the ring alone.
 - The test of a disk with few inodes now deletes by a plain write, since the fix of [bug 411](../bugs/411-transaction-of-deletes-on-a-full-disk.md) was undone.
