@@ -20,5 +20,28 @@ virtual machine with 32 cores that ran nothing else. `taskset` gave it 16. The f
 
 No cost shows beyond the spread of the runs. The promise held in three runs of six with 0.3.0, and in four with the fixes.
 
-Both builds miss in the cleanup on 32 cores, and never on 16. That has not been traced. In the first run the load generator itself was
+Both builds miss in the cleanup on 32 cores, and never on 16. In the first run the load generator itself was
 8.6 ms late at p99, against 0.2 in the others on 32 cores, so its host was probably crowded.
+
+## A trace of the slow moments
+
+Three more storms ran on 32 cores with 68da49f6, in the `quick` profile. Beside them a script sampled the nodes' threads and files, the disk's counters and stolen CPU time,
+and matched those with each tenth of a second in which quiet writes took over 10 ms.
+
+| Calm | Hot | Wave | Cleanup | The limit | The host withheld, s |
+|---|---|---|---|---|---|
+| 4.6 | 6.2 | 6.7 | 6.9 | 3.2 | 1.9 |
+| 4.6 | 6.5 | 6.7 | 7.5 | 2.8 | 1.7 |
+| 6.5 | 7.5 | 8.0 | 7.2 | 6.8 | 87.7 |
+
+No window missed, so **the windows of 20 ms and more are still not explained.** The smaller stalls were of two kinds.
+
+- **On all nodes at once,** up to 17 ms. In the four worst tenths a write buffer was being flushed, beside the wave's snapshots or the cleanup's discards, and the logs' threads waited for the disk.
+  That finished 144 to 230 flushes of its cache, where 350 to 400 were usual. Each node paces only its own bulk writes, and here five share one disk. Pacing them further would be tuning.
+- **Not in the groups that the stressed node led,** up to 24 ms. One came 4.3 or 4.4 s into the hot window in two of the runs, with nothing unusual in the samples. Its cause was not found.
+
+The guess that [erasure](../bugs/357-removed-bytes-stay.md) would show in the cleanup was wrong. A busy node puts it off for ten minutes, so a short storm does not time it.
+
+## Instructions
+
+`scripts/count-instructions` gave 117,202 for a posting on b7620627, and 119,673 on 68da49f6, with the same flags.
