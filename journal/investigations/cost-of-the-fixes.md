@@ -36,8 +36,8 @@ and matched those with each tenth of a second in which quiet writes took over 10
 
 No window missed, so **the windows of 20 ms and more are still not explained.** The smaller stalls were of two kinds.
 
-- **On all nodes at once,** up to 17 ms. In the four worst tenths a write buffer was being flushed, beside the wave's snapshots or the cleanup's discards, and the logs' threads waited for the disk.
-  That finished 144 to 230 flushes of its cache, where 350 to 400 were usual. Each node paces only its own bulk writes, and here five share one disk. Pacing them further would be tuning.
+- **On all nodes at once,** up to 17 ms. In the three worst tenths a write buffer was being flushed, beside the wave's snapshots or the cleanup's discards, and the logs' threads waited for the disk.
+  That finished 182 to 230 flushes of its cache, where 350 to 400 were usual. Each node paces only its own bulk writes, and here five share one disk. Pacing them further would be tuning.
 - **Not in the groups that the stressed node led,** up to 24 ms. One came 4.3 or 4.4 s into the hot window in two of the runs, with nothing unusual in the samples. Its cause was not found.
 
 The guess that [erasure](../bugs/357-removed-bytes-stay.md) would show in the cleanup was wrong. A busy node puts it off for ten minutes, so a short storm does not time it.
