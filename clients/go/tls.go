@@ -13,7 +13,6 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 )
 
@@ -49,24 +48,27 @@ func LoadTLS(directory, name string) (*tls.Config, error) {
 	return &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots, ServerName: serverName, VerifyConnection: judge}, nil
 }
 
-// commentedOut matches a line in which some mark, such as #, comes before a BEGIN.
-var commentedOut = regexp.MustCompile(`(?m)^[ \t\x{FEFF}]*[^-\s\x{FEFF}].*-----BEGIN`)
+// tidy removes what editors and `cat` leave before a BEGIN, as a node does. Anything else there comments it out.
+func tidy(text string) string {
+	const end = "\n-----END CERTIFICATE-----"
+	lines := strings.Split(strings.ReplaceAll(text, "\uFEFF", ""), "\n")
+	text = "\n" + strings.Join(each(lines, strings.TrimSpace), "\n")
+	return strings.ReplaceAll(text, end+"-----BEGIN", end+"\n-----BEGIN")
+}
 
-// readAuthorities takes the certificates one by one, since Go would silently pass over any that is damaged
-// or does not begin its line.
+// readAuthorities takes the certificates one by one, since Go would silently pass over any that is damaged.
 func readAuthorities(path string) (*x509.CertPool, error) {
-	const begin = "-----BEGIN CERTIFICATE-----"
+	const begin = "\n-----BEGIN CERTIFICATE-----"
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	text = commentedOut.ReplaceAll(text, nil)
-	roots, parts := x509.NewCertPool(), strings.Split(string(text), begin)[1:]
+	roots, parts := x509.NewCertPool(), strings.Split(tidy(string(text)), begin)[1:]
 	if len(parts) == 0 {
 		return nil, fmt.Errorf("%s is not a certificate in PEM", path)
 	}
 	for place, part := range parts {
-		if !roots.AppendCertsFromPEM([]byte(begin + strings.TrimSuffix(part, "\uFEFF"))) {
+		if !roots.AppendCertsFromPEM([]byte(begin + part)) {
 			return nil, fmt.Errorf("certificate %d of %s is damaged", place+1, path)
 		}
 	}

@@ -29,12 +29,17 @@ export function credentials(directory: string, name = "client"): ChannelCredenti
   });
 }
 
-/** OpenSSL would silently pass over any that is damaged, or does not begin its line. */
+/** Removes what editors and `cat` leave before a BEGIN, as a node does. Anything else comments it out. */
+function tidy(text: string): string {
+  const lines = text.replaceAll("\uFEFF", "").split("\n");
+  const trimmed = lines.map((line) => `\n${line.trim()}`).join("");
+  return trimmed.replaceAll(/\n-----END CERTIFICATE-----(?=-----BEGIN)/g, "$&\n");
+}
+
+/** OpenSSL would silently pass over any that is damaged. */
 function readAuthorities(path: string): string[] {
-  const begin = "-----BEGIN CERTIFICATE-----";
-  const text = readFileSync(path, "utf8").replaceAll("\uFEFF", "");
-  const commentedOut = /^[ \t]*[^-\s].*-----BEGIN/gm;
-  const parts = text.replace(commentedOut, "").split(begin).slice(1);
+  const begin = "\n-----BEGIN CERTIFICATE-----";
+  const parts = tidy(readFileSync(path, "utf8")).split(begin).slice(1);
   if (!parts.length) throw new Error(`${path} is not a certificate in PEM`);
   return parts.map((part, place) => {
     const problem = `certificate ${place + 1} of ${path} is damaged`;

@@ -22,8 +22,11 @@ pub(crate) fn key_path(directory: &Path, name: impl std::fmt::Display) -> PathBu
 pub(crate) fn read(path: &Path) -> Result<String, Error> {
     let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
     let tidy = |line: &str| {
-        let line = line.replace('\u{feff}', "").replace("----------BEGIN", "-----\n-----BEGIN");
-        [line.trim(), "\n"].concat()
+        let line = [line.replace('\u{feff}', "").trim(), "\n"].concat();
+        match line.starts_with("-----END") {
+            true => line.replace("----------BEGIN", "-----\n-----BEGIN"),
+            false => line,
+        }
     };
     Ok(text.lines().map(tidy).collect())
 }

@@ -74,7 +74,8 @@ fn no_application_takes_the_name_of_the_list() {
 fn an_authority_that_is_commented_out_is_not_trusted() {
     let (own, other) = (cluster(), cluster());
     let [first, second] = [&other, &own].map(|it| text(it, "authority.crt"));
-    for comment in [format!("#{first}"), format!("# {}\n", first.replace('\n', "\n# "))] {
+    let marked = ["#", "-- ", "-----"].map(|mark| format!("{mark}{first}"));
+    for comment in marked.into_iter().chain([format!("# {}\n", first.replace('\n', "\n# "))]) {
         fs::write(own.path().join("authority.crt"), first.clone() + &second).unwrap();
         let node = Identity::load(own.path(), Role::Node(1)).unwrap();
         fs::write(own.path().join("authority.crt"), comment + &second).unwrap();

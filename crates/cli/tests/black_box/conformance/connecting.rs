@@ -96,6 +96,22 @@ async fn no_authority_in_a_file_is_passed_over() {
 }
 
 #[tokio::test]
+async fn no_client_trusts_an_authority_that_is_commented_out() {
+    let (cluster, drivers) = (Cluster::start_secure().await, drivers());
+    let (foreign, first) = (cluster.path("foreign"), [cluster.address(1)]);
+    let authority = Authority::open(&cluster.path("certs")).unwrap();
+    let certs = authority.issue_to("reader", Role::Client, true).unwrap();
+    quillmark_tls::generate(&foreign, []).unwrap();
+    let [own, other] =
+        [&certs, &foreign].map(|it| fs::read_to_string(it.join("authority.crt")).unwrap());
+    for mark in ["#", "-- ", "-", "-----", " // ", "- old: "] {
+        fs::write(certs.join("authority.crt"), format!("{mark}{own}{other}")).unwrap();
+        eprintln!("with {mark:?}");
+        none_connects(&drivers, &first, Some(&certs)).await;
+    }
+}
+
+#[tokio::test]
 async fn one_live_address_is_enough_but_a_mistyped_one_is_named() {
     let (mut cluster, drivers) = (Cluster::start(3).await, drivers());
     let (dead, live) = (cluster.address(1), cluster.address(2));
