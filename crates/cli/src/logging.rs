@@ -12,7 +12,7 @@ use std::{
     thread,
     time::Duration,
 };
-use tracing_appender::non_blocking::WorkerGuard;
+use tracing_appender::non_blocking::{NonBlocking, WorkerGuard};
 use tracing_subscriber::{EnvFilter, Layer, filter::Targets, fmt, prelude::*};
 
 /// The TLS library would log every alert that a stranger sends, and the HTTP/2 library any answer to
@@ -28,10 +28,11 @@ pub(crate) fn start(json: bool, audit_log: PathBuf) -> io::Result<WorkerGuard> {
         tracing::warn!(lines, "lines of this log were dropped, since it was not being read");
     })?;
     panic::set_hook(Box::new(report_panic));
+    let (queue, guard) =
+        tracing_appender::non_blocking(AuditFile { path: audit_log, lines: Vec::new() });
+    let file = move || AuditQueue { queue: queue.clone(), overflow: console() };
     let console = fmt::layer().with_writer(console).with_ansi(stderr().is_terminal());
     let console = if json { console.json().boxed() } else { console.boxed() };
-    let (file, guard) =
-        tracing_appender::non_blocking(AuditFile { path: audit_log, lines: Vec::new() });
     let audit = fmt::layer().json().flatten_event(true).with_target(false).with_writer(file);
     let audited = Targets::new().with_target(audit::TARGET, tracing::Level::INFO);
     tracing_subscriber::registry()
@@ -51,6 +52,25 @@ fn report_panic(panic: &PanicHookInfo<'_>) {
     last_words(&text);
 }
 
+/// The lines that find no room, since the disk has stalled, go to the console as those of a full one do.
+struct AuditQueue {
+    queue: NonBlocking,
+    overflow: Console,
+}
+
+impl Write for AuditQueue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let counter = self.queue.error_counter();
+        let before = counter.dropped_lines();
+        let written = self.queue.write(line);
+        if counter.dropped_lines() == before { written } else { self.overflow.write(line) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// It is opened anew for each batch of lines, so it can be rotated by renaming it.
 struct AuditFile {
     path: PathBuf,
@@ -59,12 +79,12 @@ struct AuditFile {
 
 impl AuditFile {
     fn append(&self, lines: &[u8]) -> io::Result<()> {
-        let mut file =
-            File::options().read(true).append(true).create(true).mode(0o640).open(&self.path)?;
+        let mut file = File::options().append(true).create(true).mode(0o640).open(&self.path)?;
         // A full disk or a power cut can leave half a line, which would spoil the next.
         let mut last = *b"\n";
         if let Some(offset) = file.metadata()?.len().checked_sub(1) {
-            file.read_at(&mut last, offset)?;
+            // The node may have been allowed only to write.
+            _ = File::open(&self.path).and_then(|it| it.read_at(&mut last, offset));
         }
         let gap: &[u8] = if last == *b"\n" { b"" } else { b"\n" };
         file.write_all(&[gap, lines].concat())?;
@@ -94,14 +114,23 @@ impl Write for AuditFile {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::{env, io::Read, process::Command};
+    use std::{env, io::Read, os::unix::fs::PermissionsExt, process::Command};
+    use tracing_appender::non_blocking::DEFAULT_BUFFERED_LINES_LIMIT;
+
+    const AUDIT_LOG: &str = "QUILLMARK_TEST_AUDIT_LOG";
 
     /// Runs the calling test again in a process of its own, which logs `lines` and then panics.
     fn victim(lines: u32) -> Command {
+        victim_that(|| {
+            (0..lines).for_each(|line| tracing::warn!(line, "a line that is to fill the queue"))
+        })
+    }
+
+    fn victim_that(logs: impl FnOnce()) -> Command {
         const VICTIM: &str = "QUILLMARK_TEST_VICTIM";
         if env::var_os(VICTIM).is_some() {
-            let _guard = start(false, PathBuf::new()).unwrap();
-            (0..lines).for_each(|line| tracing::warn!(line, "a line that is to fill the queue"));
+            let _guard = start(false, env::var_os(AUDIT_LOG).unwrap_or_default().into()).unwrap();
+            logs();
             panic!("an invariant is broken");
         }
         let mut command = Command::new(env::current_exe().unwrap());
@@ -116,6 +145,34 @@ mod tests {
         let log = AuditFile { path: file.path().into(), lines: Vec::new() };
         ["{}\n{", "{}\n", "{}\n"].iter().for_each(|it| log.append(it.as_bytes()).unwrap());
         assert_eq!(io::read_to_string(file).unwrap(), "{}\n{\n{}\n{}\n");
+    }
+
+    #[test]
+    fn the_audit_log_need_not_be_readable() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_permissions(PermissionsExt::from_mode(0o200)).unwrap();
+        if File::open(&file).is_ok() {
+            // Root may read anything, so the test runs again without that right.
+            let mut again = Command::new("setpriv");
+            again.args(["--inh-caps=-all", "--bounding-set=-all"]).arg(env::current_exe().unwrap());
+            let output =
+                again.args(["--exact", thread::current().name().unwrap()]).output().unwrap();
+            return assert!(output.status.success(), "{output:?}");
+        }
+        let log = AuditFile { path: file.path().into(), lines: Vec::new() };
+        (0..2).for_each(|_| log.append(b"{}\n").unwrap());
+        assert_eq!(file.as_file().metadata().unwrap().len(), 6);
+    }
+
+    #[test]
+    fn what_a_stalled_audit_log_has_no_room_for_goes_to_the_console() {
+        let directory = tempfile::tempdir().unwrap();
+        let unread = directory.path().join("audit.jsonl");
+        assert!(Command::new("mkfifo").arg(&unread).status().unwrap().success());
+        let command = |_| audit::command("ada", ([127, 0, 0, 1], 1).into(), "Drain", true);
+        let mut victim = victim_that(|| (0..3 * DEFAULT_BUFFERED_LINES_LIMIT).for_each(command));
+        let log = victim.env(AUDIT_LOG, unread).output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&log).contains(r#""who":"ada""#));
     }
 
     #[test]
