@@ -1,6 +1,6 @@
-# 461. Listings fail while no node reaches one node's client port
+# 461. Listings failed while no node reached one node's client port
 
-**Status:** open. The expected failure is `client_ports.py`.
+**Status:** fixed. The test is `listings_get_past_a_leader_whose_client_port_only_clients_reach`.
 
 **Found by:** an independent test of the fixes, before they were released. It is in 0.3.0 too.
 
@@ -10,8 +10,12 @@ Clients reached the port, and every write succeeded. Python's `accounts()` ended
 
 ## Cause
 
-By reading, a node's reader sends its barriers straight to client ports, and has no way by the peer port.
+A listing needs each group's leader twice: for its barrier, and to confirm that a copy's replica is still a member. Both went only to client ports, and a leader that clients reach does not hand over.
 
-## What was tried
+## Fix
 
-Nothing yet.
+The feed's [way by the peer port](398-feed-waits-for-a-closed-client-port.md) carries `ReadMembership` too (`node/src/peer_port.rs`). Its answer has the version and time of its read, so it also serves as a barrier when the usual one is slow.
+
+## Cost
+
+It takes effect at cluster version 10. A listing still waits 2 s for that node's own copies, once in 10 s, before it takes others.

@@ -1,7 +1,7 @@
 //! Client ports are cut off, while the links between peers work. A node's map names its own proxies,
 //! so a client that takes its map from one node is cut off from the same ports as that one.
 
-use crate::harness::{Cluster, GROUPS, Load, Move, TIMEOUT, account_in, request, until};
+use crate::harness::{Cluster, GROUPS, Load, Move, TIMEOUT, account_in, find, request, until};
 use crate::{
     feed::{now, span},
     feed_progress::read_at,
@@ -9,7 +9,8 @@ use crate::{
 use futures::future::join_all;
 use quillmark_client::{Client, Op, Options};
 use quillmark_proto::{
-    GetMapRequest, GetStatusRequest, Request, replica_status::Role, unix_micros,
+    GetMapRequest, GetStatusRequest, ListAccountsRequest, Request, replica_status::Role,
+    unix_micros,
 };
 use std::time::Duration;
 
@@ -54,6 +55,36 @@ async fn the_feed_gets_past_a_leader_whose_client_port_only_clients_reach() {
     tokio::select! {
         _ = keeps_leading => {}
         () = follows => {}
+    }
+}
+
+#[tokio::test]
+async fn listings_get_past_a_leader_whose_client_port_only_clients_reach() {
+    let cluster = without_ports(&[]).await;
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    cluster.nodes.network().cut_client_port(1);
+    let add =
+        |name| cluster.served_by(1, request(&account_in(group, name), [Op::add("n", 1, None)]));
+    // Only a call that names the cluster tells the node that it is reached.
+    let mut leader = cluster.connect(1).await.only_in(&cluster.map(1).await.cluster).ledger();
+    let keeps_leading = async {
+        loop {
+            _ = leader.execute(request(&account_in(group, "a"), [Op::get("n")])).await;
+        }
+    };
+    let lists = async {
+        for (earlier, name) in ["a", "b", "c"].into_iter().enumerate() {
+            add(name).await;
+            let list = async || {
+                cluster.connect(3).await.accounts().list(ListAccountsRequest::default()).await.ok()
+            };
+            assert_eq!(find("node 3 lists", list).await.into_inner().accounts.len(), earlier + 1);
+        }
+    };
+    tokio::select! {
+        _ = keeps_leading => {}
+        () = lists => {}
     }
 }
 

@@ -73,7 +73,7 @@ impl Detours {
     }
 
     /// The outcome of `direct`, unless `detour` has one sooner, or has one when `direct` never got there.
-    async fn race<T, E>(
+    pub(crate) async fn race<T, E>(
         &self,
         node: u32,
         direct: impl Future<Output = Result<T, E>>,

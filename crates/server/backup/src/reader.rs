@@ -2,7 +2,11 @@
 
 use crate::{Pieces, detours::Detours};
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{BoxFuture, ready},
+    stream,
+};
 use parking_lot::Mutex;
 use quillmark_client::{Client, Committed, Error, Op};
 use quillmark_proto::{Piece, ReadGroupsRequest, Request, WantedGroup, group_of, piece::Kind};
@@ -21,6 +25,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// For at least this long after a node has failed, other replicas are preferred.
 const AVOIDANCE: Duration = Duration::from_secs(10);
 
+type Barrier = dyn Fn(u64) -> BoxFuture<'static, Option<WantedGroup>> + Send + Sync;
+
 /// A connection to a cluster, for listing, export, backup and restore.
 pub struct Reader {
     pub(crate) client: Client,
@@ -28,6 +34,8 @@ pub struct Reader {
     /// For each group, a number whose bytes name an account there.
     probes: Vec<u32>,
     detours: Detours,
+    /// If this is a node's own, its [further way](crate::Source::barrier) to a barrier.
+    pub(crate) barrier_of_node: Option<Box<Barrier>>,
     failures: Mutex<BTreeMap<u32, Instant>>,
     /// The same, by the nodes of the group too. Groups on the same nodes are cut off alike.
     failed_copies: Mutex<BTreeMap<Vec<u32>, BTreeMap<u32, Instant>>>,
@@ -51,6 +59,7 @@ impl Reader {
             timeout,
             probes,
             detours,
+            barrier_of_node: None,
             failures,
             failed_copies,
             relayed,
@@ -105,6 +114,15 @@ impl Reader {
 
     /// What a copy must have reached to hold every write that has been acknowledged, and every leg of one.
     pub(crate) async fn barrier(&self, group: u64) -> Result<WantedGroup> {
+        let as_client = self.barrier_of_client(group);
+        let Some(as_node) = &self.barrier_of_node else { return as_client.await };
+        let leader = self.client.map().nodes_of(group).first().copied().unwrap_or(0);
+        self.detours
+            .race(leader, as_client, |_| false, async { as_node(group).await.map(Ok) })
+            .await
+    }
+
+    async fn barrier_of_client(&self, group: u64) -> Result<WantedGroup> {
         let read = self.execute(self.account_in(group), &[Op::get("barrier")]).await;
         let read = read.with_context(|| format!("group {group} does not answer"))?;
         Ok(WantedGroup { group, min_version: read.version, min_time: read.time, known_sum: None })

@@ -79,6 +79,11 @@ pub trait Source: Send + Sync + 'static {
         async { BTreeSet::new() }
     }
 
+    /// The version and time of a read of the group, by any way that the node has to its leader.
+    fn barrier(&self, _group: u64) -> impl Future<Output = Option<WantedGroup>> + Send {
+        async { None }
+    }
+
     /// The head of the node's copy. May block.
     fn applied(&self, group: u64) -> Option<Applied>;
 
@@ -145,7 +150,7 @@ struct OwnReader(Mutex<Option<(u64, Arc<Reader>)>>);
 
 impl OwnReader {
     /// Connects at the first listing, and again whenever the credentials may have changed.
-    async fn get(&self, source: &impl Source) -> anyhow::Result<Arc<Reader>> {
+    async fn get(&self, source: &Arc<impl Source>) -> anyhow::Result<Arc<Reader>> {
         let (mut latest, reloads) = (self.0.lock().await, source.reloads());
         if let Some((_, reader)) = latest.as_ref().filter(|it| it.0 == reloads) {
             return Ok(reader.clone());
@@ -246,7 +251,7 @@ impl Server {
         let reader = self.reader.clone();
         let listed = self.runtime.spawn(async move {
             let _held_even_if_the_caller_leaves = room;
-            let reader = reader.get(&*source).await?;
+            let reader = reader.get(&source).await?;
             list_accounts(&reader, token.hash, limit as usize).await
         });
         let listed = listed.await.map_err(|_| Status::unavailable("the node is stopping"))?;
@@ -267,7 +272,7 @@ async fn mark_closed(
     groups.into_iter().map(|it| (it, closed.contains(&it.group))).collect()
 }
 
-async fn connect(source: &impl Source) -> anyhow::Result<Reader> {
+async fn connect(source: &Arc<impl Source>) -> anyhow::Result<Reader> {
     let (address, tls) = source.own_port();
     let clock = Clock(Arc::new(source.clock()));
     let options = Options { timeout: LISTING_TIMEOUT, tls, clock, ..Options::default() };
@@ -275,7 +280,14 @@ async fn connect(source: &impl Source) -> anyhow::Result<Reader> {
     // A client joins whichever cluster answers, and a host name can lead anywhere.
     let is_own = client.map().cluster() == source.cluster();
     ensure!(is_own, "another cluster answers at this node's address");
-    Ok(spawn_blocking(|| Reader::new(client, LISTING_TIMEOUT)).await?)
+    let mut reader = spawn_blocking(|| Reader::new(client, LISTING_TIMEOUT)).await?;
+    // The node keeps the reader.
+    let source = Arc::downgrade(source);
+    reader.barrier_of_node = Some(Box::new(move |group| {
+        let source = source.upgrade();
+        async move { source?.barrier(group).await }.boxed()
+    }));
+    Ok(reader)
 }
 
 /// The backup's plan must be visible from here, which proves that a directory is the caller's own.

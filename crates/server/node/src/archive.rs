@@ -4,7 +4,7 @@ use crate::{Node, copies::report::describe_copy};
 use quillmark_backup::Source;
 use quillmark_copies::adoption::is_independent;
 use quillmark_model::{Applied, Data};
-use quillmark_proto::Credentials;
+use quillmark_proto::{Credentials, WantedGroup};
 use quillmark_store::SnapshotReader;
 use quillmark_tls::Identity;
 use std::{collections::BTreeSet, io, iter};
@@ -29,6 +29,10 @@ impl Source for Node {
 
     async fn is_member(&self, group: u64, through: u64) -> bool {
         crate::membership::confirm(self, group, through).await
+    }
+
+    async fn barrier(&self, group: u64) -> Option<WantedGroup> {
+        crate::membership::barrier(self, group).await
     }
 
     async fn closed(&self, groups: BTreeSet<u64>, through: u64) -> BTreeSet<u64> {

@@ -1,6 +1,6 @@
 //! This node's calls to the client ports of others.
 
-use crate::{Node, backend::Front};
+use crate::{Node, backend::Front, peer_port::Detours};
 use quillmark_gateway::{NodeCalls, WithoutRoute};
 use quillmark_liveness::Health;
 use quillmark_model::NodeId;
@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 pub(crate) struct Calls {
     polls: OnceLock<NodeCalls<Front>>,
     others: OnceLock<NodeCalls<Front>>,
+    pub(crate) detours: Detours,
 }
 
 impl Node {

@@ -23,6 +23,7 @@ mod membership;
 mod memory;
 mod metrics;
 mod path;
+mod peer_port;
 mod reload;
 mod settings;
 mod snapshots;

@@ -3,10 +3,10 @@
 //! A process that a clone or a wrong `cluster destroyed` has spoken for believes its map, and for a
 //! while its failure detector too. A read's majority rests on neither.
 
-use crate::{Node, path::Waiter};
+use crate::{Node, path::Waiter, peer_port};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use quillmark_model::{Data, GroupId, NodeId, World};
-use quillmark_proto::{ReadMembershipReply, ReadMembershipRequest, Reply};
+use quillmark_proto::{ReadMembershipReply, ReadMembershipRequest, Reply, WantedGroup};
 use std::time::Duration;
 use tokio::{
     sync::oneshot,
@@ -51,6 +51,12 @@ pub(crate) async fn confirm(node: &Node, group: GroupId, through: u64) -> bool {
     }
 }
 
+/// What a copy must have reached to hold all that the group's leader has answered by now.
+pub(crate) async fn barrier(node: &Node, group: GroupId) -> Option<WantedGroup> {
+    let (_, reply) = read(node, ReadMembershipRequest { group, through: 0 }).await?;
+    Some(WantedGroup { group, min_version: reply.version?, min_time: reply.time, known_sum: None })
+}
+
 /// The node that leads the group, and what it says of the replicas.
 async fn read(
     node: &Node,
@@ -61,7 +67,7 @@ async fn read(
     }
     let (view, group) = (node.view.load_full()?, request.group);
     let others = view.assignment(group)?.replicas().filter(|id| id.node() != node.settings.id);
-    let ask = |id| async move { Some((id, node.polls().ask(id, request, TIMEOUT).await?)) };
+    let ask = |id| async move { Some((id, peer_port::ask(node, id, request, TIMEOUT).await?)) };
     let answers: FuturesUnordered<_> = others.map(|id| ask(id.node())).collect();
     answers.filter_map(ready).next().await
 }
@@ -89,5 +95,6 @@ pub(crate) async fn read_here(
     }
     let summary = node.replicas.inspect(group, |replica| replica.summary())??;
     let replicas = summary.committed.members().map(|id| id.0).collect();
-    Some(ReadMembershipReply { replicas })
+    let (version, time) = if through == 0 { (Some(reply.version), reply.time) } else { (None, 0) };
+    Some(ReadMembershipReply { replicas, version, time })
 }

@@ -180,7 +180,7 @@ impl Transport {
         self.open(to, Purpose::Steps).await
     }
 
-    /// The same, for the feed's questions and their answers.
+    /// The same, for the questions of the feed and of listings, and their answers.
     pub async fn open_feed(&self, to: NodeId) -> io::Result<Bulk> {
         self.open(to, Purpose::Feed).await
     }

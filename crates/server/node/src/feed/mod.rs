@@ -3,7 +3,6 @@
 mod answers;
 mod cuts;
 mod expiry;
-pub(crate) mod peer_port;
 mod permits;
 mod streams;
 
@@ -31,7 +30,6 @@ pub(crate) struct Feed {
     reporters: Arc<Semaphore>,
     readers: Arc<Semaphore>,
     errands: Semaphore,
-    detours: peer_port::Detours,
     streams: Gauge,
     changes_sent: Counter,
     reads: Counter,
@@ -46,7 +44,6 @@ impl Feed {
             reporters: Arc::new(Semaphore::new(REPORTS_AT_ONCE)),
             readers: Arc::new(Semaphore::new(READERS)),
             errands: Semaphore::new(ERRANDS_AT_ONCE),
-            detours: Default::default(),
             streams: telemetry.gauge("feed_streams", "Consumers that follow the feed here"),
             changes_sent: telemetry
                 .counter("feed_changes_total", "Changes sent to consumers of the feed"),

@@ -1,6 +1,6 @@
 //! `Changes.Follow`: carries a stream's calls, and passes its batches on.
 
-use super::{CALL_TIMEOUT, answers::answer, decode, encode, peer_port};
+use super::{CALL_TIMEOUT, answers::answer, decode, encode};
 use crate::{Node, beginning};
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
@@ -119,7 +119,8 @@ async fn carry(node: Arc<Node>, Call { token, question }: Call) -> (Token, Answe
             let answer = timeout(CALL_TIMEOUT, answer(&node, question)).await.ok()?;
             return Some((token, answer, FeedMessage::default()));
         }
-        let message = peer_port::ask(&node, token.node, encode(&question)).await?;
+        let message =
+            crate::peer_port::ask(&node, token.node, encode(&question), CALL_TIMEOUT).await?;
         Some((token, decode(&message)?, message))
     };
     asked.await.unwrap_or((token, Answer::Again(0), FeedMessage::default()))

@@ -1,6 +1,6 @@
 //! What arrives from other nodes.
 
-use crate::{Node, feed, manager, snapshots};
+use crate::{Node, manager, peer_port, snapshots};
 use bytes::Bytes;
 use quillmark_coordinator::Event;
 use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
@@ -44,7 +44,7 @@ impl Inbound for Peers {
     }
 
     fn feed(&self, stream: Bulk) {
-        self.0.feed.runtime.spawn(feed::peer_port::serve(self.0.clone(), stream));
+        self.0.feed.runtime.spawn(peer_port::serve(self.0.clone(), stream));
     }
 
     fn bulk(&self, from: NodeId, stream: Bulk) {
