@@ -194,7 +194,7 @@ func (c *call) noteRefusal(it outcome) error {
 func (c *call) closeCopy(it outcome) {
 	delete(c.open, it.node)
 	c.awaited = nil
-	c.wasLost = c.wasLost || it.refused.reason == wire.Refusal_OUTCOME_UNKNOWN
+	c.wasLost = c.wasLost || it.refused.isIndirect || it.refused.reason == wire.Refusal_OUTCOME_UNKNOWN
 }
 
 // interrupt collects the open copies, which have been cancelled. They may never have been sent.

@@ -16,10 +16,13 @@ import (
 )
 
 const (
-	clusterHeader  = "quillmark-cluster"
-	refusalTrailer = "quillmark-refusal"
-	freshIDTrailer = "quillmark-fresh-id-bin"
-	shunTime       = 5 * time.Second
+	clusterHeader   = "quillmark-cluster"
+	refusalTrailer  = "quillmark-refusal"
+	freshIDTrailer  = "quillmark-fresh-id-bin"
+	indirectTrailer = "quillmark-indirect"
+	// A node that finds this among a connection's HTTP/2 settings knows that no proxy is between.
+	directMark = 71011
+	shunTime   = 5 * time.Second
 )
 
 // node makes calls to one address.
@@ -38,6 +41,7 @@ type refusal struct {
 	freshID    []byte
 	isStranger bool // The node belongs to another cluster.
 	isUnsent   bool // The call never left this process.
+	isIndirect bool // A proxy may have made another copy, which may have run.
 }
 
 func (r *refusal) blamesNode() bool {
@@ -52,6 +56,7 @@ func dial(address string, settings *tls.Config) (*node, error) {
 	pauses := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
 	connection, err := grpc.Dial("passthrough:///"+address, security,
 		grpc.WithNoProxy(), // https_proxy is meant for the web.
+		grpc.WithMaxHeaderListSize(directMark),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: pauses, MinConnectTimeout: 20 * time.Second}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}))
 	return &node{address: address, connection: connection}, err
@@ -84,6 +89,7 @@ func (n *node) call(ctx context.Context, method, cluster string, request, reply 
 	for _, id := range trailers.Get(freshIDTrailer) {
 		refused.freshID = []byte(id)
 	}
+	refused.isIndirect = len(trailers.Get(indirectTrailer)) > 0
 	refused.isStranger = len(trailers.Get(clusterHeader)) > 0
 	return refused
 }

@@ -16,7 +16,7 @@ HAProxy says that it did not process calls which it has passed on, and grpc-go t
 
 Go counts the copies of each call, and a refusal after more than one is an unknown outcome. The Python client and the Java and Python examples turn resending off, as TypeScript did, and the guide tells plain callers to.
 
-A proxy that is set to repeat calls by itself is not covered, since the client sees only one copy. That was not tried. Only never saying "not run" through a proxy would close it.
+A proxy that is set to repeat calls by itself is [bug 435](435-a-proxy-that-repeats-calls.md).
 
 ## Cost
 

@@ -1,31 +1,28 @@
-# 435. A proxy that repeats calls can make a write that ran look refused
+# 435. A proxy that repeats calls made a write that ran look refused
 
-**Status:** open. The expected failure is [repeating_proxy.py](../../known-issues/plain/repeating_proxy.py).
+**Status:** fixed. The tests are `a_write_that_ran_is_not_called_refused_when_a_proxy_repeats_it`, `no_write_goes_on_a_stream_that_a_proxy_may_still_repeat`,
+`every_client_marks_its_connections` and `nor_is_one_whose_refusal_came_through_a_proxy_between_nodes`.
 
 **Found by:** reading, during the fix of [296](296-go-not-run-but-ran.md).
 
 ## How it showed
 
 A scripted HTTP/2 proxy passed a write on, which ran. Two of three nodes died, and the proxy repeated the call at the third. That refused it as `NOT_LEADER`, and
-Go said "not run", in 3 runs of 3. TypeScript and plain callers of `Execute` judge a refusal alike, and so do Rust and Python when they have a node relay.
+all four clients said "not run". A node that forwards judged a refusal alike.
+
+Behind HAProxy 2.6 with `retry-on`, Go called 25 writes that had run busy or not run, the first time that two nodes were killed. With the fix, all 125 that ran in four such rounds ended as unknown.
 
 ## Cause
 
-A refusal speaks for one copy. Neither the client nor the node that refuses can see that the proxy made another.
+A refusal speaks for one copy. Neither the client nor the node that refused could see that a proxy might have made another.
 
 ## Fix
 
-There is none yet. These were weighed, and none was built:
+Clients mark their HTTP/2 settings, which no such proxy passes on. Without the mark a refusal is `indirect`, and leaves the write in doubt. [Entry 152](../152-repeating-proxies.md) has the options.
 
-| Way | Why not |
-|---|---|
-| Never say "not run" of a write that was sent | It is sound, but takes `Busy` and `NotRun` from every user, with or without a proxy. |
-| Ask the group whether the id has run | The group is down in just this case. |
-| The node sends its headers before it runs the write, after which no proxy repeats | They may be lost with the node. It narrows the gap, and leaves it. |
-| The client sends the write only once it has those headers | It is sound. But it takes a new streaming method that forwards, a round trip more or a lasting stream in each client, and a way to go on with nodes of 0.3.0. |
-
-The last is the one to try.
+The Rust client now sends nothing on a stream before the node's headers have come, as the Python client did.
 
 ## Cost
 
-None so far.
+Behind a proxy that ends HTTP/2, a write that is refused until its deadline ends as unknown, and not as busy or not run. With such a proxy between nodes, so does a write without an id
+that is forwarded to a node which no longer leads. A new link of the Rust client takes one more round trip. A node of 0.3.0 still refuses as it did.

@@ -114,8 +114,8 @@ export class Call {
 
   /** A refusal speaks only for one copy. */
   #refused(node: Node, refusal: Refusal): void {
-    const { reason, message, freshId } = refusal;
-    this.#wasLost ||= reason === "OUTCOME_UNKNOWN";
+    const { reason, message, freshId, isIndirect = false } = refusal;
+    this.#wasLost ||= isIndirect || reason === "OUTCOME_UNKNOWN";
     if (reason === "OUTCOME_UNKNOWN" || reason === "NOT_LEADER" || reason === "OTHER_CLUSTER") {
       node.shunnedUntil = performance.now() + SHUN_MS;
     }

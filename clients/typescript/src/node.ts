@@ -7,6 +7,9 @@ import { SERVER_NAME } from "./tls.js";
 const CLUSTER_HEADER = "quillmark-cluster";
 const REFUSAL_TRAILER = "quillmark-refusal";
 const FRESH_ID_TRAILER = "quillmark-fresh-id-bin";
+const INDIRECT_TRAILER = "quillmark-indirect";
+/** A node that finds this among a connection's HTTP/2 settings knows that no proxy is between. */
+const DIRECT_MARK = 71_011;
 /** The refusals after which a copy has had no effect. */
 const REASONS = ["BUSY", "EXPIRED", "NOT_LEADER", "INVALID", "DENIED", "TOO_OLD"] as const;
 
@@ -14,6 +17,7 @@ const CHANNEL: grpc.ChannelOptions = {
   // `http_proxy` and its like are meant for the web.
   "grpc.enable_http_proxy": 0,
   "grpc.enable_retries": 0,
+  "grpc-node.flow_control_window": DIRECT_MARK,
   "grpc.enable_channelz": 0,
   "grpc.service_config_disable_resolution": 1,
   // Otherwise a new channel would inherit an old one's back-off.
@@ -30,6 +34,8 @@ export interface Refusal {
   reason: (typeof REASONS)[number] | "OTHER_CLUSTER" | "OUTCOME_UNKNOWN";
   message: string;
   freshId?: Buffer;
+  /** A proxy may have made another copy, which may have run. */
+  isIndirect?: boolean;
 }
 
 export class Node {
@@ -97,9 +103,10 @@ function same(bytes: Buffer): Buffer {
 function refusal({ metadata, details: message }: grpc.ServiceError): Refusal {
   const [name] = metadata.get(REFUSAL_TRAILER);
   const reason = REASONS.find((it) => it === name) ?? "OUTCOME_UNKNOWN";
+  const isIndirect = metadata.get(INDIRECT_TRAILER).length > 0;
   if (reason === "NOT_LEADER" && metadata.get(CLUSTER_HEADER).length) {
-    return { reason: "OTHER_CLUSTER", message };
+    return { reason: "OTHER_CLUSTER", message, isIndirect };
   }
   const [freshId] = metadata.get(FRESH_ID_TRAILER) as Buffer[];
-  return { reason, message, freshId };
+  return { reason, message, freshId, isIndirect };
 }

@@ -20,9 +20,7 @@ use tokio::time::Instant;
 
 /// Redirects followed without a pause. More than this means that the nodes disagree.
 const HOPS: u8 = 2;
-/// The words of a node that is too old for an operation. It says so whether or not it leads the group.
-const UNKNOWN_KIND: &str = "is of no known kind";
-/// So that is final only when it has been said this many times in a row.
+/// That an operation is of no known kind is final only when it has been said this many times in a row.
 const OPINIONS: u8 = 3;
 
 /// Every open call is in flight, paused, or held by a window.
@@ -121,7 +119,7 @@ impl Dispatcher {
             self.return_credit(&mut call);
             return call.answer(reply);
         };
-        if !matches!(refusal.reason(), Reason::OutcomeUnknown | Reason::Unspecified) {
+        if refusal.rules_out_call() {
             call.rule_out_copy();
         }
         if call.awaits(copy) {
@@ -135,7 +133,7 @@ impl Dispatcher {
     fn handle_refusal(&mut self, node: u32, id: u64, mut call: Call, why: Refusal, now: Instant) {
         call.found_busy = why.reason() == Reason::Busy;
         call.full_disk = why.is_disk_full().then(|| why.clone().into());
-        let is_unknown = why.reason() == Reason::Invalid && why.message.ends_with(UNKNOWN_KIND);
+        let is_unknown = why.is_of_unknown_kind();
         call.misunderstood = if is_unknown { call.misunderstood + 1 } else { 0 };
         match why.reason() {
             Reason::Invalid if is_unknown && call.misunderstood < OPINIONS => {

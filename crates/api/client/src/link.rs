@@ -5,7 +5,7 @@ use crate::{
     seeds::Seeds,
     wire::{Batch, Tagged},
 };
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, stream};
 use quillmark_proto::{
     CLUSTER_HEADER, GetStatusRequest, REFUSAL_TRAILER, RELAY_HEADER, ReplyBatch,
 };
@@ -17,7 +17,10 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{sync::mpsc, time};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time,
+};
 use tonic::{Code, Status};
 
 /// How long a node may take to answer a probe, on a fast link. After that a new connection is made,
@@ -133,8 +136,12 @@ async fn run(
     let node = NodeConnection::open(address, options.tls.as_ref()).await;
     let node = node.map_err(|_| Closure::Unreachable)?.only_in(cluster);
     let node = if Seeds::is_seed(reporter.node) { node } else { node.only_to(reporter.node) };
-    let opened = time::timeout(OPENING_TIMEOUT, node.pipeline(batches(queued))).await?;
+    // Until the node has sent its headers, a proxy may repeat the stream with all that is on it.
+    let (release, released) = oneshot::channel();
+    let requests = stream::once(released).flat_map(stream::iter).flat_map(batches);
+    let opened = time::timeout(OPENING_TIMEOUT, node.pipeline(requests)).await?;
     let mut replies = opened.map_err(refused)?;
+    _ = release.send(queued);
     reporter.report(Event::Alive).await;
 
     let has_replied = AtomicBool::new(false);
@@ -191,7 +198,7 @@ fn is_busy(status: &Status) -> bool {
 /// Each batch is whatever is queued when the connection is ready for more. Only if none of its
 /// requests is in a hurry does it wait to grow.
 fn batches(queued: mpsc::Receiver<Tagged>) -> impl Stream<Item = Batch> {
-    futures::stream::unfold(queued, move |mut queued| async move {
+    stream::unfold(queued, move |mut queued| async move {
         let mut next = Some(queued.recv().await?);
         let (mut requests, mut bytes, mut may_wait) = (Vec::new(), 0, true);
         let mut gathered = pin!(async { time::sleep(GATHERING).await });

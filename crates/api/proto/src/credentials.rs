@@ -45,6 +45,7 @@ pub fn endpoint(
 ) -> Result<Endpoint, Error> {
     let scheme = if credentials.is_some() { "https" } else { "http" };
     let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?;
+    let endpoint = endpoint.http2_max_header_list_size(crate::DIRECT_MARK);
     let Some(Credentials { settings, verifier }) = credentials.cloned() else {
         return Ok(endpoint);
     };

@@ -17,7 +17,7 @@ mod text;
 pub use cluster_name::{CLUSTER_HEADER, ClusterName, NODE_HEADER, NamedChannel};
 pub use credentials::{Credentials, Verifier, endpoint};
 pub use generated::*;
-pub use refusals::REFUSAL_TRAILER;
+pub use refusals::{DIRECT_MARK, INDIRECT_TRAILER, REFUSAL_TRAILER};
 pub use requests::step_class;
 pub use text::shown;
 

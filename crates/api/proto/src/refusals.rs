@@ -1,14 +1,21 @@
 //! Refusals, as replies and as gRPC statuses.
 
-use crate::{Refusal, Reply, refusal::Reason, reply::Outcome};
+use crate::{Refusal, Reply, limits::Invalid, refusal::Reason, reply::Outcome};
 use tonic::{Code, Status, metadata::MetadataValue};
 
 /// The trailer that marks a gRPC error as a refusal, and names its reason.
 pub const REFUSAL_TRAILER: &str = "quillmark-refusal";
 
+/// The trailer for [`Refusal::indirect`].
+pub const INDIRECT_TRAILER: &str = "quillmark-indirect";
+
+/// The value of an HTTP/2 setting by which a caller is spared [`Refusal::indirect`].
+pub const DIRECT_MARK: u32 = 71_011;
+
 /// The trailer for [`Refusal::fresh_id`].
 const FRESH_ID_TRAILER: &str = "quillmark-fresh-id-bin";
 
+const UNKNOWN_KIND: &str = "is of no known kind";
 const FULL_DISK: &str = "the disk of node";
 const EXPIRY: &str =
     "history and deleted data expire (`history expire`, or a shorter `history keep`)";
@@ -31,6 +38,26 @@ impl Refusal {
     /// no effect, and may simply be tried again.
     pub fn unanswered(writes: bool, message: impl Into<String>) -> Refusal {
         Refusal::new(if writes { Reason::OutcomeUnknown } else { Reason::NotLeader }, message)
+    }
+
+    /// Whether the call that got it has had no effect, in any copy that a proxy may have made.
+    pub fn rules_out_call(&self) -> bool {
+        !self.indirect && !matches!(self.reason(), Reason::OutcomeUnknown | Reason::Unspecified)
+    }
+
+    /// Whether it rests on the request and its sender alone, and on no node's state, version or clock.
+    pub fn holds_for_every_copy(&self) -> bool {
+        match self.reason() {
+            Reason::Invalid => {
+                !self.is_of_unknown_kind() && self.message != Invalid::DeadlineTooFar.to_string()
+            }
+            reason => reason == Reason::Denied,
+        }
+    }
+
+    /// Whether the node is too old for an operation. It says so whether or not it leads the group.
+    pub fn is_of_unknown_kind(&self) -> bool {
+        self.reason() == Reason::Invalid && self.message.ends_with(UNKNOWN_KIND)
     }
 
     /// Asks the client to come back later. It has no message, so that overload allocates nothing.
@@ -137,6 +164,9 @@ impl From<Refusal> for Status {
         let message = if refusal.message.is_empty() { name } else { &refusal.message };
         let mut status = Status::new(code, message);
         status.metadata_mut().insert(REFUSAL_TRAILER, MetadataValue::from_static(name));
+        if refusal.indirect {
+            status.metadata_mut().insert(INDIRECT_TRAILER, MetadataValue::from_static("1"));
+        }
         if !refusal.fresh_id.is_empty() {
             let id = MetadataValue::from_bytes(&refusal.fresh_id);
             status.metadata_mut().insert_bin(FRESH_ID_TRAILER, id);
@@ -150,6 +180,10 @@ impl From<Status> for Refusal {
     fn from(status: Status) -> Refusal {
         let trailer = status.metadata().get(REFUSAL_TRAILER).and_then(|it| it.to_str().ok());
         let reason = trailer.and_then(Reason::from_str_name);
-        Refusal::new(reason.unwrap_or(Reason::OutcomeUnknown), status.message())
+        let indirect = status.metadata().contains_key(INDIRECT_TRAILER);
+        Refusal {
+            indirect,
+            ..Refusal::new(reason.unwrap_or(Reason::OutcomeUnknown), status.message())
+        }
     }
 }

@@ -4,7 +4,7 @@ use crate::{Backend, node_calls::Relays};
 use parking_lot::Mutex;
 use quillmark_proto::{
     ClusterName, NamedChannel, RELAY_HEADER, Refusal, Reply, Request, dial,
-    ledger_client::LedgerClient,
+    ledger_client::LedgerClient, refusal::Reason, reply::Outcome,
 };
 use quillmark_tls::Identity;
 use rustc_hash::FxHashMap;
@@ -272,7 +272,7 @@ impl Peer {
         (deadline, time_left): (u64, Duration),
         onward: Onward,
     ) -> Reply {
-        let mut call = tonic::Request::new(request);
+        let (writes, mut call) = (request.writes(), tonic::Request::new(request));
         let header = match onward {
             Onward::Nowhere => FORWARDED_HEADER,
             Onward::Through(relays) => {
@@ -287,6 +287,15 @@ impl Peer {
         call.metadata_mut().insert(TIME_LEFT_HEADER, (time_left.as_micros() as u64).into());
         let result = LedgerClient::new(self.channel.clone()).execute(call).await;
         *self.heard.lock() = result.is_ok().then(Instant::now);
-        result.map_or_else(|status| Refusal::from(status).into(), tonic::Response::into_inner)
+        let mut reply: Reply =
+            result.map_or_else(|status| Refusal::from(status).into(), tonic::Response::into_inner);
+        // This node's own caller may not know the field, nor of a proxy between nodes.
+        if let Some(Outcome::Refusal(refusal)) = &mut reply.outcome
+            && std::mem::take(&mut refusal.indirect)
+            && writes
+        {
+            refusal.set_reason(Reason::OutcomeUnknown);
+        }
+        reply
     }
 }

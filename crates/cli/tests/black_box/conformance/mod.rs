@@ -5,6 +5,7 @@ mod connecting;
 mod driver;
 mod faults;
 mod outages;
+mod proxies;
 mod retries;
 mod rust;
 

@@ -6,6 +6,7 @@
 use crate::connection::{
     EXECUTE_PATH, Failure, STREAMS_PER_CONNECTION,
     backlog::Backlog,
+    directness::note_indirect,
     inflow::{self, Gatherer},
     roll_call::RollCall,
     seat::Seat,
@@ -86,7 +87,11 @@ impl Http2 {
             let (body, gatherer) = inflow::split(body);
             // An answer before the end of its request would reset the stream.
             if head.uri.path() == EXECUTE_PATH && backlog.is_full() && gatherer.has_all() {
-                _ = reply.send_response(backlog.refuse().into_http(), true);
+                let mut refusal = backlog.refuse().into_http();
+                if !self.roll_call.is_direct() {
+                    note_indirect(refusal.headers_mut());
+                }
+                _ = reply.send_response(refusal, true);
                 continue;
             }
             let response = call(Request::from_parts(head, Body::new(body)));

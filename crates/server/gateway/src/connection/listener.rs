@@ -5,6 +5,7 @@ use crate::{
     connection::absence::LOOK_INTERVAL,
     connection::backlog::Backlog,
     connection::caller::Caller,
+    connection::directness::note_indirect,
     connection::places::Places,
     connection::roll_call::RollCall,
     connection::round_trip::{age_of_new, is_empty},
@@ -217,13 +218,18 @@ impl Server {
                 seat.go_home(CALL_STAY);
             }
             let wait = (request.uri().path() == EXECUTE_PATH).then(|| backlog.join());
+            let is_indirect = wait.is_some() && !caller.roll_call.is_direct();
             let routes = self.routes.clone();
             async move {
                 if let Some(wait) = wait {
                     let waited = wait.await;
                     request.extensions_mut().insert(waited);
                 }
-                routes.oneshot(request).await
+                let Ok(mut response) = routes.oneshot(request).await;
+                if is_indirect {
+                    note_indirect(response.headers_mut());
+                }
+                Ok(response)
             }
         };
         // Neither protocol's own timeouts run until the first bytes have told the two apart.

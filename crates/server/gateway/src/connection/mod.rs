@@ -5,6 +5,7 @@ mod answers;
 pub(crate) mod backlog;
 pub(crate) mod caller;
 pub(crate) mod cross_site;
+mod directness;
 mod frames;
 mod http1;
 mod http2;

@@ -8,6 +8,7 @@
 use crate::connection::{
     absence::Absence,
     answers::{Answers, Progress},
+    directness::Opening,
     frames::{Frames, PING_BYTES, PREFACE, queued_on},
     round_trip::{is_empty, since_last_data},
 };
@@ -56,6 +57,7 @@ impl Default for Epoch {
 #[derive(Debug, Default)]
 struct Shared {
     is_http2: AtomicBool,
+    is_direct: AtomicBool,
     /// The PINGs are numbered from 1.
     wanted: AtomicU64,
     sent: AtomicU64,
@@ -94,6 +96,11 @@ impl RollCall {
         now.saturating_sub(age.max(0) as u64)
     }
 
+    /// Whether the connection is known to be [direct](super::directness).
+    pub(crate) fn is_direct(&self) -> bool {
+        self.0.is_direct.load(SeqCst)
+    }
+
     /// How many bytes have been read from the connection.
     pub(crate) fn received(&self) -> u64 {
         self.0.received.load(SeqCst)
@@ -114,6 +121,7 @@ impl RollCall {
             socket,
             shared: self.0.clone(),
             preface: Some(PREFACE),
+            opening: Opening::default(),
             incoming: Frames::default(),
             outgoing: Frames::default(),
             unsent: &[],
@@ -132,6 +140,7 @@ pub(crate) struct Attended<S> {
     shared: Arc<Shared>,
     /// What is still to come of it, or `None` if the client speaks something else.
     preface: Option<&'static [u8]>,
+    opening: Opening,
     incoming: Frames,
     outgoing: Frames,
     /// The rest of a PING.
@@ -183,6 +192,9 @@ impl<S> Attended<S> {
             return;
         }
         self.shared.is_http2.store(true, SeqCst);
+        if self.opening.finds_mark(bytes) {
+            self.shared.is_direct.store(true, SeqCst);
+        }
         let mut answer_end = None;
         self.incoming.pass(bytes, |frame, end| {
             if let Some(stream) = queued_on(frame) {

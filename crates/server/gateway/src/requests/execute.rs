@@ -77,6 +77,10 @@ pub(crate) async fn run<B: Backend>(
         Reply { outcome: Some(Outcome::Refusal(refusal)), .. } if !forwarded && !is_relay => {
             Err(ledger.shared.refuse(refusal))
         }
+        Reply { outcome: Some(Outcome::Refusal(mut refusal)), tag, version, time } => {
+            refusal.indirect = !caller.roll_call.is_direct() && !refusal.holds_for_every_copy();
+            Ok(Response::new(Reply { tag, version, time, ..refusal.into() }))
+        }
         // Only a read can truthfully be refused after it has run.
         reply if !call.outline.writes && !fits(&reply, claim) => Err(ledger.shared.out_of_memory()),
         reply => Ok(Response::new(reply)),

@@ -117,6 +117,20 @@ async fn a_write_without_an_id_is_not_resent_after_an_unknown_outcome() {
 }
 
 #[tokio::test]
+async fn nor_is_one_whose_refusal_came_through_a_proxy_between_nodes() {
+    let [mut first, mut second, _] = cluster().await;
+    let proxy = tonic::transport::server::TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    first.node.peers.lock()[1] = proxy.local_addr().unwrap();
+    tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(second.channel(), proxy));
+    let call = execute(first.channel(), patient());
+    forward(&mut first, &mut second).await.1.reply(Refusal::not_leader(0).into());
+    tokio::select! {
+        outcome = call => assert_eq!(refusal(outcome.unwrap()), Some(OutcomeUnknown)),
+        _ = first.take() => panic!("it may run twice"),
+    }
+}
+
+#[tokio::test]
 async fn a_write_with_an_id_leaves_a_silent_leader_and_stays_in_doubt() {
     let [mut first, mut second, _] = cluster().await;
     let call = execute(first.channel(), with_id());
