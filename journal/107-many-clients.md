@@ -52,7 +52,7 @@ So 5,000 Python clients were served in one run of three. By the CPU that the sma
 The client now waits for the stream's headers, as the Rust one does, and all 173 were busy. That costs a new link one round trip.
 
 **What is left.** Once a process's event loop lags by a second, its 500 clients take every node for silent, and their new connections keep it lagging. A slow fetch of the map is now followed by a rest four times as long.
-Links that fail are still dialed again after 100 ms, since a longer pause would slow the end of every partition.
+Links that fail are still dialed again after 100 ms, since a longer pause would slow the end of every partition. The cause proved to be another: [bug 498](bugs/498-lagging-python-loop.md).
 
 ## With enough cores
 

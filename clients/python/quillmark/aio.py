@@ -19,7 +19,7 @@ from .discovery import Discovery
 from .feed import Batch, Feed
 from .history import Time
 from .links import Links
-from .node import M, Node
+from .node import M, Node, has_inherited_grpc
 from .ops import Send
 from .routing import Map
 
@@ -74,6 +74,8 @@ class AsyncClient(Calls):
     async def connect(self) -> None:
         """Fetches the map. The client belongs for good to the cluster that it first reaches."""
         self._enter()
+        if has_inherited_grpc():
+            raise errors.Closed("no client works in a process that was forked from one with a client")
         self._process, self._is_closed = os.getpid(), False
         known = self._map
         found = await (self._discovery.next_map(known) if known else self._discovery.first_map())
@@ -155,7 +157,7 @@ class AsyncClient(Calls):
             if call.answer:
                 break
             is_unknown = refusal.reason == refusal.OUTCOME_UNKNOWN or not reply and was_sent
-            may_have_run |= is_write and is_unknown
+            may_have_run |= is_write and (is_unknown or refusal.indirect)
             is_lost = not reply or refusal.reason == refusal.NOT_LEADER
             has_no_room = is_lost and any(map(self._links.is_busy, self._candidates(request)))
             was_busy = refusal.reason == refusal.BUSY or has_no_room

@@ -1,24 +1,39 @@
 """Calls to one address, which name the cluster that they are meant for."""
 
 import asyncio
+import itertools
 import os
 import time
 from typing import TypeVar
+from weakref import WeakKeyDictionary
 
 import grpc
 from google.protobuf.message import Message
 
 from . import quillmark_pb2 as wire
+from . import wakeups
 from .names import lookup_seconds
 from .tls import HANDSHAKE_SECONDS, SERVER_NAME, Unrevoked
 
 CLUSTER_HEADER = "quillmark-cluster"
 REFUSAL_TRAILER = "quillmark-refusal"
 RELAY_HEADER = "quillmark-relay"
+INDIRECT_TRAILER = "quillmark-indirect"
+# A node that finds this among a connection's HTTP/2 settings knows that no proxy is between.
+DIRECT_MARK = 71_011
 # Round n fetches n certificates, so these come to about 200.
 MAX_ROUNDS = 20
 
 M = TypeVar("M", bound=Message)
+
+# The process that made each channel. gRPC keeps its thread until the last has been freed.
+_makers: WeakKeyDictionary[grpc.aio.Channel, int] = WeakKeyDictionary()
+
+
+def has_inherited_grpc() -> bool:
+    """If so, a new channel would get no answers, and keep the parent from getting its own."""
+    channels = filter(None, (reference() for reference in _makers.keyrefs()))
+    return any(_makers[it] != os.getpid() for it in itertools.islice(channels, 1))
 
 
 class Node:
@@ -50,7 +65,10 @@ class Node:
     async def _open(self) -> grpc.aio.Channel:
         await self.halt_if_forked()
         async with self._opening:
-            self._channel = self._channel or await self._new_channel()
+            if not self._channel:
+                self._channel = await self._new_channel()
+                _makers[self._channel] = self._process
+                wakeups.take_all_in_each_turn()
             return self._channel
 
     async def _new_channel(self) -> grpc.aio.Channel:
@@ -61,6 +79,7 @@ class Node:
             ("grpc.enable_http_proxy", 0),
             # The refusal of a copy that gRPC resends unseen would pass for that of the first.
             ("grpc.enable_retries", 0),
+            ("grpc.absolute_max_metadata_size", DIRECT_MARK),
         ]
         if (credentials := self._credentials) is None:
             return grpc.aio.insecure_channel(self.address, options)
@@ -144,7 +163,9 @@ class Node:
         except grpc.aio.AioRpcError as error:
             trailers = dict(tuple(error.trailing_metadata() or ()))
             reason = trailers.get(REFUSAL_TRAILER, "OUTCOME_UNKNOWN")
-            return wire.Reply(refusal=wire.Refusal(reason=reason, message=error.details()))
+            refusal = wire.Refusal(reason=reason, message=error.details())
+            refusal.indirect = INDIRECT_TRAILER in trailers
+            return wire.Reply(refusal=refusal)
 
     async def pipeline(self) -> grpc.aio.StreamStreamCall:
         try:

@@ -44,6 +44,7 @@ was_refused = in_a_child(add_and_close)
 assert (read := run(client.get("a", "parent's"))) == b"P", f"it read {read}"
 assert was_refused and run(client.get("a", "child's")) is None
 assert in_a_child(lambda: outcome(client.connect()) == "Closed")
+assert in_a_child(lambda: outcome(AsyncClient([sys.argv[1]]).connect()) == "Closed")
 
 # The parent goes on with a call that is open at the fork, so the child cannot say that it did not run.
 queued = run(queue_an_add())

@@ -181,6 +181,12 @@ async fn a_leader_that_has_no_room_for_its_pipeline_is_busy() {
 }
 
 #[tokio::test]
+async fn a_loop_that_has_lagged_gets_many_answers_in_a_turn() {
+    let cluster = Cluster::start(3).await;
+    run(python("clients/python/tests/lagging_loop.py").arg(cluster.address(1))).await.succeeds();
+}
+
+#[tokio::test]
 async fn a_node_that_only_relays_is_given_up_on_when_it_falls_silent() {
     run(&mut python("clients/python/tests/silent_relay.py")).await.succeeds();
 }
