@@ -1957,3 +1957,8 @@ Both tests are new since 0.3.0. A second reader found the first stricter than be
 
 - Two rows of `lasting.rs` were expected to fail as a whole. They now pass without their repair, which is bug 451 and has an expected failure for the ring alone.
 - The test of a disk with few inodes now deletes by a plain write, since the fix of [bug 411](../bugs/411-transaction-of-deletes-on-a-full-disk.md) was undone.
+
+## Proxies that repeat calls, and listings
+
+The expected failures of bugs 435 and 461 passed unchanged once those were fixed, and are replaced by tests in the suite.
+`repeating_proxy.py` now shows bug 495. The tests of a fork and of an authority that is commented out have further cases, and lost none.

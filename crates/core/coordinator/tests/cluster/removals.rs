@@ -131,3 +131,19 @@ fn a_node_that_has_given_its_last_word_is_no_longer_believed() {
     cluster.run_for(SECOND);
     assert!(!is_believed(&mut cluster));
 }
+
+#[test]
+#[should_panic(expected = "it has read the map")]
+fn nor_does_it_learn_of_a_node_that_joins_later() {
+    let (mut cluster, _) = prepare();
+    let older = cluster.host(SOURCE).disk.clone();
+    cluster.command(2, Change::Retire(SOURCE).into()).unwrap();
+    cluster.run_until(90 * SECOND, |it| it.hosts[&SOURCE].stopped == Some(StopReason::Retired));
+    cluster.hosts.insert(6, crate::host::Host::new(crate::harness::file(6, 60)));
+    cluster.start(6);
+    cluster.run_until(90 * SECOND, |it| it.view(1).unwrap().map().node(6).is_some());
+    cluster.start_on(SOURCE, older);
+    cluster.run_for(30 * SECOND);
+    let mut stored = cluster.hosts[&SOURCE].disk.values.values().flat_map(|it| it.windows(4));
+    assert!(!stored.any(|it| it == b"n6:1"), "it has read the map");
+}
