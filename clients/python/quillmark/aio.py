@@ -249,9 +249,9 @@ class AsyncClient(Calls):
                 yield await feed.next()
 
     def _feed(self, start: Time | bytes, through: Time | None, share: tuple[int, int]) -> Feed:
-        def nodes() -> list[Node]:
+        def nodes(left: str) -> list[Node]:
             self._enter()
-            return self._discovery.nodes(self._routes())
+            return self._discovery.nodes(self._routes(), left)
 
         return Feed(nodes, self._timeout, start, through, share)
 

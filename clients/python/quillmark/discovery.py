@@ -21,12 +21,15 @@ SECOND_OPINIONS_SECONDS = 0.25
 # How long one node may take to show that it is there, before all are asked.
 GREETING_SECONDS = 1.0
 LOOK_AROUND_SECONDS = 30.0
+# gRPC takes a timeout that it cannot represent for one that is over.
+LONGEST_TIMEOUT_SECONDS = 86_400.0
 
 
 class Discovery:
     def __init__(
         self, seeds: Iterable[str], credentials: grpc.ChannelCredentials | None, timeout: float
     ):
+        timeout = min(timeout, LONGEST_TIMEOUT_SECONDS)
         self._seeds, self._credentials, self._timeout = set(seeds), credentials, timeout
         self._patience = max(GREETING_SECONDS, timeout)  # Enough for the first map.
         self.latest: set[str] = set()  # The nodes' addresses, at the last look around.
@@ -69,10 +72,15 @@ class Discovery:
         self._answered, answer = await question.ask(ways, self._credentials, known, timeout)
         return answer
 
-    def nodes(self, known: Map) -> list[Node]:
-        """In a random order. None is connected yet."""
-        nodes = [Node(it, self._credentials, known.cluster) for it in self._addresses(known)]
-        return random.sample(nodes, len(nodes))
+    def nodes(self, known: Map, left: str) -> list[Node]:
+        """In a random order, with the address that was `left` last. None is connected yet.
+
+        But seeds that the map lacks come second, since a forwarded port may be the only way in.
+        """
+        addresses, ports = [*self._addresses(known)], self._seeds - {*known.addresses.values()}
+        addresses.sort(key=lambda it: (it == left, random.random()))
+        addresses[1:] = sorted(addresses[1:], key=lambda it: it not in ports)
+        return [Node(it, self._credentials, known.cluster) for it in addresses]
 
     def _addresses(self, known: Map) -> set[str]:
         return self._seeds | self.latest | set(known.addresses.values())

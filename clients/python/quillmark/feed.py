@@ -52,11 +52,11 @@ class Search:
 
 
 class Feed:
-    """A feed that is being read. `nodes` gives those to try, or raises to end the search."""
+    """A feed being read. `nodes` gives those to try after an address, or raises to end it."""
 
     def __init__(
         self,
-        nodes: Callable[[], list[Node]],
+        nodes: Callable[[str], list[Node]],
         timeout: float,
         start: Time | bytes,
         through: Time | None,
@@ -86,7 +86,7 @@ class Feed:
         fresh = self._round(time.monotonic() + self._timeout)
         search, self._search = self._search or fresh, None
         while True:
-            self._node = node = self._node or search.untried.pop()
+            self._node = node = self._node or search.untried.pop(0)
             try:
                 batch = await self._receive(node)
             except (grpc.RpcError, OSError) as error:
@@ -112,8 +112,7 @@ class Feed:
             search = replace(self._round(search.end), has_begun=True)
 
     def _round(self, end: float) -> Search:
-        """The node that was left is tried last."""
-        return Search(end, sorted(self._nodes(), key=lambda it: it.address != self._address))
+        return Search(end, self._nodes(self._address))
 
     async def _receive(self, node: Node) -> Batch:
         if not self._stream:

@@ -187,6 +187,17 @@ async fn a_loop_that_has_lagged_gets_many_answers_in_a_turn() {
 }
 
 #[tokio::test]
+async fn the_feed_soon_finds_the_one_port_that_is_forwarded() {
+    run(&mut python("clients/python/tests/follow_through_a_port.py")).await.succeeds();
+}
+
+#[tokio::test]
+async fn its_timeout_may_be_endless() {
+    let cluster = Cluster::start(3).await;
+    run(python("clients/python/tests/endless_timeout.py").arg(cluster.address(1))).await.succeeds();
+}
+
+#[tokio::test]
 async fn a_node_that_only_relays_is_given_up_on_when_it_falls_silent() {
     run(&mut python("clients/python/tests/silent_relay.py")).await.succeeds();
 }
