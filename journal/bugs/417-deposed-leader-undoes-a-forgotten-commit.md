@@ -1,6 +1,6 @@
 # 417. A deposed leader undid its leg of a forgotten commit, and a recovery made that stand
 
-**Status:** fixed, but for the two cases under Cost. The test is `a_deposed_leader_that_is_told_of_no_decision_keeps_its_intent_for_the_revival`. The leg is then made as in [295](295-recover-drops-a-surviving-leg.md), which takes cluster version 10.
+**Status:** fixed. The tests are `a_deposed_leader_that_is_told_of_no_decision_keeps_its_intent_for_the_revival` and `a_leader_that_is_deposed_between_its_search_and_its_inquiry_undoes_no_committed_leg`. The leg is then made as in [295](295-recover-drops-a-surviving-leg.md), which takes cluster version 10.
 
 **Found by:** looking for the mistake of [444](444-woken-leader-aborts-a-committed-payment.md) elsewhere. It was staged in the simulator, and not tried on real nodes.
 
@@ -17,12 +17,10 @@ Seed 9400000448, on 77f07ee2, was 444 itself by another way. A coordinator's Pre
 
 ## Fix
 
-If that answer has taken 5 s, or the node no longer leads or hears most members, it reads its own group, which takes a majority. It undoes the intent only if that is still there, and is not inherited.
+After every such answer the leader reads its own group, which takes a majority. It undoes the intent only if that is still there, and is not inherited. [All waiting inquiries share one read](../151-aborts-are-proved.md).
 
-Reading after every such answer was tried first. Two tests of an overloaded account then failed, one with 113 payments in place of about 400. With half a second in place of 5 s, that on slow disks still failed.
+A first fix read only if the answer had taken 5 s, or the node had missed its followers. The second test has a leader that is paused before its inquiry, and then answered at once.
 
 ## Cost
 
-Undoing an intent after a late answer takes one more round, with no sync. Commits, and aborts that a coordinator passes on, are as before.
-
-It does not cover a leader that is paused between the search that finds the intent and the start of its inquiry, nor one that is answered within 5 s and has yet to miss its followers. `audit` lists such a payment.
+Undoing an intent that its coordinator has left behind takes one more round, with no sync.

@@ -1,6 +1,6 @@
 # 444. A leader that woke from a pause aborted committed payments, and a recovery made that stand
 
-**Status:** fixed. The test is `a_home_that_is_revived_from_its_deposed_leader_makes_the_leg_that_a_successor_committed`. The legs are then made as in [295](295-recover-drops-a-surviving-leg.md), which takes cluster version 10.
+**Status:** fixed. The tests are `a_home_that_is_revived_from_its_deposed_leader_makes_the_leg_that_a_successor_committed` and `a_home_that_is_deposed_just_as_it_gives_up_undoes_no_leg_that_its_successor_commits`. The legs are then made as in [295](295-recover-drops-a-surviving-leg.md), which takes cluster version 10.
 
 **Found by:** following a lead from an independent test of `cluster recover`.
 
@@ -15,14 +15,10 @@ To the coordinator that woke, the votes were late. Its replica had yet to miss i
 
 ## Fix
 
-Before a coordinator aborts an attempt that is half a second old, or was barred, it reads the home. Only a leader with a majority answers that.
-If none does, or a revival has inherited the intent meanwhile, it proposes nothing. The client is told that the outcome is unknown.
+Before any abort, the home [retracts its vote](../151-aborts-are-proved.md) in an entry that frees nothing. The abort follows only once that is committed, and a revival disregards a retraction.
 
-Dropping such entries at the revival was rejected by reading. A survivor cannot tell which of them were committed, and later entries may rest on the keys that they freed.
+A first fix read the home, and only for an attempt that was half a second old. That missed a leader that was deposed just after the read, as in the second test.
 
 ## Cost
 
-Such an abort takes one more round, with no sync. Commits and prompt aborts are as before.
-
-The read cannot cover a leader that is cut off or paused between it and the abort, or whose replica refuses it as `BUSY`.
-Each of those takes one more fault, besides the pause and the two lost disks. `audit` lists the payment. The same in a group that is no home was [417](417-deposed-leader-undoes-a-forgotten-commit.md).
+An abort after the home's vote takes one more commit. The same mistake in a group that is no home was [417](417-deposed-leader-undoes-a-forgotten-commit.md).

@@ -1962,3 +1962,9 @@ Both tests are new since 0.3.0. A second reader found the first stricter than be
 
 The expected failures of bugs 435 and 461 passed unchanged once those were fixed, and are replaced by tests in the suite.
 `repeating_proxy.py` now shows bug 495. The tests of a fork and of an authority that is commented out have further cases, and lost none.
+## The oracle of legs, and retractions
+
+Neither change has had a second reader.
+
+- `legs.rs` is stricter in both of its excuses. A home that has nothing of an attempt excuses a leg only if that home was revived, and the leg's own group has not committed. A later attempt's commit excuses one only if every group that committed the earlier attempt was revived.
+- The steps that a sole voter may commit now include the new `Retract`, which begins nothing.

@@ -56,7 +56,8 @@ impl Group {
             replica: ReplicaId::new(1, 1),
             copy: CopyId::BOOTSTRAP,
             position: self.data.applied(0).map_or(Position::BOOTSTRAP, |it| it.position),
-            membership: Membership::bootstrap(Default::default()),
+            membership: (self.data.applied(0))
+                .map_or(Membership::bootstrap(Default::default()), |it| it.membership),
             summary: self.summary.clone(),
         }
     }

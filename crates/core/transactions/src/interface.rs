@@ -134,6 +134,12 @@ impl<T> Turn<'_, T> {
         self.actions.push(Action::Call { group, request: request_for(step), token, timeout });
     }
 
+    /// A step for this node's own replica.
+    pub(crate) fn own_request_for(&self, step: &Step) -> Request {
+        let deadline_unix_micros = self.outside.unix_micros + LONGEST_STEP.as_micros() as u64;
+        Request { deadline_unix_micros, ..request_for(step) }
+    }
+
     pub(crate) fn reply(&mut self, ticket: Option<T>, reply: impl Into<Reply>) {
         self.actions.extend(ticket.map(|ticket| Action::Reply(ticket, reply.into())));
     }

@@ -16,6 +16,7 @@
 mod caller;
 mod calls;
 mod clock;
+mod confirmations;
 mod gates;
 mod holds;
 mod interface;

@@ -7,12 +7,13 @@ pub use intake::Thrift;
 
 use crate::{
     Caller,
+    confirmations::Confirmations,
     gates::{Asker, Gates, Passage},
     interface::{Action, Event, LATE_AFTER, Surroundings, Token, Turn},
     jobs::{Job, Jobs, Weight},
     paces::Paces,
     results::Results,
-    tasks::{Coordination, Inquiry, Task, Tracing},
+    tasks::{Coordination, Inquiry, Standing, Task, Tracing},
     watches::{Found, Watches},
     windows::{Arrival, Windows},
 };
@@ -47,13 +48,15 @@ struct Desk<T> {
     results: Results,
     gates: Gates<T>,
     watches: Watches,
+    confirmations: Confirmations,
 }
 
 impl<T> Manager<T> {
     /// `name` must differ from that of every other process, so draw it at random.
     pub fn new(name: u64, thrift: Thrift) -> Manager<T> {
-        let (jobs, windows, vacated, results, gates, watches) = Default::default();
-        let desk = Desk { name, thrift, jobs, windows, vacated, results, gates, watches };
+        let (jobs, windows, vacated, results, gates, watches, confirmations) = Default::default();
+        let desk =
+            Desk { name, thrift, jobs, windows, vacated, results, gates, watches, confirmations };
         Manager { last_owner: 0, paces: Paces::default(), patience: LATE_AFTER, desk }
     }
 
@@ -197,10 +200,8 @@ impl<T> Desk<T> {
             }
             &Role::Away { ref home, place } => {
                 let home = turn.group_of(home);
-                let (vote, began) = (leftover.votes[0], turn.outside.now);
-                Task::Inquiry(
-                    Inquiry { group, attempt, place, vote, began }.begin(home, owner, turn),
-                )
+                let inquiry = Inquiry { group, attempt, place, vote: leftover.votes[0] };
+                Task::Inquiry(inquiry.begin(home, owner, turn))
             }
         };
         self.jobs.insert(owner, Job { task, group, attempt, weight: Weight::default() });
@@ -226,6 +227,11 @@ impl<T> Desk<T> {
     fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) {
         if let Some((group, leftovers)) = self.watches.hear(token, &reply, turn) {
             leftovers.into_iter().for_each(|leftover| self.take_up(group, leftover, turn));
+        }
+        for (owner, is_proved) in self.confirmations.hear(token, &reply, turn) {
+            let attempt = self.jobs.get_mut(owner).expect("it awaits this").attempt;
+            let abort = is_proved.then(|| turn.own_request_for(&Step::Resolve(attempt, None)));
+            self.go_on(owner, abort.map_or(Standing::Over, Standing::Asking), turn);
         }
         let Some(job) = self.jobs.get_mut(token.owner) else { return };
         if matches!(job.task, Task::Inquiry(_)) && reply.is_held() {

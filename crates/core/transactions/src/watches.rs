@@ -131,15 +131,11 @@ impl Watches {
     ) -> Option<(GroupId, Vec<Found>)> {
         let &(group, through) = self.searches.get(&token.owner)?;
         let watch = self.groups.get_mut(&group).expect("a watch outlasts its search");
-        let (mut leftovers, next, is_answered) = match Answer::of(reply) {
-            Some(Answer::Leftovers(found, next)) => {
-                (found.into_iter().map(|it| (it, None)).collect(), next, true)
-            }
-            Some(Answer::Inherited(found, next)) => (found, next, true),
-            _ => (Vec::new(), None, false),
-        };
+        let page = page_in(reply);
+        let is_answered = page.is_some();
+        let (mut leftovers, next) = page.unwrap_or_default();
         let is_clear = is_answered && leftovers.is_empty() && token.part == 0;
-        let first_intent = leftovers.iter().find(|it| it.0.votes.len() == 1).map(|it| it.0.attempt);
+        let first_intent = leftovers.iter().find(|it| it.0.votes.len() <= 1).map(|it| it.0.attempt);
         watch.first_intents[0] = watch.first_intents[0].or(first_intent);
         leftovers.retain(|it| !watch.followed.contains(&it.0.attempt));
         if let Some(from) = next {
@@ -181,5 +177,16 @@ impl Watches {
             watch.planned = Some((at, watch.time));
             self.timers.set(group, at);
         }
+    }
+}
+
+/// What a search has found, and where its next page begins.
+pub(crate) fn page_in(reply: &Reply) -> Option<(Vec<Found>, Option<Attempt>)> {
+    match Answer::of(reply)? {
+        Answer::Leftovers(all, next) => {
+            Some((all.into_iter().map(|it| (it, None)).collect(), next))
+        }
+        Answer::Inherited(all, next) => Some((all, next)),
+        _ => None,
     }
 }

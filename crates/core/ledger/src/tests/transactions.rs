@@ -3,7 +3,7 @@ use crate::{
     Answer, Attempt, Batch, Command, Counted, Heading, Prepare, Role, Seen, Step, Trace, Traced,
     Verdict, Work,
 };
-use quillmark_model::{Change, Data, Membership, Receipt, ReplicaId};
+use quillmark_model::{Change, Data, Entry, Membership, Receipt, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
 use std::collections::BTreeMap;
 
@@ -34,6 +34,15 @@ impl Group {
         let (data, stored) = (&self.data, &self.head());
         let stack = crate::Stack { data, group: 0, stored, drafts: &[], is_careful: false };
         stack.open(&mut self.cache).read(&step.to_request("shop".into())).unwrap().0.decode()
+    }
+
+    fn store(&mut self, entry: &Entry) {
+        let (data, stored) = (&self.data, &self.head());
+        let stack = crate::Stack { data, group: 0, stored, drafts: &[], is_careful: false };
+        let desk = stack.open(&mut self.cache);
+        let (draft, _) = desk.draft(stored.position.index + 1, entry, |_, _| {}).unwrap();
+        data.write_packed(0, &draft.applied, draft.changes());
+        self.summary = draft.applied.summary;
     }
 
     fn step(&mut self, step: Step) -> Reply {
@@ -170,17 +179,31 @@ fn entries_of_the_second_cluster_version_and_their_results_are_as_in_the_sample(
     let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
     for (time, command) in [(100, writes), (200, revival)] {
         let entry = command.to_entry(1, Heading { time, is_second: true, ..Heading::default() });
-        let (data, stored) = (&group.data, &group.head());
-        let stack = crate::Stack { data, group: 0, stored, drafts: &[], is_careful: false };
-        let (draft, _) = stack
-            .open(&mut group.cache)
-            .draft(stored.position.index + 1, &entry, |_, _| {})
-            .unwrap();
-        data.write_packed(0, &draft.applied, draft.changes());
-        group.summary = draft.applied.summary;
+        group.store(&entry);
         lines.push(format!("{:x}\n{:x}\n", entry.data, group.summary));
     }
     assert_eq!(lines.concat(), include_str!("samples/entries-10.hex"));
+}
+
+#[test]
+fn a_home_that_has_retracted_its_vote_keeps_its_keys_and_commits_only_after_a_revival() {
+    let mut group = Group::default();
+    let (work, role) = (work(1, [Op::put("note", "1")]), Role::Home { others: vec![] });
+    let vote = group.step(Step::Prepare(Prepare { work, role }, vec![])).time;
+    let (retract, commit) =
+        (Step::Retract(attempt(1)), Step::Decide(attempt(1), Verdict::Commit(vec![vote, 1])));
+    let answers = |group: &mut Group| {
+        [&retract, &commit].map(|it| Answer::of(&group.step(it.clone())).unwrap())
+    };
+    assert_eq!(answers(&mut group), [Answer::Ended, Answer::Vote(vote)]);
+    assert!(group.run([Op::put("note", "2")]).is_held());
+    let Some(Answer::Leftovers(found, _)) = Answer::of(&group.search(vote)) else { panic!() };
+    assert!(found[0].votes.is_empty());
+
+    let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+    let heading = Heading { time: 200, is_second: true, ..Heading::default() };
+    group.store(&revival.to_entry(1, heading));
+    assert_eq!(answers(&mut group), [Answer::Vote(vote), Answer::Committed(vec![vote, 1])]);
 }
 
 proptest::proptest! {

@@ -28,6 +28,17 @@ pub(super) fn inquire(attempt: Attempt, tally: &mut Tally, books: &impl Books) -
     record.map_or(Answer::Absent, Record::into_answer)
 }
 
+/// An inherited intent keeps its vote, since it may have committed in entries that are lost.
+pub(super) fn retract(attempt: Attempt, tally: &mut Tally, books: &mut impl Books) -> Answer {
+    match Record::find(attempt, tally, books) {
+        (slot, Some(it)) if it.undecided().is_some() && !it.is_inherited(tally, books) => {
+            tally.update(slot, &Record { is_retracted: true, ..it }, books);
+            Answer::Ended
+        }
+        (_, other) => other.map_or(Answer::Absent, Record::into_answer),
+    }
+}
+
 /// Only the first verdict counts. A later one learns of a commit for as long as that is kept.
 pub(super) fn decide(
     attempt: Attempt,
@@ -39,6 +50,12 @@ pub(super) fn decide(
         (slot, Some(intent)) if intent.undecided().is_some() => (slot, intent),
         (_, decision) => return decision.map_or(Answer::Absent, Record::into_answer),
     };
+    if intent.is_retracted
+        && matches!(verdict, Verdict::Commit(_))
+        && !intent.is_inherited(tally, books)
+    {
+        return intent.into_answer();
+    }
     intent.unlock(tally, books);
     let (slot, work) = (tally.remove(slot, &intent, books), &intent.prepare.work);
     match verdict {

@@ -47,6 +47,7 @@ pub(crate) fn run(
             return prepare::prepare(prepare, &votes, tally, books);
         }
         Some(Step::Inquire(attempt)) => decide::inquire(attempt, tally, books),
+        Some(Step::Retract(attempt)) => decide::retract(attempt, tally, books),
         Some(Step::Decide(attempt, verdict)) => decide::decide(attempt, verdict, tally, books),
         Some(Step::Resolve(attempt, counted)) => decide::resolve(attempt, counted, tally, books),
         Some(Step::Forget(attempts)) => decide::forget(&attempts, tally, books),

@@ -55,11 +55,11 @@ pub(super) fn prepare(
         None => books.allow_moves()?,
     };
     if !other_votes.is_empty() {
-        let decision = Record { votes: [&[time], other_votes].concat(), moved, prepare };
+        let decision = Record::new([&[time], other_votes].concat(), moved, prepare);
         return Ok(decide::commit(slot, decision, tally, books).at(books.time()));
     }
     claims.into_iter().for_each(|claim| claim.take(work.rank(), books));
-    tally.insert(slot, &Record { votes: vec![time], moved, prepare }, books);
+    tally.insert(slot, &Record::new(vec![time], moved, prepare), books);
     Ok(Answer::Vote(time).at(time))
 }
 

@@ -66,7 +66,10 @@ pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Rec
                 next = Some(attempt);
             } else if record.own_vote() <= through {
                 let traces = revival.and_then(|time| record.traces(time));
-                let (role, votes) = (record.prepare.role, record.votes);
+                let (role, mut votes) = (record.prepare.role, record.votes);
+                if record.is_retracted && traces.is_none() {
+                    votes.clear();
+                }
                 leftovers.push((Leftover { attempt, role, votes }, traces));
             }
             bytes += value.len();

@@ -9,8 +9,8 @@
 use super::{Attempt, Books, Prepare, Records, cohorts::Cohorts};
 use crate::encoding::Writer;
 use quillmark_model::section::TRANSACTIONS;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::ops::RangeInclusive;
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
+use std::ops::{Not, RangeInclusive};
 
 const ATTEMPTS: u8 = b'a';
 const LOCKS: u8 = b'l';
@@ -62,6 +62,9 @@ pub(super) struct Record {
     /// The large values that its commit would move to history. Its locks keep them as they are.
     pub(super) moved: u32,
     pub(super) prepare: Prepare,
+    /// It is stored only if it is set, which takes the second cluster version.
+    #[serde(skip_serializing_if = "Not::not", deserialize_with = "flag_at_end")]
+    pub(super) is_retracted: bool,
 }
 
 /// A key of the section, and what it held when it was read.
@@ -121,6 +124,12 @@ impl Tally {
         self.intents = self.intents.saturating_add(1);
     }
 
+    /// Stores a record with the same votes over the one that was found in a slot.
+    pub(super) fn update(&mut self, slot: Slot, record: &Record, books: &mut impl Books) {
+        let others = self.bytes.saturating_sub(slot.old.as_ref().map_or(0, Vec::len) as u64);
+        self.bytes = others.saturating_add(slot.set(Some(record), books) as u64);
+    }
+
     /// Deletes the record that was found in a slot, and returns that slot.
     pub(super) fn remove(&mut self, slot: Slot, record: &Record, books: &mut impl Books) -> Slot {
         self.bytes = self.bytes.saturating_sub(slot.old.as_ref().map_or(0, Vec::len) as u64);
@@ -139,6 +148,10 @@ impl Tally {
 }
 
 impl Record {
+    pub(super) fn new(votes: Vec<u64>, moved: u32, prepare: Prepare) -> Record {
+        Record { votes, moved, prepare, is_retracted: false }
+    }
+
     pub(super) fn find(
         attempt: Attempt,
         tally: &Tally,
@@ -189,6 +202,10 @@ pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub(super) fn decode<T: DeserializeOwned>(value: &[u8], copy: &impl Records) -> Option<T> {
     copy.demand(postcard::from_bytes(value).ok())
+}
+
+fn flag_at_end<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(from).unwrap_or(false))
 }
 
 pub(super) fn attempt_key(Attempt { born, id, coordinator }: Attempt) -> Vec<u8> {

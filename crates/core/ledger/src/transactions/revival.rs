@@ -36,6 +36,11 @@ pub(super) fn is_made(
 }
 
 impl Record {
+    /// If so, its retraction counts for nothing, since only a deposed leader may have had that.
+    pub(super) fn is_inherited(&self, tally: &Tally, copy: &impl Records) -> bool {
+        Some(self.own_vote()) <= revived_at(tally, copy)
+    }
+
     /// Where its transaction has left changes if it has committed. `None` unless it is an inherited intent on
     /// whose end any change depends.
     pub(super) fn traces(&self, revived_at: u64) -> Option<Vec<Trace>> {

@@ -117,6 +117,9 @@ pub enum Step {
         reader: Option<Attempt>,
         seen: Seen,
     },
+    /// Takes back a home's vote, so that no commit is decided any more. The intent stays until an abort is.
+    /// It needs the second cluster version.
+    Retract(Attempt),
 }
 
 /// A group's version and time, as a read has found them.
@@ -153,7 +156,7 @@ pub enum Answer {
 pub struct Leftover {
     pub attempt: Attempt,
     pub role: Role,
-    /// The group's own alone, or all of them if it has committed.
+    /// The group's own alone, or all of them if it has committed. None if that is retracted.
     pub votes: Vec<u64>,
 }
 

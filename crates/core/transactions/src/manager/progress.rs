@@ -27,6 +27,9 @@ impl<T> Desk<T> {
         match standing {
             Standing::Waiting => {}
             Standing::Queued { bytes, has_begun } => self.results.queue(owner, bytes, has_begun),
+            Standing::Confirming { vote } => {
+                self.confirmations.ask((group, attempt, vote), owner, turn)
+            }
             Standing::Asking(request) => {
                 let step = Step::of(&request);
                 self.gates.enter(Passage::new(group, request, step.as_ref(), asker), turn);

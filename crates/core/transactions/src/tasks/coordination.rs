@@ -7,8 +7,8 @@
 //! A *thrifty* coordinator asks the home last, which then votes and decides in one entry and takes no locks. To the
 //! other groups that is only a Prepare that reached the home late. The client waits for two rounds.
 
-mod confirmation;
 mod lateness;
+mod retraction;
 
 use super::Standing;
 use crate::{
@@ -44,8 +44,8 @@ pub(crate) struct Coordination<T> {
     may_repeat: bool,
     /// Whether an earlier attempt ended so.
     is_repeat: bool,
-    /// Whether a read of the home has shown that an abort may go there.
-    is_confirmed: bool,
+    /// Whether the home is known to have taken back its vote.
+    is_retracted: bool,
 }
 
 struct Participant {
@@ -60,7 +60,7 @@ struct Participant {
 
 enum Awaited {
     Vote,
-    Confirmation,
+    Retraction,
     Decision,
     Resolution,
 }
@@ -124,10 +124,12 @@ impl<T> Coordination<T> {
         let mut it = Coordination::new(attempt, parts, None);
         if let [vote] = votes[..] {
             it.participants[HOME].vote = Some(vote);
-            it.participants[HOME].asked_at = turn.outside.now;
             for place in 1..it.participants.len() {
                 it.ask(place, &Step::Inquire(attempt), Awaited::Vote, owner, turn);
             }
+        } else if votes.is_empty() {
+            (it.phase, it.is_retracted) = (Phase::Voting(Some(Verdict::GiveUp)), true);
+            it.decide(owner, turn);
         } else {
             it.phase = Phase::Decided(Some(votes));
             it.resolve(owner, turn);
@@ -161,7 +163,7 @@ impl<T> Coordination<T> {
             is_late: false,
             may_repeat: false,
             is_repeat: false,
-            is_confirmed: false,
+            is_retracted: false,
         }
     }
 
@@ -181,8 +183,8 @@ impl<T> Coordination<T> {
                 self.end_at_home(if answer.is_some() { busy() } else { reply }, turn)
             }
             (Awaited::Vote, _) => self.note_objection(place, reply),
-            (Awaited::Confirmation, answer) => self.note_confirmation(answer, &reply, turn),
-            (Awaited::Decision, answer) => self.note_decision(answer, turn),
+            (Awaited::Retraction, Some(Answer::Ended)) => self.is_retracted = true,
+            (Awaited::Retraction | Awaited::Decision, answer) => self.note_decision(answer, turn),
             (Awaited::Resolution, answer) => from.has_followed = answer == Some(Answer::Ended),
         }
         let have_voted = || self.participants[1..].iter().all(|it| it.vote.is_some());
@@ -228,8 +230,9 @@ impl<T> Coordination<T> {
             }
             _ => Verdict::GiveUp,
         };
-        if let Phase::Voting(objection) = &mut self.phase {
-            objection.get_or_insert(verdict);
+        // A failed condition answers the request, however late it is.
+        if let Phase::Voting(objection @ (None | Some(Verdict::GiveUp))) = &mut self.phase {
+            *objection = Some(verdict);
         }
     }
 
@@ -238,15 +241,13 @@ impl<T> Coordination<T> {
     }
 
     fn decide(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
-        let (Phase::Voting(objection), Some(_)) = (&self.phase, self.participants[HOME].vote)
-        else {
-            return;
-        };
+        let has_intent = self.participants[HOME].vote.is_some() || self.is_retracted;
+        let (Phase::Voting(objection), true) = (&self.phase, has_intent) else { return };
         let votes: Option<Vec<u64>> = self.participants.iter().map(|it| it.vote).collect();
         let Some(verdict) = votes.map(Verdict::Commit).or_else(|| objection.clone()) else {
             return;
         };
-        if self.awaits_confirmation(&verdict, owner, turn) {
+        if self.awaits_retraction(&verdict, owner, turn) {
             return;
         }
         let step = Step::Decide(self.attempt, verdict.clone());

@@ -39,6 +39,10 @@ pub(crate) enum Standing {
         bytes: usize,
         has_begun: bool,
     },
+    /// Its intent, which has this vote, is to be aborted if that is [confirmed](crate::confirmations).
+    Confirming {
+        vote: u64,
+    },
     /// If its client is still unanswered, the request is begun again.
     Over,
     /// Every group has followed its decision, which may now be forgotten.

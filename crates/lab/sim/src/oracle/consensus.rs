@@ -355,6 +355,9 @@ pub(crate) fn decode(entry: &Entry) -> Membership {
 
 /// They are listed here, so that a step which the ledger puts in the wrong class is caught.
 fn begins_nothing(request: &Request) -> bool {
-    use Step::{Decide, Errand, Forget, Inquire, Resolve};
-    matches!(Step::of(request), Some(Inquire(_) | Decide(..) | Resolve(..) | Forget(_) | Errand(_)))
+    use Step::{Decide, Errand, Forget, Inquire, Resolve, Retract};
+    matches!(
+        Step::of(request),
+        Some(Inquire(_) | Retract(_) | Decide(..) | Resolve(..) | Forget(_) | Errand(_))
+    )
 }

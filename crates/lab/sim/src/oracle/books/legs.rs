@@ -2,8 +2,8 @@
 //!
 //! An attempt commits at one time in all the logs that are left. If it has in any, then every group whose log
 //! has its vote has each of its legs once, at that time. A group that was not revived is
-//! excused if the home has nothing left of the attempt, since it cannot tell that from an abort.
-//! An inherited intent may end by the commit of a later attempt at its request. That binds no group that has not done so.
+//! excused if a revived home has nothing left of the attempt, since it cannot tell that from an abort.
+//! A revived group may end an intent by the commit of a later attempt at its request. That binds no other group.
 
 use crate::{
     Counts,
@@ -11,7 +11,7 @@ use crate::{
 };
 use quillmark_ledger::{Answer, Attempt, Prepare, Role, Step};
 use quillmark_model::GroupId;
-use quillmark_proto::{Request, Statement, op::Kind, reply::Outcome};
+use quillmark_proto::{Request, Statement, group_of, op::Kind, reply::Outcome};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the logs have of one attempt.
@@ -28,13 +28,19 @@ impl Oracle {
             return;
         }
         let all = self.logged_attempts(groups);
+        let is_revived = |group: &GroupId| self.revivals.keys().any(|it| it.0 == *group);
         for (&attempt, Logged { votes, commits, committers }) in &all {
             assert!(commits.len() <= 1, "{attempt:?} has committed at the times {commits:?}");
             let has_home = votes.iter().any(|it| matches!(it.2.role, Role::Home { .. }));
             let is_judged = !self.books.undone.contains(&attempt);
             let Some(&time) = commits.first().filter(|_| is_judged) else { continue };
-            for (group, _, Prepare { work, .. }) in votes.iter().filter(|it| it.1 <= time) {
-                if !has_home && !self.revivals.keys().any(|it| it.0 == *group) {
+            for (group, _, Prepare { work, role }) in votes.iter().filter(|it| it.1 <= time) {
+                let home = group_of(&role.others()[0], groups);
+                if !has_home
+                    && is_revived(&home)
+                    && !is_revived(group)
+                    && !committers.contains(group)
+                {
                     continue;
                 }
                 for (_, leg) in work.legs().filter(|it| it.1.writes()) {
@@ -55,7 +61,10 @@ impl Oracle {
                     };
                     assert!(
                         made == 1
-                            || made == 0 && !committers.contains(group) && is_of_later_attempt(),
+                            || made == 0
+                                && !committers.contains(group)
+                                && committers.iter().all(is_revived)
+                                && is_of_later_attempt(),
                         "group {group} held a leg of {attempt:?}, and made it {made} times"
                     );
                     counts.add("recover: legs checked", self.books.is_void.into());

@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Packet},
 };
-use quillmark_ledger::Step;
+use quillmark_ledger::{Answer, Step};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Leg, Op, reply::Outcome};
 use std::sync::mpsc;
@@ -237,5 +237,77 @@ fn a_home_that_is_barred_while_it_awaits_its_revival_makes_the_leg_that_a_succes
     simulation.run_for(2 * SECOND);
     simulation.network.filters.clear();
     simulation.replace_and_repair();
+    assert_eq!(stage.revived_balance(), -7);
+}
+
+impl Stage {
+    /// A group that keeps its leader and its majority without the nodes of group 0.
+    fn partner(&mut self) -> GroupId {
+        let is_spared = |node: &&NodeId| !self.nodes.contains(node);
+        self.simulation
+            .group_where(|it| is_spared(&&it[0]) && it.iter().filter(is_spared).count() > 1)
+    }
+
+    /// Pauses the leader of group 0 until a successor has ended its intents and `partner` has forgotten all.
+    /// It wakes without its followers, and `on_waking` comes before it can miss them.
+    fn revive_from_deposed_leader(&mut self, on_waking: impl FnOnce(&mut Simulation)) {
+        let partner = self.partner();
+        let Stage { simulation, nodes, .. } = self;
+        let absences =
+            [Absence::partition(&nodes[..1], simulation.nodes()), Absence::Paused(nodes[0])];
+        absences.iter().for_each(|it| simulation.begin_absence(it.clone()));
+        simulation.network.filters.clear();
+        simulation.run_for(4 * SECOND);
+        let third = (1..GROUPS).find(|&it| it != partner).unwrap();
+        let next = simulation.ask(transfer(partner, third, 1, None));
+        assert!(matches!(simulation.outcome_within(2 * SECOND, next), Outcome::Done(_)));
+        simulation.lose(&nodes[1..]);
+        absences.iter().for_each(|it| simulation.end_absence(it));
+        on_waking(simulation);
+        simulation.run_for(SECOND);
+        self.revive();
+    }
+}
+
+#[test]
+fn a_leader_that_is_deposed_between_its_search_and_its_inquiry_undoes_no_committed_leg() {
+    let (mut stage, (sender, replies)) = (Stage::new(), mpsc::channel());
+    let (leader, payer) = (stage.nodes[0], stage.partner());
+    let simulation = &mut stage.simulation;
+    simulation.withhold_steps(|_, it| matches!(it, Step::Resolve(..)));
+    simulation.network.filters.push(Box::new(move |_, to, packet| {
+        let Packet::Stepped(id, reply) = packet else { return false };
+        let is_found = matches!(Answer::of(reply), Some(Answer::Leftovers(..)));
+        to == leader && is_found && sender.send((*id, reply.clone())).is_ok()
+    }));
+    simulation.ask(transfer(payer, 0, 7, None));
+    simulation.run_for(300 * MILLISECOND);
+    let (id, reply) = replies.try_recv().unwrap();
+    stage.revive_from_deposed_leader(|it| {
+        it.receive_reply(leader, id, *reply);
+        it.run_for(MILLISECOND);
+        let (&id, call) = it.payments.calls.iter().find(|it| it.1.group == payer).unwrap();
+        let inquiry = call.step.clone();
+        it.receive_step(leader, it.nodes_of(payer)[0], id, payer, inquiry);
+    });
+    assert_eq!(stage.revived_balance(), 7);
+}
+
+#[test]
+fn a_home_that_is_deposed_just_as_it_gives_up_undoes_no_leg_that_its_successor_commits() {
+    let (mut stage, (sender, steps)) = (Stage::new(), mpsc::channel());
+    let (leader, payee) = (stage.nodes[0], stage.partner());
+    let simulation = &mut stage.simulation;
+    simulation.network.filters.push(Box::new(move |from, _, packet| match packet {
+        Packet::Stepped(_, reply) => matches!(Answer::of(reply), Some(Answer::Vote(_))),
+        Packet::Step(_, 0, step) => {
+            from == leader && step.writes() && sender.send(step.clone()).is_ok()
+        }
+        _ => false,
+    }));
+    simulation.ask(transfer(0, payee, 7, None));
+    simulation.run_for(700 * MILLISECOND);
+    let step = steps.try_recv().unwrap();
+    stage.revive_from_deposed_leader(|it| it.receive_step(leader, leader, 0, 0, *step));
     assert_eq!(stage.revived_balance(), -7);
 }
