@@ -62,7 +62,7 @@ pub(crate) struct Call {
     pub(crate) is_held: bool,
     /// Redirects followed since the last pause.
     pub(crate) hops: u8,
-    /// Whether the latest refusal was BUSY.
+    /// Whether the latest refusal of any copy was BUSY, leaving aside redirects and the deadline.
     pub(crate) found_busy: bool,
     /// How many refusals in a row have said that an operation is of no known kind.
     pub(crate) misunderstood: u8,
@@ -127,6 +127,19 @@ impl Call {
     /// Notes that one copy had no effect and never will.
     pub(crate) fn rule_out_copy(&mut self) {
         self.copies_in_doubt = self.copies_in_doubt.saturating_sub(1);
+    }
+
+    pub(crate) fn note_refusal(&mut self, why: &Refusal) {
+        let is_redirect = why.reason() == Reason::NotLeader && why.leader != 0;
+        if !is_redirect && why.reason() != Reason::Expired {
+            self.found_busy = why.reason() == Reason::Busy;
+            self.full_disk = why.is_disk_full().then(|| why.clone().into());
+        }
+    }
+
+    /// Whether an EXPIRED only ends a wait for BUSY. A write that gets it early has an id that is too old.
+    pub(crate) fn has_outwaited_busy(&self, now: Instant) -> bool {
+        self.found_busy && (!self.writes || now >= self.deadline)
     }
 
     /// Goes on under the id that `refusal` offers, if there is one and no copy can have run.

@@ -122,7 +122,10 @@ impl Dispatcher {
         if refusal.rules_out_call() {
             call.rule_out_copy();
         }
-        if call.awaits(copy) {
+        call.note_refusal(&refusal);
+        // A request that an intent holds is sent again before it is refused.
+        let ends_call = refusal.reason() == Reason::Busy && !self.waits_out_busy(&call);
+        if call.awaits(copy) || ends_call {
             self.return_credit(&mut call);
             self.handle_refusal(node, id, call, refusal, now);
         } else {
@@ -131,8 +134,6 @@ impl Dispatcher {
     }
 
     fn handle_refusal(&mut self, node: u32, id: u64, mut call: Call, why: Refusal, now: Instant) {
-        call.found_busy = why.reason() == Reason::Busy;
-        call.full_disk = why.is_disk_full().then(|| why.clone().into());
         let is_unknown = why.is_of_unknown_kind();
         call.misunderstood = if is_unknown { call.misunderstood + 1 } else { 0 };
         match why.reason() {
@@ -158,6 +159,7 @@ impl Dispatcher {
                 let pause = call.next_backoff(now);
                 self.pause(id, call, Route::Leader, pause, now);
             }
+            Reason::Expired if call.has_outwaited_busy(now) => call.give_up(),
             Reason::Busy | Reason::Expired | Reason::Invalid | Reason::Denied | Reason::TooOld => {
                 call.refuse(why)
             }

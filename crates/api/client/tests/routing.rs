@@ -518,3 +518,18 @@ async fn a_node_that_the_map_calls_unwilling_gets_only_the_writes_that_are_redir
     }
     assert_eq!(seen.nodes(), [2, 1, 2, 1]);
 }
+
+#[tokio::test]
+async fn a_read_that_was_held_stays_busy_though_its_last_copy_expires_or_is_redirected() {
+    for later in [|| refuse(Reason::Expired), || Act::Ignore] {
+        let was_held = AtomicBool::new(false);
+        let cluster = FakeCluster::start(move |node, request| match node {
+            _ if request.ops.is_empty() => Act::Commit,
+            1 if was_held.swap(true, Relaxed) => later(),
+            1 => Act::Refuse(Refusal::held(false)),
+            _ => led_by(1, node),
+        });
+        let client = cluster.client(Options::default()).await;
+        assert_eq!(client.get("alice", "key").await, Err(Error::Busy));
+    }
+}

@@ -208,6 +208,7 @@ impl<T> Desk<T> {
     }
 
     fn leave_replica(&mut self, passage: Passage<T>, reply: Reply, turn: &mut Turn<'_, T>) {
+        let reply = passage.explain(reply, turn.outside.unix_micros);
         let took = turn.outside.now - passage.submitted_at;
         let blocked_for = self.watches.blocked_for(passage.group, turn.outside.now);
         match self.gates.hear(passage, &reply, blocked_for, turn) {

@@ -3,7 +3,9 @@ mod large_reads;
 use crate::{Action, Clock, Event, Manager, Surroundings, Thrift, time_for_cut};
 use quillmark_ledger::{Answer, Step};
 use quillmark_model::{Assignment, Horizon, Moment, ReplicaId};
-use quillmark_proto::{Leg, Op, Refusal, Request, Transact, op::Kind, refusal::Reason};
+use quillmark_proto::{
+    Leg, Op, Refusal, Reply, Request, Transact, op::Kind, refusal::Reason, reply::Outcome,
+};
 
 const CANCELLED: u32 = u32::MAX;
 const DEADLINE: u64 = 2_000_000;
@@ -278,4 +280,42 @@ fn reads_that_need_a_stopped_group_do_not_queue_ahead_of_others() {
     let mut actions = turn_amid(&|_| true, (Moment(0), 0), manager, reads.collect());
     actions.retain(|it| !matches!(it, Action::Call { .. }));
     assert_eq!(refusals(actions), [(1, Reason::Busy), (2, Reason::Busy)]);
+}
+
+#[test]
+fn a_request_that_an_intent_holds_until_its_deadline_is_busy() {
+    let manager = &mut Manager::new(1, Thrift::default());
+    let request = Request { ops: vec![Op::get("key")], deadline_unix_micros: 99, ..<_>::default() };
+    let held = Event::Held { group: 0, request, ticket: 7 };
+    let [Action::Submit { token, .. }] = turn(manager, vec![held])[..] else { panic!() };
+    let reply = Refusal::new(Reason::Expired, "").into();
+    let answered = turn_on((Moment(99), 99), manager, vec![Event::Reply { token, reply }]);
+    assert_eq!(refusals(answered), [(7, Reason::Busy)]);
+}
+
+#[test]
+fn a_late_failure_answers_a_payment_but_a_retraction_alone_does_not() {
+    for is_late in [true, false] {
+        let manager = &mut Manager::new(1, Thrift::default());
+        let [Action::Call { token: away, .. }, Action::Submit { token, .. }] =
+            turn(manager, vec![payment(7)])[..]
+        else {
+            panic!()
+        };
+        turn(manager, vec![Event::Reply { token, reply: Answer::Vote(5).at(5) }]);
+        let now = Moment(600_000);
+        let [Action::Call { token, .. }] = turn_at(now, manager, Vec::new())[..] else { panic!() };
+        let ended = || Event::Reply { token, reply: Answer::Ended.at(6) };
+        let failure = Reply { outcome: Some(Outcome::Aborted(<_>::default())), ..<_>::default() };
+        turn_at(now, manager, vec![Event::Reply { token: away, reply: failure }, ended()]);
+        if is_late {
+            let answered = turn_on((Moment(DEADLINE), DEADLINE), manager, Vec::new());
+            assert_eq!(refusals(answered), [(7, Reason::OutcomeUnknown)]);
+        } else {
+            let [Action::Reply(7, reply)] = &turn_at(now, manager, vec![ended()])[..] else {
+                panic!()
+            };
+            assert!(matches!(reply.outcome, Some(Outcome::Aborted(_))));
+        }
+    }
 }

@@ -8,7 +8,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_ledger::{Attempt, Prepare, Role, Step};
 use quillmark_model::{GroupId, Moment};
-use quillmark_proto::{Request, op::Kind};
+use quillmark_proto::{Refusal, Reply, Request, op::Kind, refusal::Reason};
 
 /// Who waits for its reply.
 pub(crate) enum Asker<T> {
@@ -84,6 +84,20 @@ impl<T> Passage<T> {
             submitted_at: Moment::default(),
             is_outranked: false,
             tried_at: None,
+        }
+    }
+
+    /// One that was held until its deadline is told of the intent, and not that it came too late.
+    pub(crate) fn explain(&self, reply: Reply, unix_micros: u64) -> Reply {
+        let is_late = |it: &Refusal| {
+            it.reason() == Reason::Expired && self.request.deadline_unix_micros <= unix_micros
+        };
+        match self.since.and(reply.refusal()).is_some_and(is_late) {
+            true => {
+                let message = "an undecided transaction has held it up until its deadline".into();
+                Refusal { message, ..Refusal::busy(10_000) }.into()
+            }
+            false => reply,
         }
     }
 }
