@@ -8,6 +8,7 @@ mod cluster_name;
 mod credentials;
 mod details;
 pub mod dial;
+mod hot_spots;
 pub mod limits;
 mod refusals;
 mod replies;

@@ -168,18 +168,15 @@ fn health(own: Option<&Sample>, views: Vec<&NodeView>) -> &'static str {
 }
 
 fn hottest(samples: &[&Sample]) -> Vec<HotSpot> {
-    let spots = samples.iter().flat_map(|sample| {
-        sample.after.hottest.iter().map(|spot| HotSpot {
-            group: spot.group,
-            account: shown(&spot.account),
-            node: sample.status.id,
-            requests_per_second: spot.requests_per_second,
-        })
+    let spots =
+        samples.iter().flat_map(|it| it.after.hottest.iter().map(|spot| (it.status.id, spot)));
+    let ranked = quillmark_proto::HotSpot::ranked(spots).into_iter().map(|(node, spot)| HotSpot {
+        group: spot.group,
+        account: shown(&spot.account),
+        node,
+        requests_per_second: spot.requests_per_second,
     });
-    let mut spots: Vec<_> = spots.filter(|spot| spot.requests_per_second > 0).collect();
-    spots.sort_by_key(|spot| Reverse(spot.requests_per_second));
-    spots.truncate(HOT_SPOTS);
-    spots
+    ranked.filter(|spot| spot.requests_per_second > 0).take(HOT_SPOTS).collect()
 }
 
 impl Sample {

@@ -100,6 +100,7 @@ impl Heat {
                 group,
                 account: vote.map_or_else(Bytes::new, |vote| vote.account.clone().into()),
                 requests_per_second: (requests / weight / MEMORY_SECONDS).round() as u64,
+                legs_per_second: 0,
             }
         };
         cells.into_iter().map(spot).collect()

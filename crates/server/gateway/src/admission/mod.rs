@@ -157,9 +157,9 @@ impl Admission {
     }
 
     /// Counts one of a payment's further legs, and returns the heat that such legs have given its group.
-    pub(crate) fn count_leg(&mut self, group: u64, now: Instant) -> f32 {
+    pub(crate) fn count_leg(&mut self, group: u64, account: &[u8], now: Instant) -> f32 {
         self.leg_heat.advance(now.max(self.now));
-        self.leg_heat.add(group, &[], weight::LEAST_CHARGE as u32)
+        self.leg_heat.add(group, account, weight::LEAST_CHARGE as u32)
     }
 
     /// Refused requests add heat too, so that a group is judged by what it asks for.
@@ -239,7 +239,10 @@ impl Admission {
     }
 
     pub(crate) fn hottest(&self, count: usize, now: Instant) -> Vec<HotSpot> {
-        self.heat.hottest(count, now)
+        let (own, mut legs) = (self.heat.hottest(count, now), self.leg_heat.hottest(count, now));
+        legs.iter_mut().for_each(|it| it.legs_per_second = it.requests_per_second);
+        let ranked = HotSpot::ranked(own.iter().chain(&legs).map(|it| ((), it)));
+        ranked.into_iter().take(count).map(|it| it.1).collect()
     }
 
     pub(crate) fn bytes(&self) -> u64 {

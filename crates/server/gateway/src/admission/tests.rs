@@ -32,7 +32,7 @@ impl Port {
         self.last_group += 1;
         let weight = Weight { charge: SMALL };
         let applicant = Applicant { connection, group: self.last_group, account: b"payer", weight };
-        let heat = self.admission.count_leg(merchant, self.now);
+        let heat = self.admission.count_leg(merchant, b"merchant", self.now);
         self.admission.admit(applicant, heat, self.now).map_err(|refused| refused.limit)
     }
 
@@ -264,4 +264,16 @@ fn hot_groups_stand_out_from_any_number_of_quiet_ones_and_then_cool() {
 
     port.now += Duration::from_secs(2);
     assert!(!port.ask(1, 3, SMALL).unwrap().hot);
+}
+
+#[test]
+fn an_account_that_is_hot_only_by_its_legs_is_named_with_those_of_all_nodes() {
+    let (mut port, mut server) = (Port::new(), Server::default());
+    for _ in 0..3_000 {
+        server.offer(port.pay(1, 3), port.now);
+        server.run(&mut port);
+    }
+    let [spot] = &port.admission.hottest(5, port.now)[..] else { panic!("it is not named") };
+    let [(_, sum)] = &HotSpot::ranked([(1, spot), (2, spot)])[..] else { panic!() };
+    assert_eq!((&sum.account[..], (sum.requests_per_second + 50) / 100), (&b"merchant"[..], 20));
 }

@@ -70,15 +70,14 @@ fn node(Member { id, zone, figures }: &Member) -> Value {
     })
 }
 
-/// A request that is forwarded or redirected counts on two nodes, so the busiest speaks for its group.
 fn hottest(members: &[Member]) -> Value {
     let spots = answers(members).flat_map(|(node, it)| it.hottest.iter().map(move |it| (node, it)));
     let describe = |(node, spot)| {
-        let mut described = hot_spot(spot);
+        let mut described = hot_spot(&spot);
         described["node"] = json!(node);
         described
     };
-    top(spots, |(_, it)| (it.group, it.requests_per_second)).map(|it| describe(it[0])).collect()
+    HotSpot::ranked(spots).into_iter().take(NAMED_ACCOUNTS).map(describe).collect()
 }
 
 pub(super) fn hot_spot(spot: &HotSpot) -> Value {
@@ -126,7 +125,12 @@ mod tests {
             let account = Bytes::from(subject.to_string());
             let figures = Figures {
                 largest: vec![LargeAccount { account: account.clone(), bytes: size }],
-                hottest: vec![HotSpot { group: subject, account, requests_per_second: size }],
+                hottest: vec![HotSpot {
+                    group: subject,
+                    account,
+                    requests_per_second: size,
+                    legs_per_second: 0,
+                }],
                 last_backup: Some(BackupNote { id: id.to_string(), unix_micros: size % 40 }),
                 ..Figures::default()
             };

@@ -111,8 +111,9 @@ impl<B: Backend> LedgerService<B> {
         admission.expect(&applicants);
         let verdicts = Few::from_iter(applicants.iter().zip(requests).map(|(&it, request)| {
             let mut heat = 0.0_f32;
-            request
-                .visit_payees(|it| heat = heat.max(admission.count_leg(group_of(it, groups), now)));
+            request.visit_payees(|it| {
+                heat = heat.max(admission.count_leg(group_of(it, groups), it, now))
+            });
             admission.admit(it, heat, now)
         }));
         drop(admission);
