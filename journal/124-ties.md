@@ -21,7 +21,7 @@ Only the last was built.
 
 Once a change has its time, every later vote in its group is greater. So those that tie were all pending together, but for one plain write.
 That leaves two requests' worth in a statement and about 150 KiB in a page, and then small legs. Those tie only once for each node, so a page would take some fifty nodes that vote one nanosecond for one account. **That is not ruled out.**
-The expected failure `so_can_very_many_small_ones` gives a thousand legs one time by hand.
+A restore [now loads such a page in pieces](bugs/485-page-of-ties-cannot-be-restored.md). A statement of over 1 MiB of them is still refused.
 
 A statement also gives up its last times, if they do not fit beside the values that it was asked for. If even one time does not, it says to ask for the values apart.
 

@@ -1,6 +1,6 @@
 # 445. After the survivor has crashed, `recover` lists none of its intents
 
-**Status:** open. The expected failure is `it_lists_them_though_the_survivor_has_crashed`.
+**Status:** fixed. The test is `it_lists_them_though_the_survivor_has_crashed`.
 
 **Found by:** an independent test of `cluster recover`.
 
@@ -12,13 +12,13 @@ A survivor that held eight undecided debits was killed and restarted. `recover` 
 
 The list comes from the copy. A crash takes that back to its last flush, and a restarted replica applies nothing until the others have vouched for it, or it is revived. So the intents are only in its log.
 
-## What was considered
+## Fix
 
-Nothing was built. Both ways were judged by reading.
+The node drafts the rest of the replica's log on top of the frozen copy, with the ledger's usual code, and lists the intents of the result. Nothing is stored.
+That is what the revival will inherit, so the list now also has the intents of entries that the survivor did not know to be committed.
 
-- To list the log's Prepares that no later entry ends. Only their replies tell a vote from a refusal, so the list would offer refused legs for pasting.
-- To draft the log outside the replica. That is a second way of applying entries, for a list that decides nothing.
+To list the log's Prepares that no later entry ends was rejected by reading. Only their replies tell a vote from a refusal.
 
 ## Cost
 
-None. Those that no group can end are listed after the revival, from the applied copy.
+The question with intents, which `recover` asks once, drafts every unapplied entry of the groups that it lists. A page of it ends after half a second.

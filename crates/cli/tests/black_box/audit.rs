@@ -57,7 +57,6 @@ async fn a_recovery_lists_the_survivors_intents_and_they_end_though_the_group_ha
 }
 
 #[tokio::test]
-#[should_panic(expected = "no intent is listed")]
 async fn it_lists_them_though_the_survivor_has_crashed() {
     lists_intents(true).await;
 }

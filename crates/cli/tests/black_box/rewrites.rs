@@ -6,9 +6,10 @@ use crate::harness::{Cluster, GROUPS, account_in, find, request, scratch, until}
 use crate::restore_faults::paused_restore;
 use crate::{retention::lines, revival::destroy, scrub::await_all_alike};
 use quillmark_client::{FeedError, Op};
+use quillmark_ledger::{Load, pieces_of};
 use quillmark_proto::{
-    ChangeRequest, FollowRequest, Request, Retention, ReviveRequest, change_request::Change,
-    follow_request::Start, limits::RESTORE_ACCOUNT, op::Kind,
+    ChangeRequest, FollowRequest, Request, Retention, ReviveRequest, Statement,
+    change_request::Change, follow_request::Start, limits::RESTORE_ACCOUNT, op::Kind,
 };
 
 pub(crate) async fn record(cluster: &Cluster, change: Change) {
@@ -160,4 +161,35 @@ async fn no_node_revives_a_group_while_the_cursors_are_good() {
     assert!(admin.revive(order).await.unwrap_err().message().contains("cursors"));
     cluster.shell("cluster recover --yes").await.succeeds();
     assert_void(&cluster, earlier).await;
+}
+
+/// No few nodes give so many changes one time, so the first cluster gets them as a restore would bring them.
+#[tokio::test]
+async fn a_page_of_history_that_exceeds_a_request_is_backed_up_and_restored() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    let time = cluster.client.now().await.unwrap().time;
+    // Each sets the balance to 7, and has a memo of 127 bytes.
+    let change = |id: u128| {
+        [&[0, 16][..], &id.to_be_bytes(), &[6, 127], &[b'm'; 127], &[1, 0, 6, b'7']].concat()
+    };
+    let changes = Vec::from_iter((0..2_000).flat_map(change));
+    let page = [&[1, 8][..], &time.to_be_bytes(), &[0], &changes].concat();
+    record(&cluster, Change::BeginRestore(0)).await;
+    let pieces = pieces_of(&page).unwrap();
+    let records = pieces.iter().map(|it| (&b""[..], &it[..])).chain([(&b"balance"[..], &b"7"[..])]);
+    for (key, value) in records {
+        let load = Load { records: vec![(key, value)], time, is_last: !key.is_empty() };
+        let write = Request { restore_epoch: 1, ..request("shop", [load.to_op()]) };
+        let is_done = async || cluster.client.request(write.clone()).await.refusal().is_none();
+        until("it is loaded", is_done).await;
+    }
+    record(&cluster, Change::EndRestore(Retention { restore_edits: 1, ..<_>::default() })).await;
+    let asked = Statement { limit: 1, ..<_>::default() };
+    let original = cluster.client.statement_page("shop", asked.clone()).await.unwrap().changes;
+    assert_eq!(original.len(), 2_000);
+
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    assert!(cluster.client.statement_page("shop", asked).await.unwrap().changes == original);
 }

@@ -21,6 +21,7 @@ mod numbers;
 mod operations;
 mod outcomes;
 mod overlay;
+mod preview;
 mod reply;
 mod summary;
 mod sums;
@@ -34,12 +35,13 @@ pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
 pub use history::{
     Audit, Beginning, CutReader, Errand, Excerpt, Expiry, Extent, Legibility, Load, News, NoCut,
-    Place, Remains, Stretch, Thresholds, Trace, Traced, UsedHead, visit_commits,
+    Place, Remains, Stretch, Thresholds, Trace, Traced, UsedHead, pieces_of, visit_commits,
 };
 pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};
 pub use memory::{Flaw, MemoryData};
 pub use operations::SCAN_BYTES;
+pub use preview::preview;
 pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
 pub use transactions::{

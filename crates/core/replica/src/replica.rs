@@ -9,8 +9,8 @@ use crate::{
     writes::Writes,
 };
 use quillmark_model::{
-    Assignment, Body, Condition, Envelope, GroupId, HardState, LogRecord, LogSummary, Moment,
-    NodeId, Position, ReplicaId, Stored, Urgency, World,
+    Assignment, Body, Condition, Entry, Envelope, GroupId, HardState, LogRecord, LogSummary,
+    Moment, NodeId, Position, ReplicaId, Stored, Urgency, World,
 };
 use std::mem;
 
@@ -156,6 +156,15 @@ impl<T> Replica<T> {
             Occupant::Vacant(_) => None,
             Occupant::Unread(_) => panic!("a replica was measured before it was loaded"),
         }
+    }
+
+    /// The rest of its log from `index` on, committed or not, unless that entry is no longer in memory.
+    pub fn entries_from(&self, index: u64) -> Vec<Entry> {
+        Vec::from_iter((index..).map_while(|index| match &self.occupant {
+            Occupant::Awake(member) => member.consensus.entry(index),
+            Occupant::Parked(parked) => parked.entry(index),
+            _ => None,
+        }))
     }
 
     /// Whether an earlier turn found that the occupant has forgotten nothing.

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use quillmark_client::Error;
-use quillmark_ledger::Load;
+use quillmark_ledger::{Load, pieces_of};
 use quillmark_proto::{limits::DEADLINE_AHEAD_MICROS, unix_micros};
 use rand::seq::SliceRandom;
 use std::time::{Duration, Instant};
@@ -162,11 +162,25 @@ async fn write(
     };
     let (mut writes, mut in_flight) = (FuturesUnordered::new(), 0);
     let mut records = records.into_iter().peekable();
+    let pieces = |it: &Record| it.is_history().then(|| pieces_of(&it.value)).flatten();
     while let Some(account) = records.peek().map(|record| record.account.clone()) {
+        if let Some(pieces) = records.next_if_map(|it| pieces(&it).ok_or(it)) {
+            // Writes that nobody polls would keep their share of the throttle.
+            while let Some(bytes) = writes.try_next().await? {
+                in_flight -= bytes;
+            }
+            for piece in pieces {
+                let (account, bytes) = (account.clone(), piece.len());
+                send(vec![Record { account, key: Bytes::new(), value: piece.into() }], bytes)
+                    .await?;
+            }
+            continue;
+        }
         let (mut run, mut bytes) = (Vec::new(), MIN_WRITE_BYTES);
         while run.len() < Load::MAX_RECORDS
             && bytes < WRITE_BYTES
-            && let Some(record) = records.next_if(|it| it.account == account)
+            && let Some(record) =
+                records.next_if(|it| it.account == account && pieces(it).is_none())
         {
             bytes += record.key.len() + record.value.len();
             run.push(record);

@@ -166,6 +166,9 @@ impl Beginning {
             let (account, load) =
                 (Account::new(&request.account), Load::decode(Load::bytes_in(request)?)?);
             is_finished |= load.is_last;
+            if load.is_piece() {
+                continue;
+            }
             for (key, value) in load.records {
                 if key.is_empty() {
                     let Portable { section, suffix, value } = Portable::decode(value)?;

@@ -1,9 +1,13 @@
 //! Puts what a cut has given into a group of another cluster.
 //!
 //! Only a group that has no change of its own takes any, so no history can be altered this way. An account's records
-//! come in many writes, in any order. Until the last has come the group is *loading*, and nothing expires there.
+//! come in many writes, in any order but for the [pieces](super::pieces) of a page. Until the last has come the group is *loading*, and nothing expires there.
 
-use super::{Group, portable::Portable};
+use super::{
+    Group,
+    pieces::{Grown, Piece},
+    portable::Portable,
+};
 use crate::{keys::Account, operations::locate, overlay::Span};
 use quillmark_proto::{
     Op, Request,
@@ -77,8 +81,11 @@ impl<'a> Load<'a> {
         let has_own_changes = group.extent.last_change > group.settlement.loading
             || group.settlement.first_unsettled.is_some()
             || ![0, self.time].contains(&group.settlement.loading);
-        let missing = self.missing_history(account, group)?;
-        let mut adds = !missing.is_empty();
+        let (missing, grown) = match self.piece() {
+            Some(piece) => (Stored::new(), piece.added(account, group.overlay)?),
+            None => (self.missing_history(account, group)?, None),
+        };
+        let mut adds = !missing.is_empty() || grown.is_some();
         for &(key, value) in self.records.iter().filter(|it| !it.0.is_empty()) {
             let slot = locate(account, key, group.numbers, group.overlay);
             match group.overlay.edits.value(slot) {
@@ -91,15 +98,27 @@ impl<'a> Load<'a> {
         if adds && has_own_changes {
             return Err(Unloaded::Mismatch);
         }
-        for (key, value) in missing {
-            group.overlay.overwrite(&key, 0, Some(value));
-            group.extent.note_record(&key, value);
+        let grown =
+            grown.iter().map(|Grown { key, old_weight, page }| (key, *old_weight, &page[..]));
+        for (key, old_weight, value) in missing.iter().map(|(key, &it)| (key, 0, it)).chain(grown) {
+            group.overlay.overwrite(key, old_weight, Some(value));
+            group.extent.note_record(key, value);
             group.settlement.loading = self.time;
         }
         if self.is_last {
             group.settlement.loading = 0;
         }
         Ok(())
+    }
+
+    /// That needs the second cluster version.
+    pub(crate) fn is_piece(&self) -> bool {
+        self.piece().is_some()
+    }
+
+    fn piece(&self) -> Option<Piece<'a>> {
+        let [([], record)] = self.records[..] else { return None };
+        Piece::decode(record).filter(|it| (1..=self.time).contains(&it.time))
     }
 
     /// Those of its records of history that the group lacks, under their stored keys.

@@ -8,7 +8,9 @@ impl Ledger<'_> {
     /// All or nothing. Its reply is left in [`Ledger::encoded`].
     pub(super) fn load(&mut self, account: Account<'_>, load: &[u8]) {
         let start = self.savepoint();
-        let load = Load::decode(load).ok_or(Unloaded::Malformed);
+        let load = Load::decode(load)
+            .filter(|it| self.heading.is_second || !it.is_piece())
+            .ok_or(Unloaded::Malformed);
         let loaded = load.and_then(|load| match self.summary.tally.has_intents() {
             true => Err(Unloaded::Mismatch),
             false => load.run(account, &mut self.history().1).map(|()| load.time),

@@ -225,16 +225,20 @@ fn large_transactions_that_would_all_get_one_time_can_still_be_read_and_restored
     }
 }
 
-/// It takes as many nodes that vote the same nanosecond.
-#[test]
-#[should_panic(expected = "no restore can load")]
-fn so_can_very_many_small_ones() {
+/// A group in which so many legs have one time, and that time. It would take as many nodes that vote the same nanosecond.
+fn tied(legs: u128) -> (Group, u64) {
     let mut group = keeping();
     let leg = |id| Leg::new("shop", [Op::put(format!("{id:0256}"), vec![7; 24])]);
-    let votes = group.apply(1, (0..1_000).map(|id| prepare(id, leg(id))).collect());
-    let time = group.apply(1, vec![request(leg(1_000).ops)])[0].time;
+    let votes = group.apply(1, (0..legs).map(|id| prepare(id, leg(id))).collect());
+    let time = group.apply(1, vec![request(leg(legs).ops)])[0].time;
     let ends = (0..).zip(votes).map(|(id, it)| resolve(id, Some(Counted { time, vote: it.time })));
     group.apply(1, ends.collect());
-    let records = group.data.contents(0, CopyId::BOOTSTRAP);
-    assert!(records.values().all(|it| it.len() < 256 << 10), "no restore can load that page");
+    (group, time)
+}
+
+#[test]
+#[should_panic(expected = "no statement has them")]
+fn a_statement_gives_over_a_mebibyte_of_changes_of_one_time() {
+    let (mut group, time) = tied(4_000);
+    assert!(group.statement(0, time).refusal().is_none(), "no statement has them");
 }

@@ -69,6 +69,10 @@ impl Dormant {
         self.log.position(self.log.last()).expect("a log knows its end")
     }
 
+    pub(crate) fn entry(&self, index: u64) -> Option<Entry> {
+        self.log.get(index).cloned()
+    }
+
     pub(crate) fn summary(&self) -> LogSummary {
         self.log.summary(self.id, self.handed)
     }

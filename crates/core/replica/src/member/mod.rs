@@ -137,6 +137,10 @@ impl Parked {
         self.consensus.summary()
     }
 
+    pub(crate) fn entry(&self, index: u64) -> Option<quillmark_model::Entry> {
+        self.consensus.entry(index)
+    }
+
     /// Moves on to `term` if it is behind, and casts no vote in that term.
     pub(crate) fn abstain_through(&mut self, term: u64) {
         if self.consensus.status().term < term {

@@ -2,43 +2,63 @@
 
 use crate::Node;
 use prost::Message;
-use quillmark_ledger::{Head, visit_intents};
-use quillmark_model::{Data, GroupId, METADATA_GROUP};
+use quillmark_ledger::{Head, Scanner, preview, visit_intents};
+use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
 use quillmark_proto::{ListSurvivorsRequest, ReviveRequest, Survivor, Survivors};
 use quillmark_replica::Revival;
 use quillmark_wiring::revival::{self, Log};
-use std::sync::atomic::Ordering::Relaxed;
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
 use tonic::Status;
 
 /// For each page.
 const INTENTS_BYTES: usize = 2 << 20;
+const INTENTS_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Survivors> {
     let mut room = request.with_intents.then_some(INTENTS_BYTES);
     let list = || revival::survivors(node, request, |it| log_of(node, it));
     let mut page = node.loaded.load(Relaxed).then(list)??;
-    for survivor in &mut page.survivors {
+    let (began, found) = (Instant::now(), std::mem::take(&mut page.survivors));
+    for mut survivor in found {
+        if room.is_some() && !page.survivors.is_empty() && began.elapsed() > INTENTS_TIME {
+            page.next = Some(survivor.group);
+            break;
+        }
         survivor.is_condemned = node.state.marks().holds_condemned(survivor.group);
-        room = room.map(|room| add_intents(node, survivor, room));
+        room = room.map(|room| add_intents(node, &mut survivor, room));
+        page.survivors.push(survivor);
     }
     Some(page)
 }
 
-/// Returns how much of `room` is left.
+/// Adds those that a revival would inherit, which commits the whole log. Returns how much of `room` is left.
 fn add_intents(node: &Node, survivor: &mut Survivor, mut room: usize) -> usize {
-    let head = node.state.applied(survivor.group).and_then(|it| Head::of(&it));
-    let may_have_any = head.is_some_and(|it| it.final_through < it.time);
-    if let Some(copy) = may_have_any.then(|| node.state.snapshot(survivor.group)).flatten() {
-        // The command proves the copy afterwards, and so hears of a read that fails.
-        visit_intents(&|start, end, visit| _ = copy.scan(start, end, visit), |intent| {
+    let group = survivor.group;
+    let is_clear = |it: Applied| {
+        it.position.index >= survivor.last_index
+            && Head::of(&it).is_none_or(|head| head.final_through >= head.time)
+    };
+    let may_have_any = group != METADATA_GROUP && !node.state.applied(group).is_none_or(is_clear);
+    let Some(copy) = may_have_any.then(|| node.state.snapshot(group)).flatten() else {
+        return room;
+    };
+    let next = copy.applied().position.index + 1;
+    let entries = node.replicas.inspect(group, |it| it.entries_from(next)).unwrap_or_default();
+    // The command proves the copy afterwards, and so hears of a read that fails.
+    let scan: Scanner<'_> = &|start, end, visit| _ = copy.scan(start, end, visit);
+    preview((group, copy.applied(), scan), &entries, |scan| {
+        visit_intents(scan, |intent| {
             if let Some(left) = room.checked_sub(intent.encoded_len()) {
                 room = left;
                 survivor.intents.push(intent);
             } else {
                 survivor.intents_left_out += 1;
             }
-        });
-    }
+        })
+    });
     room
 }
 

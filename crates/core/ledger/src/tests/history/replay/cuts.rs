@@ -1,7 +1,7 @@
 //! Cuts against the same replay, and what is loaded from them.
 
 use super::*;
-use crate::{Audit, CutReader, Head, Load, NoCut};
+use crate::{Audit, CutReader, Head, Load, NoCut, pieces_of};
 use quillmark_proto::Cut;
 
 /// An account, a key and a value.
@@ -176,4 +176,28 @@ fn an_audit_finds_just_the_payments_that_lack_a_leg_however_little_room_it_has()
         }
         assert_eq!(Vec::from_iter(incomplete.into_keys().map(u128::from_be_bytes)), lacking);
     }
+}
+
+#[test]
+fn very_many_small_legs_of_one_time_are_restored_in_pieces() {
+    let (mut original, time) = tied(1_000);
+    let records = original.cut(everything_at(time)).unwrap().unwrap();
+    let writes = Vec::from_iter(records.iter().flat_map(|[account, key, value]| {
+        let values = pieces_of(value).unwrap_or_else(|| vec![value.to_vec()]);
+        values.into_iter().map(|it| [account.clone(), key.clone(), it.into()])
+    }));
+    assert!(writes.iter().all(|it| it[2].len() < 200 << 10), "no restore can load that page");
+    let pieces = Vec::from_iter(writes.iter().filter(|it| !records.contains(it)));
+    let mut group = Group::default();
+    assert!(matches!(group.load(pieces[0], time, false), Some(Outcome::Refusal(_))));
+    group.heading.is_second = true;
+    assert!(matches!(group.load(pieces[1], time, false), Some(Outcome::Aborted(_))));
+    // An interrupted restore begins again, and any write may be repeated.
+    for write in pieces[..2].iter().copied().chain(&writes).chain(pieces.iter().copied()) {
+        assert!(matches!(group.load(write, time, false), Some(Outcome::Done(_))));
+    }
+    group.load(&writes[0], time, true);
+    assert_eq!(group.prove(), Proof::Sound);
+    assert_eq!(group.cut(everything_at(time)).unwrap(), Some(records));
+    assert_eq!(told(group.statement(0, time)), told(original.statement(0, time)));
 }

@@ -1,0 +1,75 @@
+//! A frozen copy as some further entries would leave it. Nothing is stored.
+
+use crate::{
+    Cache, Scanner, Stack,
+    overlay::{Overlay, Span},
+};
+use bytes::Bytes;
+use quillmark_model::{Applied, CopyId, Data, Entry, GroupId, PackedChanges};
+use std::cell::Cell;
+
+/// Drafts the `entries` that follow the head `stored`, up to any that meets damage, and has `read` scan the result.
+pub fn preview(
+    (group, stored, scan): (GroupId, &Applied, Scanner<'_>),
+    entries: &[Entry],
+    read: impl FnOnce(Scanner<'_>),
+) {
+    let data = &Frozen { scan, is_unreadable: Cell::new(false) };
+    let (mut drafts, cache) = (Vec::new(), &mut Cache::default());
+    for (index, entry) in (stored.position.index + 1..).zip(entries) {
+        let stack = Stack { data, group, stored, drafts: &drafts, is_careful: false };
+        match stack.open(cache).draft(index, entry, |_, _| {}) {
+            Some((draft, _)) if !data.is_unreadable.get() => drafts.push(draft),
+            _ => break,
+        }
+    }
+    let overlay = Overlay::new(data, (group, stored.copy), &drafts, false);
+    read(&|start, end, visit| overlay.scan_once(Span::ascending(start, end), visit));
+}
+
+/// What a draft finds wrong with it is not held against the copy in the store.
+struct Frozen<'a> {
+    scan: Scanner<'a>,
+    is_unreadable: Cell<bool>,
+}
+
+impl Data for Frozen<'_> {
+    fn applied(&self, _: GroupId) -> Option<Applied> {
+        None
+    }
+
+    fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
+        self.get_uncached(group, copy, key)
+    }
+
+    fn scan(
+        &self,
+        _: GroupId,
+        _: CopyId,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        (self.scan)(start, end, visit);
+    }
+
+    fn is_unreadable(&self, _: GroupId) -> bool {
+        self.is_unreadable.get()
+    }
+
+    fn set_unreadable(&self, _: GroupId, is_unreadable: bool) {
+        self.is_unreadable.set(is_unreadable);
+    }
+
+    fn write_packed(&self, _: GroupId, _: &Applied, _: PackedChanges<'_>) {
+        unreachable!("drafting stores nothing")
+    }
+
+    fn install(&self, _: GroupId, _: &Applied) {
+        unreachable!("drafting stores nothing")
+    }
+
+    fn destroy(&self, _: GroupId) {
+        unreachable!("drafting stores nothing")
+    }
+}
