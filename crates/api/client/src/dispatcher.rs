@@ -186,7 +186,7 @@ impl Dispatcher {
                 if self.links.is_out_of_reach(leader, now) {
                     return self.send(id, call, Route::Through(from), now);
                 }
-                call.found_busy = self.links.is_busy(leader);
+                call.found_busy |= self.links.is_busy(leader);
                 if call.found_busy && !self.waits_out_busy(&call) {
                     return call.refuse(Refusal::busy(0));
                 }
