@@ -165,6 +165,7 @@ How the promises were checked, and what each check found.
 - [A fourteenth time](checks/promises/fourteenth-check.md). The verifier and chaos, with payments, the feed and TLS, on commit 74508b11. It showed no wrong answer, and two runs that failed on time.
 - [A fifteenth time](checks/promises/fifteenth-check.md). The verifier, chaos, the four clients, expiry and a rolling upgrade, mostly on commit 8f6ae255. It showed no wrong answer.
 - [A sixteenth time](checks/promises/sixteenth-check.md) and [a seventeenth](checks/promises/seventeenth-check.md). Records of requests against [the 156 promises of 0.3.0](checks/promises/promises-of-0.3.0.md). They found five bugs and three.
+- [An eighteenth](checks/promises/eighteenth-check.md). A shorter record, mostly of transactions and ledger time. It found one bug.
 - [The admitted faults of 0.3.0](checks/older-faults.md). What has become of each.
 - [Trying to create or lose money](checks/creating-money.md). Payments, cuts and the feed, tried from outside. It found two ways, both by a restore.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
