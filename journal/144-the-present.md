@@ -1,6 +1,6 @@
 # 144. The present
 
-**Status:** in every node, at cluster versions 9 and 10 alike. It replaces [the rule for clocks](134-ledger-time.md#clocks) in entry 134.
+**Status:** replaced by [entry 149](149-one-interval.md), which keeps its excuses for unheard clocks. It had replaced [the rule for clocks](134-ledger-time.md#clocks) in entry 134.
 
 ## The problem
 

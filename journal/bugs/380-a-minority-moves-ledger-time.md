@@ -1,6 +1,6 @@
 # 380. Two wrong clocks of five moved ledger time for good
 
-**Status:** open in part. The test is `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone`, with its neighbours in `staged/ledger_time.rs`. The expected failure is `clocks_that_are_most_of_one_neighbourhood_but_few_in_the_cluster_leave_ledger_time_alone`.
+**Status:** fixed, for large clusters only from cluster version 10 on. The test is `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone`, with its neighbours in `staged/ledger_time.rs`. For those it is `clocks_that_are_most_of_one_neighbourhood_but_few_in_the_cluster_leave_ledger_time_alone`.
 
 **Found by:** an independent test of the fixes of ledger time.
 
@@ -22,7 +22,7 @@ A first attempt, 9bf094ad, lacked that refusal, and was undone since a new clust
 
 Writes can be refused for 5 s after a start. That is only while half of a node's neighbours are down and the rest have just started too. No format changes.
 
-## What is left
+## In a large cluster
 
-Clocks that are most of one neighbourhood are believed there, and ledger time spreads from that node to all. An independent test of the fixes showed it with one zone of three a year ahead, on 18 nodes of which one was down. 0.3.0 has it too.
-A node would have to count clocks that it has no link to, or count by zones. Neither has been tried, for lack of time.
+Clocks that were most of one neighbourhood were still believed there, and ledger time spread from that node to all. An independent test of the fixes showed it with one zone of three a year ahead, on 18 nodes of which one was down. 0.3.0 has it too.
+A node now [counts clocks beyond its neighbours](../149-one-interval.md#whose-clocks). That takes two new notes, and up to 64 more connections while a clock is wrong or all nodes start. After such a start, writes wait for half of those nodes, or for 5 s in which no further one is heard.

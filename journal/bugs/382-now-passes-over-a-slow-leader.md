@@ -1,6 +1,6 @@
 # 382. `Now` passed over a slow leader
 
-**Status:** open in part. The test is `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now`, with `a_silent_node_is_passed_over_only_once_its_clock_has_passed_the_time`. The expected failure is `so_is_one_whose_clock_goes_back_while_it_is_absent`.
+**Status:** open in part. The test is `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now`, with `an_absent_leader_dates_no_write_before_a_time_from_now_whatever_its_clock_shows`. The expected failure is `nor_does_one_whose_monotonic_clock_stood_still`.
 
 **Found by:** an independent test of the fixes of ledger time.
 
@@ -16,8 +16,9 @@ The present one may not be among them, and dates a write before its followers se
 
 ## Fix
 
-`Now` answers only once every node that may lead has stored the time, or may be passed over (`wiring/time.rs`). That is after 2 s, since no two nodes go by times that are further apart.
-A node that nobody sees is passed over as soon as its clock, as it was last heard, has passed the time. So one that is down costs nothing while clocks are right.
+From cluster version 10, heartbeats carry ledger time, and a leader dates writes only under [leases](../149-one-interval.md#now) from most of its group. `Now` waits until each node that may hold one has stored the time, or for the 2 s that it lasts.
+
+Before that version it waits until a silent node's clock, as it was last heard, has passed the time. That fails if the clock goes back meanwhile, or ledger time is far ahead.
 
 These were not built:
 
@@ -26,9 +27,9 @@ These were not built:
 
 ## Cost
 
-`Now` can take 2 s longer while a node does not answer it. That is if others still see that node, if it is no neighbour of the caller's and is not yet fenced, or if ledger time is ahead. No format changes.
+`Now` takes 2 s longer while a node does not answer it, if another has heard that node within 2 s. Each heartbeat is 8 bytes longer, and `GetHorizon` has two more fields.
+Writes wait while no majority answers the leader's heartbeats within 2 s, and for one heartbeat after its clock has stepped ahead.
 
 ## What is left
 
-The wait rests on the silent node's clock. It does not help if ledger time is far ahead, or if that clock goes back while its node is absent.
-A write is then still misdated if it reaches an idle group that has not yet replaced that leader, and the leader has heard no later time since it returned.
+A lease rests on the monotonic clock. A machine that is frozen together with that [cannot know it](../149-one-interval.md#what-no-rule-can-do), and may date a write before it has read a heartbeat.

@@ -24,5 +24,5 @@ Two syncs for each step, and one stored value at version 10. Older plain changes
 ## What is left
 
 - Any other step still leaves a minute of writes with the earlier date. Within that minute a correction looks just like a jump of right clocks that will come back.
-  To follow it at once would let such a jump date all later writes in the future. To refuse writes would stop the cluster for each, which is what bug 107's fix ended.
+  To follow it at once would let such a jump date all later writes in the future. To refuse writes would stop the cluster for each, which is what bug 107's fix ended. [Entry 149](../149-one-interval.md#what-no-rule-can-do) shows that there is no other way.
 - At cluster version 9, those changes still go early if all nodes restart within `history keep`.

@@ -1968,3 +1968,11 @@ Neither change has had a second reader.
 
 - `legs.rs` is stricter in both of its excuses. A home that has nothing of an attempt excuses a leg only if that home was revived, and the leg's own group has not committed. A later attempt's commit excuses one only if every group that committed the earlier attempt was revived.
 - The steps that a sole voter may commit now include the new `Retract`, which begins nothing.
+
+## With [one interval for the present](../149-one-interval.md)
+
+These have yet to be read by a second reader.
+
+- `a_sole_survivor_follows_no_jump_of_its_clock` held a jump for 70 s, and its neighbour demanded that a correction be followed within 70 s. Only their sizes differ. The jump now lasts 59 s and returns, which is looser, and is what any cluster promises. The oracle excuses a sole survivor's clock once it has been wrong for a minute.
+- The expected failure `so_is_one_whose_clock_goes_back_while_it_is_absent` compared a wall clock with the time from `Now`. Its replacement sends the leader a write, and judges the date.
+- The simulator ended every round of expiry as partial, which hid [bug 473](../bugs/473-expiry-waits-after-a-jump.md). It now does so only if a group is still due.

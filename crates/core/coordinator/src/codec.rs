@@ -24,6 +24,19 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     rest.is_empty().then_some(value)
 }
 
+/// The `note` of an [`Action::SendWithTime`](crate::Action::SendWithTime), as it is sent.
+pub fn with_time(note: Bytes, time: u64) -> Bytes {
+    [&note[..], &time.to_le_bytes()].concat().into()
+}
+
+/// As [`decode`], but the value may have a ledger time after it.
+pub(crate) fn decode_with_time<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, Option<u64>)> {
+    match postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()? {
+        (value, []) => Some((value, None)),
+        (value, time) => Some((value, Some(u64::from_le_bytes(time.try_into().ok()?)))),
+    }
+}
+
 /// For the map's records. Whatever one node reads of those spreads to all, and the checksums of disks
 /// and links do not cover its memory.
 pub(crate) fn encode_checked(key: &str, value: &impl Serialize) -> Bytes {

@@ -44,6 +44,8 @@ pub struct Coordinator {
     ceiling: Option<Horizon>,
     now: Moment,
     unix_micros: u64,
+    /// As they were last handed out.
+    leases: Vec<(NodeId, Moment)>,
     command_clock: CommandClock,
     swings: Swings,
     heat_gauge: HeatGauge,
@@ -109,6 +111,7 @@ impl Coordinator {
             ceiling,
             now,
             unix_micros: 0,
+            leases: Vec::new(),
             command_clock: CommandClock::default(),
             swings: Swings::default(),
             heat_gauge: HeatGauge::default(),

@@ -142,6 +142,10 @@ pub enum Action {
     Answer { token: u64, result: Result<Committed, CommandError> },
     /// Raise the node's ledger time to that of a vote floor, since its disk may have forgotten that too.
     Hear(Horizon),
+    /// Send a heartbeat [with](crate::with_time) the ledger time, as that is once all earlier actions have been begun.
+    SendWithTime { to: NodeId, note: Bytes },
+    /// Until then, this node may date writes by what it has heard of each neighbour's ledger time.
+    Leases(Vec<(NodeId, quillmark_model::Moment)>),
     /// This disk has replaced another, which no group lists any more. Comes at most once in a boot.
     Rebuilt,
     /// This node's copy of the metadata group holds a damaged record. Have it replaced, unless it is

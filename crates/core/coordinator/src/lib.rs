@@ -27,6 +27,7 @@ mod warnings;
 
 pub use advice::{Notice, notices, objection_to_destroying};
 pub use ceiling::ceiling_value;
+pub use codec::with_time;
 pub use coordinator::Coordinator;
 pub use error::{CommandError, StartError, StopReason};
 pub use interface::{Action, Counts, Event, Settings};

@@ -5,7 +5,7 @@ use crate::{
     recovery::{Answer, Page},
 };
 use bytes::Bytes;
-use quillmark_liveness::{Heartbeat, Probation};
+use quillmark_liveness::{Heartbeat, Probation, Reading};
 use quillmark_model::{
     BootId, ClusterId, Disk, DiskId, GroupId, Horizon, MapVersion, NodeId, Versions,
 };
@@ -103,6 +103,9 @@ pub(crate) enum Body {
     /// The sender leads the metadata group, and may have a hot group for the receiver to lead.
     AskHeat,
     Heat(Heat),
+    /// This boot of a node that is no neighbour asks for the time of day. From cluster version 10 on.
+    AskClock(BootId, u64),
+    Clock(BootId, Reading),
 }
 
 /// A metadata request, a question for vote floors, or the answer to either, on its way through other nodes.

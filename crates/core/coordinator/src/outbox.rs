@@ -59,12 +59,23 @@ impl Actions {
             self.loopback.push_back(body);
             return 0;
         }
-        let bytes = self.note(body, self.rolls.unread_by(to));
+        let bytes = self.counted_note(to, body);
         let length = bytes.len();
-        self.counts.notes_sent += 1;
-        self.counts.note_bytes_sent += length as u64;
         self.push(Action::Send { to, bytes });
         length
+    }
+
+    pub(crate) fn send_with_time(&mut self, to: NodeId, body: Body) {
+        let note = self.counted_note(to, body);
+        self.counts.note_bytes_sent += size_of::<u64>() as u64;
+        self.push(Action::SendWithTime { to, note });
+    }
+
+    fn counted_note(&mut self, to: NodeId, body: Body) -> Bytes {
+        let bytes = self.note(body, self.rolls.unread_by(to));
+        self.counts.notes_sent += 1;
+        self.counts.note_bytes_sent += bytes.len() as u64;
+        bytes
     }
 
     /// Sends a note through the nodes of `way`, if there are any.

@@ -137,6 +137,11 @@ impl View {
         self.facts.liveness_snapshot.iter().filter(|it| it.health == Health::Down).map(|it| it.node)
     }
 
+    /// The neighbours that may date writes by a ledger time that this node told them earlier.
+    pub fn leaseholders(&self) -> impl Iterator<Item = NodeId> {
+        self.facts.liveness_snapshot.iter().filter(|it| it.has_lease).map(|it| it.node)
+    }
+
     /// Whether this node has given up its leaderships for being slower than its neighbours.
     pub fn is_slow(&self) -> bool {
         matches!(self.health(self.disk.node), Health::Slow | Health::Limping)

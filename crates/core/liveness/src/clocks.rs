@@ -1,21 +1,24 @@
-//! Whether this node's wall clock agrees with its neighbours', and what time it is if it does not.
+//! Whether this node's wall clock agrees with the others', and what time it is if it does not.
 //!
 //! Every wall clock is described by its *origin*: what it showed when this node's monotonic clock
 //! began. So what is known of the others holds whatever this node's own wall clock does.
 
 mod present;
 mod probation;
+mod quorum;
+mod sample;
 mod time_of_day;
 
-pub use present::Excused;
 pub use probation::Probation;
+pub use quorum::Excused;
+pub(crate) use sample::Sample;
 pub use time_of_day::{ClockTrouble, TimeOfDay};
 
 use present::{Heard, Present};
 use probation::Unconfirmed;
-use quillmark_model::{Moment, STEP_PROBATION};
+use quillmark_model::{LEASE, Moment, NodeId};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 /// Clocks that are no further apart agree.
 const TOLERANCE_MICROS: u64 = 1_000_000;
@@ -24,7 +27,7 @@ pub const MAX_SKEW: Duration = Duration::from_micros(2 * TOLERANCE_MICROS);
 /// A clock that is known less exactly gets the benefit of the doubt, so that no delay can look like a wrong clock.
 const MAX_DOUBT_MICROS: u64 = 400_000;
 /// A clock that is known only roughly is not taken to be further beyond what it is known to have reached.
-const MAX_DELAY_MICROS: i64 = 3_000_000;
+const MAX_DELAY_MICROS: u64 = 3_000_000;
 /// A step ahead by more may be a machine that wakes, whose monotonic clock has stood still.
 const STEP_MICROS: i64 = 250_000;
 /// Smaller changes of the agreed time are not worth a new view.
@@ -38,7 +41,7 @@ const RIGHT_FOR: Duration = Duration::from_secs(3);
 
 /// What a heartbeat says of the time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reading {
+pub struct Reading {
     /// The sender's own wall clock, right or wrong.
     unix_micros: u64,
     /// Its monotonic clock.
@@ -54,6 +57,8 @@ pub(crate) struct Reading {
 pub(crate) struct PeerClock {
     /// The `moment` of its latest heartbeat, and when that was heard.
     heard: Option<(u64, Moment)>,
+    /// When this node sent the latest heartbeat that it has answered.
+    answered: Option<Moment>,
     /// The least and the most that its origin can be.
     bounds: Option<(i64, i64)>,
     /// Its origin by its own monotonic clock, when those were first drawn. A step shows in that.
@@ -73,6 +78,7 @@ impl PeerClock {
         self.heard = Some((reading.moment, own.now));
         let answers = reading.answers.filter(|it| is_for_this_boot && it.0 >= own.stepped_at.0);
         let (asked, held) = answers?;
+        self.answered = self.answered.max(Some(Moment(asked).min(own.now)));
         let earliest = Moment(asked.saturating_add(held)).min(own.now);
         let [least, most] = [own.now, earliest].map(|at| origin(reading.unix_micros, at));
         let narrowed = self.bounds.map(|old| (old.0.max(least), old.1.min(most)));
@@ -88,18 +94,29 @@ impl PeerClock {
     }
 
     pub(crate) fn forget(&mut self) {
-        self.bounds = None;
+        (self.bounds, self.answered) = (None, None);
+    }
+
+    /// When the lease ends that this node holds from it.
+    pub(crate) fn lease(&self) -> Option<Moment> {
+        Some(self.answered? + LEASE)
     }
 
     /// The latest that its origin is taken to be.
     fn reach(&self) -> Option<i64> {
-        self.bounds.map(|(least, most)| most.min(least.saturating_add(MAX_DELAY_MICROS)))
+        self.bounds.map(|(least, most)| most.min(least.saturating_add_unsigned(MAX_DELAY_MICROS)))
     }
 
     /// Whether it has been measured, and nothing but a delay sets it apart from `origin`.
     fn may_agree(&self, origin: i64) -> bool {
         let nearest = self.bounds.zip(self.reach()).map(|(it, reach)| origin.max(it.0).min(reach));
         nearest.is_some_and(|it| agree(it, origin))
+    }
+
+    /// The origin that it may have which is nearest to `origin`, unless it is known too roughly to count.
+    fn nearest(&self, origin: i64) -> Option<i64> {
+        let (least, most) = self.bounds?;
+        (least.abs_diff(most) <= MAX_DELAY_MICROS).then(|| origin.max(least).min(most))
     }
 
     /// Wide bounds bear nothing out, but may still show that the origin is far from `own`.
@@ -127,13 +144,10 @@ pub(crate) struct Clocks {
     /// Since when the clocks have said otherwise than `verdict.trouble`.
     changed_at: Option<Moment>,
     present: Present,
-    /// The origin as it was before any step ahead that is still on probation.
-    steady: Option<i64>,
-    /// Until when it keeps to `steady`, while the time is ahead of that.
-    probation_until: Option<Moment>,
-    unconfirmed: Option<Unconfirmed>,
-    /// Since when it has had a time to keep to, and so would have seen a step.
-    watching_since: Option<Moment>,
+    unconfirmed: BTreeMap<NodeId, Unconfirmed>,
+    /// A boot does so only once, so that no words can keep it from dating writes for long.
+    has_taken_word: bool,
+    hears_others: bool,
     pub(crate) verdict: TimeOfDay,
 }
 
@@ -151,20 +165,28 @@ impl Clocks {
     pub(crate) fn reading(&self, peer: Option<&PeerClock>) -> Reading {
         let heard = peer.and_then(|it| it.heard);
         let answers = heard.map(|(moment, at)| (moment, self.now.0.saturating_sub(at.0)));
-        let own = origin(self.unix_micros, self.now);
-        // The agreed time may be this clock's own, and so already a tolerance from any other.
-        let is_borne_out = self.last_agreed.is_some_and(|last| {
-            agree(own, last) && agree(own, last.saturating_add(self.witness_offset))
-        }) && self.present.is(own);
+        let is_borne_out = self.is_borne_out();
         Reading { unix_micros: self.unix_micros, moment: self.now.0, is_borne_out, answers }
     }
 
-    /// Takes the clocks of the neighbours that are linked, of so many `neighbours` in all.
+    fn is_borne_out(&self) -> bool {
+        let own = origin(self.unix_micros, self.now);
+        // The agreed time may be this clock's own, and so already a tolerance from any other.
+        let has_kept_it =
+            |last: i64| agree(own, last) && agree(own, last.saturating_add(self.witness_offset));
+        self.last_agreed.is_some_and(has_kept_it)
+            && self.verdict.has_present
+            && self.present.is(own)
+    }
+
+    /// Takes the clocks of the neighbours that are `linked`, of so many `neighbours` in all.
     pub(crate) fn judge<'a>(
         &mut self,
-        peers: impl Iterator<Item = &'a PeerClock> + Clone,
+        linked: impl Iterator<Item = &'a PeerClock> + Clone,
         neighbours: usize,
+        sample: &'a Sample,
     ) {
+        let peers = linked.chain(sample.clocks());
         let is_cut_off = neighbours > 0 && peers.clone().next().is_none();
         let own = origin(self.unix_micros, self.now);
         let mut all: Vec<_> = peers.clone().filter_map(|it| it.origin(own)).chain([own]).collect();
@@ -175,6 +197,9 @@ impl Clocks {
             let offsets =
                 peers.clone().filter_map(|it| Some(it.origin(own)?.saturating_sub(agreed)));
             self.witness_offset = offsets.min_by_key(|it| it.unsigned_abs()).unwrap_or(0);
+        } else if self.verdict.is_present_overdue {
+            // Only those that this boot happened to hear first agreed on it.
+            self.last_agreed = None;
         }
         let agreed = match all.len() {
             1 => self.last_agreed.filter(|_| self.verdict.is_overruled),
@@ -182,7 +207,7 @@ impl Clocks {
             _ => of_majority.or_else(|| self.kept(own, &all)).or_else(|| {
                 let mut kept =
                     peers.clone().filter(|it| it.is_borne_out && self.last_agreed.is_none());
-                kept.find_map(|it| it.origin(own))
+                kept.find_map(|it| it.origin(own)).or_else(|| self.middle(&all))
             }),
         };
         // Its own clock is slewed together with the monotonic one, so that origin moves only by steps.
@@ -195,10 +220,8 @@ impl Clocks {
         let is_same = |old: &i64| agreed.is_some_and(|new| new.abs_diff(*old) <= JITTER_MICROS);
         self.verdict.agreed = self.verdict.agreed.filter(is_same).or(agreed);
         self.verdict.is_overruled = is_overruled;
-        self.drop_unconfirmed();
-        self.judge_present(own, peers.clone(), neighbours);
-        self.steady();
-        self.count_majority(peers, neighbours);
+        self.judge_present(own, peers.clone(), neighbours + sample.size);
+        self.count_majority(peers, neighbours + sample.clocks().len());
         self.note(match agreed {
             Some(agreed) if is_overruled && own > agreed => Some(ClockTrouble::Ahead),
             Some(_) => is_overruled.then_some(ClockTrouble::Behind),
@@ -211,7 +234,7 @@ impl Clocks {
         peers: impl Iterator<Item = &'a PeerClock>,
         neighbours: usize,
     ) {
-        let time = origin(self.verdict.unix_micros(self.now, self.unix_micros), self.now);
+        let time = self.gone_by();
         let own = usize::from(agree(origin(self.unix_micros, self.now), time));
         let votes = own + peers.filter(|it| it.may_agree(time)).count();
         let has_majority = votes > 1 && 2 * votes > neighbours + 1 && !self.verdict.is_doubtful;
@@ -223,6 +246,11 @@ impl Clocks {
     fn kept(&self, own: i64, all: &[i64]) -> Option<i64> {
         let last = self.last_agreed?;
         [own].iter().chain(all).copied().find(|&one| agree(one, last))
+    }
+
+    /// Failing that, the one is believed that has as many before it as after it, if it gives the present.
+    fn middle(&self, all: &[i64]) -> Option<i64> {
+        Some(all[all.len() / 2]).filter(|&it| all.len() % 2 == 1 && self.present.is(it))
     }
 
     /// One neighbour's clock moves the agreed time no faster than clocks drift. Or it could take that
@@ -237,46 +265,33 @@ impl Clocks {
         (self.last_agreed, self.last_agreed_at) = (Some(next), self.now);
     }
 
-    /// A time that most clocks have never borne out is not worth keeping to.
-    fn steady(&mut self) {
-        let new = origin(self.verdict.unix_micros(self.now, self.unix_micros), self.now);
-        let is_past = |it| self.present.is_past(it, self.now);
-        let worth_keeping = self.steady.filter(|&old| !is_past(old) || is_past(new));
-        let is_ahead = worth_keeping.is_some_and(|old| old < new && !agree(old, new));
-        let until = self.probation_until.unwrap_or(self.now + STEP_PROBATION);
-        self.probation_until = (is_ahead && self.now < until).then_some(until);
-        if self.probation_until.is_none() && self.last_agreed.is_some() && self.present.allows(new)
-        {
-            self.watching_since.get_or_insert(self.now);
-            // A clock that goes back by itself must not put its own correction on probation.
-            let new = self.last_agreed.filter(|&it| !agree(it, new)).map_or(new, |it| it.max(new));
-            self.steady = unless_near(self.steady, new);
-            self.unconfirmed = None;
-        }
-        if let Some(limit) = self.present.limit() {
-            let limited = self.steady.map_or(limit, |it| it.min(limit));
-            self.verdict.steady = unless_near(self.verdict.steady, limited);
-        }
-        // Clocks that go back together may be returning from a jump, though too few are heard to tell.
-        let is_agreed = self.verdict.agreed.is_some() && !self.verdict.is_overruled;
-        self.verdict.has_present = self.present.allows(new) || self.present.exists() && is_agreed;
-        self.verdict.has_present &= self.unconfirmed.is_none();
+    /// The origin by which it judges deadlines.
+    fn gone_by(&self) -> i64 {
+        origin(self.verdict.unix_micros(self.now, self.unix_micros), self.now)
     }
 
     fn judge_present<'a>(
         &mut self,
         own: i64,
         peers: impl Iterator<Item = &'a PeerClock> + Clone,
-        neighbours: usize,
+        others: usize,
     ) {
-        let is_disputed = self.verdict.trouble == Some(ClockTrouble::Disputed);
-        let heard = Heard {
-            all: peers.clone().filter_map(PeerClock::reach).chain([own]).collect(),
-            borne_out: peers.filter(|it| it.is_borne_out).filter_map(PeerClock::reach).collect(),
-            agreed: self.last_agreed,
-            are_deadlocked: is_disputed && self.verdict.is_doubtful,
-        };
-        self.present.judge(heard, neighbours, self.now);
+        let gone_by = self.gone_by();
+        let nearest = |it: &PeerClock| it.nearest(gone_by);
+        let mut all = Vec::from_iter(peers.clone().filter_map(nearest).chain([own]));
+        let mut borne_out = Vec::from_iter(peers.filter(|it| it.is_borne_out).filter_map(nearest));
+        all.sort_unstable();
+        borne_out.sort_unstable();
+        let unheard = (others + 1).saturating_sub(all.len());
+        self.hears_others = all.len() > 1;
+        self.present.judge(&Heard { all, borne_out, own, gone_by, unheard }, self.now);
+
+        let objection = self.objection();
+        if let Some(origin) = objection.or(self.present.origin) {
+            self.verdict.steady = unless_near(self.verdict.steady, origin);
+        }
+        self.verdict.has_present = self.present.get().is_some() && objection.is_none();
+        self.verdict.is_present_overdue = self.present.is_overdue() && self.hears_others;
     }
 
     /// Takes the clocks of the neighbours that are not linked.
@@ -288,15 +303,19 @@ impl Clocks {
     }
 
     pub(crate) fn excuse(&mut self, excused: impl FnOnce() -> Excused) {
-        self.present.review(self.now, excused);
+        self.present.roll_call.review(self.now, excused);
     }
 
     pub(crate) fn is_present_overdue(&self) -> bool {
         self.present.is_overdue()
     }
 
-    pub(crate) fn go_on_alone(&mut self) {
-        self.present.go_on_alone(origin(self.unix_micros, self.now), self.now);
+    pub(crate) fn set_alone(&mut self, is_alone: bool) {
+        self.present.is_alone = is_alone;
+    }
+
+    pub(crate) fn note_upgrade(&mut self) {
+        self.present.are_all_strict = true;
     }
 
     pub(crate) fn hear_of_ledger_time(&mut self, time: u64) {

@@ -18,7 +18,7 @@ mod peer;
 mod round_trips;
 mod strain;
 
-pub use clocks::{ClockTrouble, Excused, MAX_SKEW, Probation, TimeOfDay};
+pub use clocks::{ClockTrouble, Excused, MAX_SKEW, Probation, Reading, TimeOfDay};
 pub use fitness::{DiskReport, Duty, Fitness};
 pub use frame_filter::FrameFilter;
 pub use heartbeat::Heartbeat;

@@ -23,6 +23,8 @@ pub struct Sighting {
     pub disk: Option<DiskId>,
     pub presence: Option<Presence>,
     pub health: Health,
+    /// Whether it may hold a lease from this node.
+    pub has_lease: bool,
     /// Whether it is present, and says that it still awaits another disk's answer after a restart.
     pub is_waiting: bool,
     /// The hashes of the accounts that its disk has no more room for. Empty unless it is present.

@@ -1,11 +1,12 @@
 //! One node's watch over itself and all its neighbours.
 
 mod symptoms;
+mod time;
 
 use crate::{
-    ClockTrouble, DiskReport, Duty, Excused, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat,
-    LivenessSnapshot, Probation, SUSPICION, Sighting, TimeOfDay,
-    clocks::{Clocks, PeerClock},
+    DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot, SUSPICION,
+    Sighting,
+    clocks::{Clocks, PeerClock, Sample},
     fitness::{Condition, Fitness, LONGEST_STALL, lags},
     heartbeat::Report,
     peer::Peer,
@@ -32,6 +33,7 @@ pub struct Monitor {
     frame_filter: Arc<FrameFilter>,
     condition: Condition,
     clocks: Clocks,
+    sample: Sample,
     peers: BTreeMap<NodeId, Peer>,
     map_version: MapVersion,
     now: Moment,
@@ -63,6 +65,7 @@ impl Monitor {
             frame_filter: Arc::default(),
             condition: Condition::new(),
             clocks: Clocks::default(),
+            sample: Sample::default(),
             peers: BTreeMap::new(),
             map_version: 0,
             now,
@@ -225,36 +228,6 @@ impl Monitor {
         self.refused_accounts = hashes;
     }
 
-    /// What this node takes the time to be.
-    pub fn time_of_day(&self) -> TimeOfDay {
-        self.clocks.verdict
-    }
-
-    /// What the neighbours should be told with each heartbeat, if anything.
-    pub fn probation(&self) -> Option<Probation> {
-        self.clocks.probation()
-    }
-
-    /// Takes that in.
-    pub fn hear_of_probation(&mut self, from: NodeId, probation: Probation) {
-        self.clocks.join(from, probation);
-    }
-
-    /// Takes in a ledger time that was given out before this boot had compared its clock.
-    pub fn hear_of_ledger_time(&mut self, time: u64) {
-        self.clocks.hear_of_ledger_time(time);
-    }
-
-    /// Asks which of the unheard clocks do not count, but only now and then, and while that matters.
-    pub fn excuse_clocks(&mut self, excused: impl FnOnce() -> Excused) {
-        self.clocks.excuse(excused);
-    }
-
-    /// Says that no other clock is left to compare this node's with.
-    pub fn go_by_own_clock(&mut self) {
-        self.clocks.go_on_alone();
-    }
-
     /// Takes in a heartbeat.
     pub fn receive(&mut self, from: NodeId, mut heartbeat: Heartbeat) {
         heartbeat.echo.take_if(|echo| echo.boot != self.boot);
@@ -370,6 +343,7 @@ impl Monitor {
                 is_store_stalled: self.condition.disk.is_store_stalled,
             }),
             health: fitness.into(),
+            has_lease: false,
             is_waiting,
             refused_accounts: refused_accounts.into(),
             sees,
@@ -385,15 +359,7 @@ impl Monitor {
         self.peers.values_mut().for_each(|peer| peer.judge(self.now));
         self.excuse_shared_failures();
         self.judge_own_limp();
-        let linked = self.peers.values().filter(|peer| peer.linked().is_some());
-        self.clocks.judge(linked.filter_map(Peer::clock), self.peers.len());
-        let absent = self.peers.values().filter(|peer| peer.linked().is_none());
-        self.clocks.recall(absent.filter_map(Peer::clock));
-        self.condition.is_clock_wrong =
-            self.time_of_day().trouble().is_some_and(|it| it != ClockTrouble::Disputed);
-        self.condition.lacks_present = self.clocks.is_present_overdue()
-            && !self.condition.is_clock_wrong
-            && self.peers.values().any(Peer::knows_the_time);
+        self.judge_clocks();
         if self.returning {
             self.condition.unsettle(self.now);
             self.returning = self.peers.values().all(|peer| peer.present().is_none());

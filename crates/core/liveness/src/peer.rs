@@ -9,7 +9,7 @@ use crate::{
     limp::{Link, Testimony},
     round_trips::{RoundTrips, Transit},
 };
-use quillmark_model::{BootId, Moment, NodeId, Presence, Willingness};
+use quillmark_model::{BootId, LEASE, Moment, NodeId, Presence, Willingness};
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -22,6 +22,8 @@ pub(crate) struct Peer {
     absent_since: Option<Moment>,
     pub(crate) was_ever_present: bool,
     settling_until: Moment,
+    /// No lease that it has from this node, or from an earlier boot of that, lasts beyond this.
+    leased_until: Moment,
     /// Whether it was stopping when it was last present.
     was_leaving: bool,
     pub(crate) flaps: Flaps,
@@ -56,6 +58,7 @@ impl Peer {
             absent_since: Some(now),
             was_ever_present: false,
             settling_until: Moment(0),
+            leased_until: now + LEASE,
             was_leaving: false,
             flaps: Flaps::default(),
             is_late: false,
@@ -101,7 +104,7 @@ impl Peer {
         now: Moment,
     ) {
         let session = self.session.as_mut().expect("the peer was met first");
-        session.heard_at = Some(now);
+        (session.heard_at, self.leased_until) = (Some(now), now + LEASE);
         if let Some(echo) = heartbeat.echo {
             session.theirs = Some(echo.session);
             if echo.answers == Some(session.number) && !session.is_admitted {
@@ -258,6 +261,7 @@ impl Peer {
             disk: self.session.as_ref().and_then(|it| it.heard_at.and(Some(it.latest.disk))),
             presence,
             health: self.linked().map_or(Health::Down, |latest| latest.report.fitness.into()),
+            has_lease: now < self.leased_until,
             is_waiting: self.present().is_some_and(|latest| latest.report.is_waiting),
             refused_accounts: self
                 .present()

@@ -455,3 +455,67 @@ fn a_late_word_of_a_probation_dates_no_write_early() {
         assert_eq!(nodes.date_error_of(0), Some(0));
     }
 }
+
+#[test]
+fn a_machine_that_wakes_takes_up_the_present_of_the_others_without_a_probation() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    nodes.nodes.iter_mut().for_each(|it| it.monitor.count_further_clocks(0));
+    nodes.nodes[0].is_paused = true;
+    nodes.run(600 * SECOND);
+    nodes.nodes[0].inbox.clear();
+    (nodes.nodes[0].is_paused, nodes.nodes[0].slept) = (false, 600 * SECOND);
+    nodes.run(SECOND);
+    assert_eq!(nodes.date_error_of(0), Some(0));
+}
+
+/// A node of 0.3.0 does not tell its present.
+#[test]
+fn a_node_without_a_present_gives_way_to_one_with_a_wrong_clock_until_that_tells_its_own() {
+    let mut nodes = Nodes::new(&[0, 600, 0]);
+    nodes.nodes[2].is_paused = true;
+    nodes.restart(0, 0);
+    for _ in 0..800 {
+        nodes.nodes[0].inbox.iter_mut().for_each(|it| it.3 = None);
+        nodes.nodes[0].monitor.excuse_clocks(Default::default);
+        nodes.run(10 * MILLISECOND);
+    }
+    let gives_way = |it: &Nodes| {
+        it.nodes[0].monitor.liveness_snapshot().get(1).unwrap().presence.unwrap().is_better_reached
+    };
+    assert_eq!((nodes.date_error_of(0), gives_way(&nodes)), (None, true));
+    nodes.run(SECOND);
+    assert_eq!((nodes.date_error_of(0), gives_way(&nodes)), (Some(0), false));
+}
+
+#[test]
+fn a_node_that_starts_gets_a_present_though_its_neighbours_keep_to_two_different_ones() {
+    let mut nodes = Nodes::new(&[-50, -50, -50]);
+    nodes.nodes.iter_mut().for_each(|it| it.error = -20);
+    nodes.nodes[0].delay = 20 * MILLISECOND;
+    nodes.run(SECOND);
+    nodes.restart(1, -20);
+    for step in 0..400 {
+        nodes.nodes.iter_mut().filter(|_| step == 200).for_each(|it| it.error = 0);
+        nodes.nodes[1].inbox.iter_mut().for_each(|it| it.3 = None);
+        nodes.run(10 * MILLISECOND);
+    }
+    nodes.restart(2, 0);
+    nodes.nodes[1].delay = 50 * MILLISECOND;
+    assert_eq!([0, 1].map(|node| nodes.date_error_of(node)), [Some(-50), Some(-20)]);
+    for step in 0..600 {
+        nodes.nodes[1].inbox.iter_mut().for_each(|it| it.3 = None);
+        nodes.run(10 * MILLISECOND);
+        assert!(step < 200 || nodes.date_error_of(2).is_some());
+    }
+}
+
+#[test]
+fn it_keeps_its_own_if_theirs_is_far_behind_the_ledger_time_that_it_has_heard() {
+    let mut nodes = Nodes::new(&[-500, -500, -500]);
+    nodes.nodes.iter_mut().for_each(|it| it.error = 0);
+    nodes.run(SECOND);
+    nodes.restart(2, 0);
+    nodes.nodes[2].monitor.hear_of_ledger_time(1_000 * EPOCH);
+    nodes.run(2 * SECOND);
+    nodes.run_checking(5 * SECOND, |it| assert_eq!(it.date_error_of(2), Some(0)));
+}

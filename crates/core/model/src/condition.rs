@@ -22,7 +22,7 @@ pub enum Condition {
     /// The map has put it here, but it has no copy or no vote yet.
     Joining,
     /// It votes, but its node's state store has stalled, so it can answer nothing. Or it leads, and its
-    /// work has long got no further.
+    /// work has long got no further, or its node can date no write.
     Stalled,
 }
 

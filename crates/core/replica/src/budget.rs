@@ -4,7 +4,7 @@
 use crate::{Bookings, Stalls, headroom::Headroom};
 use quillmark_model::{GroupId, Moment, Strain};
 use quillmark_proto::limits::{OPERATIONS, VALUE_BYTES};
-use quillmark_transactions::{Clock, Holds, LedGroups};
+use quillmark_transactions::{Clock, Holds, Leases, LedGroups};
 use std::{
     sync::{
         Arc,
@@ -189,6 +189,8 @@ pub struct Budget {
     pub(crate) disk: Headroom,
     /// The node's ledger time.
     pub clock: Clock,
+    /// Until when that may date writes.
+    pub leases: Leases,
     /// What keeps history from expiring.
     pub holds: Holds,
     /// Whoever gives the replicas their turns keeps this up to date.

@@ -144,7 +144,7 @@ pub struct Turn<'a, T> {
     pub now: Moment,
     /// The time of day, as most clocks have it, which only deadlines depend on.
     pub unix_micros: u64,
-    /// The time for entries. It is the same, or earlier while a step ahead is on probation.
+    /// The time for entries. It is the same, but for steps that too few clocks have made, or that are on probation.
     pub steady_unix_micros: u64,
     /// Whether writes may be dated by that.
     pub has_present: bool,

@@ -16,6 +16,11 @@ pub fn census(
         groups_of(view, view.node()).flatten().filter(|&group| view.own_replica(group).is_some())
     };
     let look_at = |group| match condition_of(group).unwrap_or(Condition::Recovering) {
+        Condition::Leading(_) | Condition::LeadingShort(_) | Condition::Leaderless(_)
+            if !view.time_of_day().has_present() && group != METADATA_GROUP =>
+        {
+            (group, Condition::Stalled)
+        }
         Condition::Leading(others) if is_moving_onto(view, group, stopping) => {
             (group, Condition::LeadingShort(others))
         }

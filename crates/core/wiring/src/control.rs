@@ -2,7 +2,9 @@
 
 use crate::{AfterSync, Io, Job, Mail, Waiter, Write, receive, submit};
 use bytes::Bytes;
-use quillmark_coordinator::{Action, CommandError, Committed, RemovalAck, StopReason, View};
+use quillmark_coordinator::{
+    Action, CommandError, Committed, RemovalAck, StopReason, View, with_time,
+};
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_replica::Input;
 use std::{collections::BTreeMap, sync::Arc};
@@ -42,6 +44,10 @@ pub trait ControlIo {
 pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> Option<StopReason> {
     match action {
         Action::Send { to, bytes } => control.send_note(to, bytes),
+        Action::SendWithTime { to, note } => {
+            control.send_note(to, with_time(note, io.budget().clock.horizon().time));
+        }
+        Action::Leases(leases) => io.budget().leases.set(leases),
         Action::Addresses(addresses) => control.set_addresses(addresses),
         Action::Store { token, values, urgency } => {
             let (write, then) = (Write::Values(values), AfterSync::Coordinator(token));

@@ -2,7 +2,7 @@
 
 use crate::Io;
 use quillmark_coordinator::{Health, MAX_SKEW};
-use quillmark_model::{FAR_AHEAD, NodeId, ReplicaId, World};
+use quillmark_model::{FAR_AHEAD, NodeId, ReplicaId, Versions, World};
 use std::time::Duration;
 
 /// A ledger time that is later than any that this node has given or heard.
@@ -29,7 +29,15 @@ pub fn far_lead(io: &impl Io) -> Option<Duration> {
     Duration::from_nanos(latest(io)).checked_sub(of_day).filter(|&lead| lead > FAR_AHEAD)
 }
 
-/// Whether a `time` that this node chose so long `ago` may be given out as past, though `node` has not said that it has heard it.
+/// The nodes that may date a write before a time that this one has reached, for up to a [`LEASE`](quillmark_model::LEASE) from now.
+///
+/// `None` before cluster version 10, which brings leases.
+pub fn leaseholders(io: &impl Io) -> Option<Vec<NodeId>> {
+    let view = io.view().filter(|it| it.cluster_version() >= Versions::SECOND)?;
+    Some(view.leaseholders().collect())
+}
+
+/// Without leases: whether a `time` that this node chose so long `ago` may be given out as past, though `node` has not said that it has heard it.
 ///
 /// A majority binds only later leaders. So the time of day must first carry that node past it, if it may still lead.
 pub fn may_pass_over(io: &impl Io, node: NodeId, time: u64, ago: Duration) -> bool {

@@ -5,7 +5,7 @@ use crate::{
     agenda::{Micros, Step},
     store::Store,
 };
-use quillmark_model::{GroupId, NodeId, Stored, World};
+use quillmark_model::{GroupId, Moment, NodeId, Stored, World};
 use quillmark_proto::Request;
 use quillmark_replica::{Applier, Budget, Effects, Input, Limits, Replica, Task};
 use quillmark_sim::Founder;
@@ -68,6 +68,10 @@ impl Node {
             unsynced: RefCell::default(),
             buffers: RefCell::default(),
         };
+        // No coordinator runs to renew them.
+        node.budget
+            .leases
+            .set(node.founder.view.leaseholders().map(|it| (it, Moment(u64::MAX))).collect());
         (0..GROUPS).for_each(|group| node.deliver(group, Input::Review, Handling::Prompt));
         node
     }

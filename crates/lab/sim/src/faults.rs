@@ -67,6 +67,7 @@ impl Simulation {
                 self.machine(node).clock_error = self.rng.pick(&[jump, -jump, 0]);
             }
             Fault::UnseenClockStep => self.step_clock_unseen(until),
+            Fault::SeveralClocksStep => self.step_several_clocks(until),
             Fault::AllClocksJump => {
                 let jump = self.rng.duration(60 * SECOND..400 * 86_400 * SECOND) as i64;
                 let error = self.rng.pick(&[jump, jump, -jump]);

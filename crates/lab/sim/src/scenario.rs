@@ -9,6 +9,7 @@ use crate::{
     rng::Rng,
     space::GROUP_BYTES,
     world::{Damage, Fault},
+    wrong_clocks::WrongClocks,
 };
 use quillmark_config::{ClusterFile, NodeEntry};
 use quillmark_ledger::Flaw;
@@ -65,6 +66,8 @@ pub(crate) struct Scenario {
     pub(crate) expiries: u64,
     /// Whether each node expires history by its own schedule, as the server does.
     pub(crate) ages_history: bool,
+    /// Which clocks go wrong together, if any do.
+    pub(crate) wrong_clocks: Option<WrongClocks>,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -98,6 +101,8 @@ pub const SEEDS_WITH_THRIFT: Range<u64> = 490_000_000..500_000_000;
 pub(crate) const SEEDS_WITH_CONSUMERS_AND_THRIFT: Range<u64> = 290_000_000..300_000_000;
 /// In these seeds with consumers, nodes expire history as it ages, while one clock is wrong and disks fill up.
 pub const SEEDS_WITH_AGING: Range<u64> = 260_000_000..270_000_000;
+/// In these, the clocks of a zone, a half or a neighbourhood are wrong for minutes, while clients make payments.
+pub const SEEDS_WITH_WRONG_CLOCKS: Range<u64> = 170_000_000..180_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
 pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, leaderships follow load and leader zones.
@@ -176,6 +181,25 @@ impl Scenario {
         let fault = if but_for_one { UnseenClockStep } else { Crash };
         self.faults.extend(vec![fault; 1 + self.faults.len() / 3]);
         self.trade.iter_mut().for_each(|trade| trade.leaps = 0);
+    }
+
+    pub(crate) fn add_wrong_clocks(&mut self, rng: &mut Rng) {
+        use WrongClocks::*;
+        let wrong = *self.wrong_clocks.insert(rng.pick(&[Zone, Half, Neighbourhood]));
+        if matches!(wrong, Neighbourhood) || rng.percent(25) {
+            self.enlarge(rng);
+        }
+        if rng.percent(25) {
+            self.add_trust(rng);
+        }
+        // A leap of ledger time hides wrong dates, but shows a leader that has not heard of it.
+        self.trade.insert(Trade::draw(rng)).leaps = rng.pick(&[0, 0, 0, 50]);
+        self.faults.retain(|fault| ![Fault::ClockJump, Fault::AllClocksJump].contains(fault));
+        self.faults.extend([Fault::LongAbsence, Fault::Pause]);
+        self.faults.extend(vec![Fault::SeveralClocksStep; self.faults.len()]);
+        (self.groups, self.storms) = (self.groups + 1, vec![90 * SECOND]);
+        (self.fault_gap, self.command_gap) = (12 * SECOND, 20 * SECOND);
+        (self.operation_gap, self.ambushes) = (400 * MILLISECOND, 0);
     }
 
     pub(crate) fn add_trust(&mut self, rng: &mut Rng) {
@@ -312,6 +336,7 @@ impl Scenario {
             consumers: 0,
             expiries: 0,
             ages_history: false,
+            wrong_clocks: None,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),

@@ -12,7 +12,7 @@ use crate::{
         SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK,
         SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS, SEEDS_WITH_SMALL_DISKS,
         SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST,
-        SEEDS_WITH_UNADOPTED_DAMAGE, Scenario,
+        SEEDS_WITH_UNADOPTED_DAMAGE, SEEDS_WITH_WRONG_CLOCKS, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -46,6 +46,9 @@ pub(crate) struct Simulation {
     pub(crate) rescue: Rescue,
     pub(crate) disaster: Disaster,
     pub(crate) damages: Damages,
+    /// Those that go wrong together, once they are chosen.
+    pub(crate) wrong_clocks: Vec<NodeId>,
+    pub(crate) telling: Option<crate::payments::past::Telling>,
     /// The operator's commands that were accepted, by token.
     pub(crate) accepted: BTreeSet<u64>,
     /// A version of the map that has all of those.
@@ -112,6 +115,9 @@ impl Simulation {
         if SEEDS_WITH_AGING.contains(&seed) {
             scenario.add_aging(&mut rng);
         }
+        if SEEDS_WITH_WRONG_CLOCKS.contains(&seed) {
+            scenario.add_wrong_clocks(&mut rng);
+        }
         let mut oracle = Oracle::default();
         oracle.history.has_only_probes = scenario.trade.is_some();
         oracle.history.has_scans = scenario.has_damage();
@@ -138,6 +144,8 @@ impl Simulation {
             rescue: Rescue::default(),
             disaster: Disaster::default(),
             damages: Damages::default(),
+            wrong_clocks: Vec::new(),
+            telling: None,
             accepted: BTreeSet::new(),
             accepted_by: 0,
             storm_until: 0,
@@ -186,6 +194,8 @@ impl Simulation {
         self.counts.merge(checked);
         self.counts.note("seeds");
         self.counts.add("seeds: gave up on a node", u64::from(self.oracle.maps.has_given_up()));
+        let is_outvoted = self.oracle.ledger_time.has_only_outvoted_errors();
+        self.counts.add("seeds: outvoted all their wrong clocks", u64::from(is_outvoted));
         self.counts.add("events", self.events);
         self.counts.add("virtual milliseconds", self.event_queue.now() / 1_000);
         self.oracle.add_counts(&mut self.counts);
@@ -220,6 +230,7 @@ impl Simulation {
                 self.check_health();
                 self.review_accidents();
                 self.review_clocks();
+                self.go_on_telling();
             }
         }
     }

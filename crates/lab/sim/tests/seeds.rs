@@ -336,6 +336,21 @@ fn two_hundred_seeds_keep_ledger_time_true_though_one_clock_is_wrong() {
 }
 
 #[test]
+fn fifty_seeds_date_writes_by_most_clocks_though_a_zone_or_a_half_is_wrong_for_minutes() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get);
+    let first = quillmark_sim::SEEDS_WITH_WRONG_CLOCKS.start;
+    let report = quillmark_sim::run_all(first..first + 50, threads);
+    assert_eq!(report.failures, []);
+    assert!(report.counts.get("seeds: outvoted all their wrong clocks") > 5);
+    assert!(report.counts.get("payments: times given out as past") > 50);
+}
+
+#[test]
+fn the_seed_in_which_two_neighbours_tell_of_different_probations_holds() {
+    assert_eq!(quillmark_sim::run_all(503_000_419..503_000_420, 1).failures, []);
+}
+
+#[test]
 fn the_seed_in_which_two_wrong_balances_pass_one_floor_holds() {
     assert_eq!(quillmark_sim::run_all(401_000_807..401_000_808, 1).failures, []);
 }

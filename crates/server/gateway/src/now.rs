@@ -6,11 +6,12 @@ use futures::{
     future::{BoxFuture, Shared, join_all},
     stream::FuturesUnordered,
 };
+use quillmark_model::LEASE;
 use quillmark_proto::{GetHorizonRequest, NodeHorizon, NowReply};
 use std::{future::ready, sync::Arc, time::Duration};
 use tokio::{
     task::{JoinHandle, spawn_blocking},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 use tonic::Status;
 
@@ -27,6 +28,17 @@ const POLL: Duration = Duration::from_millis(5);
 
 /// The time of a round, once no leader can date a write before it. The next round does not wait for that.
 type Past = Shared<BoxFuture<'static, Option<NowReply>>>;
+
+/// What must pass before a node that has not heard of a time can date no write before it.
+enum Wait {
+    Lease {
+        until: Instant,
+    },
+    /// Before cluster version 10 there is only its clock.
+    Clock {
+        chosen_at: Instant,
+    },
+}
 
 pub(crate) struct Timekeeper<B> {
     backend: Arc<B>,
@@ -114,7 +126,17 @@ impl<B: Backend> Timekeeper<B> {
         let stored = self.ask(&heard, telling, |stored| judge(stored).map(|it| it.is_ok())).await;
         let is_told = |node| stored.iter().any(|it| it.disk.is_some_and(|it| it.node == node));
         let untold = members.into_iter().filter(|&node| !is_told(node));
-        let waits = join_all(untold.map(|node| self.clone().outwait(node, now.time, chosen_at)));
+        let has_leases = stored.iter().all(|it| it.has_leases);
+        let waits = join_all(untold.filter_map(|node| {
+            let wait = match has_leases {
+                true => stored
+                    .iter()
+                    .any(|it| it.leaseholders.contains(&node))
+                    .then(|| Wait::Lease { until: Instant::now() + LEASE }),
+                false => Some(Wait::Clock { chosen_at }),
+            };
+            Some(self.clone().outwait(node, now.time, wait?))
+        }));
         if stored.len() < answers.len() {
             judge(stored).await?;
         }
@@ -122,10 +144,15 @@ impl<B: Backend> Timekeeper<B> {
     }
 
     /// Returns once `node` has heard of `time`, or may be passed over.
-    async fn outwait(self: Arc<Self>, node: u32, time: u64, chosen_at: Instant) {
+    async fn outwait(self: Arc<Self>, node: u32, time: u64, wait: Wait) {
         let passed_over = async {
-            while !self.backend.may_pass_over(node, time, chosen_at.elapsed()) {
-                sleep(POLL).await;
+            match wait {
+                Wait::Lease { until } => sleep_until(until).await,
+                Wait::Clock { chosen_at } => {
+                    while !self.backend.may_pass_over(node, time, chosen_at.elapsed()) {
+                        sleep(POLL).await;
+                    }
+                }
             }
         };
         let told = async {

@@ -1,19 +1,52 @@
-//! Which neighbours' clocks a node can do without, when it hears too few for a present.
+//! Whose clocks count for a node's present: which beyond its neighbours', and which it can do without.
 
 use super::Coordinator;
-use crate::View;
+use crate::{View, message::Body};
 use quillmark_liveness::Excused;
-use quillmark_model::{Assignment, Disk, NodeId, ReplicaId, World};
+use quillmark_model::{Assignment, Disk, NodeId, ReplicaId, Versions, World};
+use quillmark_placement::{DiskState, Map};
+
+/// In a cluster with more than this many beyond a node's neighbours, that node counts a sample, to which each zone gives its share.
+const FURTHER_CLOCKS: usize = 64;
 
 impl Coordinator {
+    pub(super) fn count_further_clocks(&mut self, map: &Map) {
+        if map.cluster_version() >= Versions::SECOND {
+            let count = self.beyond_neighbours(map).take(FURTHER_CLOCKS).count();
+            self.monitor.count_further_clocks(count);
+        }
+    }
+
+    pub(super) fn ask_further_clocks(&mut self) {
+        let question = self.monitor.take_clock_question();
+        let Some((question, map)) = question.zip(self.map_store.durable()) else { return };
+        let mut nodes = Vec::from_iter(self.beyond_neighbours(map));
+        // Each node begins after itself, so that no few are asked by all.
+        let place = |&node: &NodeId| (map.nodes()[&node].location.zone(), node < self.disk.node);
+        nodes.sort_by_cached_key(place);
+        let count = nodes.len().min(FURTHER_CLOCKS);
+        for node in (0..count).map(|it| nodes[it * nodes.len() / count]) {
+            self.outbox.send(node, Body::AskClock(self.settings.boot, question));
+        }
+    }
+
+    fn beyond_neighbours(&self, map: &Map) -> impl Iterator<Item = NodeId> {
+        let admitted = map
+            .nodes()
+            .iter()
+            .filter(|(_, it)| !it.state(it.disk()).is_none_or(DiskState::is_shut_out));
+        admitted.map(|(&node, _)| node).filter(|&node| {
+            node != self.disk.node && map.is_in_cluster(node) && !self.monitor.watches(node)
+        })
+    }
+
     pub(super) fn excuse_clocks(&mut self) {
         let Some(view) = self.publisher.view() else { return };
         let is_destroyed = |node| {
             view.map().node(node).is_some_and(|it| view.is_destroyed(Disk { node, id: it.disk() }))
         };
-        if self.monitor.watched().all(is_destroyed) && self.keeps_metadata() {
-            self.monitor.go_by_own_clock();
-        }
+        let is_bereft = self.monitor.watched().all(is_destroyed) && self.keeps_metadata();
+        self.monitor.set_bereft(is_bereft);
         self.monitor.excuse_clocks(|| Excused {
             shut_out: view.unheard().filter(|&node| is_shut_out(view, node)).count(),
             all_at_first: view.map().spans_of(view.node()).any(|it| serves(view, &it.assignment)),

@@ -6,15 +6,15 @@ use crate::{
     joining::identity,
     message::{Body, Note},
 };
-use quillmark_model::{ClusterId, Disk, MapVersion, NodeId};
+use quillmark_model::{ClusterId, Disk, Horizon, MapVersion, NodeId};
 use quillmark_placement::Map;
 use std::sync::Arc;
 
 impl Coordinator {
     /// Reads a note of `from`. If it was relayed, `way` leads back there.
     pub(super) fn read_note(&mut self, from: NodeId, way: &[NodeId], bytes: &[u8]) {
-        let note = codec::decode::<Note>(bytes).filter(|_| from != self.disk.node);
-        let Some((header, body, roll, Some(disk))) = note else {
+        let note = codec::decode_with_time::<Note>(bytes).filter(|_| from != self.disk.node);
+        let Some(((header, body, roll, Some(disk)), time)) = note else {
             self.outbox.counts.notes_ignored += 1;
             return;
         };
@@ -66,6 +66,9 @@ impl Coordinator {
         if self.is_beyond_retired(from, &body) {
             return self.announce(from);
         }
+        if let Some(time) = time.filter(|_| self.monitor.watches(from)) {
+            self.outbox.push(Action::Hear(Horizon { time, ..Horizon::default() }));
+        }
         self.act_on(Disk { node: from, id: disk }, way, header.version, body);
         if is_member && !had_map && self.map_store.latest().is_some() {
             self.read_roll(from, &roll);
@@ -111,6 +114,13 @@ impl Coordinator {
             (Body::Superseded(boot), _) => self.hear_of_boot(self.disk.node, boot),
             (Body::Moved(claims), _) => self.addresses.hear(claims, now, outbox),
             (Body::Probation(probation), _) => self.monitor.hear_of_probation(from, probation),
+            (Body::AskClock(boot, question), _) => {
+                outbox.send(from, Body::Clock(boot, self.monitor.read_clock(question)));
+            }
+            (Body::Clock(boot, reading), _) if boot == self.settings.boot => {
+                self.monitor.hear_clock(from, reading);
+            }
+            (Body::Clock(..), _) => {}
             (Body::Unreached, _) => self.hear_complaint(from),
             (Body::Urge, _) => self.metadata_client.urge(now),
             (Body::Ping, _) => drop(outbox.send(from, Body::Pong)),

@@ -8,7 +8,7 @@ use crate::{
     outbox::Storing,
 };
 use quillmark_liveness::{Duty, LivenessSnapshot};
-use quillmark_model::GroupId;
+use quillmark_model::{GroupId, Versions};
 use quillmark_placement::{NodeState, Space};
 use std::{sync::Arc, time::Duration};
 
@@ -25,19 +25,28 @@ impl Coordinator {
         let map = self.map_store.durable();
         let destroyed = map.map(|map| self.recovery.destroyed.unrecorded(map)).unwrap_or_default();
         let sum = map.map(|map| map.sum()).unwrap_or_default();
+        let has_leases = map.is_some_and(|map| map.cluster_version() >= Versions::SECOND);
 
         // The view goes out first, so that no peer acts on a heartbeat that it does not reflect.
         let heartbeats = self.monitor.heartbeats();
         let liveness_snapshot = self.monitor.liveness_snapshot();
         self.seek_map(&liveness_snapshot);
         self.part_if_late();
+        if !self.monitor.leases().eq(self.leases.iter().copied()) {
+            self.leases = self.monitor.leases().collect();
+            self.outbox.push(Action::Leases(self.leases.clone()));
+        }
         self.publish(liveness_snapshot);
         self.excuse_clocks();
+        self.ask_further_clocks();
         for (to, heartbeat) in heartbeats {
             if let Some(probation) = self.monitor.probation() {
                 self.outbox.send(to, Body::Probation(probation));
             }
-            self.outbox.send(to, Body::Heartbeat(heartbeat, sum));
+            match has_leases {
+                true => self.outbox.send_with_time(to, Body::Heartbeat(heartbeat, sum)),
+                false => drop(self.outbox.send(to, Body::Heartbeat(heartbeat, sum))),
+            }
             if !destroyed.is_empty() {
                 self.outbox.send(to, Body::Destroyed(destroyed.clone()));
             }
@@ -92,6 +101,7 @@ impl Coordinator {
         self.outbox.header.version = map.version();
         self.addresses.follow_map(&map, &mut self.outbox);
         self.monitor.follow_map(map.version(), &map.watched(self.disk.node));
+        self.count_further_clocks(&map);
         self.monitor.set_zones(|node| map.node(node)?.location.zone());
         self.monitor.set_duty(match map.node(self.disk.node).map(|own| own.standing) {
             _ if self.leaving_since.is_some() => Duty::Leaving,

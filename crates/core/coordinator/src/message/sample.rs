@@ -163,6 +163,19 @@ fn the_wire_sample_of_every_note_is_current() {
 }
 
 #[test]
+fn the_wire_sample_of_clocks_and_ledger_time_is_current() {
+    let reading = decode(&encode(&(1_u64, 2_u64, true, Some((3_u64, 0_u64))))).unwrap();
+    let line = |body| {
+        let bytes = crate::with_time(encode(&body), 5);
+        let (read, time) = crate::codec::decode_with_time::<Body>(&bytes).unwrap();
+        assert_eq!((encode(&read), time), (encode(&body), Some(5)));
+        format!("{bytes:x}\n")
+    };
+    let lines = [Body::AskClock(BOOT, 3), Body::Clock(BOOT, reading)].map(line).concat();
+    expect_file!["../../tests/samples/clocks-10.hex"].assert_eq(&lines);
+}
+
+#[test]
 fn the_wire_sample_of_an_eviction_is_current() {
     let command = Command::Evict(3, quillmark_model::ReplicaId::new(1, 2));
     let bytes = encode(&Body::MetadataRequest(PENDING, MetadataRequest::Command(command)));

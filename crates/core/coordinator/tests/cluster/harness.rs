@@ -299,7 +299,7 @@ impl Cluster {
             |view: &View, id| view.map().disk_of(id).is_some_and(|it| self.admitted.contains(&it));
         let mut events = Vec::new();
         match action {
-            Action::Send { to, bytes } => {
+            Action::Send { to, bytes } | Action::SendWithTime { to, note: bytes } => {
                 let dialed = process.addresses.get(&to).cloned();
                 let actual = self.hosts.get(&to).and_then(|host| host.file.node(to));
                 if dialed.is_some_and(|dialed| actual.is_none_or(|entry| entry.peer == dialed)) {
@@ -358,7 +358,7 @@ impl Cluster {
             Action::Answer { token, result } => {
                 assert!(self.answers.insert(token, result).is_none())
             }
-            Action::Hear(_) => {}
+            Action::Hear(_) | Action::Leases(_) => {}
             Action::Rebuilt => assert!(!std::mem::replace(&mut process.rebuilt, true)),
             // A learner's copy can replace none.
             Action::CondemnMetadata if self.learners_metadata.is_some() => {}

@@ -1,163 +1,181 @@
 //! The *present*: the time by which a node dates writes, and which ledger time follows.
 //!
-//! A date cannot be taken back, and the clocks that a node hears may be a few that are wrong alike. So a time becomes the
-//! present only if most of the clocks that count bear it out. Those are the node's own and its neighbours', heard or not.
-//! Failing that, the last present goes on by the monotonic clock. A boot that has had none dates no write.
+//! It goes on by the monotonic clock until most clocks contradict it, and then moves no further than it must to lie in their
+//! [`Interval`]. A date cannot be taken back, so it follows a step ahead only once that has lasted.
 
-use super::{TOLERANCE_MICROS, origin};
-use quillmark_model::{FAR_AHEAD, Moment};
-use std::time::Duration;
+use super::{
+    MAX_DELAY_MICROS, agree, origin,
+    quorum::{Interval, RollCall},
+};
+use quillmark_model::{FAR_AHEAD, Moment, STEP_PROBATION};
 
-/// Once a node hears one neighbour, it hears within this time all others that run and can reach it.
-pub(super) const ROLL_CALL: Duration = Duration::from_secs(5);
-/// How often it looks at whom it can do without, from then on.
-const REVIEW: Duration = Duration::from_secs(1);
 const FAR_MICROS: i64 = FAR_AHEAD.as_micros() as i64;
-
-/// The unheard clocks that do not count.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
-pub struct Excused {
-    /// So many are of disks that the cluster has shut out.
-    pub shut_out: usize,
-    /// Whether some group could serve without any of them. A boot then takes its first present from the others.
-    pub all_at_first: bool,
-}
 
 /// The origins of the clocks that a node hears.
 pub(super) struct Heard {
-    /// Its own is among them.
+    /// Ascending. Its own is among them.
     pub(super) all: Vec<i64>,
-    /// Those of neighbours that have kept to a present.
+    /// Those of the others that keep to a present, ascending.
     pub(super) borne_out: Vec<i64>,
-    /// The last that most of them have agreed on.
-    pub(super) agreed: Option<i64>,
-    /// Whether they have all just started, and have differed ever since.
-    pub(super) are_deadlocked: bool,
+    pub(super) own: i64,
+    /// The one that it judges deadlines by.
+    pub(super) gone_by: i64,
+    /// How many more would count.
+    pub(super) unheard: usize,
+}
+
+/// Most clocks have left the trusted time for this one.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Step {
+    /// `None` if this node has only been told of it so far. It is then ahead.
+    to: Option<i64>,
+    /// When its probation ends.
+    until: Moment,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Present {
-    origin: Option<i64>,
-    /// Until there is one, what most clocks have reached, however far beyond it some are.
-    reached: Option<i64>,
+    /// Before `since`, it is only what most clocks have reached, and dates no write.
+    pub(super) origin: Option<i64>,
+    pub(super) since: Option<Moment>,
+    /// The origin without any step that is on probation. The present is never later.
+    trusted: Option<i64>,
+    step: Option<Step>,
+    /// Whether some clock that is heard differs from it, or a step is on probation.
+    pub(super) is_in_question: bool,
+    pub(super) roll_call: RollCall,
+    /// The most clocks that it has heard at once, and found too far apart for a first present. No cut or fence settles that.
+    disputing: usize,
+    /// Whether no other clock is left.
+    pub(super) is_alone: bool,
+    /// Whether a clock is borne out only once its step has passed its probation. That is not so in 0.3.0.
+    pub(super) are_all_strict: bool,
     /// The latest ledger time that this boot was told of as it began.
     ledger_unix_micros: u64,
-    /// `None` until the roll call is over.
-    excused: Option<Excused>,
-    most_heard: usize,
-    /// When to look at who is excused, while too few clocks would bear out the time if none were.
-    review_at: Option<Moment>,
 }
 
 impl Present {
-    /// The latest origin that ledger time may follow.
-    pub(super) fn limit(&self) -> Option<i64> {
-        self.origin.or(self.reached)
-    }
-
-    pub(super) fn exists(&self) -> bool {
-        self.origin.is_some()
+    /// Its origin, if there is one.
+    pub(super) fn get(&self) -> Option<i64> {
+        self.since.and(self.origin)
     }
 
     /// Whether there is none, though every clock in reach has been heard.
     pub(super) fn is_overdue(&self) -> bool {
-        self.origin.is_none() && self.excused.is_some()
+        self.since.is_none() && self.roll_call.excused.is_some()
     }
 
-    /// Whether there is a present, and a write that is dated by `origin` would not be far before it.
-    pub(super) fn allows(&self, origin: i64) -> bool {
-        self.origin.is_some_and(|it| it.saturating_sub(origin) <= FAR_MICROS)
-    }
-
-    /// Whether there is a present, and it is that of `origin`.
+    /// Whether there is one, and `origin` agrees with it.
     pub(super) fn is(&self, origin: i64) -> bool {
-        self.allows(origin) && self.origin >= Some(origin.saturating_sub(TOLERANCE_MICROS as i64))
+        self.get().is_some_and(|it| agree(it, origin))
     }
 
-    /// Whether a clock is far behind ledger time, as after a dead battery. That casts a vote against it.
-    pub(super) fn is_past(&self, clock: i64, now: Moment) -> bool {
-        clock < origin(self.ledger_unix_micros, now) - FAR_MICROS
+    /// When the probation of a step ahead ends.
+    pub(super) fn probation_until(&self) -> Option<Moment> {
+        self.step.filter(|it| it.to.is_none() || it.to > self.trusted).map(|it| it.until)
+    }
+
+    /// Takes another node's present, which may have a step ahead on probation `until` then.
+    pub(super) fn take_up(&mut self, origin: i64, until: Option<Moment>, now: Moment) {
+        self.begin(origin, now);
+        self.step = until.map(|until| Step { to: None, until });
     }
 
     pub(super) fn hear_of_ledger_time(&mut self, time: u64) {
         self.ledger_unix_micros = self.ledger_unix_micros.max(time / 1_000);
     }
 
-    pub(super) fn review(&mut self, now: Moment, excused: impl FnOnce() -> Excused) {
-        if self.review_at.is_some_and(|at| at <= now) {
-            (self.excused, self.review_at) = (Some(excused()), Some(now + REVIEW));
+    pub(super) fn judge(&mut self, heard: &Heard, now: Moment) {
+        let is_narrow =
+            Interval::of_most(&heard.all, heard.unheard).is_some_and(Interval::is_narrow);
+        self.is_in_question = self.step.is_some() || !heard.all.iter().all(|&it| self.is(it));
+        self.roll_call.hear(heard.all.len(), self.is_in_question && !is_narrow, now);
+        let shut_out = self.roll_call.excused.map_or(0, |it| it.shut_out);
+        if self.is_overdue() && Interval::of_most(&heard.all, 0).is_some_and(is_wide) {
+            self.disputing = self.disputing.max(heard.all.len());
+        }
+        let lost = self.disputing.saturating_sub(heard.all.len());
+        let unheard = heard.unheard.saturating_sub(shut_out).max(lost);
+        if self.since.is_none()
+            && let Some(first) = self.first(heard, unheard, now)
+        {
+            self.begin(first.favour(heard.gone_by).earliest, now);
+        }
+        let is_alone = self.is_alone && self.since.is_none();
+        let interval = match is_alone {
+            true => Interval::of(&[heard.gone_by], 1),
+            false => Interval::of_most(&heard.all, unheard).map(|it| it.favour(heard.gone_by)),
+        };
+        match interval {
+            Some(it) if is_alone || self.since.is_some() => self.follow(it, heard, now),
+            Some(it) => self.origin = Some(it.earliest),
+            // Too few are heard to tell whether the step lasts, but this node has seen it end.
+            None if self.trusted.is_some_and(|it| agree(it, heard.gone_by)) => self.step = None,
+            None => {}
         }
     }
 
-    /// No other clock is left, so nothing could bear out a later step of this one. A write still takes a second.
-    ///
-    /// A time that is far behind ledger time is known to be wrong, so the clock is taken anew until it is not.
-    pub(super) fn go_on_alone(&mut self, own: i64, now: Moment) {
-        self.reached = self.reached.filter(|&it| !self.is_past(it, now)).or(Some(own));
+    fn begin(&mut self, origin: i64, now: Moment) {
+        (self.origin, self.trusted, self.step) = (Some(origin), Some(origin), None);
+        self.since.get_or_insert(now);
+        self.disputing = 0;
     }
 
-    pub(super) fn judge(&mut self, mut heard: Heard, neighbours: usize, now: Moment) {
-        heard.all.sort_unstable();
-        if heard.all.len() > self.most_heard {
-            self.most_heard = heard.all.len();
-            (self.excused, self.review_at) = Default::default();
-        }
-        let unheard = (neighbours + 1).saturating_sub(heard.all.len());
-        if heard.all.len() == 2 && heard.are_deadlocked {
-            self.break_tie(&mut heard.all, now);
-        }
-        let Heard { all, borne_out, agreed, .. } = heard;
-        let median = all[(all.len() - 1) / 2];
-        let time = agreed.map_or(median, |it| it.max(median));
-        let is_most = |votes: usize, unheard| votes > 1 && 2 * votes > all.len() + unheard;
-
-        let votes = votes_for(time, &all);
-        if is_most(votes, unheard) {
-            (self.excused, self.review_at) = Default::default();
-        } else {
-            self.review_at.get_or_insert(now + ROLL_CALL);
-        }
-        let excused = self.excused.unwrap_or_default();
-        let counted = unheard.saturating_sub(excused.shut_out);
-        // A neighbour that has kept to a present speaks for the clocks that bore that out.
-        let is_first = self.origin.is_none()
-            && match borne_out.is_empty() {
-                true => excused.all_at_first && is_most(votes, 0),
-                false => borne_out.iter().all(|&it| bears_out(it, time)),
-            };
-        if is_most(votes, counted) || is_first {
-            self.origin = Some(time);
-        } else if is_most(all.iter().filter(|&&it| has_reached(it, time)).count(), counted) {
-            self.reached = Some(time);
-        }
-        // No further clock is to be expected, so the latest time that most bear out will do.
-        if self.origin.is_none() && (unheard == 0 || self.is_overdue()) {
-            let mut clocks = all.clone();
-            if self.is_overdue() && borne_out.is_empty() {
-                self.break_tie(&mut clocks, now);
-            }
-            let mut times = clocks[..clocks.len().div_ceil(2)].iter().copied();
-            self.origin = times.rfind(|&it| is_most(votes_for(it, &clocks), counted));
-        }
+    /// What a boot takes its first present from. While further clocks may be heard, that must leave no doubt.
+    fn first(&self, heard: &Heard, unheard: usize, now: Moment) -> Option<Interval> {
+        let Heard { all, borne_out, .. } = heard;
+        let excused = self.roll_call.excused;
+        let unheard = match excused.is_some_and(|it| it.all_at_first) {
+            true => self.disputing.saturating_sub(all.len()),
+            false => unheard,
+        };
+        // If just half are far behind ledger time, they have no say.
+        let (past, rest) = all.split_at(all.partition_point(|&it| self.is_past(it, now)));
+        let is_tied = excused.is_some() && past.len() == rest.len();
+        let of_most = Interval::of_most(all, unheard);
+        let of_rest = of_most.filter(|_| is_tied).and_then(|_| Interval::of(&rest[..1], 1));
+        // A node that keeps to a present speaks for the clocks that bore that out.
+        let of_others = Interval::of(borne_out, borne_out.len());
+        let is_final = excused.is_some() || unheard == 0;
+        [of_others, of_rest, of_most]
+            .into_iter()
+            .flatten()
+            .find(|&it| it.is_narrow() || is_final && !is_wide(it))
     }
 
-    /// If just half of the sorted `clocks` are far behind ledger time, they side with the earliest of the rest.
-    fn break_tie(&self, clocks: &mut [i64], now: Moment) {
-        let (past, rest) = clocks.split_at_mut(clocks.partition_point(|&it| self.is_past(it, now)));
-        if past.len() == rest.len() {
-            past.fill(rest[0]);
-        }
+    fn follow(&mut self, interval: Interval, heard: &Heard, now: Moment) {
+        let old = self.trusted.unwrap_or(interval.earliest);
+        let new = interval.nearest(old);
+        // A step that goes further than the one on probation, or the other way, is another.
+        let covers =
+            |to: i64| new.abs_diff(new.clamp(old.min(to), old.max(to))) <= MAX_DELAY_MICROS;
+        let running = self.step.filter(|it| it.to.map_or(new > old, covers));
+        let until = running.map_or(now + STEP_PROBATION, |it| it.until);
+        let is_trusted = agree(old, new)
+            || until <= now
+            || self.is_past(old, now) && !self.is_past(new, now)
+            || new > old && self.are_all_strict && heard.is_present_elsewhere(new);
+        let to = running.and_then(|it| it.to).or(Some(new));
+        self.step = (!is_trusted).then_some(Step { to, until });
+        let trusted = *self.trusted.insert(if is_trusted { new } else { old });
+        self.origin = Some(trusted.min(interval.nearest(self.origin.unwrap_or(trusted))));
+    }
+
+    /// Whether a clock is far behind ledger time, as after a dead battery.
+    fn is_past(&self, clock: i64, now: Moment) -> bool {
+        clock < origin(self.ledger_unix_micros, now) - FAR_MICROS
     }
 }
 
-fn has_reached(clock: i64, time: i64) -> bool {
-    time.saturating_sub(clock) <= TOLERANCE_MICROS as i64
+impl Heard {
+    /// Whether other clocks show `origin`, and all their nodes date writes by it. It is this one, then, that has missed some time.
+    fn is_present_elsewhere(&self, origin: i64) -> bool {
+        let count = |clocks: &[i64]| clocks.iter().filter(|&&it| agree(it, origin)).count();
+        let others = count(&self.all) - count(&[self.own]);
+        others > 0 && others == count(&self.borne_out)
+    }
 }
 
-fn bears_out(clock: i64, time: i64) -> bool {
-    has_reached(clock, time) && clock.saturating_sub(time) <= FAR_MICROS
-}
-
-fn votes_for(time: i64, clocks: &[i64]) -> usize {
-    clocks.iter().filter(|&&it| bears_out(it, time)).count()
+fn is_wide(interval: Interval) -> bool {
+    interval.latest.saturating_sub(interval.earliest) > FAR_MICROS
 }

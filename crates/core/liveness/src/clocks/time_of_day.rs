@@ -10,13 +10,14 @@ pub struct TimeOfDay {
     pub(super) agreed: Option<i64>,
     /// Whether its own clock is not among those.
     pub(super) is_overruled: bool,
-    /// The latest origin that most clocks have borne out, without any step ahead that is still on probation.
+    /// That of the present, or until there is one, the latest that most clocks have reached.
     pub(super) steady: Option<i64>,
     /// The origin that it goes by, while a majority of it and all its neighbours are heard to agree with that.
     pub(super) of_majority: Option<i64>,
     /// The earliest that a neighbour went by which is no longer linked.
     pub(super) of_absent: Option<i64>,
     pub(super) has_present: bool,
+    pub(super) is_present_overdue: bool,
     pub(super) is_doubtful: bool,
     pub(super) trouble: Option<ClockTrouble>,
 }
@@ -44,13 +45,13 @@ impl TimeOfDay {
         }
     }
 
-    /// The time that ledger time follows, and by which groups forget outcomes, given that of [`Self::unix_micros`].
+    /// The time that ledger time follows, given that of [`Self::unix_micros`].
     ///
-    /// Neither can be undone. So it goes no further than most clocks have, and is 0 until this boot has heard enough of them.
-    /// It follows a step of all clocks only after [`STEP_PROBATION`](quillmark_model::STEP_PROBATION).
+    /// That cannot be undone. So it goes no further than most clocks have, and is 0 until this boot has heard enough of them.
+    /// It follows a step ahead only after [`STEP_PROBATION`](quillmark_model::STEP_PROBATION).
     pub fn steady_unix_micros(self, now: Moment, unix_micros: u64) -> u64 {
         let steady = self.steady.map_or(0, |origin| now.0.saturating_add_signed(origin));
-        if unix_micros.saturating_sub(steady) > TOLERANCE_MICROS { steady } else { unix_micros }
+        if unix_micros.abs_diff(steady) > TOLERANCE_MICROS { steady } else { unix_micros }
     }
 
     /// The time that a majority of this node and all its neighbours agree on at present, without a step ahead that is
@@ -58,7 +59,8 @@ impl TimeOfDay {
     ///
     /// It rests on the monotonic clock alone, so no step that has yet to be noticed moves it.
     pub fn agreed_unix_micros(self, now: Moment) -> Option<u64> {
-        Some(self.steady_unix_micros(now, now.0.saturating_add_signed(self.of_majority?)))
+        let agreed = now.0.saturating_add_signed(self.of_majority?);
+        Some(self.steady_unix_micros(now, agreed).min(agreed))
     }
 
     /// The earliest time that an absent neighbour goes by, if its clock is as it was last heard.
@@ -74,6 +76,14 @@ impl TimeOfDay {
     /// Whether enough clocks have borne out the [steady time](Self::steady_unix_micros) for writes to be dated by it.
     pub fn has_present(self) -> bool {
         self.has_present
+    }
+
+    /// Why this node dates no write, once it has heard every clock in reach, and those are not enough.
+    pub fn want_of_present(self) -> Option<&'static str> {
+        self.is_present_overdue.then_some(match self.trouble {
+            Some(_) => "it refuses writes, since the clocks are too far apart to date them; set the wrong ones, or start another node",
+            None => "it refuses writes, since too few of the cluster's clocks agree to date them; set any wrong ones, or start more nodes",
+        })
     }
 
     /// What an operator should be told.

@@ -26,6 +26,11 @@ const GRACE: Duration = Duration::from_micros(GRACE_MICROS);
 /// Long enough for any valid deadline, though two leaders' clocks may differ by a few seconds.
 const VIGIL: Duration = Duration::from_micros(DEADLINE_AHEAD_MICROS + 5_000_000 + GRACE_MICROS);
 
+/// It is never ahead of the one that deadlines are judged by.
+fn time_to_forget_by<T>(turn: &Turn<'_, T>) -> u64 {
+    turn.steady_unix_micros.min(turn.unix_micros)
+}
+
 /// The time for an entry of writes. Outcomes that are kept through a jump ahead stay for as long as the
 /// jump was wide. So a hot group keeps only so many, and then forgets by the time that the clocks show.
 pub(super) fn entry_time<T>(pace: &Pace, turn: &Turn<'_, T>) -> u64 {
@@ -33,7 +38,7 @@ pub(super) fn entry_time<T>(pace: &Pace, turn: &Turn<'_, T>) -> u64 {
     let is_full = turn.budget.index_bytes() > turn.budget.limits.index_bytes / 16;
     let time = match is_full && pace.urgency(turn.now) == Urgency::Hot {
         true => turn.unix_micros,
-        false => turn.steady_unix_micros,
+        false => time_to_forget_by(turn),
     };
     time.saturating_sub(LAG_MICROS)
 }
@@ -61,8 +66,8 @@ impl<T> Member<T> {
         }
         // The clock may have gone back since that time was worked out.
         let due =
-            after_unix_micros.min(turn.steady_unix_micros + DEADLINE_AHEAD_MICROS) + GRACE_MICROS;
-        let wait = Duration::from_micros(due.saturating_sub(turn.steady_unix_micros));
+            after_unix_micros.min(time_to_forget_by(turn) + DEADLINE_AHEAD_MICROS) + GRACE_MICROS;
+        let wait = Duration::from_micros(due.saturating_sub(time_to_forget_by(turn)));
         let (at, until) = (turn.now + wait, self.lasting.vigil_until);
         self.lasting.prune_at = Some(if turn.now < until { at.min(until) } else { at });
     }
@@ -76,7 +81,7 @@ impl<T> Member<T> {
         let must_settle = self.lasting.owes_settling && is_idle();
         if self.lasting.prune_at.take_if(|at| *at <= turn.now).is_some() || must_settle {
             // A time of 0 would stand for the beginning of a term.
-            let time = turn.steady_unix_micros.saturating_sub(LAG_MICROS).max(1);
+            let time = time_to_forget_by(turn).saturating_sub(LAG_MICROS).max(1);
             self.consensus.propose(&Command::Prune(time));
         }
         self.lasting.prune_at.filter(|&at| at <= self.lasting.vigil_until)

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{Turn, Visit, consensus::Consensus};
 use quillmark_ledger::{Batch, Command, Heading};
-use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency};
+use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency, Versions};
 use quillmark_proto::{Refusal, refusal::Reason};
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -28,6 +28,8 @@ const SPARSE_IN_FLIGHT: usize = 2;
 const WORTH_AN_ENTRY: usize = 48;
 /// The longest gap between looks at deadlines, since the wall clock may jump.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(200);
+/// How often writes that wait for a lease look again.
+const LEASE_POLL: Duration = Duration::from_millis(20);
 /// Entries that may be drafted and not yet stored.
 const UNSTORED: u64 = 16;
 /// A leader transfer waits no longer for a second copy, since it may be the cure for a store that is stuck.
@@ -103,7 +105,9 @@ impl<T> Requests<T> {
         followers: &mut Followers,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        if let Some(until) = followers.slowed_until(turn.now) {
+        if let Some(until) =
+            followers.slowed_until(turn.now).or_else(|| self.await_leases(asking.consensus, turn))
+        {
             let resume = self.serve_only_reads(asking, pace, turn);
             return earliest([resume, (!self.queue.is_empty()).then_some(until)]);
         }
@@ -181,6 +185,18 @@ impl<T> Requests<T> {
         pace.spend_sparing(bytes, spared, turn);
         (weight >= quantum && !self.queue.is_empty())
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
+    }
+
+    /// When to look again, if there are writes, and a time may have been given out as past that this node has not heard of.
+    #[inline]
+    fn await_leases(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> Option<Moment> {
+        let leases = &turn.budget.leases;
+        let may_go_on = leases.are_all_held(turn.now)
+            || turn.world.cluster_version() < Versions::SECOND
+            || turn.group == METADATA_GROUP
+            || !self.queue.iter().any(|it| it.request.writes())
+            || leases.cover(consensus.membership(), turn.world.node(), turn.now);
+        (!may_go_on).then(|| turn.now + LEASE_POLL)
     }
 
     /// They add nothing to what a follower lacks, and so pass the writes that wait for its sake.

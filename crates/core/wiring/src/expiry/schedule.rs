@@ -1,6 +1,6 @@
 //! When a node looks for the groups whose history is due.
 
-use super::{doubt::Doubt, due_here};
+use super::{aged, doubt::Doubt, due_here};
 use crate::Io;
 use bytes::Bytes;
 use quillmark_coordinator::View;
@@ -41,6 +41,10 @@ impl Schedule {
         note_missed_holds(io, &view);
         self.doubt.tick(io, &view);
         let due = due_here(io, &view)?;
+        if let Some(time) = view.time_of_day().agreed_unix_micros(io.now()) {
+            // The clocks may have come back from a jump.
+            self.through.plain = self.through.plain.min(aged(Duration::from_micros(time), &view));
+        }
         let slack = (view.map().retention().keep_for() / SLACK_PART).as_nanos();
         let is_new = due.all > self.through.all
             || u128::from(due.plain) > u128::from(self.through.plain) + slack;

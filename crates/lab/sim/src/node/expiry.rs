@@ -33,9 +33,10 @@ impl Simulation {
                 self.go_on_with_round(node, &mut expirer, through, &mut groups);
                 expirer.round = Some((through, groups));
             }
-            Some(_) => {
+            Some((through, _)) => {
+                let is_partial = self.extents_on(node).any(|it| it.is_due(through));
                 expirer.permit = None;
-                expirer.schedule.end_round(true, self.clocks(node).0);
+                expirer.schedule.end_round(is_partial, self.clocks(node).0);
             }
             None => {}
         }

@@ -183,6 +183,7 @@ impl Simulation {
         let error = self.machine(node).clock_error;
         self.oracle.clocks.note(node, error);
         self.oracle.ledger_time.note_error(node, error);
+        self.note_clocks_that_count(node);
         if self.goes_by_own_clock(node) {
             let process = self.process(node);
             let (boot, time) = ((node, process.started_at), process.budget.clock.horizon().time);

@@ -1,7 +1,8 @@
 //! Ledger time is ahead of the true time, and a write is dated behind it, only as far as two clocks have been.
+//! Where it is told which clocks count, it takes most of those.
 
 use crate::event_queue::{MILLISECOND, Micros, SECOND};
-use quillmark_model::{FAR_AHEAD, NodeId};
+use quillmark_model::{FAR_AHEAD, NodeId, STEP_PROBATION};
 use std::collections::BTreeMap;
 
 /// Clocks that agree may be a second apart, and one that is known only roughly gets three more.
@@ -15,8 +16,19 @@ pub(crate) struct LedgerTime {
     pushed: i64,
     /// Each begins at a ceiling, up to a second further on.
     boots: i64,
-    /// The error that each sole survivor took up, by its node and its start.
-    taken: BTreeMap<(NodeId, Micros), i64>,
+    /// Each sole survivor's clock, by its node and its start.
+    last_clocks: BTreeMap<(NodeId, Micros), LastClock>,
+    /// The least and the greatest error that most of the clocks which counted have allowed.
+    of_most: Option<(i64, i64)>,
+    /// The latest time that `Now` has given.
+    past: u64,
+}
+
+struct LastClock {
+    /// The error that its node may have taken up.
+    taken: i64,
+    /// The one that it has, and since when.
+    shown: (i64, u64),
 }
 
 impl LedgerTime {
@@ -32,7 +44,7 @@ impl LedgerTime {
     }
 
     /// The only clock that is left has this error, and so most clocks have.
-    /// A boot takes it once, and again only if what it took is far behind its ledger `time`.
+    /// A boot takes it up at first, once it has lasted, or if what it took before is far behind its ledger `time`.
     pub(crate) fn note_last_clock(
         &mut self,
         boot: (NodeId, Micros),
@@ -41,10 +53,44 @@ impl LedgerTime {
         truth: u64,
     ) {
         let least = lead(time, truth) - FAR_AHEAD.as_micros() as i64;
-        if self.taken.get(&boot).is_none_or(|&it| it < least) {
-            self.taken.insert(boot, error);
+        let clock = self
+            .last_clocks
+            .entry(boot)
+            .or_insert(LastClock { taken: i64::MIN, shown: (error, truth) });
+        if clock.shown.0 != error {
+            clock.shown = (error, truth);
+        }
+        if clock.taken < least || truth - clock.shown.1 >= STEP_PROBATION.as_micros() as u64 {
+            clock.taken = error;
             self.pushed = self.pushed.max(error);
         }
+    }
+
+    /// A node whose ledger time is `time` may go by most of these `clocks`.
+    pub(crate) fn note_vote(&mut self, clocks: &[NodeId], time: u64, truth: u64) {
+        let errors = clocks.iter().map(|it| self.errors.get(it).copied().unwrap_or_default());
+        let (mut leasts, mut mosts): (Vec<_>, Vec<_>) = errors.unzip();
+        leasts.sort_unstable();
+        mosts.sort_unstable();
+        let (lower, upper, far) =
+            ((clocks.len() - 1) / 2, clocks.len() / 2, FAR_AHEAD.as_micros() as i64);
+        // Of two halves, it may go by the earlier if they are near, and by the later if the other is far behind ledger time.
+        let least =
+            leasts[if leasts[upper] - leasts[lower] <= far + DOUBT { lower } else { upper }];
+        let most =
+            mosts[if leasts[lower] < lead(time, truth) - far + DOUBT { upper } else { lower }];
+        let old = self.of_most.unwrap_or_default();
+        self.of_most = Some((old.0.min(least), old.1.max(most)));
+    }
+
+    /// Whether some clocks have been far off, and nothing has excused a node for going by them.
+    pub(crate) fn has_only_outvoted_errors(&self) -> bool {
+        let is_far = |it: &(i64, i64)| it.1 - it.0 > FAR_AHEAD.as_micros() as i64;
+        self.of_most == Some((0, 0)) && self.pushed == 0 && self.errors.values().any(is_far)
+    }
+
+    pub(crate) fn note_past(&mut self, time: u64) {
+        self.past = self.past.max(time);
     }
 
     pub(crate) fn note_push(&mut self, time: u64, truth: u64) {
@@ -63,6 +109,10 @@ impl LedgerTime {
                 lead <= self.excused(),
                 "the ledger time of node {node} is further ahead than two clocks have been"
             );
+            assert!(
+                self.of_most.is_none_or(|it| lead <= it.1.max(self.pushed) + self.slack()),
+                "the ledger time of node {node} is further ahead than most clocks have been"
+            );
         }
     }
 
@@ -72,14 +122,20 @@ impl LedgerTime {
         errors.sort_unstable();
         // Of two clocks that are not far apart, it may go by the earlier.
         let excused = errors[0].max(errors[1] - FAR_AHEAD.as_micros() as i64) - DOUBT;
+        let excused = self.of_most.map_or(excused, |it| excused.max(it.0 - DOUBT));
         let lead = lead(time, truth);
+        assert!(time > self.past, "node {node} has dated a write before a time from `Now`");
         assert!(lead >= excused, "node {node} has dated a write {} µs early", -lead);
+    }
+
+    fn slack(&self) -> i64 {
+        DOUBT + self.boots * SECOND as i64
     }
 
     fn excused(&self) -> i64 {
         let mut errors = Vec::from_iter(self.errors.values().copied().chain([(0, 0); 2]));
         errors.sort_unstable_by_key(|&(_, most)| -most);
-        let slack = DOUBT + self.boots * SECOND as i64;
+        let slack = self.slack();
         let by_two = errors[1].1.max(self.pushed) + slack;
         // A clock that is far behind ledger time cannot hold another back.
         let lowest_other = errors[1..].iter().map(|it| it.0).min().unwrap_or(0);

@@ -2,6 +2,7 @@
 
 mod backups;
 mod now;
+pub(crate) mod past;
 mod trade;
 
 pub(crate) use trade::{Trade, whole};
@@ -151,6 +152,9 @@ impl Simulation {
         self.try_every_few(&nodes);
         nodes.retain(|_| self.rng.percent(80));
         let Some(through) = self.ask_for_time(&nodes) else { return };
+        if self.scenario.wrong_clocks.is_some() && !self.scenario.has_disaster {
+            self.begin_telling(through, &nodes);
+        }
         if self.rng.percent(15) {
             self.begin_backup(through);
         }

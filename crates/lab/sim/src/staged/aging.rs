@@ -115,6 +115,19 @@ fn changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_retu
 }
 
 #[test]
+fn they_do_so_even_if_a_round_of_expiry_went_by_the_jump() {
+    let mut simulation = written();
+    simulation.keep_for(20 * SECOND);
+    simulation.demand_expiry_within(HOLD + 60 * SECOND);
+    simulation.set_all_clocks(DAY as i64 / 2);
+    simulation.run_for(HOLD + 120 * SECOND);
+    simulation.set_all_clocks(0);
+    simulation.run_for(5 * SECOND);
+    simulation.write_everywhere();
+    simulation.demand_expiry_within(2 * HOLD + 60 * SECOND);
+}
+
+#[test]
 fn a_clock_that_steps_while_its_node_is_cut_off_expires_nothing() {
     let mut simulation = written();
     let cuts = [1, 2].map(|node| Absence::partition(&[node], simulation.nodes()));

@@ -7,7 +7,7 @@ use crate::{
     world::{Absence, EPOCH},
 };
 use quillmark_feed::Question;
-use quillmark_model::NodeId;
+use quillmark_model::{GroupId, NodeId};
 use quillmark_wiring::time::may_pass_over;
 use std::time::Duration;
 
@@ -27,7 +27,26 @@ impl Simulation {
         }
     }
 
-    /// Has node 1 give a time while node 2 is silent, and returns how long that took.
+    fn give_time_as_past(&mut self, nodes: &[NodeId]) {
+        let time = self.ask_for_time(nodes).unwrap();
+        self.begin_telling(time, nodes);
+        while self.telling.is_some() {
+            self.go_on_telling();
+            self.run_for(MILLISECOND);
+        }
+        assert_eq!(self.counts.get("payments: times given out as past"), 1);
+    }
+
+    /// Its client is heard before its neighbours.
+    fn wake_the_second_to_a_write(&mut self, group: GroupId) {
+        self.begin_write(group, 2);
+        self.run_for(5 * MILLISECOND);
+        self.machine(2).held.reverse();
+        self.end_absence(&Absence::Paused(2));
+        self.demand_writes(0);
+    }
+
+    /// As before cluster version 10. Has node 1 give a time while node 2 is silent, and returns how long that took.
     fn pass_over_the_second(&mut self) -> Duration {
         let (time, mut ago) = (self.ask_for_time(&[1, 3]).unwrap(), Duration::ZERO);
         while !self.wire(1, |io| may_pass_over(io, 2, time, ago)) {
@@ -243,14 +262,50 @@ fn a_silent_node_is_passed_over_only_once_its_clock_has_passed_the_time() {
     }
 }
 
+/// The oracle judges the write, which is there as the leader wakes.
 #[test]
-#[should_panic(expected = "it would date a write before that time")]
-fn so_is_one_whose_clock_goes_back_while_it_is_absent() {
+fn an_absent_leader_dates_no_write_before_a_time_from_now_whatever_its_clock_shows() {
+    for (seed, is_ledger_ahead) in (0..2 * SEEDS).zip([false, true].into_iter().cycle()) {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        let group = simulation.group_where(|nodes| nodes[0] == 2);
+        simulation.begin_absence(Absence::Paused(2));
+        simulation.machine(2).clock_error = -600 * MILLISECOND as i64;
+        simulation.run_for(SECOND);
+        if is_ledger_ahead {
+            simulation.push_ledger_time(1, 1_000 * (EPOCH + YEAR as u64));
+        }
+        simulation.give_time_as_past(&[1, 3]);
+        simulation.wake_the_second_to_a_write(group);
+    }
+}
+
+/// Nothing tells it that it has been away.
+#[test]
+#[should_panic(expected = "before a time from `Now`")]
+fn nor_does_one_whose_monotonic_clock_stood_still() {
+    for seed in 0..2 * SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        let group = simulation.group_where(|nodes| nodes[0] == 2);
+        let began = simulation.event_queue.now();
+        simulation.begin_absence(Absence::Paused(2));
+        simulation.run_for(SECOND);
+        simulation.give_time_as_past(&[1, 3]);
+        let lost = simulation.event_queue.now() - began;
+        simulation.process(2).started_at += lost;
+        simulation.machine(2).clock_error = -(lost as i64);
+        simulation.wake_the_second_to_a_write(group);
+    }
+}
+
+#[test]
+fn now_does_not_wait_for_a_node_whose_leases_have_run_out() {
     let mut simulation = Simulation::calm(0, 3, 6);
-    simulation.begin_absence(Absence::Paused(2));
-    simulation.machine(2).clock_error = -600 * MILLISECOND as i64;
-    simulation.run_for(SECOND);
-    simulation.pass_over_the_second();
+    simulation.begin_absence(Absence::Down(2));
+    simulation.run_for(3 * SECOND);
+    simulation.push_ledger_time(1, 1_000 * (EPOCH + YEAR as u64));
+    let began = simulation.event_queue.now();
+    simulation.give_time_as_past(&[1, 3]);
+    assert!(simulation.event_queue.now() - began < 100 * MILLISECOND);
 }
 
 fn demand_true_time_once_set_right(error: i64) {

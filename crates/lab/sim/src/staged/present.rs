@@ -2,6 +2,22 @@
 
 use super::{SEEDS, ledger_time::YEAR};
 use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};
+use quillmark_coordinator::TimeOfDay;
+use quillmark_model::NodeId;
+
+impl Simulation {
+    fn time_of_day(&self, node: NodeId) -> TimeOfDay {
+        self.running(node).and_then(|it| it.view.as_ref()).unwrap().time_of_day()
+    }
+
+    fn start_all_after_an_hour(&mut self, errors: &[i64]) {
+        self.nodes().for_each(|node| self.halt(node));
+        self.run_for(3_600 * SECOND);
+        self.nodes().zip(errors).for_each(|(node, &it)| self.machine(node).clock_error = it);
+        self.nodes().for_each(|node| self.start(node));
+        self.run_for(10 * SECOND);
+    }
+}
 
 #[test]
 fn four_nodes_that_start_in_turn_take_writes_though_two_clocks_are_behind() {
@@ -40,15 +56,21 @@ fn a_node_that_gets_no_present_gives_way_to_one_that_has_kept_it_beside_a_wrong_
     }
 }
 
-#[test]
-#[should_panic(expected = "a minority has moved ledger time")]
-fn clocks_that_are_most_of_one_neighbourhood_but_few_in_the_cluster_leave_ledger_time_alone() {
-    let mut simulation = Simulation::calm(0, 18, 18);
+/// Also returns those nodes, of which the last is the one in the middle.
+fn with_most_of_a_neighbourhood() -> (Simulation, Vec<NodeId>) {
+    let simulation = Simulation::calm(0, 18, 18);
     let around = |node| simulation.latest_map().watched(node);
     let node = simulation.nodes().min_by_key(|&it| around(it).len()).unwrap();
     let most = around(node).into_iter().take(around(node).len().div_ceil(2));
     let wrong: Vec<_> = most.chain([node]).collect();
     assert!(wrong.len() < 9);
+    (simulation, wrong)
+}
+
+#[test]
+fn clocks_that_are_most_of_one_neighbourhood_but_few_in_the_cluster_leave_ledger_time_alone() {
+    let (mut simulation, wrong) = with_most_of_a_neighbourhood();
+    let node = *wrong.last().unwrap();
     let time = |it: &Simulation| it.running(node).unwrap().budget.clock.horizon().time / 1_000;
     simulation.poll_for(1);
     let before = time(&simulation);
@@ -57,8 +79,110 @@ fn clocks_that_are_most_of_one_neighbourhood_but_few_in_the_cluster_leave_ledger
     assert!(time(&simulation) < before + 70 * SECOND, "a minority has moved ledger time");
 }
 
-/// Node 1 alone survives an outage of an hour. Its clock is wrong by `first` until it has recovered, and by `then` afterwards.
-fn demand_true_time_of_a_sole_survivor(first: i64, then: i64) {
+#[test]
+fn they_misdate_no_write_and_are_the_ones_to_be_named_though_their_nodes_restart() {
+    for (error, restart) in [(-YEAR, false), (-YEAR, true), (YEAR, true)] {
+        let (mut simulation, wrong) = with_most_of_a_neighbourhood();
+        for &node in &wrong {
+            simulation.machine(node).clock_error = error;
+        }
+        if restart {
+            simulation.nodes().for_each(|node| simulation.halt(node));
+            simulation.run_for(100 * SECOND);
+            simulation.nodes().for_each(|node| simulation.start(node));
+        }
+        simulation.poll_for(10);
+        for node in simulation.nodes() {
+            simulation.demand_true_time(node);
+            let trouble = simulation.time_of_day(node).trouble();
+            assert_eq!(trouble.is_some(), wrong.contains(&node), "node {node} has {trouble:?}");
+        }
+    }
+}
+
+#[test]
+fn three_nodes_that_start_with_three_times_go_by_the_middle_one() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        simulation.start_all_after_an_hour(&[-600 * SECOND as i64, 0, YEAR]);
+        let has_present = |node| simulation.time_of_day(node).has_present();
+        assert!((1..=3).all(has_present), "a node dates no write");
+        simulation.demand_writes(0);
+        simulation.poll_for(1);
+        (1..=3).for_each(|node| simulation.demand_true_time(node));
+    }
+}
+
+#[test]
+fn two_halves_that_start_far_apart_are_not_said_to_serve_and_say_why() {
+    let mut simulation = Simulation::calm(0, 4, 12);
+    simulation.start_all_after_an_hour(&[0, 0, YEAR, YEAR]);
+    assert!(!(0..12).any(|group| simulation.survey().serves(group)), "one is said to serve");
+    assert!((1..=4).all(|node| simulation.time_of_day(node).want_of_present().is_some()));
+    simulation.machine(3).clock_error = 0;
+    simulation.run_for(6 * SECOND);
+    simulation.demand_writes(0);
+    assert!((0..12).all(|group| simulation.survey().serves(group)));
+    assert!((1..=4).all(|node| simulation.time_of_day(node).want_of_present().is_none()));
+}
+
+#[test]
+fn no_node_of_them_calls_its_clock_wrong_for_having_heard_the_other_half_first() {
+    let mut simulation = Simulation::calm(0, 4, 12);
+    simulation.separate(&[2], simulation.event_queue.now() + 3_602 * SECOND);
+    simulation.start_all_after_an_hour(&[0, 0, YEAR, YEAR]);
+    for node in 1..=4 {
+        let complaint = simulation.time_of_day(node).trouble().map(|it| it.complaint());
+        assert!(complaint.is_some_and(|it| it.contains("no majority agrees")), "{complaint:?}");
+    }
+}
+
+#[test]
+fn a_cut_between_them_gives_neither_a_present() {
+    let mut simulation = Simulation::calm(0, 4, 12);
+    simulation.start_all_after_an_hour(&[0, 0, YEAR, YEAR]);
+    simulation.separate(&[3, 4], simulation.event_queue.now() + 80 * SECOND);
+    simulation.poll_for(70);
+    assert!(!(1..=4).any(|node| simulation.time_of_day(node).has_present()));
+}
+
+#[test]
+fn writes_are_dated_rightly_as_soon_as_all_clocks_return_from_a_short_jump_back() {
+    let mut simulation = Simulation::calm(0, 3, 6);
+    simulation.run_for(100 * SECOND);
+    simulation.set_all_clocks(-50 * SECOND as i64);
+    simulation.run_for(5 * SECOND);
+    simulation.set_all_clocks(0);
+    simulation.poll_for(2);
+    simulation.demand_true_time(1);
+}
+
+#[test]
+fn a_short_jump_as_the_probation_of_a_small_step_ends_leaves_ledger_time_alone() {
+    let mut simulation = Simulation::calm(0, 3, 6);
+    simulation.set_right_after_an_hour(-5 * SECOND as i64);
+    simulation.poll_for(52);
+    simulation.set_all_clocks(YEAR);
+    simulation.poll_for(10);
+    simulation.set_all_clocks(0);
+    simulation.poll_for(62);
+    simulation.demand_true_time(1);
+}
+
+#[test]
+fn one_clock_that_stays_ahead_after_a_short_jump_of_all_leaves_ledger_time_alone() {
+    let mut simulation = Simulation::calm(0, 3, 6);
+    simulation.begin_absence(Absence::Down(3));
+    simulation.set_all_clocks(YEAR);
+    simulation.poll_for(5);
+    simulation.set_all_clocks(0);
+    simulation.machine(1).clock_error = YEAR;
+    simulation.poll_for(70);
+    (1..=2).for_each(|node| simulation.demand_true_time(node));
+}
+
+/// Node 1 alone survives an outage of an hour. Its clock is wrong by `first` until it has recovered, and by `then` for so many seconds.
+fn demand_true_time_of_a_sole_survivor(first: i64, then: i64, seconds: u64) {
     let mut simulation = Simulation::calm(0, 3, 3);
     simulation.demand_writes(0);
     simulation.lose(&[2, 3]);
@@ -71,23 +195,24 @@ fn demand_true_time_of_a_sole_survivor(first: i64, then: i64) {
     simulation.recover_once();
     simulation.poll_for(2);
     simulation.machine(1).clock_error = then;
+    simulation.poll_for(seconds);
+    simulation.demand_true_time(1);
+    simulation.machine(1).clock_error = 0;
     simulation.poll_for(70);
     simulation.demand_true_time(1);
 }
 
 #[test]
-fn a_sole_survivor_follows_no_jump_of_its_clock() {
-    demand_true_time_of_a_sole_survivor(0, YEAR);
+fn a_sole_survivor_follows_no_jump_of_its_clock_that_lasts_under_a_minute() {
+    demand_true_time_of_a_sole_survivor(0, YEAR, 59);
 }
 
 #[test]
 fn a_sole_survivor_follows_the_correction_of_a_clock_that_was_far_behind_ledger_time() {
-    demand_true_time_of_a_sole_survivor(-YEAR, 0);
+    demand_true_time_of_a_sole_survivor(-YEAR, 0, 2);
 }
 
-/// That looks just like a jump of a right clock.
 #[test]
-#[should_panic(expected = "node 1 has")]
 fn a_sole_survivor_follows_the_correction_of_a_clock_that_resumed_where_it_had_stopped() {
-    demand_true_time_of_a_sole_survivor(-3_600 * SECOND as i64, 0);
+    demand_true_time_of_a_sole_survivor(-3_600 * SECOND as i64, 0, 70);
 }

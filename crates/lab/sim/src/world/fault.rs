@@ -26,6 +26,7 @@ pub(crate) enum Fault {
     ClockJump,
     /// Of one node's clock, at a start or while it is cut off.
     UnseenClockStep,
+    SeveralClocksStep,
     /// A restart on another address.
     Relocate,
     /// Every clock, the clients' too, as when a shared time server goes wrong.
@@ -115,6 +116,7 @@ impl Fault {
             Fault::Relocate => "faults: attempt to relocate",
             Fault::ClockJump => "faults: clock jump",
             Fault::UnseenClockStep => "faults: unseen step of a clock",
+            Fault::SeveralClocksStep => "faults: step of several clocks",
             Fault::AllClocksJump => "faults: jump of all clocks",
             Fault::LongAbsence => "faults: attempt at a long absence",
             Fault::FailedMount | Fault::FailedMounts => "faults: attempt on a mount",

@@ -33,7 +33,8 @@ impl Now {
         if !self.is_doubtful {
             return refusal;
         }
-        let message = "this node has yet to compare its clock with the others'".into();
+        let message =
+            "too few clocks have agreed with this node's for it to judge the deadline".into();
         Refusal { message, ..Refusal::busy(100_000) }
     }
 }

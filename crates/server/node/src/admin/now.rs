@@ -26,8 +26,11 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
     let (disk, Horizon { time, map_version, kept_after }) = transactions::horizon(node)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
     let Held { after: held_after, is_incomplete } = node.budget.holds.held(node.now());
+    let leaseholders = time::leaseholders(node);
     (is_loaded && bad_heads.len() <= most_bad).then(|| NodeHorizon {
         bad_heads,
+        has_leases: leaseholders.is_some(),
+        leaseholders: leaseholders.unwrap_or_default(),
         voters: voters(node, &request.voters_of),
         disk,
         time,
