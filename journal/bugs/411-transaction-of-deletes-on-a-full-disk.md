@@ -1,6 +1,6 @@
-# 411. A full disk refuses a transaction that only deletes
+# 411. A full disk refused a transaction that only deletes
 
-**Status:** open, since its fix was undone. The expected failure is `a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom`.
+**Status:** fixed. The tests are `full_disks_take_large_deleting_transactions_from_all_leaders_at_once`, on real nodes, and `a_full_disk_takes_a_step_that_only_deletes_while_a_majority_has_headroom`.
 
 **Found by:** [an attempt to create money](../checks/creating-money.md).
 
@@ -12,8 +12,13 @@ It got `BUSY`, though the manual says that deletes go on.
 
 Every step that begins work counted as adding data, whatever its legs did.
 
-## What was tried
+## Fix
 
-A step whose legs neither put nor add went on as a plain delete does. An independent test then stopped a cluster for good, in three runs of three: two leaders each
-let in an intent of 7 MB within a fifth of the headroom. Together they were owed more than that, so every later entry was refused, even the steps that would have ended them.
-That is worse than a refusal, so the change was undone. A fix must first give such steps room that no intent can take. The same may be possible just above the reserve, which was not tried.
+A step whose legs neither put nor add goes on as a plain delete does.
+
+That alone was tried first, and undone. An independent test stopped a cluster for good with it, in three runs of three: two leaders each let in an intent of 7 MB, and
+those then kept out the steps that would have ended them. That was [bug 466](466-disk-fills-under-an-intent.md).
+
+## Cost
+
+While a group has no majority without a full disk, its intents may move 8 MiB together. A larger one gets `BUSY`, and is told to delete fewer keys at once.

@@ -1,6 +1,6 @@
-# 466. A disk that fills under a large deleting intent leaves it undecided
+# 466. A disk that filled under a large deleting intent left it undecided
 
-**Status:** open. It has no expected failure yet.
+**Status:** fixed. The tests are `a_transaction_ends_though_the_disks_fill_once_it_has_been_acknowledged`, on real nodes, and `an_intent_ends_though_the_disks_have_filled_beneath_it`.
 
 **Found by:** an independent test of the fixes, before they were released. It is in 0.3.0 too.
 
@@ -12,8 +12,14 @@ left 80 MiB free on its leader's disk, just inside the reserve. The transaction 
 
 ## Cause
 
-By reading, `room::take_for` charges the step that ends the intent like any small write, while the intent's own reservation already exceeds that share. It is why the fix of bug 411 failed.
+What was reserved for intents counted against every entry, on leaders and on followers. That included the steps that would have freed it, and the entries ahead of those.
 
-## What was tried
+## Fix
 
-Nothing yet.
+A reservation now only keeps a leader from beginning more. Steps that begin nothing have room of their own, down to a sixteenth of the reserve, and a commit takes
+what its group's intents may store from there. [The design](../150-room-to-finish.md) has the options.
+
+## Cost
+
+A follower may hold more intents than it could commit at once, and then commits them in turn. If another program leaves a disk too little for the values that a commit moves, that
+commit still waits for room, since it would end the process. An abort does not wait. With under a sixteenth of the reserve, no step passes.

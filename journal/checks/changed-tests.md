@@ -1976,3 +1976,11 @@ These have yet to be read by a second reader.
 - `a_sole_survivor_follows_no_jump_of_its_clock` held a jump for 70 s, and its neighbour demanded that a correction be followed within 70 s. Only their sizes differ. The jump now lasts 59 s and returns, which is looser, and is what any cluster promises. The oracle excuses a sole survivor's clock once it has been wrong for a minute.
 - The expected failure `so_is_one_whose_clock_goes_back_while_it_is_absent` compared a wall clock with the time from `Now`. Its replacement sends the leader a write, and judges the date.
 - The simulator ended every round of expiry as partial, which hid [bug 473](../bugs/473-expiry-waits-after-a-jump.md). It now does so only if a group is still due.
+## Full disks
+
+These have had no second reader.
+
+- `a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom` was the expected failure of bug 411. Its last line demanded a refusal if one voter of three had no headroom,
+  which was part of the fix that was undone: a plain delete goes on there. As `..._while_a_majority_has_headroom` it demands that the step goes on there too, and is refused if two have none.
+- `expiry_empties_disks_on_which_deletes_have_taken_all_that_they_may` waited for writes to resume by writing 1 MB a try, of which the part that was taken filled the disks again
+  ([bug 463](../bugs/463-expiry-frees-nothing-after-starvation.md)). Each try now first needs a tiny put in every account. The same large puts must then all succeed, in the same time.

@@ -81,7 +81,8 @@ impl Op {
         }
     }
 
-    fn adds_data(&self) -> bool {
+    /// Whether it could make its group larger.
+    pub fn adds_data(&self) -> bool {
         match &self.kind {
             Some(Kind::Put(_) | Kind::Add(_) | Kind::Load(_)) => true,
             Some(Kind::Transact(it)) => it.legs.iter().flat_map(|leg| &leg.ops).any(Op::adds_data),

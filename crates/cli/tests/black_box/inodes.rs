@@ -8,7 +8,7 @@ use nix::{
     mount::{MsFlags, mount},
     sys::statvfs::statvfs,
 };
-use quillmark_proto::Op;
+use quillmark_proto::{Leg, Op};
 use tonic::Code;
 
 #[tokio::test]
@@ -37,6 +37,10 @@ async fn a_disk_with_few_inodes_takes_deletes_but_no_new_data() {
     assert!(cluster.status(3, &[]).await.disk_full);
     cluster.client.execute(accounts[1].clone(), [Op::delete("old")]).await.unwrap();
     assert_eq!(cluster.client.get(accounts[1].clone(), "old").await.unwrap(), None);
+
+    let legs = accounts.clone().map(|account| Leg::new(account, [Op::delete("old")]));
+    cluster.client.transact(legs, "").await.unwrap();
+    assert_eq!(cluster.client.get(accounts[0].clone(), "old").await.unwrap(), None);
 
     leave_inodes(10_000);
     until("writes resume", async || put(&accounts[0]).await.is_none()).await;

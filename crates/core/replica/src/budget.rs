@@ -339,9 +339,9 @@ impl Budget {
         self.disk.measure(bytes, self.needed_bytes());
     }
 
-    /// The same for the two kinds of entry that may go further: those that hold their groups up, and expiries.
-    pub fn set_last_disk_room(&self, [for_blocking, for_expiry]: [u64; 2]) {
-        self.disk.measure_beneath(for_blocking, for_expiry);
+    /// The same for the entries that may go further: those that hold their groups up, expiries, and ends of intents.
+    pub fn set_last_disk_room(&self, rooms: [u64; 3]) {
+        self.disk.measure_beneath(rooms, self.applying_bytes.load(Relaxed));
     }
 
     /// Says how the state store is doing.

@@ -3,7 +3,9 @@
 //! An entry in the log must be applied, whatever room is left by then, and again at every start. So
 //! each is counted before it enters the log, on followers as on leaders, at the most that it may store.
 //!
-//! Only expiry gives room back, so it has some of its own beneath the headroom.
+//! Only an expiry gives room back, and only the end of an intent frees what is reserved for it. So each has
+//! some of its own beneath the headroom. What is reserved keeps a leader from beginning more, and keeps out no
+//! other leader's entry: the step that would free it may lie behind that one.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -28,25 +30,32 @@ pub(crate) enum Claim {
 pub(crate) struct Headroom {
     /// As last measured.
     free_bytes: AtomicU64,
-    /// What was unapplied or reserved then, and all that have been taken since.
+    /// What was unapplied then, and all that have been taken since.
     owed_bytes: AtomicU64,
-    /// What intents may come to store. The entries that end them are small, and cannot be refused.
+    /// What intents may come to store. The entries that commit them are small.
     reserved_bytes: AtomicU64,
+    /// How much of that is about to be stored beneath the headroom.
+    committing_bytes: AtomicU64,
     /// What is left for entries without which their groups can commit nothing, not even an expiry.
     for_blocking: AtomicU64,
     /// What is left for the steps of expiries.
     for_expiry: AtomicU64,
+    /// What is left for the steps that end intents, and for what those store.
+    for_ending: AtomicU64,
 }
 
 impl Default for Headroom {
     fn default() -> Headroom {
-        let (owed_bytes, reserved_bytes, for_blocking, for_expiry) = Default::default();
+        let (owed_bytes, reserved_bytes, committing_bytes) = Default::default();
+        let (for_blocking, for_expiry) = Default::default();
         Headroom {
             free_bytes: u64::MAX.into(),
             owed_bytes,
             reserved_bytes,
+            committing_bytes,
             for_blocking,
             for_expiry,
+            for_ending: u64::MAX.into(),
         }
     }
 }
@@ -54,17 +63,34 @@ impl Default for Headroom {
 impl Headroom {
     pub(crate) fn measure(&self, free_bytes: u64, unapplied_bytes: usize) {
         self.free_bytes.store(free_bytes, Relaxed);
-        self.owed_bytes.store(unapplied_bytes as u64 + self.reserved_bytes.load(Relaxed), Relaxed);
+        self.owed_bytes.store(unapplied_bytes as u64, Relaxed);
     }
 
-    pub(crate) fn measure_beneath(&self, for_blocking: u64, for_expiry: u64) {
+    pub(crate) fn measure_beneath(&self, rooms: [u64; 3], applying_bytes: usize) {
+        let [for_blocking, for_expiry, for_ending] = rooms;
+        let taken = applying_bytes as u64 + self.committing_bytes.load(Relaxed);
         self.for_blocking.store(for_blocking, Relaxed);
         self.for_expiry.store(for_expiry, Relaxed);
+        self.for_ending.store(for_ending.saturating_sub(taken), Relaxed);
     }
 
-    /// Changes what one copy's intents have reserved. Until the next measurement, their own entries count for that.
+    /// Changes what one copy's intents have reserved. What they give up may be stored, and so is owed.
     pub(crate) fn reserve(&self, before: u32, after: u32) {
-        self.reserved_bytes.fetch_add(u64::from(after).wrapping_sub(before.into()), Relaxed);
+        if after < before {
+            self.owed_bytes.fetch_add((before - after).into(), Relaxed);
+        }
+        resize(&self.reserved_bytes, before, after);
+    }
+
+    /// Changes how much of that [`Headroom::take_for_ending`] has let in. It counts until it is changed again.
+    pub(crate) fn resize_committing(&self, before: u32, after: u32) {
+        resize(&self.committing_bytes, before, after);
+    }
+
+    /// Whether a leader that commits so much still leaves room to follow another's commit.
+    pub(crate) fn may_lead_commit(&self, bytes: u32) -> bool {
+        let committing = self.committing_bytes.load(Relaxed);
+        committing == 0 || committing + 2 * u64::from(bytes) <= self.for_ending.load(Relaxed)
     }
 
     pub(crate) fn reserved_bytes(&self) -> u64 {
@@ -90,12 +116,26 @@ impl Headroom {
         take_from(&self.for_expiry, EXPIRY_BYTES)
     }
 
-    /// Counts `bytes`, if they fit.
+    /// The same for the end of an intent.
+    pub(crate) fn take_for_ending(&self, bytes: usize) -> bool {
+        take_from(&self.for_ending, bytes)
+    }
+
+    /// Counts `bytes`, if they fit beside all that is reserved.
     pub(crate) fn take(&self, bytes: usize, claim: Claim) -> bool {
+        self.take_beside(self.reserved_bytes(), bytes, claim)
+    }
+
+    /// Counts `bytes`, if they fit beside `reserved` ones.
+    pub(crate) fn take_beside(&self, reserved: u64, bytes: usize, claim: Claim) -> bool {
         let limit = self.free_bytes.load(Relaxed) / claim as u64;
-        let add = |owed: u64| Some(owed + bytes as u64).filter(|&owed| owed <= limit);
+        let add = |owed: u64| Some(owed + bytes as u64).filter(|&owed| owed + reserved <= limit);
         self.owed_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
     }
+}
+
+fn resize(total: &AtomicU64, before: u32, after: u32) {
+    total.fetch_add(u64::from(after).wrapping_sub(before.into()), Relaxed);
 }
 
 fn take_from(room: &AtomicU64, bytes: usize) -> bool {

@@ -11,7 +11,7 @@
 //! | | The command |
 
 use super::{Batch, Writes};
-use crate::{Adoption, Step, format};
+use crate::{Adoption, format};
 use bytes::Bytes;
 use quillmark_model::{Entry, EntryKind, Horizon, Membership, Position, Receipt};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -200,16 +200,6 @@ impl Command {
             }
             _ => 0,
         }
-    }
-
-    /// Whether an entry holds steps of expiries, and no other request.
-    pub fn only_expires(entry: &Entry) -> bool {
-        let Some(Opened { body: Body::Writes(mut writes), .. }) = Opened::of(entry) else {
-            return false;
-        };
-        writes.all(|write| {
-            write.and_then(|it| Step::of(&it.to_request())).is_some_and(|it| it.is_expiry())
-        })
     }
 
     /// Whether an entry holds neither a request nor a membership, so that it can only free space.

@@ -19,6 +19,9 @@ impl<T> Member<T> {
             let is_step = Step::of(&waiting.request).is_some();
             waiting.promise = turn.budget.promise(waiting.weight(), is_step).map(Box::new);
         }
+        if turn.world.is_room_short() {
+            waiting.inspect_legs();
+        }
         // The metadata group must go on, since it may take a repair to free the memory.
         // Nor is a step turned away that ends an intent, for which other requests wait.
         if turn.group != METADATA_GROUP

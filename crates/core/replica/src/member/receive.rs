@@ -93,8 +93,9 @@ impl<T> Member<T> {
             }
             Body::Append { entries, previous, commit, .. } => {
                 let are_uncommitted = previous.index >= *commit;
+                let retention = &mut self.lasting.retention;
                 let Some(count) =
-                    room::entries_taken(entries, are_uncommitted, &self.consensus, turn)
+                    room::entries_taken(entries, are_uncommitted, &self.consensus, retention, turn)
                 else {
                     return;
                 };

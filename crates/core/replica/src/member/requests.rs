@@ -8,6 +8,7 @@ use super::{
     followers::Followers,
     pace::Pace,
     prune::entry_time,
+    retention::Retention,
     room,
     rounds::{Asking, Rounds},
     waiting::Waiting,
@@ -103,12 +104,13 @@ impl<T> Requests<T> {
         asking: &mut Asking<'_>,
         pace: &mut Pace,
         followers: &mut Followers,
+        retention: &mut Retention,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         if let Some(until) =
             followers.slowed_until(turn.now).or_else(|| self.await_leases(asking.consensus, turn))
         {
-            let resume = self.serve_only_reads(asking, pace, turn);
+            let resume = self.serve_only_reads(asking, pace, retention, turn);
             return earliest([resume, (!self.queue.is_empty()).then_some(until)]);
         }
         let consensus = &mut *asking.consensus;
@@ -160,7 +162,8 @@ impl<T> Requests<T> {
                 continue;
             }
             let is_alone = uncommitted == 0 && writes.is_empty();
-            if let Err(refusal) = room::take_for(&waiting, (is_alone, full_voter), consensus, turn)
+            if let Err(refusal) =
+                room::take_for(&waiting, (is_alone, full_voter), consensus, retention, turn)
             {
                 turn.refuse(waiting.ticket, refusal);
                 continue;
@@ -205,11 +208,12 @@ impl<T> Requests<T> {
         &mut self,
         asking: &mut Asking<'_>,
         pace: &mut Pace,
+        retention: &mut Retention,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         let mut writes;
         (writes, self.queue) = self.queue.drain(..).partition(|it| it.request.writes());
-        let resume = self.serve(asking, pace, &mut Followers::default(), turn);
+        let resume = self.serve(asking, pace, &mut Followers::default(), retention, turn);
         self.queue.append(&mut writes);
         resume
     }

@@ -22,6 +22,8 @@ pub(super) struct Retention {
     reserved_bytes: u32,
     /// How much of that counts against memory too.
     intended_bytes: u32,
+    /// How much of it the entries in the log may store beneath the disk's headroom.
+    committing_bytes: u32,
 }
 
 impl Retention {
@@ -52,6 +54,9 @@ impl Retention {
         if self.spooled <= self.settled {
             self.release(turn);
         }
+        if self.committing_bytes > 0 && consensus.agreed() == consensus.last_index() {
+            self.set_committing(0, turn);
+        }
         let unsettled = consensus.trim(self.settled, cut, turn.budget.limits.group_log_bytes);
         if !unsettled.entries.is_empty() {
             self.spooled = unsettled.last().index;
@@ -69,6 +74,7 @@ impl Retention {
         turn: &Turn<'_, T>,
     ) {
         consensus.trim(self.settled, 0, usize::MAX);
+        self.set_committing(0, turn);
         self.account(log_bytes(consensus, u64::MAX, is_stranded, turn), turn);
     }
 
@@ -88,11 +94,33 @@ impl Retention {
         turn: &Turn<'_, T>,
     ) -> usize {
         turn.budget.disk.reserve(mem::replace(&mut self.reserved_bytes, bytes), bytes);
+        if self.committing_bytes > bytes {
+            self.set_committing(bytes, turn);
+        }
         let after = if has_intents && bytes > USUAL_INTENT_BYTES { bytes } else { 0 };
         let before = mem::replace(&mut self.intended_bytes, after);
         turn.budget.resize_intents(before as usize, after as usize);
         let ended = before.saturating_sub(after) as usize;
         if ended > MUCH_BYTES { ended } else { 0 }
+    }
+
+    pub(super) fn reserved_bytes(&self) -> usize {
+        self.reserved_bytes as usize
+    }
+
+    /// Takes room beneath the headroom for the copy's intents to commit, unless they have it already.
+    pub(super) fn take_for_commit<T>(&mut self, is_leader: bool, turn: &Turn<'_, T>) -> bool {
+        let (disk, more) = (&turn.budget.disk, self.reserved_bytes - self.committing_bytes);
+        let must_wait = is_leader && more as usize > MUCH_BYTES && !disk.may_lead_commit(more);
+        let is_taken = !must_wait && disk.take_for_ending(more as usize);
+        if is_taken {
+            self.set_committing(self.reserved_bytes, turn);
+        }
+        is_taken
+    }
+
+    fn set_committing<T>(&mut self, bytes: u32, turn: &Turn<'_, T>) {
+        turn.budget.disk.resize_committing(mem::replace(&mut self.committing_bytes, bytes), bytes);
     }
 
     fn release<T>(&mut self, turn: &mut Turn<'_, T>) {

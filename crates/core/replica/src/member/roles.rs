@@ -56,10 +56,10 @@ impl<T> Member<T> {
             if let Some(adoption) = self.adoption.take() {
                 self.consensus.propose(&Command::Adopt(*adoption));
             }
-            let Lasting { pace, round: number, followers, .. } = &mut self.lasting;
+            let Lasting { pace, round: number, followers, retention, .. } = &mut self.lasting;
             let (consensus, readings) = (&mut self.consensus, &mut self.readings);
             let asking = &mut Asking { consensus, readings, number };
-            resume = self.requests.serve(asking, pace, followers, turn);
+            resume = self.requests.serve(asking, pace, followers, retention, turn);
         }
         self.prolong_vigil(turn);
 

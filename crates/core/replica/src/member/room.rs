@@ -2,20 +2,21 @@
 //!
 //! A delete only moves its values to history, so on full disks the way out is an expiry. That is an entry too,
 //! and commits only after all before it. So a leader proposes nothing that a majority seems unable to take, and
-//! a follower takes what has been proposed all the same.
+//! a follower takes what has been proposed all the same. So the steps that end intents get through too.
 
-use super::waiting::Waiting;
+use super::{retention::Retention, waiting::Waiting};
 use crate::{
     Turn,
     consensus::{Consensus, memory_of},
     headroom::Claim,
 };
-use quillmark_ledger::{Command, Step};
-use quillmark_model::{Entry, METADATA_GROUP, NodeId, Presence, ReplicaId, Willingness};
+use prost::Message;
+use quillmark_ledger::{Command, Step, Verdict};
+use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, Presence, ReplicaId, Willingness};
 use quillmark_proto::{Refusal, Request, account_hash};
 use std::mem;
 
-/// What even the smallest reserve keeps for entries that hold their groups up.
+/// What even the smallest reserve keeps for entries that hold their groups up. It keeps twice that for commits.
 const MAX_BLOCKING_BYTES: usize = 8 << 20;
 /// An entry that may store over so many times its own size mostly moves values that are stored already.
 const MOVED_PER_BYTE: usize = 16;
@@ -93,20 +94,21 @@ pub(super) fn take_for<T>(
     write: &Waiting<T>,
     (is_alone, full_voter): (bool, Option<NodeId>),
     consensus: &Consensus,
+    retention: &mut Retention,
     turn: &Turn<'_, T>,
 ) -> Result<(), Refusal> {
     if let Some(node) = full_voter {
         if write.adds_data() {
             return Err(Refusal::disk_full(node));
         }
-        beyond_majority(write, is_alone, consensus, turn).map_or(Ok(()), Err)?;
+        beyond_majority(write, is_alone, consensus, retention, turn).map_or(Ok(()), Err)?;
     }
     let is_modest = !write.adds_data() || is_alone && write.is_small();
     let claim = if is_modest { Claim::Modest } else { Claim::Grow };
     if turn.group == METADATA_GROUP || turn.budget.disk.take(write.weight(), claim) {
         return Ok(());
     }
-    take_beneath_headroom(write, turn)
+    take_beneath_headroom(write, retention, turn)
 }
 
 /// Why a majority might be unable to take a write that adds no data.
@@ -115,24 +117,34 @@ fn beyond_majority<T>(
     write: &Waiting<T>,
     is_alone: bool,
     consensus: &Consensus,
+    retention: &Retention,
     turn: &Turn<'_, T>,
 ) -> Option<Refusal> {
     let full = needed_voter(is_full, consensus, turn).filter(|_| !write.request.ends_work())?;
     if let Some(node) = needed_voter(has_no_headroom, consensus, turn) {
         return Some(Refusal::disk_full(node));
     }
-    // A leader whose own disk is full is bounded by its headroom.
-    let has_room = !turn.world.presence(consensus.id()).is_some_and(is_full);
-    if has_room && write.weight() > MAX_BLOCKING_BYTES {
+    // A leader whose own disk is full is bounded by its headroom. But an intent may outlast that.
+    let is_intent = matches!(Step::of(&write.request), Some(Step::Prepare(..)));
+    if !is_intent && turn.world.presence(consensus.id()).is_some_and(is_full) {
+        return None;
+    }
+    if write.weight() > MAX_BLOCKING_BYTES {
         return Some(Refusal::deletes_too_much(full));
     }
-    (has_room && write.is_oversized && !is_alone).then(|| Refusal::busy(10_000))
+    let is_crowded = is_intent && retention.reserved_bytes() + write.weight() > MAX_BLOCKING_BYTES;
+    (is_crowded || write.is_oversized && !is_alone).then(|| Refusal::busy(10_000))
 }
 
 #[cold]
-fn take_beneath_headroom<T>(write: &Waiting<T>, turn: &Turn<'_, T>) -> Result<(), Refusal> {
-    let disk = &turn.budget.disk;
-    if Step::of(&write.request).is_some_and(|it| it.is_expiry()) && disk.take_for_expiry() {
+fn take_beneath_headroom<T>(
+    write: &Waiting<T>,
+    retention: &mut Retention,
+    turn: &Turn<'_, T>,
+) -> Result<(), Refusal> {
+    let (disk, request) = (&turn.budget.disk, &write.request);
+    if take_own_room(request, turn) && (!commits(request) || retention.take_for_commit(true, turn))
+    {
         Ok(())
     } else if disk.is_gone() {
         Err(Refusal::disk_full(turn.world.node()))
@@ -143,11 +155,28 @@ fn take_beneath_headroom<T>(write: &Waiting<T>, turn: &Turn<'_, T>) -> Result<()
     }
 }
 
+/// Counts a step that begins nothing against the room that its kind has beneath the headroom.
+fn take_own_room<T>(request: &Request, turn: &Turn<'_, T>) -> bool {
+    let disk = &turn.budget.disk;
+    match request.ends_work().then(|| Step::of(request)).flatten() {
+        Some(step) if step.is_expiry() => disk.take_for_expiry(),
+        Some(_) => disk.take_for_ending(request.encoded_len()),
+        None => false,
+    }
+}
+
+/// Whether it stores what was reserved for an intent.
+fn commits(request: &Request) -> bool {
+    let step = request.ends_work().then(|| Step::of(request)).flatten();
+    matches!(step, Some(Step::Decide(_, Verdict::Commit(_)) | Step::Resolve(_, Some(_))))
+}
+
 /// Counts a leader's entries against this node's disk, and says how many it takes. `None` if they must be ignored for now.
 pub(super) fn entries_taken<T>(
     entries: &[Entry],
     are_uncommitted: bool,
     consensus: &Consensus,
+    retention: &mut Retention,
     turn: &Turn<'_, T>,
 ) -> Option<usize> {
     if entries.iter().all(Command::is_bare) {
@@ -163,7 +192,10 @@ pub(super) fn entries_taken<T>(
     if turn.group == METADATA_GROUP || turn.budget.disk.take(bytes_of(entries), Claim::Follow) {
         return Some(entries.len());
     }
-    entries_taken_in_shortage(entries, are_uncommitted, consensus, turn)
+    let count = entries_taken_in_shortage(entries, are_uncommitted, consensus, turn);
+    let commit = entries[..count].iter().position(|it| requests_in(it).any(|it| commits(&it)));
+    let count = commit.filter(|_| !retention.take_for_commit(false, turn)).unwrap_or(count);
+    (count > 0).then_some(count)
 }
 
 fn bytes_of(entries: &[Entry]) -> usize {
@@ -177,24 +209,34 @@ fn entries_taken_in_shortage<T>(
     are_uncommitted: bool,
     consensus: &Consensus,
     turn: &Turn<'_, T>,
-) -> Option<usize> {
+) -> usize {
     let (disk, bytes) = (&turn.budget.disk, bytes_of(entries));
     if are_uncommitted
         && disk.is_too_small_for(bytes, Claim::Follow)
         && takes_blocking(bytes, consensus, turn)
     {
-        return Some(entries.len());
+        return entries.len();
     }
     // A follower that lags stores an entry only once a later one brings its receipt. Until then it counts.
     let mut may_bring_receipt = !are_uncommitted;
     let fits = |entry: &&Entry| {
         let moves = Command::growth_of(entry) > MOVED_PER_BYTE * entry.data.len();
         let is_favoured = mem::replace(&mut may_bring_receipt, moves) || moves;
+        let claim = if is_favoured { Claim::Move } else { Claim::Follow };
         Command::is_bare(entry)
-            || disk.take(memory_of(entry), if is_favoured { Claim::Move } else { Claim::Follow })
-            || Command::only_expires(entry) && disk.take_for_expiry()
+            || disk.take_beside(0, memory_of(entry), claim)
+            || entry.kind == EntryKind::Requests
+                && requests_in(entry).all(|it| take_own_room(&it, turn))
     };
-    Some(entries.iter().take_while(fits).count()).filter(|&count| count > 0)
+    entries.iter().take_while(fits).count()
+}
+
+fn requests_in(entry: &Entry) -> impl Iterator<Item = Request> {
+    match Command::decode(entry).map(|it| it.command) {
+        Some(Command::Writes(batch)) => batch.requests,
+        _ => Default::default(),
+    }
+    .into_iter()
 }
 
 #[cold]

@@ -2,8 +2,8 @@
 
 use crate::budget::HeldBytes;
 use prost::Message;
-use quillmark_ledger::{Batch, Oversized};
-use quillmark_proto::{Request, limits::VALUE_BYTES, op::Kind};
+use quillmark_ledger::{Batch, Oversized, Step};
+use quillmark_proto::{Op, Request, limits::VALUE_BYTES, op::Kind};
 
 /// What handling a request costs besides its bytes, and what seeking for a scan does.
 const REQUEST_OVERHEAD_BYTES: usize = 64;
@@ -64,6 +64,15 @@ impl<T> Waiting<T> {
 
     pub(super) fn adds_data(&self) -> bool {
         self.adds.unwrap_or_else(|| self.request.adds_data())
+    }
+
+    /// Looks into a step, which otherwise counts as adding data whatever its legs do.
+    #[cold]
+    pub(super) fn inspect_legs(&mut self) {
+        if let Some(work) = Step::of(&self.request).as_ref().and_then(Step::work) {
+            let mut ops = work.transact.legs.iter().flat_map(|leg| &leg.ops);
+            self.adds.get_or_insert(ops.any(Op::adds_data));
+        }
     }
 
     /// Whether it is proposed again only to move about one value, at most, to history.

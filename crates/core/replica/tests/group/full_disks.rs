@@ -1,18 +1,19 @@
-//! However full its disks are, a group can expire history.
+//! However full its disks are, a group can expire history and end its intents.
 
 use crate::{
     backlog::{prepare, take_step},
     fixture::{Group, written_once},
     room::{pass, send},
 };
-use quillmark_ledger::{Errand, Expiry, Head, Step, Thresholds};
+use quillmark_ledger::{Answer, Attempt, Counted, Errand, Expiry, Head, Step, Thresholds};
 use quillmark_model::{Data, NodeId};
 use quillmark_proto::{Op, Refusal, account_hash};
+use std::ops::Range;
 
 fn use_up_headroom(group: &mut Group, nodes: &[NodeId]) {
     for &node in nodes {
         group.node(node).budget.set_disk_headroom(0);
-        group.node(node).budget.set_last_disk_room([8 << 20, 16 << 20]);
+        group.node(node).budget.set_last_disk_room([8 << 20, 16 << 20, 20 << 20]);
     }
 }
 
@@ -97,8 +98,7 @@ fn a_follower_catches_up_with_deletes_that_move_much_of_its_headroom() {
 }
 
 #[test]
-#[should_panic(expected = "a step of deletes is refused")]
-fn a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom() {
+fn a_full_disk_takes_a_step_that_only_deletes_while_a_majority_has_headroom() {
     let refusal_of = |ops: &[Op], without_headroom| {
         let (mut group, mut step) = (written_once(), prepare(&["account"]));
         (group.full, group.shortage.without_headroom) = (Some(3), without_headroom);
@@ -112,5 +112,88 @@ fn a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom() {
     let (ops, full) = ([Op::delete("key"), Op::put("new", "")], Some(Refusal::disk_full(3)));
     assert_eq!(refusal_of(&ops[..1], &[]), None, "a step of deletes is refused");
     assert_eq!(refusal_of(&ops, &[]), full);
-    assert_eq!(refusal_of(&ops[..1], &[3]), full);
+    assert_eq!(refusal_of(&ops[..1], &[3]), None);
+    assert_eq!(refusal_of(&ops[..1], &[2, 3]), Some(Refusal::disk_full(2)));
+}
+
+fn with_large_values(count: u128) -> Group {
+    let mut group = Group::new();
+    for key in 0..count {
+        send(&mut group, 1, key, vec![Op::put(key.to_string(), vec![0; 64 << 10])]);
+    }
+    pass(&mut group, 10);
+    assert_eq!(group.versions().last(), Some(&Some(count as u64)));
+    group
+}
+
+/// Asks for an intent that deletes these keys. Returns the step that commits it, if it was made.
+fn intend_deletes(group: &mut Group, keys: Range<u64>) -> Option<Step> {
+    let mut step = prepare(&["account"]);
+    let Step::Prepare(it, _) = &mut step else { unreachable!() };
+    let attempt = Attempt { born: 1 + keys.start, id: [keys.start as u8; _], coordinator: 0 };
+    it.work.attempt = attempt;
+    it.work.transact.legs[0].ops = keys.map(|key| Op::delete(key.to_string())).collect();
+    take_step(group, step);
+    pass(group, 1);
+    let Answer::Vote(vote) = Answer::of(group.replies.last()?)? else { return None };
+    Some(Step::Resolve(attempt, Some(Counted { time: vote, vote })))
+}
+
+fn holds_intents(group: &mut Group) -> [bool; 3] {
+    [1, 2, 3].map(|node| group.node(node).budget.reserved_disk_bytes() > 0)
+}
+
+#[test]
+fn an_intent_ends_though_the_disks_have_filled_beneath_it() {
+    for (nodes, headroom) in [(&[1][..], 8 << 20), (&[2, 3], 6 << 20), (&[1, 2, 3], 0)] {
+        let mut group = with_large_values(64);
+        let commit = intend_deletes(&mut group, 0..64).unwrap();
+        use_up_headroom(&mut group, nodes);
+        nodes.iter().for_each(|&node| group.node(node).budget.set_disk_headroom(headroom));
+        // A leader with room puts this ahead of the commit.
+        send(&mut group, 1, 100, vec![Op::delete("other")]);
+        take_step(&mut group, commit);
+        pass(&mut group, 3);
+        assert_eq!(holds_intents(&mut group), [false; 3], "{nodes:?} have filled");
+    }
+}
+
+#[test]
+fn a_disk_that_cannot_hold_what_an_intent_moves_can_still_abort_it() {
+    let mut group = with_large_values(64);
+    let commit = intend_deletes(&mut group, 0..64).unwrap();
+    let Step::Resolve(attempt, _) = commit else { unreachable!() };
+    use_up_headroom(&mut group, &[1, 2, 3]);
+    (1..=3).for_each(|node| group.node(node).budget.set_last_disk_room([0, 0, 1 << 20]));
+    for (step, stays) in [(commit, true), (Step::Resolve(attempt, None), false)] {
+        take_step(&mut group, step);
+        pass(&mut group, 3);
+        assert_eq!(holds_intents(&mut group), [stays; 3]);
+    }
+}
+
+#[test]
+fn a_follower_takes_a_commit_only_once_it_can_hold_what_that_moves() {
+    let mut group = with_large_values(64);
+    let commit = intend_deletes(&mut group, 0..64).unwrap();
+    use_up_headroom(&mut group, &[3]);
+    take_step(&mut group, commit);
+    for (bytes, stays) in [(3 << 20, true), (5 << 20, false)] {
+        group.node(3).budget.set_last_disk_room([0, 0, bytes]);
+        pass(&mut group, 8);
+        assert_eq!(holds_intents(&mut group), [false, false, stays]);
+    }
+}
+
+#[test]
+fn full_disks_take_only_as_many_intents_as_their_reserves_can_commit() {
+    let mut group = with_large_values(160);
+    (group.full, group.boots[2]) = (Some(1), None);
+    assert_eq!(intend_deletes(&mut group, 0..160), None);
+    assert_eq!(last_refusal(&group), Some(Refusal::deletes_too_much(1)));
+    let commit = intend_deletes(&mut group, 0..80).unwrap();
+    assert_eq!(intend_deletes(&mut group, 80..160), None);
+    take_step(&mut group, commit);
+    pass(&mut group, 1);
+    assert!(intend_deletes(&mut group, 80..160).is_some());
 }

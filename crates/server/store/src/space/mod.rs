@@ -11,6 +11,7 @@
 //! | 5/16 | Snapshots whose old copies were deleted to make room |
 //! | 1/4 | Snapshots that replace copies, and entries that hold their groups up |
 //! | 1/8 | Entries that expire history |
+//! | 1/16 | Entries that end transactions |
 
 pub(crate) mod capacity;
 pub(crate) mod watch;
@@ -34,10 +35,10 @@ impl Room {
         self.free_bytes.saturating_sub(self.reserve_bytes / 8 * 3 + buffered_bytes as u64)
     }
 
-    /// The same for entries that hold their groups up, and for those that expire history.
-    pub(crate) fn last_room_bytes(&self, buffered_bytes: usize) -> [u64; 2] {
+    /// The same for entries that hold their groups up, those that expire history, and those that end transactions.
+    pub(crate) fn last_room_bytes(&self, buffered_bytes: usize) -> [u64; 3] {
         let free_bytes = self.free_bytes.saturating_sub(buffered_bytes as u64);
-        [4, 8].map(|part| free_bytes.saturating_sub(self.reserve_bytes / part))
+        [4, 8, 16].map(|part| free_bytes.saturating_sub(self.reserve_bytes / part))
     }
 
     /// What a compaction that begins now must leave free, for the entries that have been taken. It

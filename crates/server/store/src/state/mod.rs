@@ -164,8 +164,8 @@ impl State {
         self.room().headroom_bytes(buffered_bytes)
     }
 
-    /// What entries that hold their groups up may still add, and what expiries may.
-    pub fn last_room_bytes(&self) -> [u64; 2] {
+    /// What entries that hold their groups up may still add, what expiries may, and what the ends of transactions may.
+    pub fn last_room_bytes(&self) -> [u64; 3] {
         self.room().last_room_bytes(self.engine().buffer.bytes())
     }
 
