@@ -79,7 +79,7 @@ impl Tables {
         let compaction = &self.compaction;
         let (mut done, mut has_skipped) = (Vec::new(), false);
         while let Some(levels) = &self.renew_claim(table, claim) {
-            let (files, speed) = (compaction.files(table), Speed::Table(table as usize));
+            let files = compaction.files(table);
             // Trying again would fail for ever, and the runs above would wait for this merge.
             if self.damaged_levels(&files).any(|level| levels.contains(&level)) {
                 return Some(());
@@ -99,12 +99,12 @@ impl Tables {
                 Some(Step::Split(file)) if file.bytes > rewrite_bytes => {
                     return compaction.shared.pause(10 * RETRY_INTERVAL);
                 }
-                Some(Step::Split(file)) => self.split(table, file, speed)?,
+                Some(Step::Split(file)) => self.split(table, file)?,
                 Some(Step::Merge { files, through }) => {
                     let is_skipped = step::bytes(&files) > rewrite_bytes;
                     has_skipped |= is_skipped;
                     if is_skipped
-                        || self.compact(&files, *levels.end(), compaction.file_bytes, speed)?
+                        || self.take_step(table, &files, *levels.end(), compaction.file_bytes)?
                     {
                         done = through.to_vec();
                     }
@@ -114,18 +114,61 @@ impl Tables {
         Some(())
     }
 
+    /// No file is thinned while a merge has claimed it. So where room is short, the merge does that itself.
+    fn take_step(
+        &self,
+        table: Table,
+        files: &[&File],
+        level: i32,
+        file_bytes: u64,
+    ) -> Option<bool> {
+        let rewrite = || self.compact(files, level, file_bytes, Speed::Table(table as usize));
+        match table == Table::History && self.room().is_short() {
+            true => self.with_cutoffs(files, rewrite),
+            false => rewrite(),
+        }
+    }
+
     /// Cuts a file into eighths, or else into its blocks, or else into its keys. A few deletions
     /// in a single block may cover a whole disk of large values.
-    fn split(&self, table: Table, file: &File, speed: Speed) -> Option<()> {
+    fn split(&self, table: Table, file: &File) -> Option<()> {
         let is_same =
             |it: &&File| (it.level, &it.first, &it.last) == (file.level, &file.first, &file.last);
         for piece_bytes in [file.bytes / 8, 1, 0] {
             let files = self.compaction.files(table);
             let Some(whole) = files.iter().find(is_same) else { break };
-            if !self.compact(&[whole], file.level, piece_bytes, speed)? {
+            if !self.take_step(table, &[whole], file.level, piece_bytes)? {
                 break;
             }
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Options, directory::Directory, state::State};
+    use quillmark_model::{CopyId, section::HISTORY};
+
+    #[test]
+    fn a_merge_that_is_short_of_room_drops_what_a_newer_run_has_expired() {
+        let path = tempfile::tempdir().unwrap();
+        let options = Options { reserve_bytes: 1 << 60, ..Options::new(1) };
+        let directory = Directory::open(path.path(), &options).unwrap();
+        let state = State::open(&directory, &options).unwrap();
+        let flush = |rest: &[u8], value: u64| {
+            let key = [&[HISTORY][..], &[1; 8], &[0, 1, 1, 0], rest].concat();
+            state.patch(1, CopyId::BOOTSTRAP, [(&key[..], Some(&value.to_be_bytes()[..]))]);
+            state.engine().flush();
+        };
+        let files = || state.tables().compaction.files(Table::History);
+        (0..2).for_each(|value| flush(&5_u64.to_be_bytes(), value));
+        let pages = files();
+        flush(&[], 5);
+        let step =
+            state.tables().take_step(Table::History, &Vec::from_iter(&*pages), BOTTOM, u64::MAX);
+        assert_eq!(step, Some(true));
+        assert_eq!(files().iter().map(|it| it.entries).sum::<u64>(), 1, "only the cutoff is left");
     }
 }

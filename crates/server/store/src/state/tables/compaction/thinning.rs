@@ -103,10 +103,19 @@ impl Tables {
     }
 
     fn thin(&self, file: &File) -> Option<bool> {
-        KNOWN.set(self.cutoffs_for(&file.first, &file.last));
         let rewrite =
             || self.compact(&[file], file.level, u64::MAX, Speed::Table(Table::History as usize));
-        let outcome = weeding(file.number(), &mut is_known_to_have_expired, rewrite);
+        self.with_cutoffs(&[file], || {
+            weeding(file.number(), &mut is_known_to_have_expired, rewrite)
+        })
+    }
+
+    /// Has a `rewrite` of these files of history drop what has expired, though the cutoffs are in other files.
+    pub(super) fn with_cutoffs<T>(&self, files: &[&File], rewrite: impl FnOnce() -> T) -> T {
+        let first = files.iter().map(|it| &it.first[..]).min().unwrap_or_default();
+        let last = files.iter().map(|it| &it.last[..]).max().unwrap_or_default();
+        KNOWN.set(self.cutoffs_for(first, last));
+        let outcome = rewrite();
         KNOWN.take();
         outcome
     }
