@@ -84,13 +84,18 @@ impl Database {
                 }
             }
         }
-        // Those that did not open have no entries.
-        for file in files.iter().filter(|file| file.entries == 0) {
-            if let Some(Err(error)) = Bypass::within(self, file).as_ref().map(Cursor::item) {
-                self.note_damaged(file.name.clone(), &error);
-            }
-        }
+        files.iter().for_each(|file| self.open_again(file));
         Ok(())
+    }
+
+    /// A file that did not open has no entries, until some read opens it. A compaction that did so itself would
+    /// find more than it had counted on, and could not say where.
+    pub(crate) fn open_again(&self, file: &File) {
+        if file.entries == 0
+            && let Some(Err(error)) = Bypass::within(self, file).as_ref().map(Cursor::item)
+        {
+            self.note_damaged(file.name.clone(), &error);
+        }
     }
 
     pub(crate) fn has_damage(&self, files: &[File]) -> bool {

@@ -148,7 +148,12 @@ impl Cleanup {
     fn purge_next(self: &Arc<Self>, purger: &mut Purger) -> Option<()> {
         if self.ready.wait_for(purger.retry, |ready| !ready.is_empty())?.is_empty() {
             let is_retry = !purger.stuck.is_empty() || self.engine.tables.has_damaged_file();
-            purger.retry = if is_retry { LAST_RETRY.min(2 * purger.retry) } else { FIRST_RETRY };
+            let has_retried = self.engine.tables.retry_damaged_records()?;
+            purger.retry = if is_retry || has_retried {
+                LAST_RETRY.min(2 * purger.retry)
+            } else {
+                FIRST_RETRY
+            };
             let is_due = is_retry || self.is_lingering_over();
             return if is_due { self.purge_batch(Vec::new(), purger) } else { Some(()) };
         }

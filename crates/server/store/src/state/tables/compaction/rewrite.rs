@@ -1,6 +1,6 @@
 //! Has RocksDB carry out one step, and deals with its failure.
 
-use super::{File, RETRY_INTERVAL, Speed, ffi, pace, steering::Steering, step};
+use super::{File, RETRY_INTERVAL, Speed, Table, ffi, pace, steering::Steering, step};
 use crate::{
     error::{OrFatal, fatal},
     state::tables::Tables,
@@ -25,6 +25,7 @@ impl Tables {
         shared.running_bytes += step::bytes(files);
         drop(shared);
 
+        files.iter().for_each(|file| self.database.open_again(file));
         pace::SPEED.set(speed);
         self.caches.choose_filters(files[0].first[0], files[0].level..=level);
         let names = files.iter().map(|file| &file.name[..]);
@@ -61,6 +62,20 @@ impl Tables {
             Err(error) => fatal("compact the state store", error),
         }
         compaction.shared.pause(RETRY_INTERVAL).map(|()| false)
+    }
+
+    /// Tries once more to rewrite each damaged file that holds no copies, since no merge can pass it. Returns
+    /// whether there was one. `None` once closed.
+    pub(in crate::state) fn retry_damaged_records(&self) -> Option<bool> {
+        let mut has_tried = false;
+        for table in [Table::Meta, Table::Garbage] {
+            let files = self.compaction.files(table);
+            for file in files.iter().filter(|it| self.database.damage.has_file(&it.name)) {
+                self.compact(&[file], file.level, u64::MAX, Speed::Table(table as usize))?;
+                has_tried = true;
+            }
+        }
+        Some(has_tried)
     }
 
     /// RocksDB looks for what a failed step has written just once, and spares it if an earlier step
