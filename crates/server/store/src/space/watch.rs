@@ -27,7 +27,7 @@ const RESERVE_INODES: u64 = 512;
 
 /// The latest [`Room`]. Asking a busy file system can block, so a thread of its own does that.
 pub(crate) struct RoomWatch {
-    disks: Vec<PathBuf>,
+    disks: Vec<Disk>,
     room: Mutex<Room>,
     /// The same as in `room`, for those who ask very often.
     free_bytes: AtomicU64,
@@ -36,10 +36,17 @@ pub(crate) struct RoomWatch {
     stop: Signal<()>,
 }
 
+struct Disk {
+    path: PathBuf,
+    /// A file system without a limit on inodes may say that it has none, or that none is free.
+    has_had_free_inodes: AtomicBool,
+}
+
 impl RoomWatch {
     pub(crate) fn new(disks: Vec<PathBuf>, reserve_bytes: u64) -> io::Result<RoomWatch> {
         let room = Mutex::new(Room { reserve_bytes, ..Room::default() });
         let (free_bytes, has_many_tables, stop) = Default::default();
+        let disks = disks.into_iter().map(Disk::new).collect();
         let watch = RoomWatch { disks, room, free_bytes, has_many_tables, stop };
         watch.look()?;
         Ok(watch)
@@ -80,12 +87,15 @@ impl RoomWatch {
     }
 
     fn look(&self) -> io::Result<()> {
-        let all: Vec<_> = self.disks.iter().map(rustix::fs::statvfs).collect::<Result<_, _>>()?;
         let before = *self.room.lock();
-        let usable = |figures| usable_bytes(figures, before.reserve_bytes);
-        let figures = all.iter().min_by_key(|&it| usable(it)).expect("it has a disk");
-        let room = Room { total_bytes: figures.f_blocks * figures.f_frsize, ..before }
-            .with_free(usable(figures));
+        let measure = |disk: &Disk| {
+            let figures = rustix::fs::statvfs(&disk.path)?;
+            Ok((disk.usable_bytes(&figures, before.reserve_bytes), figures))
+        };
+        let all: Vec<_> = self.disks.iter().map(measure).collect::<io::Result<_>>()?;
+        let (usable, figures) = all.into_iter().min_by_key(|it| it.0).expect("it has a disk");
+        let room =
+            Room { total_bytes: figures.f_blocks * figures.f_frsize, ..before }.with_free(usable);
         *self.room.lock() = room;
         self.free_bytes.store(room.free_bytes, Relaxed);
         match (before.is_full, room.is_full) {
@@ -108,11 +118,34 @@ impl RoomWatch {
     }
 }
 
-/// The free bytes that there are inodes for, once those are few. A file system without a limit says that it has none.
-fn usable_bytes(figures: &StatVfs, reserve_bytes: u64) -> u64 {
-    let free_bytes = figures.f_bavail * figures.f_frsize;
-    match figures.f_files > 0 && figures.f_favail < 4 * RESERVE_INODES {
-        true => free_bytes.min((reserve_bytes / RESERVE_INODES).saturating_mul(figures.f_favail)),
-        false => free_bytes,
+impl Disk {
+    fn new(path: PathBuf) -> Disk {
+        Disk { path, has_had_free_inodes: false.into() }
+    }
+
+    /// The free bytes that there are inodes for, once those are few.
+    fn usable_bytes(&self, figures: &StatVfs, reserve_bytes: u64) -> u64 {
+        let (free_bytes, inodes) = (figures.f_bavail * figures.f_frsize, figures.f_favail);
+        self.has_had_free_inodes.fetch_or(figures.f_files > 0 && inodes > 0, Relaxed);
+        match self.has_had_free_inodes.load(Relaxed) && inodes < 4 * RESERVE_INODES {
+            true => free_bytes.min((reserve_bytes / RESERVE_INODES).saturating_mul(inodes)),
+            false => free_bytes,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inodes_count_only_where_some_have_been_free() {
+        let (disk, mut figures) = (Disk::new(".".into()), rustix::fs::statvfs(".").unwrap());
+        (figures.f_bavail, figures.f_frsize, figures.f_files) = (1 << 20, 1, 100);
+        let usable = [0, 7, 0].map(|inodes| {
+            figures.f_favail = inodes;
+            disk.usable_bytes(&figures, RESERVE_INODES)
+        });
+        assert_eq!(usable, [1 << 20, 7, 0]);
     }
 }
