@@ -90,6 +90,21 @@ fn a_full_disk_takes_deletes_unless_they_would_store_large_replies() {
 }
 
 #[test]
+#[should_panic(expected = "were not held back")]
+fn writes_that_read_much_and_then_abort_are_paced_by_what_they_read() {
+    let mut group = with_a_large_value();
+    for id in 0..1_000 {
+        send(&mut group, 1, id, vec![Op::delete("key"), Op::add("n", -1, Some(0))]);
+        group.deliver_all();
+        group.wait(Duration::from_micros(100));
+    }
+    // In that time one hot group may have 5 MB, and they would read 64.
+    assert!(group.replies.len() < 500, "{} were not held back", group.replies.len());
+    pass(&mut group, 5);
+    assert_eq!((group.replies.len(), count_busy(&group)), (1_000, 0));
+}
+
+#[test]
 fn a_write_that_has_waited_is_refused_if_a_disk_has_filled_meanwhile() {
     let mut group = Group::new();
     (0..20).for_each(|_| group.write(1));
