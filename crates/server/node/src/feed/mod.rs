@@ -53,8 +53,10 @@ impl Feed {
             ),
             entries: telemetry
                 .counter("feed_entries_total", "Entries for groups that held a watermark up"),
-            expiries: telemetry
-                .counter("history_expiries_total", "Entries that have expired history"),
+            expiries: telemetry.counter(
+                "history_expiries_total",
+                "Entries that have expired history in groups that it led",
+            ),
         }
     }
 }
