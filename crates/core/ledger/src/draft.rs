@@ -45,8 +45,8 @@ pub struct Findings {
     pub backdate: Option<u64>,
     /// Whether it is without requests, and so ends any plan for a prune.
     pub is_prune: bool,
-    /// Whether the group then has changes that wait only for further entries to settle them.
-    pub owes_settling: bool,
+    /// Present if the group then has changes that wait only for further entries to settle them.
+    pub owed_settling: Option<crate::RoomToSettle>,
     /// See [`Adoption::trusted`](crate::Adoption::trusted).
     pub trusted: Option<ReplicaId>,
     /// The group's ledger time after it.
@@ -146,7 +146,7 @@ impl Desk<'_> {
         let (ledger, head, receipt) = (&mut self.ledger, self.head, self.receipt);
         assert_eq!(position.index, head.position.index + 1, "a copy skipped an entry");
         let Opened { body, checksum, heading } = ledger.overlay.demand(ENTRY, Opened::of(entry))?;
-        ledger.heading = heading;
+        (ledger.heading, ledger.weight) = (heading, entry.data.len() + Command::growth_of(entry));
         if checksum.is_some() {
             ledger.format = format::SIGNED_VERSION;
         } else if receipt.is_some() && !entry.data.is_empty() {
@@ -186,6 +186,7 @@ impl Desk<'_> {
                 answer(write, result);
             });
         }
+        findings.owed_settling = ledger.owed_settling();
         if ledger.overlay.has_missed() {
             return None;
         }
@@ -196,7 +197,6 @@ impl Desk<'_> {
         ledger.summary.time = ledger.summary.time.max(heading.time);
         (findings.prune_after, findings.backdate) = (ledger.prune_after, ledger.backdate);
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
-        findings.owes_settling = ledger.owes_settling();
         findings.kept_after = ledger.summary.extent.kept_after;
         let run = ledger.finish();
         // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.

@@ -64,7 +64,9 @@ use bytes::Bytes;
 use cutoff::Cutoff;
 use page::OpenPages;
 use serde::{Deserialize, Serialize};
+pub use settling::RoomToSettle;
 use settling::Unsettled;
+pub(crate) use settling::room_to_settle;
 use std::thread::LocalKey;
 
 /// What may be found malformed or missing.
@@ -165,11 +167,16 @@ impl Recorder {
         self.pages.store(overlay);
     }
 
-    /// Must come after each entry.
-    pub(crate) fn close(&mut self, oldest_vote: Option<u64>, group: &mut Group<'_, '_>) {
+    /// Must come after each entry, given the room that was counted for it.
+    pub(crate) fn close(
+        &mut self,
+        oldest_vote: Option<u64>,
+        room: usize,
+        group: &mut Group<'_, '_>,
+    ) {
         let limit = oldest_vote.unwrap_or(u64::MAX);
         if self.has_unsettled(group.settlement) {
-            self.settle(limit, group);
+            self.settle(limit, room, group);
         }
         self.end_pages(group.overlay);
         // The changes are about to be copied once more.

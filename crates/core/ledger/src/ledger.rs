@@ -49,6 +49,8 @@ pub struct Ledger<'a> {
     pub(crate) format: u8,
     /// That of the present entry.
     pub(crate) heading: Heading,
+    /// What that entry was counted for: its size and its growth.
+    pub(crate) weight: usize,
     /// See [`Findings`](crate::Findings).
     pub(crate) prune_after: Option<u64>,
     pub(crate) backdate: Option<u64>,
@@ -93,6 +95,7 @@ impl<'a> Ledger<'a> {
             summary,
             format,
             heading,
+            weight: 0,
             prune_after,
             backdate,
             unfinished,

@@ -35,7 +35,8 @@ pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
 pub use history::{
     Audit, Beginning, CutReader, Errand, Excerpt, Expiry, Extent, Legibility, Load, News, NoCut,
-    Place, Remains, Stretch, Thresholds, Trace, Traced, UsedHead, pieces_of, visit_commits,
+    Place, Remains, RoomToSettle, Stretch, Thresholds, Trace, Traced, UsedHead, pieces_of,
+    visit_commits,
 };
 pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};

@@ -3,33 +3,38 @@
 //! Such a change has had its effect on the keys, but not in the order of time, so its running balances
 //! are unknown. It waits in a *backlog* of records. Each is sorted, and is kept under its first time.
 //! Meanwhile each of its keys has a *standing*: the last settled value, and how many changes wait.
+//!
+//! Settling *moves* a change, and what it has replaced, from there to history. A record says in its key
+//! how much that is, if it is more than usual, and an entry takes only the records that it was counted for.
 
+mod backlog;
 pub(super) mod lookup;
 
-use super::{Group, KeyChange, Label, RECORD, Recorder, time_of};
+use super::{Group, KeyChange, Label, RECORD, Recorder};
 use crate::{
     encoding::Writer,
     keys::Account,
     numbers,
-    overlay::{Overlay, Slot, Span},
-    sums::weight,
+    overlay::{Overlay, Slot},
 };
+pub use backlog::RoomToSettle;
+pub(crate) use backlog::room_to_settle;
 use bytes::Bytes;
-use quillmark_model::section::{BACKLOG, STANDINGS};
+use quillmark_model::section::STANDINGS;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// An entry takes no further record from the backlog once it has this much.
-const SETTLED_PER_ENTRY: usize = 1024;
-const SETTLED_BYTES: usize = 1 << 20;
-/// A record of the backlog ends once it has passed this.
-const RECORD_BYTES: usize = 16 << 10;
+/// Enough for a payment with the longest memo.
+const USUAL_CHANGE_BYTES: usize = 2 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Unsettled {
     time: u64,
-    /// The rest of it, as [`Details`].
+    /// The rest of it, as [`Details`]. They are followed by `moved`, unless that is 0.
     details: Bytes,
+    /// What it moves beyond the usual.
+    #[serde(skip)]
+    moved: u32,
 }
 
 /// It begins with the id, which orders changes of equal time.
@@ -62,11 +67,12 @@ impl Standing<'_> {
 }
 
 impl Recorder {
-    /// Keeps the trail as a change that has yet to settle.
+    /// Keeps the trail as a change that has yet to settle. Only an entry that `is_second` notes what it will move.
     pub(crate) fn defer(
         &mut self,
         account: Account<'_>,
         label: Label<'_>,
+        is_second: bool,
         group: &mut Group<'_, '_>,
     ) {
         let (Label { time, id, accounts, memo, is_transaction }, overlay) =
@@ -80,13 +86,18 @@ impl Recorder {
             (key, delta.map_or(Effect::Set(after), Effect::Add))
         });
         let (keys, account) = (keys.collect(), account.name);
-        let details = Details { id, account, accounts, memo, is_transaction, keys };
-        self.unsettled.push(Unsettled { time, details: encode(&details).into() });
+        let mut details = encode(&Details { id, account, accounts, memo, is_transaction, keys });
+        let bytes = if is_second { details.len() + self.trail.replaced_bytes() } else { 0 };
+        let moved = bytes.saturating_sub(USUAL_CHANGE_BYTES) as u32;
+        if moved > 0 {
+            details.value(&moved);
+        }
+        self.unsettled.push(Unsettled { time, details: details.into(), moved });
     }
 
     /// Records the changes that are before `limit`, or the first of them, and stores the others.
-    pub(super) fn settle(&mut self, limit: u64, group: &mut Group<'_, '_>) {
-        let untaken = self.take_backlog(limit, group);
+    pub(super) fn settle(&mut self, limit: u64, room: usize, group: &mut Group<'_, '_>) {
+        let untaken = backlog::take(&mut self.unsettled, limit, room, group);
         self.unsettled.sort_by(|a, b| (a.time, &a.details).cmp(&(b.time, &b.details)));
         let limit = untaken.map_or(limit, |first| first.min(limit));
         let count = self.unsettled.partition_point(|it| it.time < limit);
@@ -98,41 +109,8 @@ impl Recorder {
         }
         let first = self.unsettled.get(count).map(|it| it.time);
         group.settlement.first_unsettled = first.into_iter().chain(untaken).min();
-        store_backlog(&self.unsettled[count..], group);
+        backlog::store(&self.unsettled[count..], group);
         self.unsettled.clear();
-    }
-
-    /// Takes the records that begin before `limit`, or the first of them. Returns where the next begins.
-    fn take_backlog(&mut self, limit: u64, group: &mut Group<'_, '_>) -> Option<u64> {
-        let first = group.settlement.first_unsettled?;
-        if first >= limit {
-            return Some(first);
-        }
-        let (mut taken, mut next, mut bytes) = (Vec::new(), None, 0);
-        let (overlay, most) = (&*group.overlay, self.unsettled.len() + SETTLED_PER_ENTRY);
-        let mut take = |key: &[u8], value: &[u8]| {
-            let time = time_of(key.get(..1 + 8)?)?;
-            let is_full = self.unsettled.len() >= most || bytes >= SETTLED_BYTES;
-            if time >= limit || is_full && time > first {
-                next = Some(time);
-                return Some(false);
-            }
-            let mut rest = value;
-            while !rest.is_empty() {
-                let (change, others) = postcard::take_from_bytes(rest).ok()?;
-                self.unsettled.push(change);
-                rest = others;
-            }
-            bytes += value.len();
-            taken.push((key.to_vec(), weight(key, value)));
-            Some(true)
-        };
-        overlay.scan(Span::ascending(&backlog_key(first, 0), &[BACKLOG + 1]), &mut |key, value| {
-            overlay.demand(RECORD, take(key, value)) == Some(true)
-        });
-        overlay.demand(RECORD, taken.first());
-        taken.into_iter().for_each(|(key, weight)| group.overlay.overwrite(&key, weight, None));
-        next
     }
 
     fn settle_one(&mut self, time: u64, details: &[u8], group: &mut Group<'_, '_>) -> Option<()> {
@@ -179,23 +157,6 @@ pub(super) fn standing_of(
 
 pub(super) fn standing_in<'a>(slot: Slot, overlay: &'a Overlay<'_>) -> Option<Standing<'a>> {
     overlay.demand(RECORD, Standing::decode(overlay.edits.value(slot)?))
-}
-
-fn store_backlog(mut changes: &[Unsettled], group: &mut Group<'_, '_>) {
-    while let Some(first) = changes.first() {
-        let (serial, mut record) = (group.settlement.next_serial, Vec::new());
-        while record.len() <= RECORD_BYTES
-            && let Some(change) = changes.split_off_first()
-        {
-            record.value(change);
-        }
-        group.overlay.overwrite(&backlog_key(first.time, serial), 0, Some(&record));
-        group.settlement.next_serial = serial.wrapping_add(1);
-    }
-}
-
-fn backlog_key(first_time: u64, serial: u32) -> Vec<u8> {
-    [&[BACKLOG][..], &first_time.to_be_bytes(), &serial.to_be_bytes()].concat()
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

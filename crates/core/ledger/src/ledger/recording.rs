@@ -2,7 +2,7 @@
 
 use super::Ledger;
 use crate::{
-    history::{Group, Label, News, Recorder},
+    history::{Group, Label, News, Recorder, RoomToSettle, room_to_settle},
     keys::Account,
     summary::Summary,
 };
@@ -33,8 +33,11 @@ impl<'a> Ledger<'a> {
 
     /// Makes a change of the operations that have just run.
     pub(super) fn record(&mut self, account: Account<'_>, label: Label<'_>, is_deferred: bool) {
+        let is_second = self.heading.is_second;
         match self.history() {
-            (recorder, mut group) if is_deferred => recorder.defer(account, label, &mut group),
+            (recorder, mut group) if is_deferred => {
+                recorder.defer(account, label, is_second, &mut group)
+            }
             (recorder, mut group) => recorder.record(account, label, &mut group),
         }
     }
@@ -48,19 +51,19 @@ impl<'a> Ledger<'a> {
 
     /// Must come after each entry's requests, once the oldest vote is known. Prunes settle what it leaves.
     pub(super) fn close_history(&mut self) {
+        let weight = self.weight;
         if self.recorder.is_some() || self.summary.settlement.first_unsettled.is_some() {
             let oldest_vote = self.summary.tally.oldest_vote();
             let (recorder, mut group) = self.history();
-            recorder.close(oldest_vote, &mut group);
+            recorder.close(oldest_vote, weight, &mut group);
         }
     }
 
-    /// Whether changes wait that no intent holds up. Any entry of requests, or a prune, settles some.
-    pub(crate) fn owes_settling(&self) -> bool {
+    /// See [`Findings`](crate::Findings).
+    pub(crate) fn owed_settling(&self) -> Option<RoomToSettle> {
         let Summary { settlement, tally, .. } = &self.summary;
-        settlement
-            .first_unsettled
-            .is_some_and(|first| first < tally.oldest_vote().unwrap_or(u64::MAX))
+        let times = settlement.first_unsettled?..tally.oldest_vote().unwrap_or(u64::MAX);
+        (!times.is_empty()).then(|| room_to_settle(times, &self.overlay))
     }
 
     /// Has the present entry keep its [`News`].

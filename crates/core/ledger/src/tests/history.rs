@@ -107,7 +107,10 @@ fn a_stuck_intent_holds_up_statements_but_no_payment_and_its_backlog_settles_in_
     group.apply(1, vec![resolve(0, Some(Counted { time: stuck, vote: stuck }))]);
     assert_eq!(balances(group.statement(0, stuck + 1))[1].1, "1000001");
     for _ in 0..2 {
-        assert!(group.statement(0, 0).is_held() && group.findings.owes_settling);
+        assert!(
+            group.statement(0, 0).is_held()
+                && group.findings.owed_settling.map(|it| it.bytes()) == Some(0)
+        );
         group.apply(1, Vec::new());
     }
     let all = told(group.statement(0, 0));
@@ -115,7 +118,44 @@ fn a_stuck_intent_holds_up_statements_but_no_payment_and_its_backlog_settles_in_
         (all.changes.len(), all.more, &all.values[0].value[..]),
         (1000, true, &b"1003000"[..])
     );
-    assert_eq!((group.sections(), group.findings.owes_settling), (vec![NUMBERS, HISTORY], false));
+    assert_eq!((group.sections(), group.findings.owed_settling), (vec![NUMBERS, HISTORY], None));
+}
+
+#[test]
+fn large_values_leave_the_backlog_only_in_entries_that_were_counted_for_them() {
+    let mut group = keeping();
+    group.heading.is_second = true;
+    let apply = |group: &mut Group, request, allowance| {
+        let mut batch = Batch::with_capacity(1, 1);
+        batch.push(request, allowance);
+        let entry = Command::Writes(batch).to_entry(1, group.heading).data;
+        group.apply_entry(entry).remove(0).unwrap();
+        let contents = group.data.contents(0, CopyId::BOOTSTRAP).into_iter();
+        contents
+            .filter(|it| it.0[0] == PREIMAGES && it.1.len() > 100)
+            .map(|it| it.1.len() as u32)
+            .sum::<u32>()
+    };
+    for key in 0..200 {
+        group.run([Op::put(key.to_string(), vec![7; 60_000])]);
+    }
+    let vote = group.post(0, 1);
+    for keys in Vec::from_iter(0..200).chunks(10) {
+        let deletes = Vec::from_iter(keys.iter().map(|it| Op::delete(it.to_string())));
+        apply(&mut group, request(deletes), 1 << 20);
+        group.run([Op::add("n", 1, None)]);
+    }
+    let mut moved = apply(&mut group, resolve(0, None), 0);
+    assert_eq!(moved, 0, "the end of an intent has moved what nobody counted");
+    while let Some(room) = group.findings.owed_settling.map(|it| it.bytes()) {
+        assert!(group.statement(0, 0).is_held() && room <= 4 << 20);
+        let more = apply(&mut group, crate::Errand::Pass.into_request(), room) - moved;
+        assert!(more <= room + room / 16, "{more} for {room}");
+        moved += more;
+    }
+    assert_eq!((moved, told(group.statement(vote, 0)).changes.len()), (200 * 60_001, 40));
+    assert_eq!(group.sections().len(), [NUMBERS, HISTORY, PREIMAGES].len());
+    assert_eq!(group.prove(), Proof::Sound);
 }
 
 #[test]

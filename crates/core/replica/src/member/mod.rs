@@ -44,7 +44,7 @@ use election::Election;
 use followers::Followers;
 use leader_transfer::LeaderTransfer;
 use pace::Pace;
-use quillmark_ledger::Adoption;
+use quillmark_ledger::{Adoption, RoomToSettle};
 use quillmark_model::{
     Body, BootId, Ending, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReadRound,
     Receipt, ReplicaId, Urgency,
@@ -73,7 +73,9 @@ pub(crate) struct Member<T> {
     /// Whether a client has been refused for lack of memory since this member last acted as a follower.
     has_turned_away: bool,
     /// The time for a prune that a draft has asked for. If this is lost, the next write asks again.
-    backdate: Option<u64>,
+    backdate: Option<std::num::NonZero<u64>>,
+    /// How many entries have yet to be stored, up to the last that it has proposed for a backlog to settle.
+    until_settled: u8,
     /// The move that has been reported as done since waking.
     reported: Option<MapVersion>,
 }
@@ -94,7 +96,7 @@ struct Lasting {
     /// Whether a draft has said when that is, since the last prune.
     is_prune_planned: bool,
     /// What the last entry that was stored has found.
-    owes_settling: bool,
+    owed_settling: Option<RoomToSettle>,
     /// The latest that it wakes for a prune.
     vigil_until: Moment,
     /// When a follower that is below its floor is to say so.
@@ -163,6 +165,7 @@ impl Parked {
             handover: None,
             has_turned_away: false,
             backdate: None,
+            until_settled: 0,
             reported: None,
         }
     }
@@ -307,7 +310,7 @@ impl<T> Member<T> {
         if self.consensus.is_leader() && !writes.is_restoring() {
             self.work_out(turn);
         }
-        let must_settle = self.lasting.owes_settling && self.consensus.agreed() != agreed;
+        let must_settle = self.lasting.owed_settling.is_some() && self.consensus.agreed() != agreed;
         let at_once =
             (self.lasting.is_condemned != was_condemned || must_settle).then_some(turn.now);
         let ask_at = self.ask_for_receipts(turn);

@@ -9,13 +9,14 @@
 //! no timer for later than [`VIGIL`] after its last write or its election. The next write takes the plan up again.
 //!
 //! A backlog needs no plan. Every entry's draft tells from the head whether one is left, and whoever leads then prunes.
+//! If settling it moves large values, or a disk is full, that takes an entry whose growth says so, and which waits for room like any other.
 
-use super::{Member, pace::Pace};
+use super::{Member, earliest, pace::Pace, room};
 use crate::Turn;
-use quillmark_ledger::{Command, Findings};
+use quillmark_ledger::{Batch, Command, Errand, Findings, RoomToSettle};
 use quillmark_model::{Moment, STEP_PROBATION, Urgency};
 use quillmark_proto::limits::DEADLINE_AHEAD_MICROS;
-use std::{mem, time::Duration};
+use std::{mem, num::NonZero, time::Duration};
 
 /// How far an entry's time is behind the clock. After a jump, a group that forgets an outcome refuses
 /// every deadline in the same whole second, so all of that second must have passed.
@@ -25,6 +26,9 @@ const GRACE_MICROS: u64 = LAG_MICROS + 1_000_000;
 const GRACE: Duration = Duration::from_micros(GRACE_MICROS);
 /// Long enough for any valid deadline, though two leaders' clocks may differ by a few seconds.
 const VIGIL: Duration = Duration::from_micros(DEADLINE_AHEAD_MICROS + 5_000_000 + GRACE_MICROS);
+/// About what a prune may move of small changes.
+const USUAL_SETTLED_BYTES: u32 = 1 << 20;
+const ROOM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// It is never ahead of the one that deadlines are judged by.
 fn time_to_forget_by<T>(turn: &Turn<'_, T>) -> u64 {
@@ -57,8 +61,9 @@ impl<T> Member<T> {
 
     /// Takes in what an entry that is now stored means for the next prune.
     pub(super) fn plan_prune(&mut self, findings: Findings, turn: &Turn<'_, T>) {
-        self.lasting.owes_settling = findings.owes_settling;
-        self.backdate = findings.backdate.or(self.backdate);
+        self.lasting.owed_settling = findings.owed_settling;
+        self.until_settled = self.until_settled.saturating_sub(1);
+        self.backdate = findings.backdate.and_then(NonZero::new).or(self.backdate);
         self.lasting.is_prune_planned &= !findings.is_prune;
         let Some(after_unix_micros) = findings.prune_after else { return };
         if mem::replace(&mut self.lasting.is_prune_planned, true) {
@@ -75,15 +80,39 @@ impl<T> Member<T> {
     /// Proposes a prune if one is due, and otherwise returns when to wake for it.
     pub(super) fn prune(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
         if let Some(time) = self.backdate.take() {
-            self.consensus.propose(&Command::Prune(time));
+            self.consensus.propose(&Command::Prune(time.get()));
         }
+        let owed = self.lasting.owed_settling.map(RoomToSettle::bytes).map(|bytes| {
+            room::full_voter(&self.consensus, turn)
+                .map_or(bytes, |_| bytes.max(USUAL_SETTLED_BYTES))
+        });
         let is_idle = || self.consensus.agreed() == self.consensus.last_index();
-        let must_settle = self.lasting.owes_settling && is_idle();
+        let must_settle = owed == Some(0) && is_idle();
         if self.lasting.prune_at.take_if(|at| *at <= turn.now).is_some() || must_settle {
             // A time of 0 would stand for the beginning of a term.
             let time = time_to_forget_by(turn).saturating_sub(LAG_MICROS).max(1);
             self.consensus.propose(&Command::Prune(time));
         }
-        self.lasting.prune_at.filter(|&at| at <= self.lasting.vigil_until)
+        let prune_at = self.lasting.prune_at.filter(|&at| at <= self.lasting.vigil_until);
+        match owed {
+            Some(bytes @ 1..) => earliest([prune_at, self.settle_with_room(bytes, turn)]),
+            _ => prune_at,
+        }
+    }
+
+    /// Proposes one entry at a time that may settle so much. Returns when to look for room again, if there is none.
+    #[cold]
+    fn settle_with_room(&mut self, bytes: u32, turn: &Turn<'_, T>) -> Option<Moment> {
+        if self.until_settled > 0 && self.consensus.agreed() < self.consensus.last_index() {
+            return None;
+        }
+        if !room::take_for_settling(bytes, &self.consensus, &mut self.lasting.retention, turn) {
+            return Some(turn.now + ROOM_INTERVAL);
+        }
+        let mut batch = Batch::with_capacity(entry_time(&self.lasting.pace, turn), 1);
+        batch.push(Errand::Pass.into_request(), bytes);
+        let index = self.consensus.propose_at(&Command::Writes(batch), turn.heading(1));
+        self.until_settled = (index - self.consensus.agreed()).try_into().unwrap_or(u8::MAX);
+        None
     }
 }

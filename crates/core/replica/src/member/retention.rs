@@ -110,11 +110,21 @@ impl Retention {
 
     /// Takes room beneath the headroom for the copy's intents to commit, unless they have it already.
     pub(super) fn take_for_commit<T>(&mut self, is_leader: bool, turn: &Turn<'_, T>) -> bool {
-        let (disk, more) = (&turn.budget.disk, self.reserved_bytes - self.committing_bytes);
+        self.take_for_moving(self.reserved_bytes, is_leader, turn)
+    }
+
+    /// The same for any `bytes` that the copy must store to finish what it has begun.
+    pub(super) fn take_for_moving<T>(
+        &mut self,
+        bytes: u32,
+        is_leader: bool,
+        turn: &Turn<'_, T>,
+    ) -> bool {
+        let (disk, more) = (&turn.budget.disk, bytes.saturating_sub(self.committing_bytes));
         let must_wait = is_leader && more as usize > MUCH_BYTES && !disk.may_lead_commit(more);
         let is_taken = !must_wait && disk.take_for_ending(more as usize);
         if is_taken {
-            self.set_committing(self.reserved_bytes, turn);
+            self.set_committing(self.committing_bytes + more, turn);
         }
         is_taken
     }

@@ -155,6 +155,20 @@ fn take_beneath_headroom<T>(
     }
 }
 
+/// Counts an entry that settles a backlog, if there is room for it. Merges then free as much, so it may use more than a write.
+pub(super) fn take_for_settling<T>(
+    moved: u32,
+    consensus: &Consensus,
+    retention: &mut Retention,
+    turn: &Turn<'_, T>,
+) -> bool {
+    let (disk, bytes) = (&turn.budget.disk, moved as usize);
+    (bytes <= MAX_BLOCKING_BYTES || needed_voter(has_no_headroom, consensus, turn).is_none())
+        && turn.budget.promise(bytes, false).is_some()
+        && (disk.take_beside(0, bytes, Claim::Modest)
+            || disk.take_for_blocking(bytes) && retention.take_for_moving(moved, true, turn))
+}
+
 /// Counts a step that begins nothing against the room that its kind has beneath the headroom.
 fn take_own_room<T>(request: &Request, turn: &Turn<'_, T>) -> bool {
     let disk = &turn.budget.disk;
@@ -226,6 +240,7 @@ fn entries_taken_in_shortage<T>(
         Command::is_bare(entry)
             || disk.take_beside(0, memory_of(entry), claim)
             || entry.kind == EntryKind::Requests
+                && Command::growth_of(entry) == 0
                 && requests_in(entry).all(|it| take_own_room(&it, turn))
     };
     entries.iter().take_while(fits).count()

@@ -45,7 +45,7 @@ fn with_backlog(write: impl Fn(&mut Group, u128)) -> Group {
     group
 }
 
-fn has_settled(group: &mut Group, node: NodeId) -> bool {
+pub(crate) fn has_settled(group: &mut Group, node: NodeId) -> bool {
     let head = Head::of(&group.node(node).data.applied(0).unwrap()).unwrap();
     head.final_through == head.time
 }

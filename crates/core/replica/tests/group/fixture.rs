@@ -2,9 +2,9 @@
 
 use quillmark_ledger::MemoryData;
 use quillmark_model::{
-    Applied, Assignment, Body, BootId, Bootstrap, Condition, CopyId, Data, Envelope, GroupId,
-    LogRecord, MapVersion, Moment, NodeId, Presence, ReplicaId, Replicas, Stored, VoteFloor,
-    Willingness, World,
+    Applied, Assignment, Body, BootId, Bootstrap, ClusterVersion, Condition, CopyId, Data,
+    Envelope, GroupId, LogRecord, MapVersion, Moment, NodeId, Presence, ReplicaId, Replicas,
+    Stored, Versions, VoteFloor, Willingness, World,
 };
 use quillmark_proto::{Op, Reply, Request};
 use quillmark_replica::{
@@ -66,6 +66,7 @@ pub(crate) struct Group {
     /// A node whose disk counts as full.
     pub(crate) full: Option<NodeId>,
     pub(crate) shortage: Shortage,
+    pub(crate) version: ClusterVersion,
     /// A node that has restarted, and may not speak yet.
     pub(crate) silent: Option<NodeId>,
     /// How long each read takes that needs the disk.
@@ -100,6 +101,7 @@ struct Surroundings<'a> {
     boots: &'a [Option<BootId>],
     full: Option<NodeId>,
     shortage: Shortage,
+    version: ClusterVersion,
     silent: Option<NodeId>,
     floor: VoteFloor,
 }
@@ -145,6 +147,10 @@ impl World for Surroundings<'_> {
             is_unreachable: false,
             is_store_stalled: false,
         })
+    }
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.version
     }
 
     fn refuses_account(&self, _: ReplicaId, hash: u64) -> bool {
@@ -204,6 +210,7 @@ impl Group {
             boots: [Some(BootId(0)); _],
             full: None,
             shortage: Shortage::default(),
+            version: Versions::FIRST,
             silent: None,
             read_micros: 0,
             proofs: Vec::new(),
@@ -236,6 +243,7 @@ impl Group {
             boots,
             full: self.full,
             shortage: self.shortage,
+            version: self.version,
             silent: self.silent,
             floor,
         };
@@ -250,6 +258,7 @@ impl Group {
             boots,
             full: self.full,
             shortage: self.shortage,
+            version: self.version,
             silent: self.silent,
             floor,
         };
@@ -386,6 +395,7 @@ impl Group {
             boots,
             full: self.full,
             shortage: self.shortage,
+            version: self.version,
             silent: self.silent,
             floor: own.floor,
         };

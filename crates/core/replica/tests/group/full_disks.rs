@@ -1,12 +1,12 @@
 //! However full its disks are, a group can expire history and end its intents.
 
 use crate::{
-    backlog::{prepare, take_step},
+    backlog::{has_settled, prepare, take_step},
     fixture::{Group, written_once},
     room::{pass, send},
 };
 use quillmark_ledger::{Answer, Attempt, Counted, Errand, Expiry, Head, Step, Thresholds};
-use quillmark_model::{Data, NodeId};
+use quillmark_model::{Data, Moment, NodeId, Versions};
 use quillmark_proto::{Op, Refusal, account_hash};
 use std::ops::Range;
 
@@ -196,4 +196,23 @@ fn full_disks_take_only_as_many_intents_as_their_reserves_can_commit() {
     take_step(&mut group, commit);
     pass(&mut group, 1);
     assert!(intend_deletes(&mut group, 80..160).is_some());
+}
+
+#[test]
+fn deletes_that_have_waited_for_an_intent_settle_only_as_each_disk_has_room() {
+    let mut group = with_large_values(64);
+    group.version = Versions::SECOND;
+    group.node(1).budget.leases.set([2, 3].map(|node| (node, Moment(u64::MAX))).into());
+    let commit = intend_deletes(&mut group, 100..101).unwrap();
+    send(&mut group, 1, 100, (0..64).map(|key| Op::delete(key.to_string())).collect());
+    pass(&mut group, 1);
+    use_up_headroom(&mut group, &[1, 3]);
+    [1, 3].into_iter().for_each(|node| group.node(node).budget.set_last_disk_room([0, 0, 1 << 20]));
+    take_step(&mut group, commit);
+    for (relieved, settled) in [(2, [false; 3]), (1, [true, true, false]), (3, [true; 3])] {
+        group.node(relieved).budget.set_disk_headroom(64 << 20);
+        pass(&mut group, 8);
+        assert_eq!([1, 2, 3].map(|node| has_settled(&mut group, node)), settled);
+        assert_eq!(holds_intents(&mut group), [false; 3]);
+    }
 }

@@ -1,6 +1,6 @@
 //! Finds a change that has yet to settle.
 
-use super::{Details, Group, Label, RECORD, Recorder, Unsettled, backlog_key};
+use super::{Details, Group, Label, RECORD, Recorder, Unsettled, backlog};
 use crate::overlay::Span;
 
 impl Unsettled {
@@ -28,7 +28,7 @@ impl Recorder {
 
 /// The range of the backlog's records that may hold a change up to `time`.
 pub(crate) fn keys_through(time: u64) -> [Vec<u8>; 2] {
-    [0, time.saturating_add(1)].map(|it| backlog_key(it, 0))
+    [0, time.saturating_add(1)].map(|it| backlog::key(it, 0, 0))
 }
 
 /// Shows the account and label of each change in one of them. `None` if it is malformed.
