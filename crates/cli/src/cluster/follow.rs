@@ -12,7 +12,8 @@ use futures::future::{select_ok, try_join_all};
 use quillmark_client::{Client, NodeConnection};
 use quillmark_health::Verdict;
 use quillmark_proto::{
-    ClusterHealth, GetStatusRequest, InspectRequest, Inspection, NodeStatus, NodeView,
+    ClusterHealth, GetCensusRequest, GetStatusRequest, InspectRequest, Inspection, NodeStatus,
+    NodeView,
 };
 use rand::seq::IndexedRandom;
 use std::time::{Duration, Instant};
@@ -234,7 +235,7 @@ impl Goal {
                 // A node that is down has no leaderships left to hand over.
                 let leaders = match view_of(&cluster, node)?.health.as_str() {
                     "down" if !is_heard(target, client, node).await => 0,
-                    _ => status(target, client, node).await?.leaders,
+                    _ => leaders_to_hand_over(target, client, node).await?,
                 };
                 (leaders, format!("node {node} leads {leaders} groups"))
             }
@@ -272,6 +273,20 @@ async fn leaders_awaited(target: &Target, client: &Client, cluster: &Inspection)
     };
     let nodes = cluster.nodes.iter().filter(can_lead).filter(|it| it.leaders > 0);
     Ok(try_join_all(nodes.map(shortfall)).await?.into_iter().sum())
+}
+
+/// A leader that is cut off from its majority has nothing to hand over, and cannot learn that it was deposed.
+async fn leaders_to_hand_over(target: &Target, client: &Client, node: u32) -> Result<u64> {
+    let leaders = status(target, client, node).await?.leaders;
+    let inspect = async |it: NodeConnection| it.admin().inspect(InspectRequest {}).await;
+    let peers = target.ask(client, node, inspect).await?.nodes;
+    if peers.iter().filter(|it| it.health == "down").count() < 2 {
+        return Ok(leaders);
+    }
+    let ask = async |it: NodeConnection| it.admin().get_census(GetCensusRequest::default()).await;
+    let conditions = target.ask(client, node, ask).await?.conditions;
+    let in_office = ["leading", "leading_short", "stalled"].map(|it| conditions.get(it));
+    Ok(leaders.min(in_office.into_iter().flatten().sum()))
 }
 
 /// Whether any other node hears `node`. One cut link is enough for one of them to take it for down.

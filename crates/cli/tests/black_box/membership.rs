@@ -155,6 +155,17 @@ async fn a_drain_is_followed_to_its_end_though_one_node_takes_the_drained_one_fo
 }
 
 #[tokio::test]
+async fn a_drain_does_not_wait_for_leaders_that_two_cut_links_have_deposed() {
+    let cluster = Cluster::launch(4, |it| it.proxied = true).await;
+    cluster.shell("cluster wait").await.succeeds();
+    for (from, to) in [(1, 3), (3, 1), (2, 3), (3, 2)] {
+        cluster.nodes.network().cut(from, to);
+    }
+    until("the cuts are noticed", async || cluster.count(3, "peers_down").await == 2).await;
+    cluster.shell("cluster drain 3").await.succeeds();
+}
+
+#[tokio::test]
 async fn a_change_that_cannot_be_made_is_refused_with_a_reason() {
     let cluster = Cluster::start(3).await;
     cluster.shell("cluster retire 1").await.fails_with("node");
