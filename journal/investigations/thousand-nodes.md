@@ -9,7 +9,7 @@ Was it only the cores? No build since version 0.1 has run more than 300 nodes.
 
 ## The answer
 
-**It was not only the cores. The nodes form in time, but a zone's return misses deadlines, and stops payments for 9 s.** That is not cured. No answer was wrong.
+**It was not only the cores. The nodes form in time, but a zone's return misses deadlines, and stops payments for 9 s.** [Entry 153](../153-searches-by-lot.md) later found a cause. No answer was wrong.
 
 | | 02c6bb02 | eabc88ed, with [a backlog for distant notes](thousand-nodes-backlog.patch) |
 |---|---|---|

@@ -21,6 +21,9 @@ use xxhash_rust::xxh3::xxh3_64;
 const SURE_LINKS: usize = 8;
 /// The least time between searches, however many requests wait. One verdict shows the way for all.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
+/// A leader that is only slow is silent to all nodes at once, and each walk brings it a whole roll of boots.
+/// So in a large cluster a node searches only now and then, by lot: all nodes together, once in this time.
+const SEARCH_SPACING: Duration = Duration::from_millis(16);
 /// A search begins walks at this many members of the metadata group, and as many other neighbours.
 const WALKS: usize = 2;
 /// One step in so many leads away from the members, which may all be dead ends, or from a way that may have broken.
@@ -86,6 +89,10 @@ impl Detours {
             return;
         }
         self.next_search = now + SEARCH_INTERVAL;
+        let lots = (SEARCH_SPACING * map.nodes().len() as u32).div_duration_f32(SEARCH_INTERVAL);
+        if lots >= 2.0 && !monitor.watches(silent) && self.draw(lots as usize) != 0 {
+            return;
+        }
         for mut nodes in self.steps(&[silent], map, monitor) {
             for _ in 0..WALKS.min(nodes.len()) {
                 outbox.send_by(&[nodes.swap_remove(self.draw(nodes.len()))], request());
