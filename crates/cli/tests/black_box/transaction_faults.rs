@@ -63,6 +63,20 @@ async fn pay_each(cluster: &Cluster, accounts: &[String; 3]) {
 }
 
 #[tokio::test]
+async fn main_links_that_stall_at_a_proxy_are_dialed_afresh() {
+    let (cluster, accounts) = cluster_with_step_links_singled_out().await;
+    let failures = cluster.count(1, "peer_link_failures_total").await;
+    cluster.nodes.network().stall_peer_connections();
+    until("a link is given up", async || {
+        cluster.count(1, "peer_link_failures_total").await > failures
+    })
+    .await;
+    cluster.shell("cluster wait").await.succeeds();
+    pay_each(&cluster, &accounts).await;
+    assert_eq!(balances(&cluster, &accounts).await, [1; 3]);
+}
+
+#[tokio::test]
 async fn payments_take_the_main_links_until_step_links_can_be_dialed() {
     let (cluster, accounts) = cluster_with_step_links_singled_out().await;
     cluster.nodes.network().cut_singled_out();

@@ -36,7 +36,8 @@ pub use message::Committed;
 pub use metadata::job::{Computed, Job};
 pub use metadata::layout::holds_map;
 pub use quillmark_liveness::{
-    DiskReport, FrameFilter, Health, MAX_SKEW, StoreReport, StrainGauge, Symptom, TimeOfDay,
+    DiskReport, FrameFilter, Health, MAX_SKEW, Redials, StoreReport, StrainGauge, Symptom,
+    TimeOfDay,
 };
 pub use removals::{RemovalAck, RemovalReport, RemovalWatch};
 pub use view::View;

@@ -15,6 +15,7 @@ mod limp;
 mod liveness_snapshot;
 mod monitor;
 mod peer;
+mod redials;
 mod round_trips;
 mod strain;
 
@@ -25,6 +26,7 @@ pub use heartbeat::Heartbeat;
 pub use limp::Symptom;
 pub use liveness_snapshot::{Health, LivenessSnapshot, Sighting};
 pub use monitor::Monitor;
+pub use redials::Redials;
 pub use strain::{StoreReport, StrainGauge};
 
 use std::time::Duration;

@@ -29,6 +29,7 @@ type Pick = fn(&[u8]) -> bool;
 pub struct Network {
     cuts: watch::Sender<BTreeSet<Link>>,
     forgettings: watch::Sender<()>,
+    stalls: watch::Sender<()>,
     pick: watch::Sender<Option<Pick>>,
 }
 
@@ -63,6 +64,11 @@ impl Network {
     /// proxy's kernel goes on acknowledging.
     pub fn forget_connections(&self) {
         self.forgettings.send_replace(());
+    }
+
+    /// Silences the open connections between peers for good, like a proxy that stalls. New ones work.
+    pub fn stall_peer_connections(&self) {
+        self.stalls.send_replace(());
     }
 
     /// Listens on `port`, and returns the task that relays its connections to `target`.
@@ -104,7 +110,8 @@ impl Network {
         caller.set_nodelay(true)?;
         callee.set_nodelay(true)?;
         let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
-        let mut forgettings = self.forgettings.subscribe();
+        let silencings = if route.is_to_client_port() { &self.forgettings } else { &self.stalls };
+        let mut silencings = silencings.subscribe();
         let both_ways = async {
             tokio::try_join!(
                 self.carry(from_caller, to_callee, &route.outward),
@@ -113,7 +120,7 @@ impl Network {
         };
         tokio::select! {
             biased;
-            _ = forgettings.changed(), if route.is_to_client_port() => future::pending().await,
+            _ = silencings.changed() => future::pending().await,
             carried = both_ways => carried.map(drop),
         }
     }

@@ -13,8 +13,31 @@ use tokio::{
     sync::OwnedSemaphorePermit,
     time::timeout,
 };
+use tokio_util::sync::CancellationToken;
 
 const MAX_UNSENT_BYTES: usize = 32 << 10;
+
+/// When a stream stops waiting for its other end.
+#[derive(Clone)]
+pub(crate) struct Patience {
+    pub(crate) timeout: Duration,
+    pub(crate) hung_up: Option<CancellationToken>,
+}
+
+impl Patience {
+    pub(crate) async fn unless_hung_up<T>(
+        &self,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let Some(hung_up) = &self.hung_up else { return work.await };
+        let outcome = hung_up.run_until_cancelled(work).await;
+        outcome.unwrap_or_else(|| Err(io::ErrorKind::ConnectionAborted.into()))
+    }
+
+    async fn wait<T>(&self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        timeout(self.timeout, self.unless_hung_up(work)).await?
+    }
+}
 
 /// Checksummed frames in both directions. After an error, or a cancelled send, drop it.
 pub struct Bulk {
@@ -27,14 +50,14 @@ pub struct BulkSender {
     stream: WriteHalf<Stream>,
     framer: Framer,
     unsent: BytesMut,
-    stall_timeout: Duration,
+    patience: Patience,
 }
 
 /// The half that receives.
 pub struct BulkReceiver {
     stream: ReadHalf<Stream>,
     deframer: Deframer,
-    stall_timeout: Duration,
+    patience: Patience,
     bytes_received: Counter,
     /// An incoming stream counts against the node's limit for as long as it lives.
     _slot: Option<OwnedSemaphorePermit>,
@@ -47,7 +70,7 @@ impl Bulk {
 
     pub(crate) fn new(
         stream: Stream,
-        stall_timeout: Duration,
+        patience: Patience,
         bytes_received: Counter,
         slot: Option<OwnedSemaphorePermit>,
     ) -> Bulk {
@@ -55,11 +78,11 @@ impl Bulk {
         let ((incoming, outgoing), (framer, unsent)) =
             (tokio::io::split(stream), Default::default());
         Bulk {
-            sender: BulkSender { stream: outgoing, framer, unsent, stall_timeout },
+            sender: BulkSender { stream: outgoing, framer, unsent, patience: patience.clone() },
             receiver: BulkReceiver {
                 stream: incoming,
                 deframer,
-                stall_timeout,
+                patience,
                 bytes_received,
                 _slot: slot,
             },
@@ -109,11 +132,11 @@ impl BulkSender {
         self.unsent.extend(self.framer.header(&frame));
         let mut unsent = Buf::chain(self.unsent.split(), frame);
         while unsent.has_remaining() {
-            if timeout(self.stall_timeout, self.stream.write_buf(&mut unsent)).await?? == 0 {
+            if self.patience.wait(self.stream.write_buf(&mut unsent)).await? == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
         }
-        timeout(self.stall_timeout, self.stream.flush()).await?
+        self.patience.wait(self.stream.flush()).await
     }
 }
 
@@ -126,7 +149,7 @@ impl BulkReceiver {
                 return Ok(frame.freeze());
             }
             let more = read_more(&mut self.stream, &mut self.deframer);
-            let count = timeout(self.stall_timeout, more).await??;
+            let count = self.patience.wait(more).await?;
             self.bytes_received.add(count as u64);
         }
     }

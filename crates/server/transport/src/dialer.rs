@@ -145,7 +145,11 @@ async fn carry_back(link: &Link, path: &ReturnPath, shared: &Shared) -> io::Resu
     let Ok(writer) = path.writer.try_lock() else { return Ok(()) };
     shared.metrics.shared.add(1);
     let writing = write_frames(link, &writer, shared, has_lapsed);
-    match path.ended.run_until_cancelled(writing).await {
+    // A link that is hung up must not come back to the same connection.
+    let if_hung_up = path.ended.drop_guard_ref();
+    let outcome = path.ended.run_until_cancelled(writing).await;
+    if_hung_up.disarm();
+    match outcome {
         Some(outcome) => outcome.map(drop).inspect_err(|_| path.ended.cancel()),
         None if has_lapsed().is_some() && link.is_drained() => Ok(()),
         None => Err(ErrorKind::ConnectionReset.into()),

@@ -2,6 +2,7 @@
 
 use crate::{
     Bulk,
+    bulk::Patience,
     connection::{Stream, adopt, identify, say},
     outgoing::{ReturnPath, Writer},
     reader::read_frames,
@@ -101,7 +102,7 @@ impl Acceptor {
             Purpose::Bulk | Purpose::Steps | Purpose::Feed => {
                 let bulk = Bulk::new(
                     stream,
-                    options.bulk_timeout,
+                    Patience { timeout: options.bulk_timeout, hung_up: None },
                     self.shared.metrics.bytes_received.clone(),
                     slot,
                 );

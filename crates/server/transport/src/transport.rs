@@ -2,6 +2,7 @@
 
 use crate::{
     Bulk, Inbound, Options,
+    bulk::Patience,
     connection::dial,
     dialer, incoming,
     metrics::Metrics,
@@ -106,6 +107,12 @@ impl Transport {
         self.0.links.load().get(&peer).into_iter().for_each(|link| link.hang_up_sides());
     }
 
+    /// Drops every link to `peer`, and fails the bulk streams that were opened to it. A proxy that has
+    /// stalled, or a machine that has lost its power, would otherwise hold them for long.
+    pub fn hang_up(&self, peer: NodeId) {
+        self.0.links.load().get(&peer).into_iter().for_each(|link| link.hang_up_all());
+    }
+
     /// A [`queue`](Self::queue) and a [`flush`](Self::flush).
     pub fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
         self.queue(messages);
@@ -190,13 +197,10 @@ impl Transport {
             io::Error::new(io::ErrorKind::NotFound, format!("node {to} has no address"))
         })?;
         let hello = Hello { purpose, from: self.0.node, to };
-        let stream = dial(&link.address, hello, &self.0).await?;
-        Ok(Bulk::new(
-            stream,
-            self.0.options.bulk_timeout,
-            self.0.metrics.bytes_received.clone(),
-            None,
-        ))
+        let hung_up = (purpose == Purpose::Bulk).then(|| link.next_hang_up());
+        let patience = Patience { timeout: self.0.options.bulk_timeout, hung_up };
+        let stream = patience.unless_hung_up(dial(&link.address, hello, &self.0)).await?;
+        Ok(Bulk::new(stream, patience, self.0.metrics.bytes_received.clone(), None))
     }
 
     /// The link that a message would rather take than the main one.

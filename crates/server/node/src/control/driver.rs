@@ -10,8 +10,8 @@ use crate::{Node, governor::Governor, loading, space::SpaceGauge};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_coordinator::{
-    CommandError, Committed, Coordinator, DiskReport, Event, RemovalAck, StopReason, StoreReport,
-    StrainGauge, View,
+    CommandError, Committed, Coordinator, DiskReport, Event, Redials, RemovalAck, StopReason,
+    StoreReport, StrainGauge, View,
 };
 use quillmark_model::{Data, GroupId, NodeId, Strain, Versions};
 use quillmark_placement::NodeState;
@@ -31,6 +31,7 @@ pub(crate) struct Driver {
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     governor: Governor,
+    redials: Redials,
     set_aside: SetAside,
     gauge: StrainGauge,
     space: SpaceGauge,
@@ -47,6 +48,7 @@ impl Driver {
             coordinator,
             answers: FxHashMap::default(),
             commands: 0,
+            redials: Redials::default(),
             set_aside: SetAside::default(),
             gauge: StrainGauge::default(),
             space: SpaceGauge::default(),
@@ -122,10 +124,18 @@ impl Driver {
             self.handle(Event::HotWork(hot_work));
         }
         self.handle(Event::Tick);
+        self.redial_the_unheard();
         self.node.vigil.note_tick(self.node.clock.now());
         self.set_aside.make_way(&self.node, &self.store, &self.coordinator);
         self.governor.govern(&self.node);
         self.node.control.set_report(Report::of(&self.coordinator));
+    }
+
+    fn redial_the_unheard(&mut self) {
+        let unheard = self.coordinator.view().into_iter().flat_map(|view| view.unheard());
+        for peer in self.redials.take_due(unheard, self.node.clock.now()) {
+            self.node.transport.hang_up(peer);
+        }
     }
 
     fn gauge_store(&mut self) -> Strain {

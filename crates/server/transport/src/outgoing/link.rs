@@ -17,6 +17,7 @@ use std::{
     time::Instant,
 };
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 /// After writing this much, a flush leaves the rest to the task, and goes on to the next link.
 const FLUSH_BYTES: usize = 64 << 10;
@@ -51,6 +52,8 @@ struct State {
     awaits_flush: bool,
     /// How many connections have failed since the last successful dial.
     failures_in_a_row: u32,
+    /// Ends the bulk streams that have been opened since the last hang-up.
+    bulk_streams: Option<CancellationToken>,
 }
 
 impl Link {
@@ -82,6 +85,17 @@ impl Link {
 
     pub(crate) fn hang_up_sides(&self) {
         self.sides.iter().for_each(|side| side.hang_up.notify_waiters());
+    }
+
+    pub(crate) fn hang_up_all(&self) {
+        self.hang_up.notify_waiters();
+        self.hang_up_sides();
+        let bulk_streams = self.state.lock().bulk_streams.take();
+        bulk_streams.iter().for_each(CancellationToken::cancel);
+    }
+
+    pub(crate) fn next_hang_up(&self) -> CancellationToken {
+        self.state.lock().bulk_streams.get_or_insert_default().clone()
     }
 
     pub(crate) fn is_connected(&self) -> bool {

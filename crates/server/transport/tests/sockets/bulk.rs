@@ -72,6 +72,16 @@ fn silence_times_out_in_either_direction() {
 }
 
 #[test]
+fn hanging_up_fails_a_stream_that_waits_for_an_answer_and_spares_the_next() {
+    let (dialer, acceptor) = plain_pair();
+    let (mut outgoing, _silent) = open(&dialer, &acceptor);
+    let hang_up = async { dialer.transport.hang_up(2) };
+    let (answer, ()) = dialer.runtime.block_on(async { tokio::join!(outgoing.receive(), hang_up) });
+    assert_eq!(answer.unwrap_err().kind(), ErrorKind::ConnectionAborted);
+    assert_carries_frames_both_ways(&dialer, &acceptor);
+}
+
+#[test]
 fn a_frame_holds_the_largest_edit_of_the_map() {
     let (dialer, acceptor) = plain_pair();
     let (mut outgoing, mut incoming) = open(&dialer, &acceptor);
