@@ -206,6 +206,19 @@ fn a_home_that_has_retracted_its_vote_keeps_its_keys_and_commits_only_after_a_re
     assert_eq!(answers(&mut group), [Answer::Vote(vote), Answer::Committed(vec![vote, 1])]);
 }
 
+#[test]
+fn an_inherited_vote_stands_in_for_the_one_that_was_counted_unless_it_came_after_the_commit() {
+    for (time, balance) in [(150, "5"), (50, "0")] {
+        let heading = Heading { time: 100, is_second: true, ..Heading::default() };
+        let mut group = Group { heading, ..Group::default() };
+        group.step(prepare(1, [Op::add("balance", 5, None)]));
+        let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+        group.store(&revival.to_entry(1, Heading { time: 200, ..heading }));
+        group.step(Step::Resolve(attempt(1), Some(Counted { time, vote: time })));
+        assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), balance);
+    }
+}
+
 proptest::proptest! {
     #[test]
     fn a_search_finds_just_what_is_old_whatever_the_order_of_births_and_ends(

@@ -87,7 +87,7 @@ pub(super) fn resolve(
     books: &mut impl Books,
 ) -> Answer {
     if let (slot, Some(intent)) = Record::find(attempt, tally, books) {
-        let counted = counted.filter(|&it| !revival::is_made(attempt, it, tally, books));
+        let counted = counted.and_then(|it| revival::recount(&intent, it, tally, books));
         intent.unlock(tally, books);
         tally.remove(slot, &intent, books);
         // One with another vote came from a late copy of the Prepare, after the first had ended.

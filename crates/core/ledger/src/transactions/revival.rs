@@ -3,9 +3,7 @@
 //! Those that it holds then are *inherited*. The entries that ended them may be lost, and other groups may have
 //! forgotten the transaction on the strength of those. So they end by what a [`Trace`] finds in history.
 
-use super::{
-    Attempt, Books, Counted, Prepare, Records, Role, Tally, cohorts::Cohorts, records::Record,
-};
+use super::{Books, Counted, Prepare, Records, Role, Tally, cohorts::Cohorts, records::Record};
 use crate::Trace;
 use bytes::Bytes;
 
@@ -23,16 +21,22 @@ pub(super) fn revived_at(tally: &Tally, copy: &impl Records) -> Option<u64> {
     Cohorts::revival_in(&copy.get(&Cohorts::Intents.key())?)
 }
 
-/// Whether another attempt at the same request has made these legs. A change names only the request, so a trace
+/// What a commit means for an intent in a group that may have been revived.
+///
+/// `None` if another attempt at the same request has made these legs. A change names only the request, so a trace
 /// finds the same commit for each. It cannot have settled while this intent was there.
-pub(super) fn is_made(
-    attempt: Attempt,
+///
+/// An inherited vote may be a deposed leader's. It then stands in for the lost one that was counted.
+pub(super) fn recount(
+    intent: &Record,
     counted: Counted,
     tally: &Tally,
     books: &mut impl Books,
-) -> bool {
-    revived_at(tally, books).is_some_and(|time| counted.vote <= time)
-        && books.has_unsettled(&attempt.id, counted.time)
+) -> Option<Counted> {
+    let Some(revived_at) = revived_at(tally, books) else { return Some(counted) };
+    let own = Some(intent.own_vote()).filter(|&it| it <= revived_at.min(counted.time));
+    let is_made = books.has_unsettled(&intent.prepare.work.attempt.id, counted.time);
+    (!is_made).then_some(Counted { vote: own.unwrap_or(counted.vote), ..counted })
 }
 
 impl Record {
