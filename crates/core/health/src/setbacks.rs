@@ -14,13 +14,25 @@ pub(crate) fn setbacks(before: &Census, now: Option<&Census>) -> RoaringTreemap 
     (taking_part(before) - taking_part(now)) | (still_led - decode(&now.caught_up))
 }
 
+/// The groups whose replica on this node could lead or elect, however slowly, and can no longer.
+pub(crate) fn silenced(before: &Census, now: Option<&Census>) -> RoaringTreemap {
+    voting(before) - now.map(voting).unwrap_or_default()
+}
+
+fn voting(census: &Census) -> RoaringTreemap {
+    let sets = [&census.leading, &census.following, &census.leaderless];
+    sets.into_iter().flat_map(|it| it.values()).map(|set| decode(set)).union()
+}
+
 fn led(census: &Census) -> RoaringTreemap {
     census.leading.values().map(|set| decode(set)).union()
 }
 
 /// The groups in which this node has a sound voter that is free to act.
 pub(crate) fn taking_part(census: &Census) -> RoaringTreemap {
-    let sets = [&census.leading, &census.following, &census.leaderless];
-    let sets = sets.into_iter().flat_map(|it| it.values()).filter(|_| !census.is_strained);
-    sets.map(|set| decode(set)).union() - decode(&census.damaged)
+    if census.is_strained {
+        RoaringTreemap::new()
+    } else {
+        voting(census) - decode(&census.damaged)
+    }
 }

@@ -1,7 +1,11 @@
 //! Puts the nodes' censuses together.
 
 use crate::{
-    Verdict, census::decode, cut_links::divided, notices::notices, setbacks::setbacks,
+    Verdict,
+    census::decode,
+    cut_links::divided,
+    notices::notices,
+    setbacks::{setbacks, silenced},
     verdict::list,
 };
 use bytes::Bytes;
@@ -13,22 +17,29 @@ use std::collections::BTreeMap;
 /// How many groups and reasons a report spells out. Its counts are of all.
 pub(crate) const MAX_EXAMPLES: usize = 8;
 /// A move can change a group's leader twice, and each change can spoil a look or two that overlap.
-const MAX_LOOKS: u8 = 4;
+const MAX_LOOKS: usize = 4;
 
-/// One look at every node.
+/// One look at every node, or the last few.
 #[derive(Debug)]
 pub struct Survey {
     groups: u64,
+    /// The latest first.
+    looks: Vec<Look>,
+    /// Those of the latest.
+    censuses: BTreeMap<NodeId, Census>,
+    /// Everything but what the looks give.
+    rest: ClusterHealth,
+}
+
+/// The groups that one look found to be sound, but for those that a later one found worse off.
+#[derive(Debug)]
+struct Look {
     /// Has a majority that is led, or is ready to elect, by the word of two of its members.
     /// None of its voters has a full disk.
     serving: RoaringTreemap,
     /// Besides, the leader knows every voter to have caught up, every one bears it out, and they hear each
     /// other. If the nodes were asked about a stop, that goes for the voters that stay, which are a majority.
     replicated: RoaringTreemap,
-    censuses: BTreeMap<NodeId, Census>,
-    /// Everything but what those two sets give.
-    rest: ClusterHealth,
-    looks: u8,
 }
 
 impl Survey {
@@ -92,20 +103,27 @@ impl Survey {
         let staying = censuses.iter().filter(|(node, census)| !census.stopping.contains(node));
         staying.for_each(|(_, census)| replicated -= decode(&census.damaged));
         replicated -= divided(&censuses);
-        Survey { groups, serving, replicated, censuses, rest, looks: 1 }
+        Survey { groups, looks: vec![Look { serving, replicated }], censuses, rest }
     }
 
     /// Also counts as sound whatever an `earlier` look found to be.
     ///
     /// The nodes do not answer at the same instant, so one look can miss a group whose leadership
     /// is changing hands. A look that begins after it has ended is unlikely to miss the same one.
-    /// But it vouches for the copies of no group that has had a setback since.
+    /// But it vouches for no group that has had a setback since, and only the last few looks count.
     pub fn or(mut self, earlier: &Survey) -> Survey {
-        self.serving |= &earlier.serving;
+        let now = |node| self.censuses.get(node);
+        let silenced = earlier.censuses.iter().map(|(node, before)| silenced(before, now(node)));
+        let full = self.censuses.values().map(|it| decode(&it.without_room));
+        let in_doubt = silenced.union() | full.union();
         let staying = earlier.censuses.iter().filter(|(node, it)| !it.stopping.contains(node));
-        let worse = staying.map(|(node, before)| setbacks(before, self.censuses.get(node)));
-        self.replicated |= &earlier.replicated - worse.union() - divided(&self.censuses);
-        self.looks = self.looks.saturating_add(earlier.looks);
+        let worse = staying.map(|(node, before)| setbacks(before, now(node)));
+        let worse = worse.union() | divided(&self.censuses);
+        self.looks.extend(earlier.looks.iter().map(|it| Look {
+            serving: &it.serving - &in_doubt,
+            replicated: &it.replicated - &worse,
+        }));
+        self.looks.truncate(MAX_LOOKS);
         self
     }
 
@@ -116,7 +134,7 @@ impl Survey {
 
     /// Whether the looks so far are so few that another may well find more.
     pub fn has_looks_left(&self) -> bool {
-        self.looks < MAX_LOOKS
+        self.looks.len() < MAX_LOOKS
     }
 
     /// Why the nodes that the censuses were asked about must not be stopped now, if so.
@@ -128,7 +146,7 @@ impl Survey {
             return Some("no node answers".into());
         }
         let concerned = self.censuses.values().map(|it| decode(&it.concerned)).union();
-        let mut groups = concerned - &self.replicated;
+        let mut groups = concerned - self.replicated();
         let metadata = groups.remove(METADATA_GROUP).then(|| "the metadata group".to_owned());
         let examples: Vec<_> = groups.iter().take(MAX_EXAMPLES).collect();
         let data =
@@ -146,20 +164,25 @@ impl Survey {
 
     /// Whether `group`, which may be the metadata group, can serve.
     pub fn serves(&self, group: GroupId) -> bool {
-        self.serving.contains(group)
+        self.looks.iter().any(|it| it.serving.contains(group))
     }
 
     /// Whether every voter of `group` is in touch and has caught up.
     pub fn is_replicated(&self, group: GroupId) -> bool {
-        self.replicated.contains(group)
+        self.looks.iter().any(|it| it.replicated.contains(group))
+    }
+
+    fn replicated(&self) -> RoaringTreemap {
+        self.looks.iter().map(|it| &it.replicated).union()
     }
 
     /// The counts.
     pub fn health(&self) -> ClusterHealth {
         let mut all = RoaringTreemap::new();
         all.insert_range(0..self.groups);
-        let unavailable = &all - &self.serving;
-        let under_replicated = (all & &self.serving) - &self.replicated;
+        let serving = self.looks.iter().map(|it| &it.serving).union();
+        let unavailable = &all - &serving;
+        let under_replicated = (all & serving) - self.replicated();
         ClusterHealth {
             unavailable: unavailable.len(),
             under_replicated: under_replicated.len(),
@@ -320,6 +343,33 @@ mod tests {
             assert_eq!(look(now).or(&earlier).is_replicated(0), is_excused, "{now:?}");
         }
         assert!(!look(&just_elected).or(&look(&just_elected).or(&earlier)).is_replicated(0));
+    }
+
+    #[test]
+    fn an_earlier_look_does_not_hide_an_outage_that_has_begun_since() {
+        let look = |it: &[Census]| Survey::new(1, (1..).zip(it.iter().map(Some)));
+        let of = |it: [Condition; 3]| it.map(|it| census([(0, it)]));
+        for is_strained in [false, true] {
+            let sound = of([Leading(on([2, 3])), Following(1), Following(1)])
+                .map(|it| Census { is_strained, ..it });
+            let mut full = sound.clone();
+            full[2].without_room = crate::set_of([0]);
+            let stalled = of([Stalled, Following(1), Following(1)]);
+            let restarted = of([Leading(on([2, 3])), Recovering, Recovering]);
+            for now in [&full[..], &stalled, &restarted, &sound[..1]] {
+                assert!(!look(now).or(&look(&sound)).serves(0), "{now:?}");
+                assert!(!look(now).or(&look(now).or(&look(&sound))).serves(0), "{now:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn only_the_last_few_looks_count() {
+        let mut looks = survey(&[&[Leading(on([2, 3]))], &[Following(1)], &[Following(1)]]);
+        for since in 1..2 * MAX_LOOKS {
+            looks = survey(&[&[Following(2)], &[Following(1)], &[Following(1)]]).or(&looks);
+            assert_eq!([looks.serves(0), looks.is_replicated(0)], [since < MAX_LOOKS; 2]);
+        }
     }
 
     #[test]
