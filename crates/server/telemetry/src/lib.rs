@@ -83,6 +83,11 @@ impl Telemetry {
         self.metrics.lock().insert(name.into(), metric);
     }
 
+    /// Leaves `name` out of all reports, until it is made again.
+    pub fn remove(&self, name: impl Into<Series>) {
+        self.metrics.lock().remove(&name.into());
+    }
+
     /// The present value of every counter and gauge.
     pub fn counters(&self) -> BTreeMap<String, u64> {
         self.metrics()

@@ -6,7 +6,8 @@
 //! members' word, so the best of several is the truest.
 
 use crate::{Backend, NodeCalls, monitoring::coalesce::Coalesced};
-use futures::future::join_all;
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
 use quillmark_health::{Survey, Verdict};
 use quillmark_model::Condition;
 use quillmark_proto::{Census, ClusterHealth, GetCensusRequest, GetHealthRequest};
@@ -14,7 +15,7 @@ use quillmark_telemetry::{Series, Telemetry};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 /// A census takes at most a tenth of one core, however often it is asked for.
@@ -27,6 +28,11 @@ const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(25);
 /// How many nodes are tried before this one surveys for itself.
 const MAX_DELEGATES: usize = 3;
+const MAX_AGE_FOR_METRICS: Duration = Duration::from_secs(10);
+/// After this a scrape makes do with the last survey, if that is recent.
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For how long surveys then go on unasked. It is longer than any usual time between two scrapes.
+const NEXT_SCRAPE_WITHIN: Duration = Duration::from_secs(150);
 
 pub(crate) struct Surveyor<B> {
     backend: Arc<B>,
@@ -37,6 +43,9 @@ pub(crate) struct Surveyor<B> {
     census_for_stopping: Coalesced<Option<(Vec<u32>, Census)>>,
     survey: Coalesced<Option<ClusterHealth>>,
     delegated: Coalesced<Option<ClusterHealth>>,
+    exported_at: Mutex<Instant>,
+    /// When a scrape last gave up waiting, for as long as surveys go on for the next one.
+    late_scrape: Mutex<Option<Instant>>,
 }
 
 impl<B: Backend> Surveyor<B> {
@@ -54,6 +63,8 @@ impl<B: Backend> Surveyor<B> {
             census_for_stopping: Coalesced::new(rest),
             survey: Coalesced::new(|_| SURVEY_REST),
             delegated: Coalesced::new(|_| Duration::ZERO),
+            exported_at: Mutex::new(Instant::now()),
+            late_scrape: Mutex::default(),
         })
     }
 
@@ -84,11 +95,36 @@ impl<B: Backend> Surveyor<B> {
         let this = self.clone();
         // The two ages add up.
         let ask = async move {
+            if this.exported_at.lock().elapsed() > MAX_AGE_FOR_METRICS / 2 {
+                for (name, ..) in gauges(&ClusterHealth::default()) {
+                    this.telemetry.remove(name);
+                }
+            }
             let health = this.delegate(max_age / 2).await?;
-            export_health(&this.telemetry, &health);
+            for (name, help, value) in gauges(&health) {
+                this.telemetry.gauge_with(name, help, move || value);
+            }
+            *this.exported_at.lock() = Instant::now();
             Some(health)
         };
         self.delegated.get(max_age / 2, ask).await?
+    }
+
+    /// Brings the metrics up to date. If a scrape cannot wait for that, they are kept so for the next.
+    pub(crate) async fn refresh_metrics(self: &Arc<Self>) {
+        let refresh = join(self.health(MAX_AGE_FOR_METRICS), self.census(&[], MAX_AGE_FOR_METRICS));
+        if timeout(SCRAPE_TIMEOUT, refresh).await.is_err()
+            && self.late_scrape.lock().replace(Instant::now()).is_none()
+        {
+            tokio::spawn(self.clone().keep_surveying());
+        }
+    }
+
+    async fn keep_surveying(self: Arc<Self>) {
+        while self.late_scrape.lock().take_if(|at| at.elapsed() > NEXT_SCRAPE_WITHIN).is_none() {
+            self.health(SCRAPE_TIMEOUT).await;
+            sleep(SCRAPE_TIMEOUT).await;
+        }
     }
 
     /// The cluster's health, by this node's own survey.
@@ -175,23 +211,25 @@ fn export_census(telemetry: &Telemetry, census: &Census) {
     }
 }
 
-fn export_health(telemetry: &Telemetry, health: &ClusterHealth) {
-    let set = |name, help, value| telemetry.gauge(name, help).set(value);
-    set("groups", "Data groups in the whole cluster", health.groups);
-    set(
-        "groups_unavailable",
-        "Groups in the whole cluster that cannot serve, the metadata group included",
-        unavailable(health),
-    );
-    set(
-        "groups_under_replicated",
-        "Groups in the whole cluster that serve but are short of a copy, the metadata group included",
-        under_replicated(health),
-    );
-    set(
-        "groups_exposed",
-        "Groups in the whole cluster that would not survive the loss of some zone, the metadata group included",
-        health.exposed,
-    );
-    set("nodes_awaited", "Nodes that a restarted replica waits for", health.awaited.len() as u64);
+/// The name, help and value of each metric that speaks for the whole cluster.
+fn gauges(health: &ClusterHealth) -> [(&'static str, &'static str, u64); 5] {
+    [
+        ("groups", "Data groups in the whole cluster", health.groups),
+        (
+            "groups_unavailable",
+            "Groups in the whole cluster that cannot serve, the metadata group included",
+            unavailable(health),
+        ),
+        (
+            "groups_under_replicated",
+            "Groups in the whole cluster that serve but are short of a copy, the metadata group included",
+            under_replicated(health),
+        ),
+        (
+            "groups_exposed",
+            "Groups in the whole cluster that would not survive the loss of some zone, the metadata group included",
+            health.exposed,
+        ),
+        ("nodes_awaited", "Nodes that a restarted replica waits for", health.awaited.len() as u64),
+    ]
 }

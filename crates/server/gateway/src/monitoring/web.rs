@@ -21,16 +21,12 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::time::timeout;
 
 const PAGE: &str = include_str!("status.html");
 /// How old a survey of the cluster may be, for each of those who ask again and again.
 const SURVEYS_FOR_A_NO: usize = 3;
 const MAX_AGE_FOR_HEALTHZ: Duration = Duration::from_secs(1);
 const MAX_AGE_FOR_PAGE: Duration = Duration::from_secs(4);
-const MAX_AGE_FOR_METRICS: Duration = Duration::from_secs(10);
-/// After this a scrape makes do with the last survey.
-const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 const FIGURES_TIMEOUT: Duration = Duration::from_secs(2);
 /// So that asking a large cluster never holds a thread's clients up for long.
 const ASKED_AT_ONCE: usize = 32;
@@ -120,11 +116,7 @@ async fn cluster_health<B: Backend>(
 }
 
 async fn metrics<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse, StatusCode> {
-    let refresh = async {
-        admin.surveyor.health(MAX_AGE_FOR_METRICS).await;
-        admin.surveyor.census(&[], MAX_AGE_FOR_METRICS).await;
-    };
-    _ = timeout(SCRAPE_TIMEOUT, refresh).await;
+    admin.surveyor.refresh_metrics().await;
     let text = admin.describe(|_, shared| shared.telemetry.prometheus()).await;
     let text = text.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))

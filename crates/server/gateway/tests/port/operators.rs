@@ -77,6 +77,29 @@ async fn probe_after_a_look_that_misses(look_time: Duration) {
 }
 
 #[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "the lock is what holds the survey up")]
+async fn a_scrape_that_cannot_wait_for_a_survey_gets_no_old_counts_and_the_next_gets_new_ones() {
+    let port = Port::open().await;
+    let has_counts = async || get(&port, "/metrics").await.1.contains("groups_unavailable");
+    port.node.censuses.lock().push_back(Census::default());
+    soon(async { while !has_counts().await {} }).await;
+    // The age that the counts may have.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let held = port.node.census_time.lock();
+    assert!(!has_counts().await);
+    // More than the survey under way takes.
+    port.node.censuses.lock().extend(vec![Census::default(); 5]);
+    drop(held);
+    soon(async {
+        while port.node.censuses.lock().len() > 1 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    soon(async { while !has_counts().await {} }).await;
+}
+
+#[tokio::test]
 async fn what_was_served_shows_in_metrics_and_status() {
     let mut port = Port::open().await;
     let mut pipeline = port.pipeline().await;
