@@ -160,6 +160,7 @@ fn health(own: Option<&Sample>, views: Vec<&NodeView>) -> &'static str {
         (None, Some("down")) => "down",
         (None, _) => "unreachable",
         (Some(own), _) if !own.status.ready => "not ready",
+        (Some(_), Some(of_disk @ ("stalled" | "slow"))) => of_disk,
         (Some(own), _) if !own.status.waiting.is_empty() => "waiting",
         // It answers this command, yet a peer cannot hear it.
         (Some(_), Some("down")) => "suspected",

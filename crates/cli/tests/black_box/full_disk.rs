@@ -135,6 +135,25 @@ async fn repair_does_not_wait_for_a_full_disk() {
 }
 
 #[tokio::test]
+async fn no_stop_is_safe_that_leaves_a_group_to_a_disk_that_takes_nothing() {
+    let Some(cluster) = start(320).await else { return };
+    let leave_mib = async |name: &str, mib: usize| {
+        let disk = statvfs(&cluster.path("node-3")).unwrap();
+        let free = (disk.blocks_available() * disk.fragment_size()) as usize;
+        fs::write(cluster.path("node-3").join(name), vec![1; free - (mib << 20)]).unwrap();
+    };
+    leave_mib(".other-program", 60).await;
+    until("the disk is full", async || cluster.status(3, &[]).await.disk_full).await;
+    cluster.shell("cluster safe-to-stop --wait 2").await.succeeds();
+
+    leave_mib(".yet-another", 8).await;
+    until("it leads nothing", async || cluster.status(3, &[]).await.leaders == 0).await;
+    cluster.shell("cluster safe-to-stop --wait 3").await.succeeds();
+    cluster.shell("cluster safe-to-stop 2").await.fails_with("not safe to stop");
+    unmount(&cluster);
+}
+
+#[tokio::test]
 async fn the_cluster_is_not_well_while_a_full_disk_stops_its_writes() {
     let Some(cluster) = start(320).await else { return };
     cluster.shell("cluster wait").await.succeeds();

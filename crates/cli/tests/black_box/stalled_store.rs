@@ -18,6 +18,13 @@ pub(crate) fn build_shim(directory: &Path) -> PathBuf {
     shim
 }
 
+/// What `status` says of node 1.
+async fn shown_health(cluster: &Cluster) -> serde_json::Value {
+    let output = cluster.command("status --json").output().await.unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    report["nodes"][0]["health"].clone()
+}
+
 #[tokio::test]
 async fn a_node_whose_store_has_stalled_hands_its_groups_over_and_health_says_so() {
     let directory = scratch();
@@ -38,6 +45,7 @@ async fn a_node_whose_store_has_stalled_hands_its_groups_over_and_health_says_so
         async || cluster.http_get(2, "/readyz").await.1.contains("state store has stalled");
     until("health says so", says_so).await;
     assert_ne!(cluster.http_get(2, "/readyz").await.0, 200);
+    until("status calls it stalled", async || shown_health(&cluster).await == "stalled").await;
 
     fs::remove_file(flag).unwrap();
     until("it leads again", async || cluster.status(1, &[]).await.leaders > 0).await;
@@ -71,6 +79,41 @@ async fn a_node_whose_reads_hang_hands_its_groups_over_and_no_other_is_safe_to_s
     Load::everywhere(&cluster).finish().await;
     assert!(cluster.status(1, &[]).await.waiting.concat().contains("its state store"));
     cluster.shell("cluster safe-to-stop 2").await.fails_with("not safe to stop");
+
+    fs::remove_file(flag).unwrap();
+    cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
+async fn a_node_whose_reads_are_slow_hands_its_groups_over_and_no_other_is_safe_to_stop() {
+    let directory = scratch();
+    let shim = build_shim(directory.path());
+    let cluster = Cluster::launch(3, |options| {
+        options.node_arguments = vec![UNTHROTTLED.into()];
+        options.node_environment = vec![("LD_PRELOAD".into(), shim.into())];
+    })
+    .await;
+    let account = account_in(cluster.group_led_by(1), "cold");
+    let keys = || (0..1000).map(|key: u32| key.to_string());
+    for key in keys() {
+        cluster.client.put(account.clone(), key, vec![7; 16 << 10]).await.unwrap();
+    }
+    cluster.shell("cluster discard-shelved 1 --yes").await.succeeds();
+    let flag = cluster.nodes.data_directory(1).with_extension("slow");
+    fs::write(&flag, "").unwrap();
+
+    let read_all = async {
+        for key in keys() {
+            _ = cluster.client.get(account.clone(), key).await;
+        }
+        std::future::pending().await
+    };
+    let check = async {
+        until("it leads nothing", async || cluster.status(1, &[]).await.leaders == 0).await;
+        let said = cluster.shell("cluster safe-to-stop 2").await;
+        said.fails_with("node 1: its disk is slow to read");
+    };
+    tokio::select! { () = read_all => {}, () = check => {} }
 
     fs::remove_file(flag).unwrap();
     cluster.shell("cluster wait").await.succeeds();

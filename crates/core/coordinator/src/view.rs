@@ -147,6 +147,11 @@ impl View {
         matches!(self.health(self.disk.node), Health::Slow | Health::Limping)
     }
 
+    /// Whether its disk's reads are a reason.
+    pub fn is_slow_to_read(&self) -> bool {
+        self.facts.liveness_snapshot.is_slow_to_read()
+    }
+
     /// Why this node limps, if it does.
     pub fn symptom(&self) -> Option<Symptom> {
         self.facts.liveness_snapshot.symptom()

@@ -1,6 +1,6 @@
 //! How fit this node is to lead, as judged by itself.
 
-use crate::{SETTLING, client_port::ClientPort, limp::Limp};
+use crate::{ReadTimes, SETTLING, client_port::ClientPort, limp::Limp};
 use quillmark_model::{Moment, Willingness};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -15,8 +15,8 @@ pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(10);
 /// Syncs faster than this are never slow, however fast the peers' are.
 const SLOW_SYNC: Duration = Duration::from_millis(8);
 /// How many times the peers' median a slow sync takes. If all disks are slow, none gives way.
-const SLOW_FACTOR: u32 = 3;
-/// How long syncs must stay slow before leaderships are given up.
+pub(crate) const SLOW_FACTOR: u32 = 3;
+/// How long syncs or reads must stay slow before leaderships are given up.
 const SLOW_FOR: Duration = Duration::from_secs(2);
 /// How long they must then stay good. Giving up load makes a disk look better, so this is long.
 const GOOD_FOR: Duration = Duration::from_secs(20);
@@ -34,6 +34,8 @@ pub struct DiskReport {
     pub oldest_unsynced: Duration,
     /// How long recent syncs took.
     pub recent_sync: Duration,
+    /// And recent reads of the state store.
+    pub reads: ReadTimes,
     /// Whether the disk is too full to take more data.
     pub is_full: bool,
     /// Whether it has taken entries that it had missed since the last report, or has yet to read its filters.
@@ -44,6 +46,13 @@ pub struct DiskReport {
     pub is_store_stalled: bool,
     /// Whether a leader here has given way for lack of progress since the last report.
     pub has_given_way: bool,
+}
+
+impl DiskReport {
+    /// How slow the disk is, as its neighbours are told.
+    pub(crate) fn latency(&self) -> Duration {
+        self.recent_sync.max(self.reads.longest)
+    }
 }
 
 /// What the operator wants of a node.
@@ -102,6 +111,7 @@ pub(crate) struct Condition {
     pub(crate) limp: Limp,
     lagging_since: Option<Moment>,
     slow_until: Moment,
+    slow_to_read_until: Moment,
     settling_until: Moment,
     /// Until when it last stood back for lack of progress, and how often that time had doubled.
     stood_back: Option<(Moment, u8)>,
@@ -118,12 +128,13 @@ impl Condition {
             limp: Limp::default(),
             lagging_since: None,
             slow_until: Moment(0),
+            slow_to_read_until: Moment(0),
             settling_until: Moment(0),
             stood_back: None,
         }
     }
 
-    /// Takes in the log's state, beside the median sync time of the peers that are present.
+    /// Takes in the disk's state, beside the median latency of the peers that are present.
     pub(crate) fn observe(&mut self, disk: DiskReport, peers: Option<Duration>, now: Moment) {
         self.disk = disk;
         // A group that it led would wait behind that work.
@@ -140,11 +151,21 @@ impl Condition {
             self.stood_back = Some((until, doublings));
             self.slow_until = self.slow_until.max(until);
         }
-        let lagging = peers.is_some_and(|median| lags(disk.recent_sync, median));
+        let [syncs_lag, reads_lag] = [disk.recent_sync, disk.reads.usual]
+            .map(|time| peers.is_some_and(|median| lags(time, median)));
+        let lagging = syncs_lag || reads_lag;
         self.lagging_since = lagging.then(|| self.lagging_since.unwrap_or(now));
         if self.lagging_since.is_some_and(|since| now - since >= SLOW_FOR || self.stall() > STALL) {
             self.slow_until = self.slow_until.max(now + GOOD_FOR);
+            if reads_lag {
+                self.slow_to_read_until = now + GOOD_FOR;
+            }
         }
+    }
+
+    /// Whether it is slow, and its reads are a reason.
+    pub(crate) fn is_slow_to_read(&self, now: Moment) -> bool {
+        now < self.slow_to_read_until
     }
 
     /// Notes that the node has only just come back.

@@ -14,6 +14,7 @@ pub struct Heartbeat {
     pub(crate) sequence: u64,
     /// The latest `sequence` heard from the boot named in `echo`.
     pub(crate) acknowledged: u64,
+    /// Or the longest recent read, if that took longer.
     pub(crate) recent_sync: Duration,
     pub(crate) report: Report,
     pub(crate) echo: Option<Echo>,

@@ -27,7 +27,7 @@ pub use limp::Symptom;
 pub use liveness_snapshot::{Health, LivenessSnapshot, Sighting};
 pub use monitor::Monitor;
 pub use redials::Redials;
-pub use strain::{StoreReport, StrainGauge};
+pub use strain::{ReadTimes, StoreReport, StrainGauge};
 
 use std::time::Duration;
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 pub struct LivenessSnapshot {
     /// Ascending by node.
     pub(crate) sightings: Vec<Sighting>,
+    pub(crate) is_slow_to_read: bool,
     pub(crate) time_of_day: TimeOfDay,
     pub(crate) symptom: Option<Symptom>,
 }
@@ -65,6 +66,11 @@ impl LivenessSnapshot {
     /// Why this node limps, if it does.
     pub fn symptom(&self) -> Option<Symptom> {
         self.symptom
+    }
+
+    /// Whether this node's disk reads far more slowly than its neighbours'.
+    pub fn is_slow_to_read(&self) -> bool {
+        self.is_slow_to_read
     }
 
     /// This node and its neighbours, ascending.

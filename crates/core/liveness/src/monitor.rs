@@ -283,7 +283,7 @@ impl Monitor {
                     boot: self.boot,
                     sequence: self.counter,
                     acknowledged: peer.acknowledged(),
-                    recent_sync: self.condition.disk.recent_sync,
+                    recent_sync: self.condition.disk.latency(),
                     report: report.clone(),
                     echo,
                     reading: self.clocks.reading(peer.clock()),
@@ -352,7 +352,8 @@ impl Monitor {
             self.peers.values().map(|peer| peer.sighting(&self.condition, self.now)).collect();
         sightings.insert(sightings.partition_point(|peer| peer.node < node), own);
         let symptom = self.condition.limp.verdict;
-        LivenessSnapshot { sightings, time_of_day: self.time_of_day(), symptom }
+        let is_slow_to_read = self.condition.is_slow_to_read(self.now);
+        LivenessSnapshot { sightings, is_slow_to_read, time_of_day: self.time_of_day(), symptom }
     }
 
     fn judge(&mut self) {

@@ -1,7 +1,12 @@
 //! Whether the state store keeps up with the log, as judged by its own node.
 
+use crate::fitness::SLOW_FACTOR;
 use quillmark_model::{Moment, Strain};
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
 /// In an ordinary bulk load, large writes wait about this long for one flush.
 const FLUSH_ALLOWANCE: Duration = Duration::from_secs(3);
@@ -12,6 +17,11 @@ const READ_ALLOWANCE: Duration = Duration::from_secs(3);
 const READ_LIMIT: Duration = Duration::from_secs(10);
 /// A longer gap between reports means that this node was not running, and nor were its reads.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
+/// Reports come at least with each heartbeat, so the samples cover about 5 s. Shorter reads cannot be timed.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
+const SAMPLES: usize = 50;
+/// Neighbours wait for a node by what it says of its disk, and slower reads must earn it no more patience.
+const SLOWEST_READ: Duration = Duration::from_millis(500);
 
 /// Tells one read from all others: its thread, and its number there.
 type ReadId = (usize, u64);
@@ -29,6 +39,15 @@ pub struct StoreReport {
     pub reads: Vec<ReadId>,
 }
 
+/// How long the oldest read under way had waited, over the last few seconds. A sound disk has zeros.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct ReadTimes {
+    /// The median, by which a node judges itself.
+    pub(crate) usual: Duration,
+    /// What its neighbours compare theirs with, so that none seems slow merely for reading more.
+    pub(crate) longest: Duration,
+}
+
 /// Turns reports into a [`Strain`]. A full buffer alone is usual under a bulk load, so it goes by time.
 #[derive(Debug, Default)]
 pub struct StrainGauge {
@@ -36,6 +55,9 @@ pub struct StrainGauge {
     /// How long each has been waiting.
     reads: BTreeMap<ReadId, Duration>,
     observed_at: Moment,
+    /// How long the oldest had been waiting, the latest first.
+    samples: VecDeque<Duration>,
+    sampled_at: Moment,
 }
 
 impl StrainGauge {
@@ -46,6 +68,7 @@ impl StrainGauge {
         let waited = self.awaited.map_or(Duration::ZERO, |(_, since)| now - since);
         let is_late = waited > FLUSH_ALLOWANCE;
         let read = self.longest_read(&report.reads, now);
+        self.sample(read, now);
         if read > READ_LIMIT || waited > FLUSH_LIMIT || is_late && report.is_buffer_full {
             Strain::Stalled
         } else if report.is_overrun {
@@ -56,6 +79,27 @@ impl StrainGauge {
             Strain::SlowToRead
         } else {
             Strain::None
+        }
+    }
+
+    /// How slow reads have been, short of a strain.
+    pub fn read_times(&self) -> ReadTimes {
+        let notable = self.samples.iter().filter(|&&it| it * SLOW_FACTOR >= SAMPLE_INTERVAL);
+        let mut waits = Vec::from_iter(notable.copied());
+        waits.sort_unstable_by(|one, other| other.cmp(one));
+        let usual = waits.get(SAMPLES / 2).filter(|&&it| it >= SAMPLE_INTERVAL);
+        let [usual, longest] = [usual, waits.first()].map(|it| it.copied().unwrap_or_default());
+        ReadTimes { usual, longest }
+    }
+
+    fn sample(&mut self, read: Duration, now: Moment) {
+        if read > READ_ALLOWANCE {
+            // A read that hangs says nothing of how long the others take.
+            self.samples.clear();
+        } else if now - self.sampled_at >= SAMPLE_INTERVAL {
+            self.sampled_at = now;
+            self.samples.truncate(SAMPLES - 1);
+            self.samples.push_front(read.min(SLOWEST_READ));
         }
     }
 
@@ -84,6 +128,24 @@ mod tests {
         let expected = [Strain::None, Strain::SlowToRead, Strain::Stalled];
         assert_eq!([strains[30], strains[31], strains[101]], expected);
         assert_eq!(at(1102, &[]), Strain::None);
+    }
+
+    #[test]
+    fn reads_are_usually_slow_only_if_slow_ones_fill_most_of_the_time() {
+        // One read after another, each of so many milliseconds, for so long.
+        let worst = |each: u64, lasting: u64| {
+            let mut gauge = StrainGauge::default();
+            let at = |millis: u64| {
+                let reads = Vec::from_iter((millis < lasting).then_some((0, millis / each)));
+                gauge.observe(StoreReport { reads, ..<_>::default() }, Moment(millis * 1000));
+                gauge.read_times().usual
+            };
+            (0..20_000).step_by(10).map(at).max().unwrap()
+        };
+        assert!(worst(500, 20_000) > SAMPLE_INTERVAL);
+        assert_eq!(worst(2_000, 20_000), SLOWEST_READ);
+        let (cold_cache, one_hiccup) = (worst(40, 20_000), worst(2_000, 2_000));
+        assert_eq!([cold_cache, one_hiccup], [Duration::ZERO; 2]);
     }
 
     #[test]

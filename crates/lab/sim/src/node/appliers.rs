@@ -16,7 +16,8 @@ impl Host<'_> {
     /// Now and then the data is not in memory.
     pub(super) fn lend_applier(&self, group: GroupId, run: impl FnOnce(&mut Applier, &dyn Data)) {
         let (node, mut simulation) = (self.node, self.simulation());
-        if simulation.is_ghost(node) || simulation.hang_of_reads(node) > 0 {
+        let is_slow = simulation.machine(node).read_time.is_some();
+        if is_slow || simulation.is_ghost(node) || simulation.hang_of_reads(node) > 0 {
             return;
         }
         let is_cached = simulation.rng.percent(70);
@@ -51,9 +52,10 @@ impl Simulation {
 
     pub(super) fn gauge_store(&mut self, node: NodeId) -> Strain {
         let (hangs, time) = (self.hang_of_reads(node) > 0, self.event_queue.now());
+        let read = hangs.then_some(1).or(self.machine(node).read_time.map(|each| time / each));
         let process = self.process(node);
-        let is_reading = hangs && process.appliers.values().any(|it| !it.tasks.is_empty());
-        let reads = Vec::from_iter(is_reading.then_some((0, 1)));
+        let read = read.filter(|_| process.appliers.values().any(|it| !it.tasks.is_empty()));
+        let reads = Vec::from_iter(read.map(|number| (0, number)));
         let report = StoreReport { reads, ..StoreReport::default() };
         let strain = process.gauge.observe(report, Moment(time - process.started_at));
         process.budget.set_strain(strain);
@@ -85,7 +87,9 @@ impl Simulation {
     }
 
     fn schedule_applier(&mut self, node: NodeId, group: GroupId) {
-        if self.is_raging() && self.rng.percent(2) {
+        if let Some(read_time) = self.machine(node).read_time {
+            self.later(node, read_time, Step::Apply(group));
+        } else if self.is_raging() && self.rng.percent(2) {
             let cold_read = self.rng.duration(MILLISECOND..1_000 * MILLISECOND);
             self.later(node, cold_read, Step::Apply(group));
         } else {

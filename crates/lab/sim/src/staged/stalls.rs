@@ -104,6 +104,41 @@ fn a_leader_whose_reads_hang_gives_way_even_to_followers_that_would_rather_not_l
 }
 
 #[test]
+fn a_node_whose_reads_are_slow_leads_nothing_until_they_are_not() {
+    for (seed, millis) in (0..SEEDS).zip([300, 500, 2_000, 2_900].into_iter().cycle()) {
+        let (mut simulation, leader) = Simulation::led(seed, 6);
+        let leads = |it: &Simulation| {
+            (0..6).any(|group| it.replica(leader, group).unwrap().status().role == Role::Leader)
+        };
+        simulation.machine(leader).read_time = Some(millis * MILLISECOND);
+        for tenth in 0..400 {
+            (1..=3).for_each(|node| _ = simulation.begin_write(tenth % 6, node));
+            simulation.run_for(100 * MILLISECOND);
+            assert!(tenth < 150 || !leads(&simulation), "seed {seed}, at {tenth}");
+        }
+        simulation.machine(leader).read_time = None;
+        simulation.run_for(40 * SECOND);
+        assert!(leads(&simulation), "seed {seed}");
+    }
+}
+
+#[test]
+fn reads_that_are_slow_everywhere_put_no_node_out() {
+    for (seed, millis) in (0..SEEDS).zip([150, 300, 500, 2_000].into_iter().cycle()) {
+        let (mut simulation, leader) = Simulation::led(seed, 1);
+        (1..=3).for_each(|node| simulation.machine(node).read_time = Some(millis * MILLISECOND));
+        let term = simulation.latest_term();
+        for _ in 0..60 {
+            simulation.begin_write(0, leader);
+            simulation.run_for(2 * millis * MILLISECOND);
+            let is_slow = |node| simulation.running(node).unwrap().view.as_ref().unwrap().is_slow();
+            assert!(!(1..=3).any(is_slow), "seed {seed}");
+        }
+        assert_eq!(simulation.latest_term(), term, "seed {seed}");
+    }
+}
+
+#[test]
 fn stores_that_all_hang_hold_no_elections_once_that_is_known() {
     for seed in 0..SEEDS {
         let (mut simulation, _) = Simulation::led(seed, 1);

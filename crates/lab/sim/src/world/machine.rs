@@ -35,6 +35,8 @@ pub(crate) struct Machine {
     pub(crate) stalled_until: Micros,
     /// Until when its appliers wait for reads.
     pub(crate) reads_hang_until: Micros,
+    /// How long each of their reads takes, if they are slow.
+    pub(crate) read_time: Option<Micros>,
     /// What its disk can hold, unless that is ample.
     pub(crate) disk_bytes: Option<u64>,
     pub(crate) retired: bool,

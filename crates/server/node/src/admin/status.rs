@@ -1,7 +1,7 @@
 //! What a node says of itself and of the map, without waking any group.
 
-use crate::{Node, space};
-use quillmark_coordinator::View;
+use crate::{Node, control::MIN_LEADING_HEADROOM_BYTES, space};
+use quillmark_coordinator::{Health, View};
 use quillmark_model::{Condition, Disk, NodeId, Strain, Willingness, World};
 use quillmark_placement::{Map, NodeRecord, NodeState};
 use quillmark_proto::{
@@ -83,13 +83,19 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
     };
     // No leader of an idle group can tell. If all disks are as slow, a stop makes nothing worse.
     let is_log_slow = view.is_slow() && node.log.health().recent_sync > SLOW_SYNC;
-    let is_strained =
-        strain != Strain::None || is_log_slow || view.time_of_day().trouble().is_some();
+    // A disk that is merely full still takes deletes and elections.
+    let takes_nothing = node.state.headroom_bytes() < MIN_LEADING_HEADROOM_BYTES;
+    let is_strained = strain != Strain::None
+        || is_log_slow
+        || takes_nothing
+        || view.is_slow_to_read()
+        || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
     let mut census = quillmark_wiring::census(&view, stopping, condition_of);
     census.notices.extend(view.symptom().map(|it| it.complaint().into()));
     census.notices.extend(node.budget.stalls.complaint(now));
     census.notices.extend(is_log_slow.then(|| "its syncs take over half a second".into()));
+    census.notices.extend(view.is_slow_to_read().then(|| "its disk is slow to read".into()));
     census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::ledger_time::notice(node));
     census.notices.extend(crate::copies::notices(node));
@@ -195,7 +201,11 @@ fn node_views(node: &Node, view: &View) -> Vec<NodeView> {
                 standing => format!("{standing:?}").to_lowercase(),
             },
             disks: disk_views(view, id, record),
-            health: view.health(id).name().into(),
+            health: match node.budget.strain() {
+                // Its neighbours know it as slow, since it still votes.
+                Strain::Stalled if id == node.settings.id => Health::Stalled.name().into(),
+                _ => view.health(id).name().into(),
+            },
             replicas: load.replicas,
             leaders: load.leaders,
             replicas_leaving: load.leaving,

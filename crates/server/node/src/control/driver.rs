@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 /// With less, a leader could not even propose the deletes that would empty its disk.
-const MIN_LEADING_HEADROOM_BYTES: u64 = 1 << 20;
+pub(crate) const MIN_LEADING_HEADROOM_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Driver {
     node: Arc<Node>,
@@ -102,6 +102,7 @@ impl Driver {
         let disk = DiskReport {
             oldest_unsynced: health.oldest_unsynced,
             recent_sync: health.recent_sync,
+            reads: self.gauge.read_times(),
             is_full: room.is_full,
             is_catching_up: self.node.snapshots.was_catching_up()
                 || self.node.state.warming().is_warming(),

@@ -7,5 +7,5 @@ mod handle;
 mod set_aside;
 
 pub(crate) use client_ports::ClientPorts;
-pub(crate) use driver::Driver;
+pub(crate) use driver::{Driver, MIN_LEADING_HEADROOM_BYTES};
 pub(crate) use handle::{Control, Mailbox, Report};
