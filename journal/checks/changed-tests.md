@@ -1984,3 +1984,12 @@ These have had no second reader.
   which was part of the fix that was undone: a plain delete goes on there. As `..._while_a_majority_has_headroom` it demands that the step goes on there too, and is refused if two have none.
 - `expiry_empties_disks_on_which_deletes_have_taken_all_that_they_may` waited for writes to resume by writing 1 MB a try, of which the part that was taken filled the disks again
   ([bug 463](../bugs/463-expiry-frees-nothing-after-starvation.md)). Each try now first needs a tiny put in every account. The same large puts must then all succeed, in the same time.
+
+## A node that no surviving map knows
+
+In seed 9403002361, on cda496d2, a node joined and retired by two maps that a disaster then took. The simulated operator waited for that node for ever, and never gave `recover`.
+It now goes on, and after a disaster such a node need not be in the map, but must not run. The seed passes on that commit with this change alone.
+
+## Ties of very many legs
+
+The expected failure `so_can_very_many_small_ones` demanded that no page be too large for one request. [The tests of bug 485](../bugs/485-page-of-ties-cannot-be-restored.md) replace it, and demand that such a page is restored whole.

@@ -163,10 +163,12 @@ impl Simulation {
     fn is_in_place(&self, node: NodeId, map: &Map) -> Progress {
         let (machine, record) = (&self.machines[node as usize - 1], map.node(node));
         let standing = record.map(|record| record.standing);
+        // It may have joined and retired by maps that were all lost.
+        let is_forgotten = self.scenario.has_disaster && machine.retired && record.is_none();
         if machine.is_dead {
             let needed = self.scenario.all_groups().any(|it| map.replica_on(it, node).is_some());
             require!(!needed, "dead node {node} is not given up on");
-        } else if standing == Some(NodeState::Retired) {
+        } else if standing == Some(NodeState::Retired) || is_forgotten {
             require!(machine.process.is_none(), "retired node {node} still runs");
         } else {
             require!(standing == Some(NodeState::Active), "node {node} is {standing:?}");

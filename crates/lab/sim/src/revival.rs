@@ -74,7 +74,11 @@ impl Simulation {
         };
         let was_admitted =
             |node| self.mounted(node).and_then(|it| self.oracle.maps.latest()?.state_of(it));
-        let may_know_it = |node| self.running(node).is_none_or(|process| process.view.is_some());
+        let may_know_it = |node| match self.running(node) {
+            Some(process) => process.view.is_some(),
+            // One that has retired is not started again.
+            None => !self.machines[node as usize - 1].retired,
+        };
         if self.nodes().any(|it| was_admitted(it).is_some() && may_know_it(it) && !is_known(it)) {
             return Step::Wait(Obstacle::Silence);
         }
