@@ -1,6 +1,6 @@
 //! A state store stops flushing or reading, while the log beside it goes on.
 
-use crate::harness::{Cluster, Filling, Load, UNTHROTTLED, account_in, scratch, until};
+use crate::harness::{Cluster, Filling, GROUPS, Load, UNTHROTTLED, account_in, scratch, until};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -117,4 +117,28 @@ async fn a_node_whose_reads_are_slow_hands_its_groups_over_and_no_other_is_safe_
 
     fs::remove_file(flag).unwrap();
     cluster.shell("cluster wait").await.succeeds();
+}
+
+#[tokio::test]
+async fn cuts_and_listings_end_though_the_reads_of_one_node_hang() {
+    let directory = scratch();
+    let shim = build_shim(directory.path());
+    let cluster = Cluster::launch(3, |options| {
+        options.node_environment = vec![("LD_PRELOAD".into(), shim.into())];
+    })
+    .await;
+    for group in 0..GROUPS {
+        cluster.client.put(account_in(group, "cold"), "balance", "1").await.unwrap();
+    }
+    // It returns after a flush, so that reads need the disk.
+    cluster.shell("cluster discard-shelved 1 --yes").await.succeeds();
+    let flag = cluster.nodes.data_directory(1).with_extension("hung");
+    fs::write(&flag, "").unwrap();
+    let backup = format!("backup {}", directory.path().display());
+    let lines = [&backup, "export", "accounts", "trial-balance"];
+    let run = async |line| cluster.shell_within(line, "5s").await.succeeds();
+    let said = futures::future::join_all(lines.map(run)).await;
+    assert!(said[1..3].iter().all(|it| it.lines().count() as u64 == GROUPS), "{said:?}");
+    assert_eq!(said[3].trim(), GROUPS.to_string());
+    fs::remove_file(flag).unwrap();
 }

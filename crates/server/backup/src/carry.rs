@@ -14,13 +14,27 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 const PIECES_AT_ONCE: usize = 256;
 
 /// Has `runtime` make the pieces, with heartbeats between slow ones, until what is returned is dropped.
-pub(crate) fn carry(runtime: &Handle, pieces: Pieces) -> Pieces {
+///
+/// A call may be waiting for another task, or for another call's turn, while that waits for the disk. So no
+/// heartbeat is sent until the `reads` that were under way at the last have ended, and a disk that hangs is silent.
+pub(crate) fn carry<R: PartialEq + Send>(
+    runtime: &Handle,
+    pieces: Pieces,
+    reads: impl Fn() -> Vec<R> + Send + 'static,
+) -> Pieces {
     let ((sender, receiver), mut pieces) = (mpsc::channel(2), pieces.fuse());
     runtime.spawn(async move {
-        let heartbeat = || Some(Ok(Piece::default()));
-        while let Some(first) =
-            timeout(HEARTBEAT_INTERVAL, pieces.next()).await.unwrap_or_else(|_| heartbeat())
-        {
+        let mut awaited = Vec::new();
+        while !sender.is_closed() {
+            let first = match timeout(HEARTBEAT_INTERVAL, pieces.next()).await {
+                Ok(Some(piece)) => piece,
+                Ok(None) => break,
+                Err(_) if reads().iter().any(|it| awaited.contains(it)) => continue,
+                Err(_) => {
+                    awaited = reads();
+                    Ok(Piece::default())
+                }
+            };
             let mut batch = vec![first];
             while batch.len() < PIECES_AT_ONCE
                 && matches!(batch.last(), Some(Ok(it)) if is_small(it))
@@ -40,4 +54,23 @@ pub(crate) fn carry(runtime: &Handle, pieces: Pieces) -> Pieces {
 /// One of no kind stands for as much reading as a block does.
 fn is_small(piece: &Piece) -> bool {
     !matches!(piece.kind, None | Some(Kind::Block(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::{Instant, sleep};
+
+    /// In a minute in which a call only waits, and each read takes so many seconds.
+    async fn heartbeats(seconds: u64) -> usize {
+        let began = Instant::now();
+        let reads = move || vec![began.elapsed().as_secs() / seconds];
+        let pieces = carry(&Handle::current(), stream::pending().boxed(), reads);
+        pieces.take_until(sleep(Duration::from_secs(59))).count().await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn heartbeats_go_on_while_reads_are_slow_and_stop_while_one_hangs() {
+        assert_eq!([heartbeats(2).await, heartbeats(3_600).await], [30, 1]);
+    }
 }

@@ -114,6 +114,11 @@ pub trait Source: Send + Sync + 'static {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> io::Result<()>;
 
+    /// What tells apart each of the node's reads that is now waiting for its disk.
+    fn reads_under_way() -> Vec<(usize, u64)> {
+        Vec::new()
+    }
+
     /// Waits until the node can afford to have read `bytes` more.
     fn pace(&self, bytes: usize) -> impl Future<Output = ()> + Send;
 
@@ -176,9 +181,9 @@ impl Server {
     }
 
     /// `Archive.ReadGroups`. The work ends when the stream is dropped.
-    pub fn read_groups(
+    pub fn read_groups<S: Source>(
         &self,
-        source: Arc<impl Source>,
+        source: Arc<S>,
         request: ReadGroupsRequest,
         room: Room,
     ) -> Result<Pieces, Status> {
@@ -235,7 +240,7 @@ impl Server {
             let packed = store_at(destination, pieces, self.packers.clone(), self.patience.clone());
             pieces = stream::once(packed).try_flatten().boxed();
         }
-        Ok(carry(&self.runtime, pieces))
+        Ok(carry(&self.runtime, pieces, S::reads_under_way))
     }
 
     /// `Accounts.List`.

@@ -76,6 +76,10 @@ impl Source for Node {
         copy.scan(start, end, visit).map_err(io::Error::other)
     }
 
+    fn reads_under_way() -> Vec<(usize, u64)> {
+        quillmark_store::reads_under_way()
+    }
+
     async fn pace(&self, bytes: usize) {
         self.snapshots.pace_archiving(bytes).await;
     }

@@ -5,7 +5,7 @@ use crate::{
     error::OrFatal,
     state::{
         Key, READ, buffer::Span, changes::Changes, database::bypass::Moment, decode,
-        engine::Engine, keys::number_of, merge::Direction, record::Current,
+        disk_reads::watched, engine::Engine, keys::number_of, merge::Direction, record::Current,
     },
 };
 use bytes::Bytes;
@@ -70,12 +70,13 @@ impl Engine {
         let current = current.map(|value| value.map(<[u8]>::to_vec));
         let newer = Vec::from_iter(stripe.active(group).walk(all, Direction::Ascending));
         drop(stripe);
-        let frozen = Frozen::new(self.clone(), |engine| engine.tables.database.db.snapshot());
+        let frozen =
+            Frozen::new(self.clone(), |engine| watched(|| engine.tables.database.db.snapshot()));
         let moment = Moment::now(&self.tables.database);
         if self.buffer.stripe(group).freezes() != freezes {
             return None;
         }
-        let stored = || frozen.borrow_dependent().get(&current_key).or_fatal(READ);
+        let stored = || watched(|| frozen.borrow_dependent().get(&current_key)).or_fatal(READ);
         let applied = match shelved {
             Some(applied) => applied,
             None => decode::<Current>(&current.unwrap_or_else(stored)?).or_fatal(READ).applied,
