@@ -4,6 +4,7 @@ use crate::backup::{check, describe, flaw, follow};
 use crate::{history, target::Target};
 use anyhow::{Context, Result, ensure};
 use quillmark_backup::{Backup, Bookmark, Repository, Tally, restore};
+use quillmark_proto::UnprovedGroup;
 
 #[derive(clap::Args)]
 #[command(
@@ -52,6 +53,12 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     );
     for account in backup.unproved_accounts().await.context("nothing was written")? {
         eprintln!("Check `{}`, whose values may be wrong.", account.escape_ascii());
+    }
+    for UnprovedGroup { group, first, last } in &backup.unproved {
+        eprintln!(
+            "Group {group} may have had other accounts, which are missing and cannot be named. \
+             Look for them in an earlier backup: their hashes are from {first} to {last}."
+        );
     }
     let (name, reader, tally) = (describe(&backup), target.reader().await?, Tally::default());
     if Bookmark::glance(&reader, &backup.id).await?.is_resumed() {

@@ -5,7 +5,7 @@ use crate::backup_damage::{FLAGS, assert_each_restores, await_sound, start};
 use crate::formats::{exported_from, start_on_sample};
 use crate::harness::{Cluster, GROUPS, account_in, scratch};
 use futures::TryStreamExt;
-use quillmark_proto::{ReadGroupsRequest, WantedGroup, group_of, piece::Kind};
+use quillmark_proto::{InjectFaultRequest, ReadGroupsRequest, WantedGroup, group_of, piece::Kind};
 use std::fs;
 
 #[tokio::test]
@@ -56,6 +56,28 @@ async fn nothing_takes_a_group_for_sound_while_all_its_copies_are_damaged() {
         "{said}"
     );
     assert_eq!(export(&cluster).await, sound.replacen("\"100\"", "\"101\"", 1));
+}
+
+#[tokio::test]
+async fn a_key_that_is_illegible_in_every_copy_costs_a_restore_no_other_account() {
+    let (cluster, directory) = (start().await, scratch());
+    let path = directory.path().display();
+    // Only such accounts come after the key that the fault adds.
+    let is_later = |name: &String| quillmark_proto::account_hash(name.as_bytes()) >> 56 == 0xff;
+    let (group, later) = (GROUPS - 1, (0..).map(|it| format!("shop{it}")).filter(is_later));
+    for name in later.take(3).chain([account_in(group, "shop")]) {
+        cluster.client.put(name, "balance", "1").await.unwrap();
+    }
+    await_sound(&cluster, group).await;
+    let sound = export(&cluster).await;
+    for node in 1..=3 {
+        let fault = InjectFaultRequest { alter_group: Some(group), ..<_>::default() };
+        cluster.connect(node).await.admin().inject_fault(fault).await.unwrap();
+    }
+    cluster.shell(&format!("backup {path}")).await.fails_with("wrong values in groups");
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait --accept-unproved {path}")).await.succeeds();
+    assert_eq!(export(&cluster).await, sound);
 }
 
 /// No group is adopted. This one is on the first three nodes.

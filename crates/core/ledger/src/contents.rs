@@ -46,7 +46,7 @@ impl Cursor {
         self.next.is_none()
     }
 
-    /// Whether it has stopped short, at a key that no write can have made.
+    /// Whether it has come to a key that no write can have made.
     pub fn has_met_damage(&self) -> bool {
         self.has_met_damage
     }
@@ -68,8 +68,8 @@ impl Cursor {
             let entries = |visit: Visit<'_>| scan(&start, &end, visit);
             scan_through(&numbers, Span::ascending(&start, &end), entries, &mut |stored, value| {
                 let Some((account, key)) = keys::split(stored) else {
-                    (self.next, self.has_met_damage) = (None, true);
-                    return false;
+                    self.has_met_damage = true;
+                    return true;
                 };
                 is_wanted = visit(account, key, value);
                 if !is_wanted {
@@ -93,7 +93,7 @@ impl Cursor {
         let account = keys::split(first).map(|(account, _)| account);
         // An account that does not match its hash could lead backwards, and round for ever.
         self.next = account.map(|it| Account::new(it).end()).filter(|end| end > first);
-        self.has_met_damage = self.next.is_none();
-        account.filter(|_| !self.has_met_damage).map(Into::into)
+        self.has_met_damage |= self.next.is_none();
+        account.filter(|_| self.next.is_some()).map(Into::into)
     }
 }

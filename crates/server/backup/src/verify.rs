@@ -12,6 +12,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use quillmark_ledger::{Legibility, weight_of};
 use quillmark_proto::{
     BackupIndex, BackupManifest, BackupPlan, Extent, HashRange, UnprovedGroup, account_hash,
 };
@@ -118,23 +119,17 @@ impl Backup {
         Ok(Verified { contents, resendable_until_unix_micros, backup: self })
     }
 
-    /// The accounts that it holds in its unproved groups.
+    /// The accounts of which it holds any record in its unproved groups.
     pub async fn unproved_accounts(&self) -> Result<BTreeSet<Bytes>> {
         let (mut accounts, tally) = (BTreeSet::new(), Tally::default());
         let slice_of = |hash| self.slices.iter().rev().find(|slice| slice.0 <= hash);
-        let is_unproved = |hash| {
-            let next = self.unproved.get(self.unproved.partition_point(|it| it.last < hash));
-            next.is_some_and(|it| it.first <= hash)
-        };
         for &slice in BTreeSet::from_iter(self.unproved.iter().filter_map(|it| slice_of(it.first)))
         {
-            let take = async |records: Vec<Record>| {
-                let names = records.iter().map(|record| &record.account);
-                let names = names.filter(|name| is_unproved(account_hash(name)));
-                accounts.extend(names.map(|name| Bytes::copy_from_slice(name)));
-                Ok(())
+            let note = |record: &Record| {
+                accounts.insert(Bytes::copy_from_slice(&record.account));
+                false
             };
-            self.read_slice(slice, &tally, take).await?;
+            self.sift_slice(slice, &tally, note, async |_| Ok(())).await?;
         }
         Ok(accounts)
     }
@@ -143,8 +138,30 @@ impl Backup {
     /// Returns what it has passed, and the latest time at which a write in the slice could be resent.
     pub(crate) async fn read_slice(
         &self,
+        slice: (u64, u64),
+        tally: &Tally,
+        take: impl AsyncFnMut(Vec<Record>) -> Result<()>,
+    ) -> Result<(Contents, u64)> {
+        // No cluster would take a record that is illegible, or a second value for one key.
+        let mut keys = BTreeSet::new();
+        let is_kept = |Record { account, key, value }: &Record| {
+            Legibility::is_restorable(account, key, value, self.time)
+                && (key.is_empty() || keys.insert(weight_of(account, key, &[])))
+        };
+        self.sift_slice(slice, tally, is_kept, take).await
+    }
+
+    fn is_unproved(&self, hash: u64) -> bool {
+        let next = self.unproved.get(self.unproved.partition_point(|it| it.last < hash));
+        next.is_some_and(|it| it.first <= hash)
+    }
+
+    /// The same, where `is_kept` is asked about each record of an unproved group.
+    async fn sift_slice(
+        &self,
         (first_hash, checksum): (u64, u64),
         tally: &Tally,
+        mut is_kept: impl FnMut(&Record) -> bool,
         mut take: impl AsyncFnMut(Vec<Record>) -> Result<()>,
     ) -> Result<(Contents, u64)> {
         let (repository, name) = (&self.repository, index_name(&self.id, first_hash));
@@ -178,6 +195,9 @@ impl Backup {
                 sums[place] = sums[place].wrapping_add(contents.sum);
                 // A restore that claims a live cluster too late has a bookmark there for a moment.
                 records.retain(|record| !self.is_whole || record.account != ACCOUNT);
+                if self.is_unproved(first) {
+                    records.retain(&mut is_kept);
+                }
                 if records.len() != count {
                     contents = Contents::of(&records);
                 }

@@ -3,6 +3,8 @@
 //! Its keys, their standings, their preimages and its pages all sort by account, and all but the pages then by key.
 //! So one pass undoes the later changes, in bounded memory. Each record is added up as it is used, which proves
 //! the past values as well as the present ones.
+//!
+//! A record that no write can have made fails the proof, and is passed over. The rest may be all that is left of its group.
 
 use super::{
     BALANCE, page,
@@ -51,14 +53,8 @@ pub struct CutReader {
     output: Output,
     /// The stored key in hand.
     key: Vec<u8>,
-    ending: Option<Ending>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Ending {
-    Whole,
-    /// At a record that no write can have made.
-    Damage,
+    is_at_end: bool,
+    has_met_damage: bool,
 }
 
 /// What a key held at the time of the cut.
@@ -90,7 +86,7 @@ impl CutReader {
         let [entries, numbers] = [ENTRIES, NUMBERS].map(|it| Section::new(it, true));
         let [standings, pages, preimages] =
             [STANDINGS, HISTORY, PREIMAGES].map(|it| Section::new(it, reads_history));
-        let (preimage_key, balance, replaced, found, key, ending) = Default::default();
+        let (preimage_key, balance, replaced, found, key) = Default::default();
         let output = Output { cut, sum: 0, scratch: Vec::new() };
         Ok(CutReader {
             head,
@@ -106,13 +102,14 @@ impl CutReader {
             found,
             output,
             key,
-            ending,
+            is_at_end: false,
+            has_met_damage: false,
         })
     }
 
     /// Whether nothing is left.
     pub fn is_at_end(&self) -> bool {
-        self.ending.is_some()
+        self.is_at_end
     }
 
     /// Reads on until it has passed `bytes`, and returns how many it has read. What `visit` gets is no larger.
@@ -120,9 +117,7 @@ impl CutReader {
     pub fn read(&mut self, scan: Scanner<'_>, bytes: usize, visit: Visit<'_>) -> usize {
         let before = self.found.bytes;
         while !self.is_at_end() && self.found.bytes - before < bytes {
-            if self.step(scan, visit).is_none() {
-                self.ending = Some(Ending::Damage);
-            }
+            self.has_met_damage |= self.step(scan, visit).is_none();
         }
         self.found.bytes - before
     }
@@ -131,28 +126,37 @@ impl CutReader {
     /// That is 0 if the reading is proved. `None` if it is not over, or anything else is wrong.
     pub fn surplus(&self, visited: u64) -> Option<u64> {
         let surplus: Sums = self.found.sums.minus(self.head.sums);
-        let is_sound = self.ending == Some(Ending::Whole)
+        let is_sound = self.is_at_end
+            && !self.has_met_damage
             && visited == self.output.sum
             && (!self.reads_history || surplus.history() == 0);
         is_sound.then(|| surplus.contents())
     }
 
-    /// Deals with one record of history, or with one key. `None` at any damage.
+    /// Takes one record of history, or one key. `None` if that is damaged.
     fn step(&mut self, scan: Scanner<'_>, visit: Visit<'_>) -> Option<()> {
         let CutReader { entries, numbers, standings, pages, preimages, .. } = self;
         [entries, numbers, standings, pages, preimages].into_iter().for_each(|it| it.fill(scan));
-        if let Some(name) = self.preimages.name().filter(|_| self.preimage_key.is_empty()) {
-            preimages::write_entry_key(name, &mut self.preimage_key)?;
+        if let Some(name) = self.preimages.name().filter(|_| self.preimage_key.is_empty())
+            && preimages::write_entry_key(name, &mut self.preimage_key).is_none()
+        {
+            self.preimage_key.clear();
+            self.preimages.take(&mut self.found);
+            return None;
         }
         let preimage = self.preimage_key.get(1..);
         let stored = [&self.entries, &self.numbers, &self.standings].map(Section::name);
         let past = [preimage, self.balance.name(), self.replaced.name()];
         match (self.pages.name(), stored.into_iter().chain(past).flatten().min()) {
-            (None, None) => self.ending = Some(Ending::Whole),
-            (Some(page), first) if first.is_none() || Some(keys::prefix_of(page)?) <= first => {
+            (None, None) => self.is_at_end = true,
+            (Some(page), first) if first.is_none() || keys::prefix_of(page) <= first => {
                 self.take_page(visit)?;
             }
-            (_, first) if first == preimage => self.take_preimage(visit)?,
+            (_, first) if first == preimage => {
+                let taken = self.take_preimage(visit);
+                self.preimage_key.clear();
+                taken?;
+            }
             (_, first) => {
                 self.key.clear();
                 self.key.push(ENTRIES);
@@ -199,7 +203,6 @@ impl CutReader {
             self.replaced.key.clone_from(&self.preimage_key);
             self.replaced.value = Some(preimages::replaced(value));
         }
-        self.preimage_key.clear();
         Some(())
     }
 
@@ -208,18 +211,18 @@ impl CutReader {
         let present = self.entries.take_named(name, found);
         let present = present.or_else(|| self.numbers.take_named(name, found));
         let settled = match self.standings.take_named(name, found) {
-            Some(standing) => super::settling::Standing::decode(standing)?.value,
-            None => present,
+            Some(standing) => super::settling::Standing::decode(standing).map(|it| it.value),
+            None => Some(present),
         };
         let past = self.balance.take(name).or(self.replaced.take(name));
         let (account, key) = keys::split(&self.key).filter(|it| !it.1.is_empty())?;
-        if let Some(value) = past.as_ref().map_or(settled, Option::as_deref)
+        if let Some(value) = past.as_ref().map_or(settled.unwrap_or(present), Option::as_deref)
             && self.output.cut.only_key.as_ref().is_none_or(|only| only == key)
         {
             self.output.sum = self.output.sum.wrapping_add(weight_of(account, key, value));
             visit(account, key, value);
         }
-        Some(())
+        settled.map(drop)
     }
 }
 

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::keys::{self, Account};
 use quillmark_model::section::{ENTRIES, HISTORY, NUMBERS, PREIMAGES, STANDINGS};
-use quillmark_proto::limits::ID_BYTES;
+use quillmark_proto::limits::{ID_BYTES, NAME_BYTES, VALUE_BYTES};
 
 /// Whether a write can have made a record. Any value of a client's will do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,6 +44,19 @@ impl Legibility {
             _ => (!suffix.is_empty(), Legibility::Illegible),
         };
         if is_legible { Legibility::Legible } else { otherwise }
+    }
+
+    /// Whether a restore can take this record of a cut at `time`.
+    pub fn is_restorable(account: &[u8], key: &[u8], value: &[u8], time: u64) -> bool {
+        let is_legible = |Portable { section, suffix, value }| {
+            let key = Account::new(account).key_in(section, suffix);
+            Legibility::of(&key, value, time) == Legibility::Legible
+        };
+        (1..=NAME_BYTES).contains(&account.len())
+            && match key {
+                [] => Portable::decode(value).is_some_and(is_legible),
+                _ => key.len() <= NAME_BYTES && value.len() <= VALUE_BYTES,
+            }
     }
 }
 

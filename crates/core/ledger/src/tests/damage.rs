@@ -1,13 +1,17 @@
 //! Stored records that bad memory has changed.
 
-use super::{Group, deposit};
-use crate::{Audit, Cache, CutReader, Head, Legibility, Sums, is_well_formed, revision};
+use super::{Group, deposit, request};
+use crate::{
+    Audit, Cache, Cursor, CutReader, Head, Legibility, Load, Sums, account_of, is_well_formed,
+    revision,
+};
 use bytes::Bytes;
 use quillmark_model::{
     CopyId, Data,
     section::{self, OUTCOMES},
 };
 use quillmark_proto::{Cut, Op, Request};
+use std::collections::{BTreeMap, BTreeSet};
 
 const NOW: u64 = 1_800_000_000_000_000;
 const SECOND: u64 = 1_000_000;
@@ -145,5 +149,68 @@ fn a_copy_cannot_do_without_a_cutoff_or_a_standing() {
     for (section, key) in [(section::HISTORY, ""), (section::STANDINGS, "balance")] {
         let key = crate::keys::Account::new(b"shop").key_in(section, key.as_bytes());
         assert_eq!(Legibility::of(&key, &[0xff], u64::MAX), Legibility::Ruinous);
+    }
+}
+
+type Records = BTreeSet<[Vec<u8>; 3]>;
+
+/// What a cut at `time` shows, proved or not, or else the present keys.
+fn shown(copy: &BTreeMap<Vec<u8>, Bytes>, head: Head, time: Option<u64>) -> Records {
+    let scan = |start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool| {
+        _ = copy.range(start.to_vec()..end.to_vec()).all(|(key, value)| visit(key, value));
+    };
+    let mut records = Records::new();
+    let mut add = |a: &[u8], b: &[u8], c: &[u8]| _ = records.insert([a, b, c].map(Vec::from));
+    if let Some(time) = time {
+        let cut = Cut { time, history_after: Some(0), only_key: None };
+        CutReader::new(head, cut).unwrap().read(&scan, usize::MAX, &mut add);
+    } else {
+        Cursor::at(0).visit(&scan, |account, key, value| {
+            add(account, key, value);
+            true
+        });
+    }
+    records
+}
+
+#[test]
+fn whichever_record_is_damaged_the_other_accounts_are_read_and_the_rest_can_be_loaded() {
+    let mut group = Group::default();
+    for time in [1_000, 2_000] {
+        group.heading.time = time;
+        let write = request([Op::add("balance", 1, None), Op::put("no\0te", "text")]);
+        group.apply(
+            0,
+            ["a", "b", "c"].map(|it| Request { account: it.into(), ..write.clone() }).into(),
+        );
+    }
+    let (head, sound) =
+        (Head::of(&group.head()).unwrap(), group.data.contents(0, CopyId::BOOTSTRAP));
+    for ((key, value), time) in
+        sound.iter().flat_map(|it| [None, Some(1_500), Some(head.time)].map(|time| (it, time)))
+    {
+        let mut others = shown(&sound, head, time);
+        others.retain(|it| Some(&it[0][..]) != account_of(key));
+        assert!(others.len() >= 4);
+        let keys = variants(key).filter(|it| it[0] == key[0]).map(|it| (it, value.to_vec()));
+        for (bad_key, bad) in keys.chain(variants(value).map(|it| (key.clone(), it))) {
+            let mut copy = sound.clone();
+            copy.remove(key);
+            copy.insert(bad_key.clone(), bad.into());
+            let records = shown(&copy, head, time);
+            assert!(records.is_superset(&others), "{bad_key:?} at {time:?}");
+            let time = time.unwrap_or(0);
+            for [account, key, value] in records.difference(&others) {
+                if Legibility::is_restorable(account, key, value, time) {
+                    let load = Load { records: vec![(key, value)], time, is_last: false }.to_op();
+                    let load = Request {
+                        account: account.clone().into(),
+                        restore_epoch: 1,
+                        ..request([load])
+                    };
+                    assert_eq!(Group::default().apply(0, vec![load])[0].version, 1, "{bad_key:?}");
+                }
+            }
+        }
     }
 }
