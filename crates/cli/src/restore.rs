@@ -26,9 +26,9 @@ pub(crate) struct Arguments {
     #[arg(long)]
     take_over: bool,
     // Gains up to 60 s, by design; it was not measured. Off because a backup has no request ids, so
-    // a write that is resent within its deadline would run twice. Turn it on only if no client of
-    // the old cluster is still running: journal/31-backup.md.
-    /// Do not wait for the deadlines of the backup's last writes, as no client will resend them
+    // the cluster meanwhile refuses some new writes under ids of an application's own choosing. Turn it
+    // on if applications leave the ids to their clients: journal/bugs/519-resent-after-a-restore.md.
+    /// Do not wait for the deadlines of the backup's last writes. Until then, some new writes may be refused
     #[arg(long)]
     no_wait: bool,
     // Gains the latest writes of every other group; there is nothing to measure. Off because values in

@@ -264,6 +264,31 @@ async fn a_write_that_is_resent_after_a_restore_does_not_run_again() {
 }
 
 #[tokio::test]
+async fn nor_does_it_if_the_restore_did_not_wait_and_new_writes_run_all_the_same() {
+    let (old, cluster, directory) = (Cluster::start(3).await, Cluster::start(3).await, scratch());
+    let legs = [("bank", -5), ("shop", 5)].map(|(account, amount)| quillmark_proto::Leg {
+        account: account.into(),
+        ops: vec![Op::add("balance", amount, None)],
+    });
+    let transact = quillmark_proto::Transact { legs: legs.into(), ..<_>::default() };
+    let payment = quillmark_proto::op::Kind::Transact(transact);
+    let mut writes =
+        [request("shop", [Op::add("balance", 5, None)]), request("bank", [payment.into()])];
+    for write in &mut writes {
+        write.deadline_unix_micros = quillmark_proto::unix_micros() + 59_000_000;
+        assert_eq!(old.client.request(write.clone()).await.refusal(), None);
+    }
+    old.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    for write in writes {
+        cluster.client.request(write).await;
+    }
+    cluster.shell_within("add shop balance 1", "20s").await.succeeds();
+    cluster.shell_within("transfer shop bank 3", "20s").await.succeeds();
+    assert_eq!(cluster.client.get("shop", "balance").await.unwrap().unwrap(), "8");
+}
+
+#[tokio::test]
 async fn a_restore_waits_for_the_nodes_clocks_though_its_own_is_ahead_of_them() {
     let (cluster, directory) = (Cluster::start(3).await, scratch());
     let late = Cluster::start_with_clocks(3).await;

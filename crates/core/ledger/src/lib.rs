@@ -42,6 +42,7 @@ pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};
 pub use memory::{Flaw, MemoryData};
 pub use operations::SCAN_BYTES;
+pub use outcomes::{NEAR_MICROS, refuse_if_restored};
 pub use preview::preview;
 pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};

@@ -13,9 +13,11 @@ mod epoch;
 mod forgotten;
 mod index;
 mod list;
+mod restored;
 
 pub(crate) use index::Index;
 pub(crate) use list::Identity;
+pub use restored::refuse_if_restored;
 
 use crate::{
     encoding::{Reader, Writer},
@@ -38,7 +40,7 @@ const RECORD_BYTES: usize = 16 << 10;
 /// More outcomes than an entry can add, so that forgetting keeps up.
 const FORGOTTEN_PER_ENTRY: usize = 1024;
 /// No valid deadline is further off, though two leaders' clocks may differ a little.
-pub(crate) const NEAR_MICROS: u64 = DEADLINE_AHEAD_MICROS + 5_000_000;
+pub const NEAR_MICROS: u64 = DEADLINE_AHEAD_MICROS + 5_000_000;
 
 /// What may be found malformed or missing.
 const RECORD: &str = "a record of outcomes";

@@ -120,8 +120,9 @@ pub enum Change {
     /// Ends the feed's cursors, since groups are being revived.
     NoteRecovery,
     /// Begins a restore, unless one is unfinished. It names the [`Map::restore_edits`] that its sender has seen,
-    /// so that a late copy begins none. This and the changes below need [`Versions::SECOND`].
-    BeginRestore(u32),
+    /// so that a late copy begins none, and then the backup's [`Map::resendable_until_unix_micros`].
+    /// This and the changes below need [`Versions::SECOND`].
+    BeginRestore(u32, u64),
     /// Ends an unfinished restore, in the same way. The cluster inherits the backup's retention.
     EndRestore(u32, Retention),
     /// A damaged copy of this group is about to be accepted.

@@ -60,7 +60,7 @@ impl Draft<'_> {
                     Change::ExpireHistory(through) => self.map.rebalancer.retention.expire(through),
                     Change::KeepHistory(time) => self.map.rebalancer.retention.keep(time, false),
                     Change::NoteRecovery => self.map.rebalancer.retention.note_recovery(),
-                    Change::BeginRestore(edits) => self.begin_restore(edits)?,
+                    Change::BeginRestore(edits, until) => self.begin_restore(edits, until)?,
                     Change::EndRestore(edits, saved) => self.end_restore(edits, saved)?,
                     Change::BeginAcceptance(group) => self.note_acceptance(group, false)?,
                     Change::EndAcceptance(group) => self.note_acceptance(group, true)?,

@@ -12,6 +12,7 @@ use std::{collections::BTreeSet, ops::Range};
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rewrites {
     restore_edits: u32,
+    resendable_until_unix_micros: u64,
     accepting: BTreeSet<GroupId>,
 }
 
@@ -26,6 +27,11 @@ impl Map {
         self.restore_edits() % 2 == 1
     }
 
+    /// The latest deadline of a write that came with a restore, and so without its id. 0 if there is none.
+    pub fn resendable_until_unix_micros(&self) -> u64 {
+        self.rebalancer.rewrites.resendable_until_unix_micros
+    }
+
     /// Those of `groups` in which the acceptance of a damaged copy is unfinished.
     pub fn accepting(&self, groups: Range<GroupId>) -> impl Iterator<Item = GroupId> {
         self.rebalancer.rewrites.accepting.range(groups).copied()
@@ -33,8 +39,16 @@ impl Map {
 }
 
 impl Draft<'_> {
-    pub(crate) fn begin_restore(&mut self, edits: u32) -> Result<(), Refused> {
-        if self.map.is_restoring() { Ok(()) } else { self.count_restore_edit(edits) }
+    pub(crate) fn begin_restore(
+        &mut self,
+        edits: u32,
+        resendable_until: u64,
+    ) -> Result<(), Refused> {
+        if !self.map.is_restoring() {
+            self.count_restore_edit(edits)?;
+            self.map.rebalancer.rewrites.resendable_until_unix_micros = resendable_until;
+        }
+        Ok(())
     }
 
     pub(crate) fn end_restore(&mut self, edits: u32, saved: Retention) -> Result<(), Refused> {

@@ -2,7 +2,7 @@
 
 use crate::{Handling, Io, Mail, Waiter};
 use quillmark_coordinator::Event;
-use quillmark_ledger::Load;
+use quillmark_ledger::{Load, refuse_if_restored};
 use quillmark_model::{GroupId, METADATA_GROUP, World};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use quillmark_replica::{Input, redirect};
@@ -18,7 +18,8 @@ pub fn submit<I: Io>(
     io: &I,
     requests: impl IntoIterator<Item = (GroupId, Request, Waiter<I::Ticket>)>,
 ) {
-    let is_here = |group| io.view().is_some_and(|view| view.own_replica(group).is_some());
+    let view = io.view();
+    let is_here = |group| view.as_deref().is_some_and(|view| view.own_replica(group).is_some());
     let mut refused = Vec::new();
     let for_replicas = requests.into_iter().filter_map(|(group, request, ticket)| {
         if request.restore_epoch != 0 {
@@ -28,6 +29,12 @@ pub fn submit<I: Io>(
                 return None;
             }
             io.budget().clock.hear(Load::time_in(&request).unwrap_or(0));
+        } else if let (Some(map), Waiter::Client(_)) = (view.as_deref().map(|it| it.map()), &ticket)
+            && let Some(refusal) =
+                refuse_if_restored(&request, map.resendable_until_unix_micros(), map.cluster())
+        {
+            refused.push((ticket, refusal.into()));
+            return None;
         }
         if (is_for_manager(&request) || io.is_shut(group) && request.writes()) && is_here(group) {
             io.manage(Managed::Request { group, request, ticket });

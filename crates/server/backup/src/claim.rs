@@ -71,7 +71,11 @@ pub(crate) struct Claim<'a> {
 
 impl<'a> Claim<'a> {
     /// Begins the restore of `backup` into an empty cluster, or takes it over.
-    pub(crate) async fn take(reader: &'a Reader, backup: &str) -> Result<Claim<'a>> {
+    pub(crate) async fn take(
+        reader: &'a Reader,
+        backup: &str,
+        resendable_until: u64,
+    ) -> Result<Claim<'a>> {
         let owner = Bytes::from(format!("{:032x}", rand::random::<u128>()));
         let bookmark = become_owner(reader, backup, &owner).await?;
         let stage = bookmark.keys[&bookmark.name].clone();
@@ -98,7 +102,7 @@ impl<'a> Claim<'a> {
         if stage != LOADED {
             // It is still the owner, so no other command had ended this restore when those edits were counted.
             claim.change([Op::put(claim.bookmark.name.clone(), BEGUN)]).await?;
-            let begun = reader.begin_restore(restore_edits).await;
+            let begun = reader.begin_restore(restore_edits, resendable_until).await;
             if is_new && begun.is_err() {
                 claim.release().await?;
             }

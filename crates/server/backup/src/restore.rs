@@ -45,7 +45,7 @@ pub struct Restored {
 
 impl Restored {
     /// How long clients must still be kept away, by this machine's clock. A backup has no request ids, so
-    /// until their deadlines have passed, a write in it that is sent again would run a second time.
+    /// until their deadlines have passed, the cluster refuses new writes that it cannot tell from those in it.
     pub fn resend_window(&self) -> Duration {
         let left = self.resendable_until_unix_micros.saturating_sub(unix_micros());
         Duration::from_micros(left.min(DEADLINE_AHEAD_MICROS))
@@ -74,7 +74,7 @@ pub async fn restore(
     tally: &Tally,
 ) -> Result<Restored> {
     let Verified { ref backup, resendable_until_unix_micros, .. } = *verified;
-    let claim = Claim::take(reader, &backup.id).await?;
+    let claim = Claim::take(reader, &backup.id, resendable_until_unix_micros).await?;
     let whole = async {
         if !claim.was_loaded() {
             load(reader, &claim, verified, tally).await?;

@@ -39,14 +39,14 @@ impl Reader {
 
     /// Has the map say that a restore is unfinished, unless that has changed since `edits` were counted.
     /// Returns the count that this makes.
-    pub(crate) async fn begin_restore(&self, edits: u32) -> Result<u32> {
-        self.record(Change::BeginRestore(edits)).await?;
+    pub(crate) async fn begin_restore(&self, edits: u32, resendable_until: u64) -> Result<u32> {
+        self.record(Change::BeginRestore(edits), resendable_until).await?;
         self.expect_restore_edits(edits | 1);
         Ok(edits | 1)
     }
 
     pub(crate) async fn end_restore(&self, restore_edits: u32, saved: Retention) -> Result<()> {
-        self.record(Change::EndRestore(Retention { restore_edits, ..saved })).await
+        self.record(Change::EndRestore(Retention { restore_edits, ..saved }), 0).await
     }
 
     /// From now on, a cut fails unless the nodes count so many. With an odd count it may be of an unfinished restore.
@@ -68,9 +68,14 @@ impl Reader {
     }
 
     /// The change must do no harm if it is made twice.
-    async fn record(&self, change: Change) -> Result<()> {
+    async fn record(&self, change: Change, resendable_until_unix_micros: u64) -> Result<()> {
         let id = rand::random::<[u8; 16]>().to_vec().into();
-        let request = ChangeRequest { change: Some(change), id, ..<_>::default() };
+        let request = ChangeRequest {
+            change: Some(change),
+            id,
+            resendable_until_unix_micros,
+            ..<_>::default()
+        };
         let recorded = self.ask_any(async |it| it.admin().change(request.clone()).await).await?;
         ensure!(recorded.is_some(), "no node takes changes");
         Ok(())

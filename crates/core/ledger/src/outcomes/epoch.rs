@@ -22,11 +22,15 @@ pub(super) struct Epoch {
 }
 
 impl Epoch {
+    pub(super) fn numbered(number: u64) -> Epoch {
+        Epoch { number, latest: 0 }
+    }
+
     /// One in which `deadline` is not forgotten. That is the `present` one, if it will do.
     pub(super) fn for_deadline(present: Option<Epoch>, deadline: u64) -> Epoch {
         match present {
             Some(epoch) if epoch.latest < deadline => epoch,
-            _ => Epoch { number: present.map_or(0, |it| it.number + 1), latest: 0 },
+            _ => Epoch::numbered(present.map_or(0, |it| it.number + 1)),
         }
     }
 
@@ -51,7 +55,11 @@ impl Epoch {
 
     /// Whether the outcome of `write` would still be known, had it run.
     pub(super) fn covers(&self, write: &Identity) -> bool {
-        self.latest < write.deadline && self.sign(u128::from_le_bytes(write.id) as u64) == write.id
+        self.latest < write.deadline && self.has_issued(&write.id)
+    }
+
+    pub(super) fn has_issued(&self, id: &Id) -> bool {
+        self.sign(u128::from_le_bytes(*id) as u64) == *id
     }
 
     /// One half tells writes apart, and the other ties that to this epoch.

@@ -37,10 +37,10 @@ fn after_a_leap_nothing_expires_until_the_setting_is_made_again() {
 #[test]
 fn a_restore_voids_cursors_and_hands_its_retention_on_and_a_late_command_begins_no_other() {
     let (mut cluster, saved) = (Cluster::new(3, 4, 0), Retention::saved(7, 30 * DAY, false));
-    (0..2).for_each(|_| cluster.record(Change::BeginRestore(0)).unwrap());
+    (0..2).for_each(|_| cluster.record(Change::BeginRestore(0, 0)).unwrap());
     assert!(cluster.map.is_restoring() && cluster.map.is_expiry_suspended());
     (0..2).for_each(|_| cluster.record(Change::EndRestore(1, saved)).unwrap());
-    assert_eq!(cluster.record(Change::BeginRestore(0)), Err(Refused::RestoreOvertaken));
+    assert_eq!(cluster.record(Change::BeginRestore(0, 0)), Err(Refused::RestoreOvertaken));
     let retention = cluster.map.retention();
     assert!(!cluster.map.is_expiry_suspended());
     assert_eq!(
@@ -48,7 +48,7 @@ fn a_restore_voids_cursors_and_hands_its_retention_on_and_a_late_command_begins_
         (7, 30 * DAY, 2)
     );
 
-    cluster.record(Change::BeginRestore(2)).unwrap();
+    cluster.record(Change::BeginRestore(2, 0)).unwrap();
     assert_eq!(cluster.record(Change::EndRestore(1, saved)), Err(Refused::RestoreOvertaken));
     cluster.record(Change::EndRestore(3, Retention::saved(0, DAY, true))).unwrap();
     assert!(cluster.map.is_expiry_suspended());
@@ -59,7 +59,7 @@ fn a_restore_voids_cursors_and_hands_its_retention_on_and_a_late_command_begins_
 fn a_map_of_the_first_version_records_no_restore_and_no_acceptance() {
     let mut cluster = Cluster::new(3, 4, 0);
     cluster.map = cluster.map.founded_at(Versions::FIRST);
-    for change in [Change::BeginRestore(0), Change::BeginAcceptance(1)] {
+    for change in [Change::BeginRestore(0, 0), Change::BeginAcceptance(1)] {
         assert_eq!(cluster.record(change), Err(Refused::NeedsUpgrade(Versions::SECOND)));
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::Node;
 use quillmark_coordinator::{Event, objection_to_destroying};
+use quillmark_ledger::NEAR_MICROS;
 use quillmark_model::{BootId, Disk, DiskId, Versions};
 use quillmark_placement::{
     Change, Command, CommandId, MAX_NAME_BYTES, Refused, Retention, holder_at,
@@ -16,7 +17,7 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LEADER_ZONES: usize = 64;
 
 pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<ChangeReply, Status> {
-    let ChangeRequest { change, id, is_checked } = request;
+    let ChangeRequest { change, id, is_checked, resendable_until_unix_micros } = request;
     let id = (!id.is_empty()).then(|| CommandId::try_from(&id[..])).transpose();
     let id = id.map_err(|_| Status::invalid_argument("an id must be empty or 16 bytes"))?;
     let once = |change| Command::Change { change, id };
@@ -42,7 +43,9 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         Asked::NoteRecovery(_) => once(Change::NoteRecovery),
         Asked::BeginRestore(edits) => {
             ensure_may_restore(node).await?;
-            once(Change::BeginRestore(edits))
+            // A later one was set while the old cluster's clocks were ahead, and hides those that matter.
+            let latest = node.agreed_unix_micros().saturating_add(NEAR_MICROS);
+            once(Change::BeginRestore(edits, resendable_until_unix_micros.min(latest)))
         }
         Asked::EndRestore(saved) => {
             ensure_may_restore(node).await?;

@@ -45,7 +45,7 @@ fn a_backup_beside_a_hot_account_restores_to_zero_and_now_is_later_though_a_node
     new.oracle.history.has_only_probes = true;
     new.oracle.ledger_time.note_push(time, EPOCH);
     new.run_for(10 * SECOND);
-    let token = new.command_at(1, Change::BeginRestore(0).into());
+    let token = new.command_at(1, Change::BeginRestore(0, 0).into());
     assert!(new.run_until(10 * SECOND, |it| it.accepted.contains(&token)));
     for (place, load) in
         old.oracle.books.loads_of_backup(backup, &mut new.rng).into_iter().enumerate()
