@@ -38,6 +38,12 @@ pub const DEADLINE_AHEAD_MICROS: u64 = 60_000_000;
 pub const DEFAULT_DEADLINE_MICROS: u64 = 5_000_000;
 /// The account in which a restore records its progress. Only an admin may write to it.
 pub const RESTORE_ACCOUNT: &str = "quillmark/unfinished-restore";
+/// The key there that names the command which is restoring.
+pub const RESTORE_OWNER: &str = "owner";
+/// The one that holds the deadline of its writes.
+pub const RESTORE_LEASE_END: &str = "writes until";
+/// What follows a backup's id in every other key there.
+pub const RESTORE_VERSION_MARK: &str = " (by version ";
 
 /// Why a request can never run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -166,3 +166,14 @@ async fn a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it
     restored.shell(&restore).await.succeeds();
     assert_eq!(export(&restored).await, export(&real).await);
 }
+
+#[tokio::test]
+async fn not_even_an_admin_can_stop_backups_by_paying_the_account_of_restores() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    cluster.client.put("shop", "balance", "30").await.unwrap();
+    for line in ["transfer shop @ 5", "add @ balance 5", "put @ note text"] {
+        let output = cluster.shell(&line.replace('@', BOOKMARK)).await;
+        assert!(!output.is_success() && output.stderr().contains("is reserved"), "{output:?}");
+    }
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+}

@@ -12,6 +12,7 @@ use crate::{
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use quillmark_client::{Op, Page};
+use quillmark_proto::limits::RESTORE_VERSION_MARK;
 use std::{collections::BTreeMap, time::Instant};
 
 pub(crate) const ACCOUNT: &str = quillmark_proto::limits::RESTORE_ACCOUNT;
@@ -40,7 +41,7 @@ impl Bookmark {
     }
 
     async fn find_within(reader: &Reader, backup: &str, pages: u32) -> Result<Bookmark> {
-        let name = Bytes::from(format!("{backup} (by version {VERSION})"));
+        let name = Bytes::from(format!("{backup}{RESTORE_VERSION_MARK}{VERSION})"));
         let (version, keys) = (read_version(reader).await?, read_keys(reader).await?);
         match keys.keys().next() {
             _ if keys.contains_key(&name) => {}

@@ -18,7 +18,11 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use quillmark_client::{Committed, Error, Op};
-use quillmark_proto::{Refusal, Reply, Request, Retention, limits::OPERATIONS, unix_micros};
+use quillmark_proto::{
+    Refusal, Reply, Request, Retention,
+    limits::{self, OPERATIONS},
+    unix_micros,
+};
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
@@ -26,8 +30,8 @@ use std::{
 use tokio::{sync::Mutex, time::sleep};
 
 /// These two keys come after the bookmark's others.
-const OWNER: &str = "owner";
-const LEASE_END: &str = "writes until";
+const OWNER: &str = limits::RESTORE_OWNER;
+const LEASE_END: &str = limits::RESTORE_LEASE_END;
 /// What the bookmark's first key holds, until and after the cluster was found empty under a claim.
 const UNCHECKED: &str = "unchecked";
 const BEGUN: &str = "begun";

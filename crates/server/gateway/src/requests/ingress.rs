@@ -7,7 +7,7 @@ use crate::{
     replies::ticket::{Destination, Open},
     requests::{deadline::CallDeadline, outline::Outline, service::LedgerService},
 };
-use quillmark_proto::{Refusal, Request, group_of, limits, op::Kind, refusal::Reason};
+use quillmark_proto::{Op, Refusal, Request, group_of, limits, op::Kind, refusal::Reason};
 use quillmark_telemetry::Stage;
 use smallvec::SmallVec;
 use std::{fmt::Display, time::Instant};
@@ -64,6 +64,15 @@ pub(crate) fn check(
             "restoring, and its account, need the admin role",
         ));
     }
+    if restores
+        && request.names(limits::RESTORE_ACCOUNT.as_bytes())
+        && request.ops.iter().any(is_foreign_to_restores)
+    {
+        return Err(invalid(format_args!(
+            "the account `{}` is reserved for restores",
+            limits::RESTORE_ACCOUNT
+        )));
+    }
     if !caller.may_write() && request.writes() {
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
     }
@@ -72,6 +81,19 @@ pub(crate) fn check(
         return Err(now.refuse(expired()));
     }
     Ok(request)
+}
+
+/// Whether it stores what no restore keeps in its account. That would have no history, and be in no backup.
+#[cold]
+fn is_foreign_to_restores(op: &Op) -> bool {
+    match &op.kind {
+        Some(Kind::Put(put)) => !str::from_utf8(&put.key).is_ok_and(|key| {
+            [limits::RESTORE_OWNER, limits::RESTORE_LEASE_END].contains(&key)
+                || key.contains(limits::RESTORE_VERSION_MARK)
+        }),
+        Some(Kind::Delete(_) | Kind::Load(_)) => false,
+        _ => op.writes(),
+    }
 }
 
 /// Either way the audit log is told, but of no value, and of no application's account.
