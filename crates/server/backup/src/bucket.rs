@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use object_store::{
     ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+    limit::LimitStore,
     path::Path,
     prefix::PrefixStore,
 };
@@ -15,6 +16,8 @@ use std::{collections::BTreeMap, env};
 
 pub(crate) type Settings = BTreeMap<String, String>;
 
+/// Any more would only share the same link.
+const REQUESTS_AT_ONCE: usize = 32;
 /// What the caller's environment lends to the nodes. None may make a node read a file of its own.
 pub(crate) const SHARED_SETTINGS: [&str; 11] = [
     "AWS_ACCESS_KEY_ID",
@@ -102,7 +105,12 @@ pub(crate) fn open(
     let retry = RetryConfig { retry_timeout: intake.retry_for, ..RetryConfig::default() };
     // Plain HTTP is used only if the endpoint says so.
     let builder = builder.with_allow_http(true).with_retry(retry).with_http_connector(intake);
-    Ok(PrefixStore::new(builder.with_bucket_name(name).build()?, prefix))
+    Ok(PrefixStore::new(build(builder.with_bucket_name(name))?, prefix))
+}
+
+/// A request waits for its turn before it is signed, since a signature lasts only 15 minutes.
+fn build(builder: AmazonS3Builder) -> Result<impl ObjectStore> {
+    Ok(LimitStore::new(builder.build()?, REQUESTS_AT_ONCE))
 }
 
 fn endpoint(settings: &Settings) -> Option<&str> {

@@ -1,4 +1,4 @@
-//! The requests to a bucket: their size, their time, how many run at once, and which are repeated.
+//! The requests to a bucket: their size, their time, and which are repeated.
 
 use crate::{names::is_id, pack::PART_BYTES};
 use futures::TryStreamExt;
@@ -10,10 +10,8 @@ use object_store::{
     },
 };
 use std::time::Duration;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 
-/// Any more would only share the same link.
-const REQUESTS_AT_ONCE: usize = 32;
 /// An upload shows no progress, so it is given the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 
@@ -50,7 +48,7 @@ impl Intake {
 impl HttpConnector for Intake {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Bounded::new(client, *self)))
+        Ok(HttpClient::new(Bounded { client, intake: *self }))
     }
 }
 
@@ -59,14 +57,12 @@ impl HttpConnector for Intake {
 struct Bounded {
     client: HttpClient,
     intake: Intake,
-    turns: Semaphore,
 }
 
 #[tonic::async_trait]
 impl HttpService for Bounded {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let Intake { max_bytes, quotes_pages, silence, .. } = self.intake;
-        let _turn = self.turns.acquire().await;
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type=2"));
         let upload = request.body().content_length() as u64 / SLOWEST_UPLOAD_BYTES_PER_SECOND;
         let answer = within(silence + Duration::from_secs(upload), self.client.execute(request));
@@ -91,12 +87,6 @@ impl HttpService for Bounded {
             body = only_backups(&String::from_utf8_lossy(&body)).into();
         }
         Ok(HttpResponse::from_parts(head, body.into()))
-    }
-}
-
-impl Bounded {
-    fn new(client: HttpClient, intake: Intake) -> Bounded {
-        Bounded { client, intake, turns: Semaphore::new(REQUESTS_AT_ONCE) }
     }
 }
 
@@ -144,7 +134,8 @@ mod tests {
     use http_body::Frame;
     use http_body_util::StreamBody;
     use object_store::{
-        ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder,
+        CredentialProvider, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+        aws::{AmazonS3Builder, AwsCredential},
         client::HttpResponseBody,
     };
     use parking_lot::Mutex;
@@ -157,7 +148,10 @@ mod tests {
 
     impl HttpConnector for Script {
         fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-            Ok(HttpClient::new(Bounded::new(HttpClient::new(self.clone()), Intake::COMMAND)))
+            Ok(HttpClient::new(Bounded {
+                client: HttpClient::new(self.clone()),
+                intake: Intake::COMMAND,
+            }))
         }
     }
 
@@ -204,5 +198,32 @@ mod tests {
         script.0.lock().extend(faults);
         bucket.put_opts(&name, "plan".into(), PutMode::Create.into()).await.unwrap();
         assert!(script.0.lock().is_empty());
+    }
+
+    /// Counts the requests that are signed.
+    #[derive(Debug, Default)]
+    struct Keys(Mutex<usize>);
+
+    #[tonic::async_trait]
+    impl CredentialProvider for Keys {
+        type Credential = AwsCredential;
+
+        async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+            *self.0.lock() += 1;
+            Ok(Arc::new(AwsCredential { key_id: "a".into(), secret_key: "b".into(), token: None }))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_is_signed_only_once_it_has_its_turn() {
+        let (script, keys) =
+            (Script(Arc::new(vec!["silent"; 100].into())), Arc::new(Keys::default()));
+        let bucket = AmazonS3Builder::new().with_http_connector(script.clone());
+        let bucket = bucket.with_endpoint("https://script.invalid").with_bucket_name("ledger");
+        let bucket = crate::bucket::build(bucket.with_credentials(keys.clone())).unwrap();
+        let name = "part".into();
+        let puts = futures::future::join_all((0..100).map(|_| bucket.put(&name, "x".into())));
+        assert!(timeout(Duration::from_secs(1), puts).await.is_err());
+        assert_eq!((*keys.0.lock(), 100 - script.0.lock().len()), (32, 32));
     }
 }
