@@ -150,3 +150,19 @@ async fn a_restore_says_so_if_an_epoch_that_was_written_by_hand_keeps_it_out() {
     let restore = cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await;
     restore.fails_with(&format!("restore_epoch {}, which no restore gave it", u64::MAX));
 }
+
+#[tokio::test]
+async fn a_restore_that_is_interrupted_after_its_check_still_notices_a_changed_value() {
+    let (cluster, directory) = (Cluster::start(3).await, scratch());
+    let path = directory.path().display();
+    cluster.client.put("shop", "owed", "30").await.unwrap();
+    let said = cluster.shell(&format!("backup {path}")).await.succeeds();
+    let (id, cluster) = (said.split(' ').nth(1).unwrap(), replace(cluster, 3, GROUPS).await);
+    let restore = format!("restore --no-wait --take-over {path}");
+    Running::until_sync(&mut cluster.command(&restore), &path.to_string()).await.kill().await;
+    // As it was one write earlier.
+    let name = format!("{id} (by version 0.3.0)");
+    cluster.client.put("quillmark/unfinished-restore", name, "begun").await.unwrap();
+    cluster.client.put("shop", "owed", "31").await.unwrap();
+    cluster.shell(&restore).await.fails_with("something else has written to it");
+}

@@ -9,13 +9,14 @@ use crate::{
 };
 use anyhow::Result;
 use quillmark_proto::Cut;
+use std::slice;
 
 /// It does not depend on the order of the records, nor on how they are divided into groups.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Contents {
     pub(crate) keys: u64,
-    /// Of those, and of all history.
-    pub(crate) sum: u64,
+    key_sum: u64,
+    history_sum: u64,
 }
 
 impl Contents {
@@ -41,11 +42,29 @@ impl Contents {
     }
 
     pub(crate) fn of(records: &[Record]) -> Contents {
-        let keys = records.iter().filter(|it| !it.is_history()).count() as u64;
-        Contents { keys, sum: block::sum(records) }
+        let one = |record: &Record| match (record.is_history(), block::sum(slice::from_ref(record)))
+        {
+            (true, history_sum) => Contents { keys: 0, key_sum: 0, history_sum },
+            (false, key_sum) => Contents { keys: 1, key_sum, history_sum: 0 },
+        };
+        records.iter().map(one).fold(Contents::default(), Contents::and)
+    }
+
+    /// What the records add to their groups' sums.
+    pub(crate) fn sum(self) -> u64 {
+        self.key_sum.wrapping_add(self.history_sum)
+    }
+
+    /// With the same values, whatever their history.
+    pub(crate) fn has_keys_of(self, other: Contents) -> bool {
+        (self.keys, self.key_sum) == (other.keys, other.key_sum)
     }
 
     pub(crate) fn and(self, other: Contents) -> Contents {
-        Contents { keys: self.keys + other.keys, sum: self.sum.wrapping_add(other.sum) }
+        Contents {
+            keys: self.keys + other.keys,
+            key_sum: self.key_sum.wrapping_add(other.key_sum),
+            history_sum: self.history_sum.wrapping_add(other.history_sum),
+        }
     }
 }

@@ -127,7 +127,7 @@ async fn load(
     claim.outlast_strays().await?;
     let (found, loading) = Contents::of_groups(reader, reader.all_groups()).await?;
     // Once that has passed, history may expire in the groups that are no longer loading.
-    if found.keys != contents.keys || found != *contents && !claim.bookmark.has(CHECKED) {
+    if !found.has_keys_of(*contents) || found != *contents && !claim.bookmark.has(CHECKED) {
         let (found, saved) = (found.keys, contents.keys);
         let how = format!(
             "the cluster's {found} keys are not the backup's {saved}, or their history differs"

@@ -192,7 +192,7 @@ impl Backup {
                     contents.keys == u64::from(extent.records) && records.iter().all(belongs),
                     wrong()
                 );
-                sums[place] = sums[place].wrapping_add(contents.sum);
+                sums[place] = sums[place].wrapping_add(contents.sum());
                 // A restore that claims a live cluster too late has a bookmark there for a moment.
                 records.retain(|record| !self.is_whole || record.account != ACCOUNT);
                 if self.is_unproved(first) {
