@@ -5,7 +5,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use quillmark_client::NodeConnection;
 use quillmark_proto::{
-    ChangeRequest, GetRetentionRequest, InspectRequest, Node, Retention, change_request::Change,
+    ChangeRequest, FollowRequest, GetRetentionRequest, InspectRequest, Node, Retention,
+    change_request::Change, follow_request::Start,
 };
 use std::time::{Duration, Instant};
 use tonic::{Code, Response, Status};
@@ -27,14 +28,36 @@ impl Reader {
         let inspect = async |node: &Node| {
             let mut admin = self.client.node(node.id).await.ok()?.admin();
             let it = admin.inspect(InspectRequest {}).await.ok()?.into_inner();
-            (it.map_version > 0).then_some((it.map_version, it.keep_history_seconds))
+            (it.map_version > 0).then_some((it.map_version, it.keep_history_seconds, node.id))
         };
         let map = self.client.map();
         let asked: FuturesUnordered<_> = map.nodes().iter().map(inspect).collect();
         let most = asked.filter_map(ready).take(map.nodes().len() / 2 + 1);
         let answers: Vec<_> = most.take_until(tokio::time::sleep(self.timeout)).collect().await;
-        let (_, keep_history_seconds) = answers.into_iter().max().context("no node answered")?;
-        Ok(Retention { keep_history_seconds, ..<_>::default() })
+        let (_, keep_history_seconds, node) =
+            answers.into_iter().max().context("no node answered")?;
+        let expired_through = self.expired_through(node).await;
+        let expired_through = expired_through
+            .with_context(|| format!("node {node} does not tell what has expired"))?;
+        Ok(Retention { keep_history_seconds, expired_through, ..<_>::default() })
+    }
+
+    /// A node of 0.3.0 shows that time in only one way: it lets no feed begin before it. What a single
+    /// account has lost to age ends a stream only after it has begun.
+    async fn expired_through(&self, node: u32) -> Result<u64> {
+        let mut changes = self.client.node(node).await?.changes();
+        let (mut earliest, mut latest, mut time) = (0, i64::MAX as u64, 0);
+        while earliest < latest {
+            let (start, last_hash) = (Some(Start::After(time)), Some(0));
+            let call = changes.follow(FollowRequest { start, last_hash, ..<_>::default() });
+            match tokio::time::timeout(self.timeout, call).await? {
+                Err(status) if status.code() == Code::OutOfRange => earliest = time + 1,
+                Err(status) if status.code() != Code::ResourceExhausted => bail!(status),
+                _ => latest = time,
+            }
+            time = earliest.midpoint(latest);
+        }
+        Ok(earliest)
     }
 
     /// Has the map say that a restore is unfinished, unless that has changed since `edits` were counted.

@@ -54,9 +54,7 @@ pub async fn back_up(
 ) -> Result<Saved> {
     let retention = reader.retention().await?;
     let cluster = announce(reader, repository).await?.cluster;
-    // In this order, since a restore makes its bookmark before it writes any account.
-    let was_empty = bookmark::other_account(reader, bookmark::ALL_PAGES).await?.is_none();
-    bookmark::ensure_no_restore(reader).await?;
+    let was_empty = is_empty(reader).await?;
     ensure!(!retention.is_restoring(), "the cluster is being restored. Finish that restore first");
     let map = reader.client.map();
     let candidate = Candidate { id: &cluster, name: map.cluster(), is_empty: was_empty };
@@ -75,7 +73,7 @@ pub async fn back_up(
         "the cluster was empty when backup {} began, so a restore may have filled it. Begin a new one",
         place.id
     );
-    reader.expect_restore_edits(place.plan.retention.unwrap_or_default().restore_edits);
+    reader.expect_restore_edits(place.plan.retention.unwrap_or(retention).restore_edits);
     let saver = Saver { reader, repository, place, mode, tally };
     let index_checksums =
         reader.holding(place.plan.time, saver.save_all(&place.plan.slices)).await?;
@@ -88,6 +86,13 @@ pub async fn back_up(
     Ok(Saved { id: place.id.clone(), time: place.plan.time, unproved })
 }
 
+/// Fails if a restore is filling the cluster.
+async fn is_empty(reader: &Reader) -> Result<bool> {
+    // In this order, since a restore makes its bookmark before it writes any account.
+    let is_empty = bookmark::other_account(reader, bookmark::ALL_PAGES).await?.is_none();
+    bookmark::ensure_no_restore(reader).await.map(|()| is_empty)
+}
+
 async fn plan(
     reader: &Reader,
     (cluster, retention): (Bytes, Retention),
@@ -97,8 +102,9 @@ async fn plan(
     let size = reader.groups().div_ceil(USUAL_SLICES).min(MAX_SLICE_GROUPS);
     let slices = (0..).map_while(|slice| reader.first_hash(slice * size)).collect();
     let (began_unix_micros, full) = (unix_micros(), mode == Mode::Full);
-    let (floor, was_empty) = (String::new(), Some(was_empty));
     let time = reader.time_for_cut(None).await?;
+    // Its first write may have come just before that time.
+    let (floor, was_empty) = (String::new(), Some(was_empty && is_empty(reader).await?));
     Ok(BackupPlan {
         cluster,
         began_unix_micros,
@@ -205,6 +211,12 @@ impl Saver<'_> {
             tally,
         )
         .await?;
+        // Nodes of 0.3.0 count no restores.
+        let has_keys = ranges.iter().flat_map(|it| &it.extents).any(|it| it.records > 0);
+        ensure!(
+            !(has_keys && self.place.plan.was_empty()),
+            "the cluster was empty when this backup began, so a restore may be filling it, or has done so. Begin anew"
+        );
         repository.write_once(&name, &BackupIndex { ranges }).await
     }
 
