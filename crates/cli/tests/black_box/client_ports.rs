@@ -89,6 +89,34 @@ async fn listings_get_past_a_leader_whose_client_port_only_clients_reach() {
 }
 
 #[tokio::test]
+async fn they_do_so_while_accounts_are_being_opened_there() {
+    let cluster = without_ports(&[]).await;
+    let group = cluster.group_led_by(1);
+    cluster.await_leader(1, group).await;
+    cluster.nodes.network().cut_client_port(1);
+    let leader = cluster.connect(1).await.only_in(&cluster.map(1).await.cluster);
+    let opens = join_all((0..8).map(async |writer| {
+        for number in 0u64.. {
+            let account = account_in(group, &format!("{writer}-{number}"));
+            _ = leader.ledger().execute(request(&account, [Op::add("n", 1, None)])).await;
+        }
+    }));
+    let lister = cluster.connect(3).await;
+    let lists = until("node 3 lists ten times in a row", async || {
+        for _ in 0..10 {
+            if lister.accounts().list(ListAccountsRequest::default()).await.is_err() {
+                return false;
+            }
+        }
+        true
+    });
+    tokio::select! {
+        _ = opens => {}
+        () = lists => {}
+    }
+}
+
+#[tokio::test]
 async fn calls_to_the_only_client_port_that_is_left_are_served() {
     let cluster = without_ports(&[1, 2]).await;
     let node = cluster.connect(3).await;

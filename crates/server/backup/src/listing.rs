@@ -22,6 +22,8 @@ use std::{
 
 const GROUPS_AT_ONCE: u64 = 512;
 const READS_AT_ONCE: usize = 16;
+/// Copies that differ about one name so often in a row are left to the leader.
+const COMPARISONS: u32 = 8;
 /// A page ends after about this long, even if it has found nothing.
 pub(crate) const PAGE_TIME: Duration = Duration::from_millis(500);
 
@@ -119,6 +121,17 @@ struct Lister<'a> {
 
 impl Lister<'_> {
     async fn compare(&self, groups: &[WantedGroup]) -> Result<Names> {
+        let [mut first, second] = self.read_twice(groups).await?;
+        let odd = Vec::from_iter(first.found.symmetric_difference(&second.found).cloned());
+        let reads = stream::iter(odd).map(|it| self.look_up(it)).buffered(READS_AT_ONCE);
+        for (account, exists) in reads.try_collect::<Vec<_>>().await? {
+            _ = if exists { first.found.insert(account) } else { first.found.remove(&account) };
+        }
+        Ok(first)
+    }
+
+    /// The names by two copies of each group, up to one horizon.
+    async fn read_twice(&self, groups: &[WantedGroup]) -> Result<[Names; 2]> {
         let mut first = self.gather(self.walk(groups, |_| true, false), false).await?;
         let others = self.walk(groups, |it| first.sources.contains_key(it), false);
         let mut second = self.gather(others.besides(first.sources.clone()).hasty(), false).await?;
@@ -129,13 +142,7 @@ impl Lister<'_> {
         first.end_at(second.horizon);
         first.end_at(proved.horizon);
         second.end_at(first.horizon);
-
-        let odd = Vec::from_iter(first.found.symmetric_difference(&second.found).cloned());
-        let reads = stream::iter(odd).map(|it| self.look_up(it)).buffered(READS_AT_ONCE);
-        for (account, exists) in reads.try_collect::<Vec<_>>().await? {
-            _ = if exists { first.found.insert(account) } else { first.found.remove(&account) };
-        }
-        Ok(first)
+        Ok([first, second])
     }
 
     fn walk(
@@ -188,7 +195,29 @@ impl Lister<'_> {
 
     /// Whether the account holds a key.
     async fn look_up(&self, account: (u64, Bytes)) -> Result<((u64, Bytes), bool)> {
-        let exists = match self.reader.execute(account.1.clone(), &[Op::scan("", "", 1)]).await {
+        let (group, read) = (self.reader.group_at(account.0), self.ask_leader(&account.1));
+        let exists = self.reader.or_as_node(group, read, self.ask_copies(group, &account)).await?;
+        Ok((account, exists))
+    }
+
+    /// That needs no leader's client port. After a new barrier both have the write that only one had,
+    /// so they differ only by a later one, or by damage.
+    async fn ask_copies(&self, group: u64, account: &(u64, Bytes)) -> Option<bool> {
+        let lister = Lister { first_hash: account.0, limit: 1, ..*self };
+        for _ in 0..COMPARISONS {
+            let barrier = self.reader.barrier(group).await.ok()?;
+            let names =
+                lister.read_twice(&[barrier]).await.ok().filter(|it| it[0].abandoned.is_empty())?;
+            let [one, other] = names.map(|it| it.found.contains(account));
+            if one == other {
+                return Some(one);
+            }
+        }
+        None
+    }
+
+    async fn ask_leader(&self, account: &Bytes) -> Result<bool> {
+        let exists = match self.reader.execute(account.clone(), &[Op::scan("", "", 1)]).await {
             // No account can have that name.
             Err(Error::Invalid(_)) => false,
             read => {
@@ -196,7 +225,7 @@ impl Lister<'_> {
                 results.into_iter().any(|it| !Page::from(it).entries.is_empty())
             }
         };
-        Ok((account, exists))
+        Ok(exists)
     }
 }
 

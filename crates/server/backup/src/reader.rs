@@ -114,12 +114,22 @@ impl Reader {
 
     /// What a copy must have reached to hold every write that has been acknowledged, and every leg of one.
     pub(crate) async fn barrier(&self, group: u64) -> Result<WantedGroup> {
-        let as_client = self.barrier_of_client(group);
-        let Some(as_node) = &self.barrier_of_node else { return as_client.await };
+        let as_node = async { self.barrier_of_node.as_ref()?(group).await };
+        self.or_as_node(group, self.barrier_of_client(group), as_node).await
+    }
+
+    /// A node may not reach the client port of the group's leader, so its own reader also tries another way.
+    pub(crate) async fn or_as_node<T>(
+        &self,
+        group: u64,
+        as_client: impl Future<Output = Result<T>>,
+        as_node: impl Future<Output = Option<T>>,
+    ) -> Result<T> {
+        if self.barrier_of_node.is_none() {
+            return as_client.await;
+        }
         let leader = self.client.map().nodes_of(group).first().copied().unwrap_or(0);
-        self.detours
-            .race(leader, as_client, |_| false, async { as_node(group).await.map(Ok) })
-            .await
+        self.detours.race(leader, as_client, |_| false, async { as_node.await.map(Ok) }).await
     }
 
     async fn barrier_of_client(&self, group: u64) -> Result<WantedGroup> {
