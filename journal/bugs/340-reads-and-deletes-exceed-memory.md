@@ -59,4 +59,4 @@ Replies that take the main link, where no step link works, lose their charge as 
 
 A node runs at most 256 gets of such reads at once, or 85 scans, and as many again for groups that are late. Others wait their turn.
 A leader runs as many for all nodes together, and 64 gets of those that ask a group for more than three. One that is overloaded answers `BUSY` sooner. A payment's step has a few more branches. No format changes.
-While a node's intents are to move more than 24 MiB, or more than a quarter of its memory for entries if that is larger, further transactions that move large values get `BUSY`.
+Further transactions that move large values wait for those, or get `BUSY`: see [bug 535](535-large-transactions-livelock.md).

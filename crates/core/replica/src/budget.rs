@@ -1,9 +1,9 @@
 //! What all the replicas of a node share: memory, room on the disk, bandwidth for hot groups, and
 //! time for background tasks.
 
-use crate::{Bookings, Stalls, headroom::Headroom};
+use crate::{Bookings, Stalls, headroom::Headroom, line::Line};
 use quillmark_model::{GroupId, Moment, Strain};
-use quillmark_proto::limits::{OPERATIONS, VALUE_BYTES};
+use quillmark_proto::limits::VALUE_BYTES;
 use quillmark_transactions::{Clock, Holds, Leases, LedGroups};
 use std::{
     sync::{
@@ -187,6 +187,7 @@ pub struct Budget {
     strain: AtomicUsize,
     recent_sync_micros: AtomicUsize,
     pub(crate) disk: Headroom,
+    pub(crate) line: Line,
     /// The node's ledger time.
     pub clock: Clock,
     /// Until when that may date writes.
@@ -213,8 +214,9 @@ impl Budget {
     const HAND_BACK_DELAY: Duration = Duration::from_millis(8);
     /// The same for a node that should not lead, where slowness does more harm.
     const RELIEF_DELAY: Duration = Duration::from_millis(30);
-    /// The allowances of a transaction whose every operation replaces the largest value, and a fifth more for other writes.
-    const MAX_TRANSACTION_BYTES: usize = OPERATIONS * VALUE_BYTES / 2 * 3;
+    /// Legs up to this size have at least [`Self::ROOM_FOR_SMALL_LEGS`], which no single transaction fills.
+    const SMALL_LEG_BYTES: usize = 4 * VALUE_BYTES;
+    const ROOM_FOR_SMALL_LEGS: usize = 24 << 20;
 
     /// A budget of which nothing is used.
     pub fn new(limits: Limits) -> Budget {
@@ -312,15 +314,16 @@ impl Budget {
 
     /// Counts an oversized write, if there is room for one. What it stores is copied several times on its way.
     ///
-    /// A step's values move only as its intent ends, which cannot be refused, so the intents count against it.
-    /// They may be its own transaction's, which must fit as a whole.
-    pub(crate) fn promise(&self, bytes: usize, is_step: bool) -> Option<HeldBytes> {
+    /// A leg's values move only as its intent ends, which cannot be refused, so the intents count against it.
+    pub(crate) fn promise(&self, bytes: usize, is_leg: bool) -> Option<HeldBytes> {
         let before = self.promised_bytes.fetch_add(bytes, Relaxed);
         let held = HeldBytes(self.promised_bytes.clone(), bytes);
         let (mut more, mut limit) = (before, self.room_for_oversized());
-        if is_step {
+        if is_leg {
             more += self.intended_bytes.load(Relaxed);
-            limit = limit.max(Self::MAX_TRANSACTION_BYTES.saturating_sub(bytes));
+            if bytes <= Self::SMALL_LEG_BYTES {
+                limit = limit.max(Self::ROOM_FOR_SMALL_LEGS);
+            }
         }
         self.is_within(more, limit).then_some(held)
     }
@@ -328,6 +331,12 @@ impl Budget {
     /// The same for an entry of another leader. This node's own do not count, as below.
     pub(crate) fn may_follow_oversized(&self) -> bool {
         self.followed_bytes.load(Relaxed) < self.room_for_oversized()
+    }
+
+    /// Counts a leg that has the [right of way](crate::line).
+    pub(crate) fn promise_anyway(&self, bytes: usize) -> HeldBytes {
+        self.promised_bytes.fetch_add(bytes, Relaxed);
+        HeldBytes(self.promised_bytes.clone(), bytes)
     }
 
     fn room_for_oversized(&self) -> usize {

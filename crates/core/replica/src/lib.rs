@@ -13,6 +13,7 @@ mod bookings;
 mod budget;
 mod consensus;
 mod headroom;
+mod line;
 mod member;
 mod recovery;
 mod redirect;

@@ -173,7 +173,7 @@ impl Work {
     }
 
     /// Of two that conflict, the lower goes first.
-    pub(super) fn rank(&self) -> u128 {
+    pub fn rank(&self) -> u128 {
         u128::from(self.deadline) << u32::BITS | u128::from(self.attempt.born as u32)
     }
 

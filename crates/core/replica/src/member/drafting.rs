@@ -200,6 +200,9 @@ impl<T> Member<T> {
     }
 
     fn answer(&mut self, position: Position, answers: Vec<Answer>, turn: &mut Turn<'_, T>) {
+        if let Some(privilege) = self.requests.take_privilege(position, &answers) {
+            self.lasting.retention.keep(privilege);
+        }
         for (ticket, answer) in self.requests.finish(position).into_iter().zip(answers) {
             match (ticket, answer) {
                 (None, _) => {}

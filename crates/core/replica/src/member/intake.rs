@@ -15,9 +15,13 @@ impl<T> Member<T> {
         turn: &mut Turn<'_, T>,
     ) {
         let mut waiting = Waiting::new(request, oversized, ticket);
+        let mut rank = None;
         if waiting.is_oversized {
-            let is_step = Step::of(&waiting.request).is_some();
-            waiting.promise = turn.budget.promise(waiting.weight(), is_step).map(Box::new);
+            if let Some(Step::Prepare(it, _) | Step::Conclude(it, ..)) = Step::of(&waiting.request)
+            {
+                rank = Some(it.work.rank());
+            }
+            waiting.promise = turn.budget.promise(waiting.weight(), rank.is_some()).map(Box::new);
         }
         if turn.world.is_room_short() {
             waiting.inspect_legs();
@@ -26,7 +30,7 @@ impl<T> Member<T> {
         // Nor is a step turned away that ends an intent, for which other requests wait.
         if turn.group != METADATA_GROUP
             && !waiting.request.ends_work()
-            && (self.lacks_memory_for(&waiting, turn)
+            && (rank.is_none() && self.lacks_memory_for(&waiting, turn)
                 || self.consensus.is_leader()
                     && self.lasting.pace.is_overbooked(&waiting.request, turn))
         {
@@ -43,7 +47,10 @@ impl<T> Member<T> {
             let message = format!("the leader cannot take this now: {complaint}");
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }
-        self.requests.enqueue(waiting);
+        match rank.filter(|_| self.lacks_memory_for(&waiting, turn)) {
+            Some(rank) => self.requests.defer(waiting, rank, turn),
+            None => self.requests.enqueue(waiting),
+        }
     }
 
     /// What keeps the state store from a request. Nothing could answer one that waited there.

@@ -3,6 +3,10 @@
 //! A queued request or a read can always be refused, since it has had no effect. A proposed write
 //! cannot: if it must be given up, its outcome is unknown.
 
+mod deferred;
+
+pub(super) use deferred::Privilege;
+
 use super::{
     earliest,
     followers::Followers,
@@ -14,6 +18,7 @@ use super::{
     waiting::Waiting,
 };
 use crate::{Turn, Visit, consensus::Consensus};
+use deferred::Deferred;
 use quillmark_ledger::{Batch, Command, Heading};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency, Versions};
 use quillmark_proto::{Refusal, refusal::Reason};
@@ -38,6 +43,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Requests<T> {
     queue: VecDeque<Waiting<T>>,
+    deferred: Vec<Deferred<T>>,
+    /// When those are next looked at.
+    poll_at: Moment,
     proposals: VecDeque<Proposal<T>>,
     pub(super) rounds: Rounds<T>,
     /// No deadline is earlier.
@@ -52,12 +60,16 @@ struct Proposal<T> {
     committed_at: Option<Moment>,
     deadlines: Vec<u64>,
     tickets: Vec<Option<T>>,
+    /// With its place among the requests.
+    privilege: Option<(usize, Box<Privilege>)>,
 }
 
 impl<T> Default for Requests<T> {
     fn default() -> Self {
         Requests {
             queue: VecDeque::new(),
+            deferred: Vec::new(),
+            poll_at: Moment::default(),
             proposals: VecDeque::new(),
             rounds: Rounds::default(),
             earliest_deadline: u64::MAX,
@@ -82,7 +94,7 @@ impl<T> Requests<T> {
     }
 
     pub(super) fn has_only_proposals(&self) -> bool {
-        self.queue.is_empty() && self.rounds.is_empty()
+        self.queue.is_empty() && self.deferred.is_empty() && self.rounds.is_empty()
     }
 
     pub(super) fn visit_memory(&self, visit: &impl Visit) {
@@ -90,7 +102,8 @@ impl<T> Requests<T> {
     }
 
     pub(super) fn timer(&self) -> Option<Moment> {
-        self.inspect_at.filter(|_| !self.is_empty())
+        let at = self.inspect_at.filter(|_| !self.is_empty())?;
+        Some(if self.deferred.is_empty() { at } else { at.min(self.poll_at) })
     }
 
     pub(super) fn enqueue(&mut self, waiting: Waiting<T>) {
@@ -254,7 +267,11 @@ impl<T> Requests<T> {
         let deadlines = writes.iter().map(|it| it.request.deadline_unix_micros).collect();
         let mut batch = Batch::with_capacity(unix_micros, writes.len());
         let mut tickets = Vec::with_capacity(writes.len());
-        for Waiting { request, allowance, ticket, .. } in writes {
+        let mut privilege = None;
+        for Waiting { request, allowance, ticket, privilege: own, .. } in writes {
+            if let Some(own) = own {
+                privilege = Some((tickets.len(), own));
+            }
             batch.push(request, allowance);
             tickets.push(Some(ticket));
         }
@@ -264,6 +281,7 @@ impl<T> Requests<T> {
             committed_at: None,
             deadlines,
             tickets,
+            privilege,
         });
     }
 
@@ -296,6 +314,9 @@ impl<T> Requests<T> {
         if self.is_empty() {
             (self.earliest_deadline, self.inspect_at) = (u64::MAX, None);
             return false;
+        }
+        if !self.deferred.is_empty() && self.poll_at <= turn.now {
+            self.poll_deferred(turn);
         }
         let is_due = self.inspect_at.take_if(|at| *at <= turn.now).is_some();
         if is_due {
@@ -341,7 +362,8 @@ impl<T> Requests<T> {
     /// Gives up on everything, sending clients to `leader`.
     pub(super) fn abandon(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
         self.abandon_in_flight(leader, turn);
-        for Waiting { ticket, .. } in self.queue.drain(..) {
+        let deferred = self.deferred.drain(..).map(|it| it.leg);
+        for Waiting { ticket, .. } in self.queue.drain(..).chain(deferred) {
             turn.redirect(ticket, leader);
         }
     }

@@ -3,7 +3,7 @@
 //! Followers keep what a laggard needs just as leaders do, since any of them may lead by the time
 //! it returns.
 
-use super::room::MUCH_BYTES;
+use super::{requests::Privilege, room::MUCH_BYTES};
 use crate::{SpoolTask, Turn, budget::LogBytes, consensus::Consensus};
 use std::mem;
 
@@ -24,6 +24,8 @@ pub(super) struct Retention {
     intended_bytes: u32,
     /// How much of it the entries in the log may store beneath the disk's headroom.
     committing_bytes: u32,
+    /// That of one of those intents.
+    privilege: Option<Box<Privilege>>,
 }
 
 impl Retention {
@@ -101,6 +103,7 @@ impl Retention {
         let before = mem::replace(&mut self.intended_bytes, after);
         turn.budget.resize_intents(before as usize, after as usize);
         let ended = before.saturating_sub(after) as usize;
+        self.privilege.take_if(|it| after < it.bytes || ended >= it.bytes as usize);
         if ended > MUCH_BYTES { ended } else { 0 }
     }
 
@@ -131,6 +134,11 @@ impl Retention {
 
     fn set_committing<T>(&mut self, bytes: u32, turn: &Turn<'_, T>) {
         turn.budget.disk.resize_committing(mem::replace(&mut self.committing_bytes, bytes), bytes);
+    }
+
+    /// Keeps a new intent's right of way until one of about its size ends.
+    pub(super) fn keep(&mut self, privilege: Box<Privilege>) {
+        self.privilege = Some(privilege).filter(|it| it.bytes <= self.intended_bytes);
     }
 
     fn release<T>(&mut self, turn: &mut Turn<'_, T>) {

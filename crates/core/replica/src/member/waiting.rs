@@ -1,5 +1,6 @@
 //! A request in a group's queue, and what it will cost.
 
+use super::requests::Privilege;
 use crate::budget::HeldBytes;
 use prost::Message;
 use quillmark_ledger::{Batch, Oversized, Step};
@@ -27,6 +28,7 @@ pub(super) struct Waiting<T> {
     adds: Option<bool>,
     /// The memory that an oversized one will take.
     pub(super) promise: Option<Box<HeldBytes>>,
+    pub(super) privilege: Option<Box<Privilege>>,
 }
 
 impl<T> Waiting<T> {
@@ -49,6 +51,7 @@ impl<T> Waiting<T> {
             is_oversized: oversized.is_some(),
             adds,
             promise: None,
+            privilege: None,
         }
     }
 

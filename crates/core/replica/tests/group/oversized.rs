@@ -4,10 +4,14 @@ use crate::{
     fixture::Group,
     room::{pass, send},
 };
+use quillmark_ledger::{Answer, Attempt, Prepare, Role, Step, Work};
 use quillmark_model::NodeId;
-use quillmark_proto::Op;
-use quillmark_replica::Limits;
-use std::mem::swap;
+use quillmark_proto::{Leg, Op, Request, Transact};
+use quillmark_replica::{Input, Limits};
+use std::{
+    mem::{swap, take},
+    time::Duration,
+};
 
 /// It has room for one such write at a time.
 fn with_little_memory() -> Group {
@@ -64,4 +68,88 @@ fn a_follower_of_many_leaders_takes_one_only_when_it_has_stored_the_last() {
     pass(&mut first, 1);
     beside(&mut first, 3, &mut second, |group| pass(group, 5));
     assert_eq!(second.status(3).applied, second.status(1).applied);
+}
+
+const DOCUMENTS: usize = 24;
+
+/// Each of its accounts `0` to `count` has 1.5 MiB. It has room for the intent of one leg that deletes that.
+fn with_documents(count: u8) -> Group {
+    let mut group = with_little_memory();
+    for (account, key) in (0..count).flat_map(|it| (0..DOCUMENTS).map(move |key| (it, key))) {
+        let ops = vec![Op::put(key.to_string(), vec![1; 64 << 10])];
+        submit(&mut group, Request { account: vec![account].into(), ops, ..Request::default() });
+        pass(&mut group, 1);
+    }
+    group.replies.clear();
+    group
+}
+
+fn submit(group: &mut Group, request: Request) {
+    let request = Request { deadline_unix_micros: group.now.0 + 10_000_000, ..request };
+    group.turn(1, Some(Input::Request(Box::new(request), ())));
+}
+
+/// One group stands for all that a node leads, so each leg has an attempt of its own.
+fn attempt(account: u8) -> Attempt {
+    Attempt { born: 1, id: [account; _], coordinator: 0 }
+}
+
+/// Legs with one `deadline` belong to one transaction.
+fn prepare_deletes(group: &mut Group, account: u8, deadline: u64) {
+    let legs = vec![Leg::new(
+        vec![account],
+        Vec::from_iter((0..DOCUMENTS).map(|it| Op::delete(it.to_string()))),
+    )];
+    let (transact, attempt) = (Transact { legs, ..Transact::default() }, attempt(account));
+    let work = Work { attempt, deadline, transact, own: 1, accounts: 2 };
+    let role = Role::Away { home: "home".into(), place: 1 };
+    submit(group, Step::Prepare(Prepare { work, role }, Vec::new()).to_request("-".into()));
+}
+
+fn abort(group: &mut Group, account: u8) {
+    submit(group, Step::Resolve(attempt(account), None).to_request("-".into()));
+}
+
+/// How many votes and refusals come within so many `millis`.
+fn votes_and_refusals(group: &mut Group, millis: u64) -> (usize, usize) {
+    for _ in 0..millis / 10 {
+        group.deliver_all();
+        group.wait(Duration::from_millis(10));
+    }
+    let replies = take(&mut group.replies);
+    let votes = replies.iter().filter(|it| matches!(Answer::of(it), Some(Answer::Vote(_))));
+    (votes.count(), replies.iter().filter(|it| it.refusal().is_some()).count())
+}
+
+#[test]
+fn of_transactions_whose_legs_do_not_all_fit_the_earliest_gets_every_one() {
+    let group = &mut with_documents(7);
+    // The first fits, and the second gets the right of way.
+    for (account, deadline) in [(0, 40), (1, 30)] {
+        prepare_deletes(group, account, deadline);
+        assert_eq!(votes_and_refusals(group, 1_000), (1, 0));
+    }
+    for (account, deadline) in [(2, 20), (3, 10), (4, 20), (5, 10), (6, 10)] {
+        prepare_deletes(group, account, deadline);
+    }
+    assert_eq!(votes_and_refusals(group, 300), (0, 0));
+    abort(group, 1);
+    assert_eq!(votes_and_refusals(group, 3_000), (3, 2));
+}
+
+#[test]
+fn an_intent_that_cannot_end_loses_the_right_of_way_and_its_waiters_hold_up_no_write() {
+    let group = &mut with_documents(3);
+    for account in 0..2 {
+        prepare_deletes(group, account, 20 + u64::from(account));
+        assert_eq!(votes_and_refusals(group, 1_000), (1, 0));
+    }
+    prepare_deletes(group, 2, 10);
+    assert_eq!(votes_and_refusals(group, 1_500), (0, 0), "it outlasts any later one");
+    group.write(1);
+    group.deliver_all();
+    assert!(matches!(group.versions()[..], [Some(_)]));
+    assert_eq!(votes_and_refusals(group, 10_000), (0, 1));
+    prepare_deletes(group, 2, 10);
+    assert_eq!(votes_and_refusals(group, 1_000), (1, 0));
 }
