@@ -4,9 +4,10 @@ use crate::{
     tasks::Task,
     windows::{Windows, crowded},
 };
+use prost::Message;
 use quillmark_ledger::Attempt;
 use quillmark_model::{GroupId, Moment};
-use quillmark_proto::{Refusal, Request};
+use quillmark_proto::{Refusal, Reply, Request};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::{collections::hash_map::Entry, time::Duration};
@@ -19,6 +20,8 @@ const MAX_BYTES: usize = 16 << 20;
 const MAX_GROUP_BYTES: usize = MAX_BYTES / 4;
 /// Once those that wait for late groups take this much, new ones do not wait until their deadlines.
 const MAX_LATE_BYTES: usize = MAX_BYTES / 4;
+/// For the values that failed conditions have found. Each is copied several times, by a step that cannot be refused.
+const MAX_FAILURE_BYTES: usize = MAX_BYTES / 4;
 /// How often the tasks are searched for late groups, and for deadlines that have passed. Nearly all end far sooner.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -31,6 +34,7 @@ pub(crate) struct Jobs<T> {
     bytes: usize,
     /// As of the last inspection.
     late_bytes: usize,
+    failure_bytes: usize,
     group_bytes: FxHashMap<GroupId, usize>,
     inspect_at: Option<Moment>,
 }
@@ -46,6 +50,8 @@ pub(crate) struct Job<T> {
 #[derive(Default)]
 pub(crate) struct Weight {
     pub(crate) request_bytes: usize,
+    /// The size of the failure that it keeps, if that is large.
+    pub(crate) failure_bytes: usize,
     pub(crate) groups: Groups,
     /// A bit for each of those that it counts against now.
     pub(crate) counted: u16,
@@ -56,7 +62,7 @@ pub(crate) struct Weight {
 impl<T> Default for Jobs<T> {
     fn default() -> Self {
         let (by_owner, in_hand, bytes, late_bytes, group_bytes, inspect_at) = Default::default();
-        Jobs { by_owner, in_hand, bytes, late_bytes, group_bytes, inspect_at }
+        Jobs { by_owner, in_hand, bytes, late_bytes, failure_bytes: 0, group_bytes, inspect_at }
     }
 }
 
@@ -98,6 +104,24 @@ impl<T> Jobs<T> {
         self.bytes += TASK_BYTES + job.weight.request_bytes;
         self.in_hand.insert((job.group, job.attempt), owner);
         self.by_owner.insert(owner, job);
+    }
+
+    /// Counts a `failure` of another group than the home, which a coordinator keeps until the home has recorded it.
+    /// One that does not fit becomes `BUSY`. Neither has had any effect.
+    #[cold]
+    pub(crate) fn admit_failure(&mut self, owner: u64, failure: Reply) -> Reply {
+        let bytes = failure.encoded_len();
+        if let Some(Job { task: Task::Coordination(_), weight, .. }) = self.by_owner.get_mut(&owner)
+            && bytes > TASK_BYTES
+            && weight.failure_bytes == 0
+        {
+            if self.failure_bytes + bytes > MAX_FAILURE_BYTES {
+                return overloaded().into();
+            }
+            self.failure_bytes += bytes;
+            weight.failure_bytes = bytes;
+        }
+        failure
     }
 
     /// The owners of the tasks that are to be inspected now, oldest first.
@@ -161,6 +185,7 @@ impl<T> Jobs<T> {
     pub(crate) fn remove(&mut self, owner: u64) -> Job<T> {
         let job = self.by_owner.remove(&owner).expect("it ends once");
         self.bytes -= TASK_BYTES + job.weight.request_bytes;
+        self.failure_bytes -= job.weight.failure_bytes;
         self.in_hand.remove(&(job.group, job.attempt));
         job
     }

@@ -19,7 +19,7 @@ use crate::{
 };
 use quillmark_ledger::{Answer, Attempt, Role, Step};
 use quillmark_model::{GroupId, Moment};
-use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind};
+use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, reply::Outcome};
 use std::time::Duration;
 
 /// Whether a request is a `Transact`, a `Statement` or a step, which no replica takes from anyone else.
@@ -225,7 +225,7 @@ impl<T> Desk<T> {
         }
     }
 
-    fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) {
+    fn hear(&mut self, token: Token, mut reply: Reply, turn: &mut Turn<'_, T>) {
         if let Some((group, leftovers)) = self.watches.hear(token, &reply, turn) {
             leftovers.into_iter().for_each(|leftover| self.take_up(group, leftover, turn));
         }
@@ -233,6 +233,9 @@ impl<T> Desk<T> {
             let attempt = self.jobs.get_mut(owner).expect("it awaits this").attempt;
             let abort = is_proved.then(|| turn.own_request_for(&Step::Resolve(attempt, None)));
             self.go_on(owner, abort.map_or(Standing::Over, Standing::Asking), turn);
+        }
+        if token.part > 0 && matches!(reply.outcome, Some(Outcome::Aborted(_))) {
+            reply = self.jobs.admit_failure(token.owner, reply);
         }
         let Some(job) = self.jobs.get_mut(token.owner) else { return };
         if matches!(job.task, Task::Inquiry(_)) && reply.is_held() {

@@ -1,3 +1,4 @@
+mod large_failures;
 mod large_reads;
 
 use crate::{Action, Clock, Event, Manager, Surroundings, Thrift, time_for_cut};

@@ -10,7 +10,7 @@ use quillmark_coordinator::{Health, View};
 use quillmark_ledger::{Attempt, Step};
 use quillmark_model::{GroupId, Moment, NodeId, World};
 use quillmark_priority::Priority;
-use quillmark_proto::{Reply, Request};
+use quillmark_proto::{Reply, Request, reply::Outcome};
 use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Thrift, Token};
 use quillmark_wiring::{
     submit,
@@ -156,13 +156,14 @@ fn admit(
     taken.add(charge);
     let is_look = !step.writes()
         && matches!(Step::of(step), Some(Step::Look { .. } | Step::LookAgain { .. }));
-    let allowance = is_look.then(|| node.manager.findings.clone());
+    let allowance = node.manager.findings.clone();
     Some(Box::new(move |reply| {
         taken.add(-charge);
         let reply = Reply { tag, ..reply };
-        match allowance.filter(|_| reply.encoded_len() > READ_CHARGE) {
-            Some(allowance) => outbox.push_finding(&reply, &allowance),
-            None => outbox.push(&reply),
+        let has_only_read = is_look || matches!(reply.outcome, Some(Outcome::Aborted(_)));
+        match has_only_read && reply.encoded_len() > READ_CHARGE {
+            true => outbox.push_finding(&reply, &allowance),
+            false => outbox.push(&reply),
         }
     }))
 }

@@ -1,4 +1,4 @@
-//! The memory for what this node has found for other nodes' reads, until that has left it.
+//! The memory for what this node has found for other nodes' reads and failed conditions, until that has left it.
 
 use bytes::Bytes;
 use prost::Message;

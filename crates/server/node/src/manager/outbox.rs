@@ -1,5 +1,5 @@
 //! What waits to be written to a step link. All that one turn of the manager adds leaves in one frame.
-//! But each large reply to a read has a frame of its own, and payments go ahead of those.
+//! But each large reply to a read or a failed condition has a frame of its own, and payments go ahead of those.
 
 use super::findings::{self, LinkAllowance, NodeAllowance};
 use bytes::Bytes;
@@ -64,7 +64,7 @@ impl Outbox {
         message.encode_length_delimited(&mut state.frame).expect("a vector grows");
     }
 
-    /// Adds a large reply to a read, or refuses that read if too many wait. It never ends the link.
+    /// Adds the large reply of a step that has had no effect, or refuses that step if too many wait. It never ends the link.
     pub(super) fn push_finding(&self, reply: &Reply, node: &NodeAllowance) {
         let Some(frame) = findings::frame(reply, &self.allowance, node) else {
             return self.refuse(reply.tag);
