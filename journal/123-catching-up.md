@@ -26,7 +26,7 @@ So the round was the limit, and not the store. It also woke three replicas, held
 | One copy's word | Not built. Part of a section cannot be proved against the sums. |
 | **128 groups in a question, read from two live copies, of which one sends only hashes** | Built. A group on which they differ is asked of its leader, as before. |
 
-Reading beside a group's own writes had three traps. All were found by reading the store, and no test races them on purpose.
+Reading beside a group's own writes had three traps. All were found by reading the store, and `a_bulk_read_finds_a_value_whenever_that_is_replaced_and_fills_no_cache` holds the ledger to them.
 
 - A replaced value goes from its key to a standing, and then to a preimage. It must be sought in that order, which is the reverse of a statement's.
 - A scan notes *gaps*, and a put that overlapped it would be hidden from all later scans. `Data::scan_aside` notes none.

@@ -2,6 +2,7 @@
 
 mod beginning;
 mod expiry;
+mod races;
 mod replay;
 
 use super::*;
