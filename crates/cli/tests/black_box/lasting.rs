@@ -45,6 +45,13 @@ async fn changes_in_statement(node: &NodeConnection, group: u64) -> usize {
     result(reply.await).statement.unwrap().changes.len()
 }
 
+async fn assert_reads_all(node: &NodeConnection) {
+    let legs = (0..GROUPS).map(|it| Leg::new(account(it), [Op::get("balance")]));
+    let read = execute(node, "all accounts are read", transact(Vec::from_iter(legs))).await;
+    let balances = result(read).legs.into_iter().map(|it| it.results[0].value.clone());
+    assert_eq!(Vec::from_iter(balances.flatten()), ["100"; GROUPS as usize]);
+}
+
 async fn assert_lists_all(node: &NodeConnection) {
     let list = async || node.accounts().list(ListAccountsRequest::default()).await.ok();
     assert_eq!(find("a listing comes", list).await.get_ref().accounts.len() as u64, GROUPS);
@@ -135,10 +142,7 @@ impl Trial {
 
     async fn read(&self) {
         self.at_each(async |_, node| {
-            let legs = (0..GROUPS).map(|it| Leg::new(account(it), [Op::get("balance")]));
-            let read = execute(node, "all accounts are read", transact(Vec::from_iter(legs))).await;
-            let balances = result(read).legs.into_iter().map(|it| it.results[0].value.clone());
-            assert_eq!(Vec::from_iter(balances.flatten()), ["100"; GROUPS as usize]);
+            assert_reads_all(node).await;
 
             let counts = join_all((0..GROUPS).map(|it| changes_in_statement(node, it))).await;
             assert_eq!(counts, [3 * self.sound.len(); GROUPS as usize]);
@@ -247,6 +251,17 @@ async fn all_but_repair_works_beside_two_cut_links() {
 #[tokio::test]
 async fn all_but_repair_works_while_each_node_reaches_only_two_others() {
     Trial::of(5, None).await.cut(&RING).run_all_but_repair().await;
+}
+
+#[tokio::test]
+async fn all_accounts_are_read_again_and_again_in_a_ring() {
+    let trial = Trial::of(5, None).await.cut(&RING);
+    let read = async |_, node: &NodeConnection| {
+        for _ in 0..50 {
+            assert_reads_all(node).await;
+        }
+    };
+    trial.at_each(read).await;
 }
 
 /// The planner takes a node that most others miss for dead, as a voter and as a target. Two cut links do the same.

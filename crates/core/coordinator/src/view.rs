@@ -137,6 +137,12 @@ impl View {
         self.facts.liveness_snapshot.iter().filter(|it| it.health == Health::Down).map(|it| it.node)
     }
 
+    /// The nodes that are present here, and say that `node` is present to them.
+    pub fn observers(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let sees_it = move |it: &&Sighting| it.sees.iter().any(|&(seen, _)| seen == node);
+        self.facts.liveness_snapshot.iter().filter(sees_it).map(|it| it.node)
+    }
+
     /// The neighbours that may date writes by a ledger time that this node told them earlier.
     pub fn leaseholders(&self) -> impl Iterator<Item = NodeId> {
         self.facts.liveness_snapshot.iter().filter(|it| it.has_lease).map(|it| it.node)

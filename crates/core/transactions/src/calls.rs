@@ -2,7 +2,8 @@
 //!
 //! A step goes where the map says, and follows hints from there. No node has two copies of it at once, and it is
 //! not sent again while the node that has it is being heard, so overload makes no more work. A leader that is out
-//! of this node's reach gets it by a *relay*: another of its group's nodes, or any node if most of those are out of reach too.
+//! of this node's reach gets it by a *relay*. The nodes that say they hear it come first. Then come the others of its
+//! group, and any node if most of those are out of reach too.
 
 use crate::interface::{LATE_AFTER, LONGEST_STEP};
 use quillmark_model::{GroupId, Moment, NodeId};
@@ -36,6 +37,9 @@ pub trait Routes {
 
     /// Whether `node` should be heard here, and is not.
     fn is_down(&self, node: NodeId) -> bool;
+
+    /// The nodes that are heard here, and say that they hear `node`.
+    fn observers(&self, node: NodeId) -> impl Iterator<Item = NodeId>;
 }
 
 /// A copy of a step, for a node that may be this one. Its reply must have the step's tag.
@@ -70,6 +74,8 @@ struct Call<A> {
     ends_at: Moment,
     /// The nodes that have yet to answer a copy.
     awaited: SmallVec<[NodeId; 4]>,
+    /// The observers of a leader that have had a copy. Each gets one, since their word may be stale.
+    asked_observers: SmallVec<[NodeId; 4]>,
     copies: u32,
     /// When another copy may go.
     due: Moment,
@@ -108,9 +114,19 @@ impl<A> Calls<A> {
         }
         self.last_tag += 1;
         step.tag = self.last_tag;
-        let (awaited, copies, due) = Default::default();
-        let mut call =
-            Call { asker, group, step, may_relay, began: now, ends_at, awaited, copies, due };
+        let (awaited, asked_observers, copies, due) = Default::default();
+        let mut call = Call {
+            asker,
+            group,
+            step,
+            may_relay,
+            began: now,
+            ends_at,
+            awaited,
+            asked_observers,
+            copies,
+            due,
+        };
         self.dispatches.extend(call.send(&self.known, routes, now));
         self.open.insert(self.last_tag, call);
     }
@@ -119,8 +135,16 @@ impl<A> Calls<A> {
     pub fn hear(&mut self, from: NodeId, reply: Reply, routes: &impl Routes, now: Moment) {
         self.known.heard_at.insert(from, now);
         self.known.avoided_until.remove(&from);
-        let is_astray =
-            |it: &&Refusal| matches!(it.reason(), Reason::NotLeader | Reason::OutcomeUnknown);
+        // A relay hands back a hint to a leader that only others hear, so that its asker can turn to one of those.
+        let is_handed_back = |leader| {
+            self.open.get(&reply.tag).is_some_and(|call| !call.may_relay)
+                && routes.is_down(leader)
+                && routes.observers(leader).next().is_some()
+        };
+        let is_astray = |it: &&Refusal| {
+            matches!(it.reason(), Reason::NotLeader | Reason::OutcomeUnknown)
+                && !is_handed_back(it.leader)
+        };
         let Some(&Refusal { leader, .. }) = reply.refusal().filter(is_astray) else {
             let call = self.open.remove(&reply.tag);
             return self.replies.extend(call.map(|it| (it.asker, Reply { tag: 0, ..reply })));
@@ -181,6 +205,28 @@ impl<A> Call<A> {
                 || !self.awaited.iter().any(is_at_work))
     }
 
+    /// A relay that says it hears `leader`, if this node does not. The group's own nodes come first.
+    fn next_observer(
+        &mut self,
+        leader: NodeId,
+        known: &Known,
+        routes: &impl Routes,
+        now: Moment,
+    ) -> Option<NodeId> {
+        if !self.may_relay || !routes.is_down(leader) {
+            return None;
+        }
+        let fit = routes.observers(leader).filter(|it| {
+            !self.awaited.contains(it)
+                && !self.asked_observers.contains(it)
+                && !known.avoids(*it, routes, now)
+        });
+        let observer =
+            fit.min_by_key(|&it| routes.holders(self.group).all(|holder| holder != it))?;
+        self.asked_observers.push(observer);
+        Some(observer)
+    }
+
     /// A relay from outside the group, for every second copy, if this node cannot reach a majority of the group.
     fn outside_relay(&self, known: &Known, routes: &impl Routes, now: Moment) -> Option<NodeId> {
         if !self.may_relay || self.copies.is_multiple_of(2) {
@@ -222,6 +268,8 @@ impl<A> Call<A> {
     }
 
     fn send(&mut self, known: &Known, routes: &impl Routes, now: Moment) -> Option<Dispatch> {
+        let hint = known.hints.get(&self.group).copied();
+        let observer = hint.and_then(|leader| self.next_observer(leader, known, routes, now));
         let is_free = |node: &NodeId| !self.awaited.contains(node);
         let in_turn = |is_fit: &dyn Fn(NodeId) -> bool| {
             let fit = || routes.holders(self.group).filter(|it| is_free(it) && is_fit(*it));
@@ -230,11 +278,10 @@ impl<A> Call<A> {
             fit().nth(place)
         };
         let is_in_reach = |node| !known.avoids(node, routes, now);
-        let hint = known.hints.get(&self.group).copied();
         let relay = hint
             .filter(|&leader| self.may_relay && !is_in_reach(leader))
             .and_then(|_| in_turn(&|node| node != routes.own_node() && is_in_reach(node)));
-        let relay = self.outside_relay(known, routes, now).or(relay);
+        let relay = observer.or_else(|| self.outside_relay(known, routes, now)).or(relay);
         let to = relay
             .or(hint.filter(|it| is_free(it) && !routes.is_down(*it)))
             .or_else(|| in_turn(&is_in_reach))

@@ -76,8 +76,11 @@ pub fn take_turn<I: Io>(
 
 fn is_stopped(view: &View, group: GroupId) -> bool {
     view.assignment(group).is_some_and(|it| {
-        let down = it.replicas().filter(|it| view.health(it.node()) == Health::Down);
-        2 * down.count() > it.replicas().count()
+        let is_most = |count: usize| 2 * count > it.replicas().count();
+        let unheard = || it.replicas().filter(|it| view.health(it.node()) == Health::Down);
+        // One that another node hears is only cut off from this one, and a relay reaches it.
+        let is_down = |it: &ReplicaId| view.observers(it.node()).next().is_none();
+        is_most(unheard().count()) && is_most(unheard().filter(is_down).count())
     })
 }
 

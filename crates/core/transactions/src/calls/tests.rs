@@ -1,3 +1,5 @@
+mod ring;
+
 use super::*;
 
 const TIMEOUT: Moment = Moment(1_200_000);
@@ -20,6 +22,10 @@ impl Routes for Stranger {
 
     fn is_down(&self, _: NodeId) -> bool {
         false
+    }
+
+    fn observers(&self, _: NodeId) -> impl Iterator<Item = NodeId> {
+        std::iter::empty()
     }
 }
 

@@ -194,6 +194,24 @@ fn no_cut_link_keeps_a_manager_from_its_own_replicas() {
 }
 
 #[test]
+fn a_read_waits_for_a_late_group_whose_members_only_other_nodes_hear() {
+    let mut simulation = market(0);
+    let (reader, follower) = (simulation.nodes_of(0)[0], simulation.nodes_of(0)[1]);
+    let far = simulation.group_where(|it| !it.contains(&reader) && !it[1..].contains(&follower));
+    let cuts =
+        simulation.nodes_of(far)[1..].iter().flat_map(|&it| [(reader, it), (it, reader)]).collect();
+    simulation.begin_absence(Absence::Cut(cuts));
+    simulation.run_for(2 * SECOND);
+    simulation.withhold_steps(|_, step| matches!(step, Step::Look { .. }));
+    let legs = vec![on(0, Op::get("balance")), on(far, Op::get("balance"))];
+    let read = simulation.ask(whole(legs, ""));
+    simulation.run_for(SECOND);
+    simulation.network.filters.clear();
+    let outcome = simulation.outcome_within(4 * SECOND, read);
+    assert!(matches!(outcome, Outcome::Done(_)), "{outcome:?}");
+}
+
+#[test]
 fn a_merchant_without_a_majority_does_not_hold_the_payers_money() {
     for seed in 0..SEEDS {
         let mut simulation = market(seed);

@@ -208,4 +208,8 @@ impl Routes for Known<'_> {
     fn is_down(&self, node: NodeId) -> bool {
         self.0.health(node) == Health::Down
     }
+
+    fn observers(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.0.observers(node)
+    }
 }
