@@ -14,6 +14,8 @@ pub enum Priority {
     /// It runs briefly, and displaces others when it wakes. That needs Linux 6.12.
     /// It also keeps off a core that takes most of the disk's interrupts.
     Prompt,
+    /// It never displaces another thread when it wakes, but on a shared core it gets an even share.
+    Batch,
     /// It never displaces another thread when it wakes, and on a shared core it gets a sixth as much.
     Bulk,
 }
@@ -27,6 +29,7 @@ impl Priority {
         const BULK_NICENESS: i32 = 8;
         let (policy, niceness, slice_nanos) = match self {
             Priority::Prompt => (libc::SCHED_OTHER, 0, SHORTEST_SLICE_NANOS),
+            Priority::Batch => (libc::SCHED_BATCH, 0, 0),
             Priority::Bulk => (libc::SCHED_BATCH, BULK_NICENESS, 0),
         };
         if self == Priority::Prompt {

@@ -1,7 +1,7 @@
 //! The thread that computes handshakes.
 //!
 //! Each costs a key exchange and a signature, and anyone who can reach a port can ask for one. So
-//! they have one thread of low priority, and can take no more than that from the node. Hosts
+//! they have one thread, which displaces no other, and can take no more than that from the node. Hosts
 //! take turns on it, so that one which floods a port keeps only itself waiting.
 
 use crate::lobby::host_of;
@@ -28,7 +28,8 @@ static LINES: Mutex<BTreeMap<Option<IpAddr>, (usize, Line)>> = Mutex::new(BTreeM
 static THREAD: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
     let (sender, jobs) = mpsc::channel::<Job>();
     let work = move || {
-        Priority::Bulk.adopt();
+        // Every new connection waits for it with a timeout, so a crowded machine must not starve it.
+        Priority::Batch.adopt();
         jobs.into_iter().for_each(|job| job());
     };
     thread::Builder::new().name("handshake".into()).spawn(work).expect("a thread can be started");

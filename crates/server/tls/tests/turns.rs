@@ -25,3 +25,13 @@ async fn a_host_that_floods_keeps_only_itself_waiting() {
     let last = served.lock().unwrap().iter().rposition(|&caller| caller != flooder);
     assert!(last.unwrap() < 20, "{last:?} went first");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn handshakes_get_an_even_share_of_a_crowded_core() {
+    let niceness = |of| {
+        let stat = std::fs::read_to_string(format!("/proc/{of}/stat")).unwrap();
+        stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().to_owned()
+    };
+    assert_eq!(shake_hands(None, async move { niceness("thread-self") }).await, niceness("self"));
+}
