@@ -84,7 +84,9 @@ async fn a_scrape_that_cannot_wait_for_a_survey_gets_no_old_counts_and_the_next_
     port.node.censuses.lock().push_back(Census::default());
     soon(async { while !has_counts().await {} }).await;
     // The age that the counts may have.
-    tokio::time::sleep(Duration::from_secs(10)).await;
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(10)).await;
+    tokio::time::resume();
     let held = port.node.census_time.lock();
     assert!(!has_counts().await);
     // More than the survey under way takes.
