@@ -24,4 +24,4 @@ A fixed limit was rejected, since it would put every node of a slow cluster out.
 ## Cost
 
 Nothing on a request's path. Reads of about 100 ms or less are too short to be sampled. A neighbour's slow read hides a node's slow syncs for 5 s, and a repair may wait 20 s longer for a target that stands still.
-A neighbour that reads nothing, or runs 0.3.0, counts as fast.
+A neighbour that reads nothing counts as fast. The rule [waits for cluster version 10](532-slow-reads-told-at-version-9.md).

@@ -245,7 +245,7 @@ impl Coordinator {
         let running = self.phase == Phase::Running;
         match event {
             Event::Stored(token) => self.stored(token),
-            Event::Disk(report) => self.monitor.observe_disk(report),
+            Event::Disk(report) => self.observe_disk(report),
             Event::Space(space) => self.observe_space(space),
             Event::HotWork(work) => self.observe_hot_work(work),
             Event::Init(cluster) => {

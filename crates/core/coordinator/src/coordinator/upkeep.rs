@@ -7,12 +7,20 @@ use crate::{
     message::{Body, PendingId},
     outbox::Storing,
 };
-use quillmark_liveness::{Duty, LivenessSnapshot};
+use quillmark_liveness::{DiskReport, Duty, LivenessSnapshot, ReadTimes};
 use quillmark_model::{GroupId, Versions};
 use quillmark_placement::{NodeState, Space};
 use std::{sync::Arc, time::Duration};
 
 impl Coordinator {
+    /// Reads count only once neighbours tell of theirs, or disks that are all as slow would all be out.
+    pub(super) fn observe_disk(&mut self, mut report: DiskReport) {
+        if self.map_store.durable().is_none_or(|map| map.cluster_version() < Versions::SECOND) {
+            report.reads = ReadTimes::default();
+        }
+        self.monitor.observe_disk(report);
+    }
+
     pub(super) fn upkeep(&mut self) {
         self.bootstrap();
         if self.phase != Phase::Running {
