@@ -1993,3 +1993,9 @@ It now goes on, and after a disaster such a node need not be in the map, but mus
 ## Ties of very many legs
 
 The expected failure `so_can_very_many_small_ones` demanded that no page be too large for one request. [The tests of bug 485](../bugs/485-page-of-ties-cannot-be-restored.md) replace it, and demand that such a page is restored whole.
+
+## Writes that abort
+
+The expected failure `writes_that_read_much_and_then_abort_are_paced_by_what_they_read` demanded that deletes which abort be held back for what they read.
+[The test of bug 479](../bugs/479-aborted-deletes-read-much.md) sends the same writes to copies with nothing cached, and demands that no copy reads the value even once.
+The old demand stays for writes that get the value, as the expected failure of [bug 533](../bugs/533-aborted-gets-are-not-paced.md).

@@ -27,6 +27,7 @@ pub struct MemoryData {
     /// Of the copies that have not changed since they were hashed.
     digests: RefCell<BTreeMap<(GroupId, CopyId), u64>>,
     is_evicted: Cell<bool>,
+    read_bytes: Cell<usize>,
     may_be_malformed: Cell<bool>,
     unreadable: RefCell<BTreeSet<GroupId>>,
     condemned: RefCell<BTreeSet<(GroupId, CopyId)>>,
@@ -75,6 +76,11 @@ impl MemoryData {
         self.is_evicted.set(!is_cached);
     }
 
+    /// The size of all the values that [`Data::get`] has found since the last call.
+    pub fn take_read_bytes(&self) -> usize {
+        self.read_bytes.take()
+    }
+
     /// Makes every read of the group's current copy fail.
     pub fn damage(&self, group: GroupId) {
         if let Some(Applied { copy, .. }) = self.applied(group) {
@@ -117,7 +123,9 @@ impl Data for MemoryData {
 
     fn get(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
         let wrong = self.flaws.borrow_mut().in_get(group, key);
-        wrong.unwrap_or_else(|| self.copies.borrow().get(&(group, copy))?.get(key).cloned())
+        let found =
+            wrong.unwrap_or_else(|| self.copies.borrow().get(&(group, copy))?.get(key).cloned());
+        found.inspect(|value| self.read_bytes.update(|bytes| bytes + value.len()))
     }
 
     fn get_cached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Option<Bytes>> {

@@ -43,26 +43,31 @@ pub(crate) fn run<'a>(
     trail: Option<&mut Trail>,
     out: &mut Vec<u8>,
 ) -> Ending {
-    out.clear();
-    let (savepoint, done) = (overlay.edits.savepoint(), OpenField::new(out, reply::DONE));
-    let mut attempt = Attempt {
-        overlay,
-        account,
-        names: *names,
-        trail,
-        out,
-        last: None,
-        ending: Ending::Unchanged,
-    };
-    let Err(failure) = attempt.run_all(ops) else {
-        *names = attempt.names;
-        done.close(attempt.out);
-        return attempt.ending;
-    };
-    attempt.overlay.edits.roll_back(savepoint);
-    attempt.out.clear();
-    failure.encode(attempt.out);
-    if attempt.ending == Ending::Malformed { Ending::Malformed } else { Ending::Unchanged }
+    let mut attempt = Attempt { trail, ..Attempt::new(account, overlay, *names, out) };
+    let (Ok(ending) | Err(ending)) = attempt.run_or_undo(ops).inspect(|_| *names = attempt.names);
+    ending
+}
+
+/// Leaves the same outcome in `out` as [`run`] would, but changes nothing, and does not read what a
+/// `Put` or a `Delete` replaces. It is an error if they fail.
+#[inline(never)]
+pub(crate) fn dry_run<'a>(
+    account: Account<'a>,
+    ops: impl Iterator<Item = OpRef<'a>>,
+    overlay: &mut Overlay<'_>,
+    names: NumberNames,
+    out: &mut Vec<u8>,
+) -> Result<Ending, Ending> {
+    let savepoint = overlay.edits.savepoint();
+    let result =
+        Attempt { is_dry: true, ..Attempt::new(account, overlay, names, out) }.run_or_undo(ops);
+    overlay.edits.roll_back(savepoint);
+    result
+}
+
+/// Whether they might read what they replace, and then fail.
+pub(crate) fn may_replace_in_vain<'a>(mut ops: impl Iterator<Item = OpRef<'a>>) -> bool {
+    ops.any(OpRef::replaces) && !ops.all(OpRef::replaces)
 }
 
 /// Reads a key, and returns where it is: among the numbers, or else among the entries. No key is in both.
@@ -87,9 +92,37 @@ struct Attempt<'a, 'b, 'c> {
     /// The last key that was used, and where it is. A guarded write needs it again.
     last: Option<(&'a [u8], Slot)>,
     ending: Ending,
+    /// Whether it will be undone in any case, so that the sums do not matter.
+    is_dry: bool,
 }
 
-impl<'a> Attempt<'a, '_, '_> {
+impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
+    #[inline]
+    fn new(
+        account: Account<'a>,
+        overlay: &'b mut Overlay<'c>,
+        names: NumberNames,
+        out: &'b mut Vec<u8>,
+    ) -> Self {
+        let ending = Ending::Unchanged;
+        Attempt { overlay, account, names, trail: None, out, last: None, ending, is_dry: false }
+    }
+
+    #[inline]
+    fn run_or_undo(&mut self, ops: impl Iterator<Item = OpRef<'a>>) -> Result<Ending, Ending> {
+        self.out.clear();
+        let savepoint = self.overlay.edits.savepoint();
+        let done = OpenField::new(self.out, reply::DONE);
+        let Err(failure) = self.run_all(ops) else {
+            done.close(self.out);
+            return Ok(self.ending);
+        };
+        self.overlay.edits.roll_back(savepoint);
+        self.out.clear();
+        failure.encode(self.out);
+        Err(if self.ending == Ending::Malformed { Ending::Malformed } else { Ending::Unchanged })
+    }
+
     fn run_all(&mut self, ops: impl Iterator<Item = OpRef<'a>>) -> Result<(), Box<Outcome>> {
         let mut result_bytes = 0;
         for (index, op) in ops.enumerate() {
@@ -112,6 +145,8 @@ impl<'a> Attempt<'a, '_, '_> {
                 let slot = self.locate(key);
                 self.overlay.edits.value(slot).inspect(|value| put_value(self.out, value));
             }
+            OpRef::Put { key, value } if self.is_dry => self.set_unread(key, Some(value)),
+            OpRef::Delete { key } if self.is_dry => self.set_unread(key, None),
             OpRef::Put { key, value } => self.set(key, Some(value), None),
             OpRef::Delete { key } => self.set(key, None, None),
             OpRef::Add { key, delta, floor } => {
@@ -149,6 +184,17 @@ impl<'a> Attempt<'a, '_, '_> {
         let slot = locate(self.account, key, self.names, self.overlay);
         self.last = Some((key, slot));
         slot
+    }
+
+    fn set_unread(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (edits, number) = (&mut *self.overlay.edits, self.names.may_contain(key));
+        for (section, value) in
+            number.then_some((NUMBERS, None)).into_iter().chain([(ENTRIES, value)])
+        {
+            let slot = edits.slot(|out| self.account.write_key(section, key, out));
+            edits.overwrite(slot, 0, value);
+        }
+        self.last = None;
     }
 
     /// It reads what it replaces, which must be taken from the sums.

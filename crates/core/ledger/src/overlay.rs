@@ -85,6 +85,11 @@ impl<'a> Overlay<'a> {
         self.below.has_missed.get()
     }
 
+    /// Whether it gives up before it has read much.
+    pub(crate) fn stays_in_memory(&self) -> bool {
+        !self.below.may_wait
+    }
+
     /// Whether slow work may be done. If not, that is a miss.
     pub(crate) fn may_wait(&self) -> bool {
         self.below.has_missed.set(!self.below.may_wait);

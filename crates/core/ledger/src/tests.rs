@@ -1,5 +1,6 @@
 mod damage;
 mod drafts;
+mod dry_runs;
 mod encodings;
 mod history;
 mod identities;

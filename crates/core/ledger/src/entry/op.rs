@@ -117,6 +117,12 @@ struct Fields<'a> {
 }
 
 impl<'a> OpRef<'a> {
+    /// Whether it changes a key whatever that holds.
+    #[inline]
+    pub(crate) fn replaces(self) -> bool {
+        matches!(self, OpRef::Put { .. } | OpRef::Delete { .. })
+    }
+
     #[inline]
     fn parse(encoded: &'a [u8]) -> Option<OpRef<'a>> {
         let mut op = Reader(encoded);

@@ -133,6 +133,25 @@ impl Ledger<'_> {
         operations::run(account, ops, overlay, &mut summary.numbers, trail, encoded)
     }
 
+    /// See [`operations::dry_run`].
+    pub(super) fn dry_run<'b>(
+        &mut self,
+        account: Account<'b>,
+        ops: impl Iterator<Item = OpRef<'b>>,
+    ) -> Result<Ending, Ending> {
+        let Ledger { overlay, summary, encoded, .. } = self;
+        operations::dry_run(account, ops, overlay, summary.numbers, encoded)
+    }
+
+    /// Only a write that succeeds is paced by what it replaces, so one that fails must not read that.
+    #[inline]
+    fn foresee_failure<'b>(&mut self, account: Account<'b>, write: &Write<'b>) -> Option<Ending> {
+        if self.overlay.stays_in_memory() || !operations::may_replace_in_vain(write.ops()) {
+            return None;
+        }
+        self.dry_run(account, write.ops()).err()
+    }
+
     fn run(
         &mut self,
         write: &Write<'_>,
@@ -142,7 +161,9 @@ impl Ledger<'_> {
         let (start, is_kept) = (self.savepoint(), self.keeps_history(account));
         // It is more than could fit, however the request is encoded.
         let most = write.allowance as usize + write.encoded_ops.len() + REQUEST_BYTES;
-        let ending = self.run_operations(account, write.ops(), is_kept.then_some(most));
+        let ending = self
+            .foresee_failure(account, write)
+            .unwrap_or_else(|| self.run_operations(account, write.ops(), is_kept.then_some(most)));
         self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
         let id = write.id.map_or(&[][..], |id| id);
         if self.summary.tally.has_intents() && self.is_held(&write.to_request(), id) {

@@ -55,9 +55,23 @@ impl Ledger<'_> {
         }
     }
 
+    /// Runs a leg, counts what it would move to history, and undoes it.
+    fn measure_leg(&mut self, leg: &Leg) {
+        let (start, replaces) = (self.savepoint(), replaces(leg));
+        let ops = leg.ops.iter().map(OpRef::from);
+        self.run_operations(Account::new(&leg.account), ops, replaces.then_some(0));
+        let recorder = self.recorder.as_ref().filter(|_| replaces);
+        self.moved_bytes += recorder.map_or(0, |it| it.trail.replaced_bytes());
+        self.roll_back(start);
+    }
+
     fn outcome(&self) -> Outcome {
         EncodedReply(&self.encoded).decode().outcome.expect("operations have an outcome")
     }
+}
+
+fn replaces(leg: &Leg) -> bool {
+    leg.ops.iter().any(|op| OpRef::from(op).replaces())
 }
 
 impl Records for Ledger<'_> {
@@ -70,13 +84,12 @@ impl Records for Ledger<'_> {
     }
 
     fn try_leg(&mut self, leg: &Leg) -> Outcome {
-        let start = self.savepoint();
-        let ops = leg.ops.iter().map(OpRef::from);
-        let replaces = ops.clone().any(|op| matches!(op, OpRef::Put { .. } | OpRef::Delete { .. }));
-        self.run_operations(Account::new(&leg.account), ops, replaces.then_some(0));
-        let recorder = self.recorder.as_ref().filter(|_| replaces);
-        self.moved_bytes += recorder.map_or(0, |it| it.trail.replaced_bytes());
-        self.roll_back(start);
+        if self.overlay.stays_in_memory() {
+            self.measure_leg(leg);
+        } else {
+            // It may replace much, which is measured only once every leg has passed.
+            _ = self.dry_run(Account::new(&leg.account), leg.ops.iter().map(OpRef::from));
+        }
         self.note_ground(|| chain(0, Ok(EncodedReply(&self.encoded))));
         self.outcome()
     }
@@ -162,7 +175,10 @@ impl Books for Ledger<'_> {
         }
     }
 
-    fn allow_moves(&self) -> Result<u32, Oversized> {
+    fn allow_moves(&mut self, work: &Work) -> Result<u32, Oversized> {
+        if !self.overlay.stays_in_memory() {
+            work.legs().filter(|it| replaces(it.1)).for_each(|(_, leg)| self.measure_leg(leg));
+        }
         let reply_bytes = self.moved_bytes.saturating_sub(USUAL_REPLACED_BYTES);
         match reply_bytes > self.allowed_bytes {
             true => Err(Oversized { reply_bytes, only_moves: true }),

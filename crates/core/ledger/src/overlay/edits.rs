@@ -148,8 +148,7 @@ impl Edits {
     pub(crate) fn roll_back(&mut self, to: Savepoint) {
         for (slot, value, old_weight) in self.undo.drain(to.0..).rev() {
             let key = &mut self.keys[slot.0];
-            key.value = if matches!(value, Value::Read(..)) { Value::Unknown } else { value };
-            key.old_weight = old_weight;
+            (key.value, key.old_weight) = (value, old_weight);
         }
     }
 
@@ -157,10 +156,16 @@ impl Edits {
     #[inline]
     pub(crate) fn release(&mut self) {
         if self.read.len() > MAX_READ_BYTES {
-            self.read.clear();
-            let read = self.keys.iter_mut().filter(|it| matches!(it.value, Value::Read(..)));
-            read.for_each(|key| key.value = Value::Unknown);
+            self.drop_read_values();
         }
+    }
+
+    #[cold]
+    fn drop_read_values(&mut self) {
+        self.read.clear();
+        let replaced = self.undo.iter_mut().map(|it| &mut it.1);
+        let values = self.keys.iter_mut().map(|it| &mut it.value).chain(replaced);
+        values.filter(|it| matches!(it, Value::Read(..))).for_each(|it| *it = Value::Unknown);
     }
 
     /// The changes in a span, ascending.

@@ -48,8 +48,8 @@ pub(crate) trait Books: Records {
     /// Whether the present step may store a reply of this size.
     fn allow(&self, reply: &Reply) -> Result<(), Oversized>;
 
-    /// What the legs that it has tried would move to history, beyond the usual, if it may move that.
-    fn allow_moves(&self) -> Result<u32, Oversized>;
+    /// What its legs, which it has all tried, would move to history beyond the usual, if it may move that.
+    fn allow_moves(&mut self, work: &Work) -> Result<u32, Oversized>;
 
     fn remember(&mut self, work: &Work, reply: &Reply);
 }

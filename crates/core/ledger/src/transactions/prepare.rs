@@ -17,7 +17,7 @@ pub(super) fn run_whole(
     if let Some(objection) = objection(work, &claims, books) {
         return remember_failure(work, objection, books);
     }
-    books.allow_moves()?;
+    books.allow_moves(work)?;
     let reply = Reply::done(OpResult::default(), books.time());
     books.commit(work.at(reply.time));
     books.remember(work, &reply);
@@ -52,7 +52,7 @@ pub(super) fn prepare(
     let moved = match objection(work, &claims, books) {
         Some(objection) if is_home => return remember_failure(work, objection, books),
         Some(objection) => return Ok(objection),
-        None => books.allow_moves()?,
+        None => books.allow_moves(work)?,
     };
     if !other_votes.is_empty() {
         let decision = Record::new([&[time], other_votes].concat(), moved, prepare);

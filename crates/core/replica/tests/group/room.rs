@@ -89,15 +89,35 @@ fn a_full_disk_takes_deletes_unless_they_would_store_large_replies() {
     assert_eq!((group.versions(), count_busy(&group)), (vec![None, Some(2)], 1));
 }
 
-#[test]
-#[should_panic(expected = "were not held back")]
-fn writes_that_read_much_and_then_abort_are_paced_by_what_they_read() {
-    let mut group = with_a_large_value();
+fn send_many_that_abort_after(group: &mut Group, op: &Op) {
     for id in 0..1_000 {
-        send(&mut group, 1, id, vec![Op::delete("key"), Op::add("n", -1, Some(0))]);
+        send(group, 1, id, vec![op.clone(), Op::add("n", -1, Some(0))]);
         group.deliver_all();
         group.wait(Duration::from_micros(100));
     }
+}
+
+#[test]
+fn writes_that_abort_do_not_have_the_appliers_read_what_they_would_replace() {
+    for op in [Op::delete("key"), Op::put("key", "small")] {
+        let mut group = with_a_large_value();
+        for node in 1..=3 {
+            group.node(node).data.set_cached(false);
+            group.node(node).data.take_read_bytes();
+        }
+        send_many_that_abort_after(&mut group, &op);
+        pass(&mut group, 5);
+        assert_eq!((group.replies.len(), count_busy(&group)), (1_000, 0));
+        let read = [1, 2, 3].map(|node| group.node(node).data.take_read_bytes());
+        assert!(read.iter().all(|&bytes| bytes < 64 << 10), "{read:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "were not held back")]
+fn writes_that_get_much_and_then_abort_are_paced_by_what_they_read() {
+    let mut group = with_a_large_value();
+    send_many_that_abort_after(&mut group, &Op::get("key"));
     // In that time one hot group may have 5 MB, and they would read 64.
     assert!(group.replies.len() < 500, "{} were not held back", group.replies.len());
     pass(&mut group, 5);
