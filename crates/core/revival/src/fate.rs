@@ -72,7 +72,11 @@ impl Group<'_> {
     /// The voters that `survivor` goes by, or will once another voter has told it that they are committed.
     fn in_force<'a>(&self, survivor: &'a Survivor) -> Option<&'a Voters> {
         let is_told = |latest: &&Voters| {
-            let knows = |it: &&Survivor| it.committed.as_ref() == Some(latest);
+            // A move that is called off returns to the voters from before it.
+            let is_earlier = |it: &Survivor| {
+                it.committed_epoch.is_some_and(|it| Some(it) < survivor.latest_epoch)
+            };
+            let knows = |it: &&Survivor| it.committed.as_ref() == Some(latest) && !is_earlier(it);
             self.survivors.iter().any(|it| knows(it) && votes(latest, it.replica))
         };
         survivor.latest.as_ref().filter(is_told).or(survivor.committed.as_ref())
@@ -147,6 +151,20 @@ mod tests {
         let condemned = Survivor { is_condemned: true, ..survivor(1, (2, 50), &[1, 3, 4]) };
         assert_eq!(fate(&[&condemned, &survivor(2, (2, 50), &[1, 3, 4])]), Fate::Lost(2));
         assert_eq!(fate(&[&condemned, &survivor(2, (2, 49), &[1, 3, 4])]), Fate::Lost(1));
+    }
+
+    #[test]
+    fn a_laggard_that_knows_the_voters_from_before_a_move_cannot_tell_of_the_return_to_them() {
+        let returning = Survivor {
+            committed: voters(&[1, 2, 3], &[1, 3, 4]),
+            latest: voters(&[1, 2, 3], &[]),
+            latest_epoch: Some(9),
+            ..survivor(1, (5, 14), &[])
+        };
+        let other =
+            |end, epoch| Survivor { committed_epoch: Some(epoch), ..survivor(2, end, &[1, 2, 3]) };
+        assert_eq!(fate(&[&returning, &other((3, 4), 1)]), Fate::Lost(1));
+        assert_eq!(fate(&[&returning, &other((5, 14), 9)]), Fate::Alive);
     }
 
     #[test]

@@ -179,6 +179,8 @@ fn describe(view: &View, group: GroupId, own: ReplicaId, log: Option<LogSummary>
         has_majority: committed.has_quorum(exists),
         committed: Some(voters(&committed)),
         latest: Some(voters(&latest)).filter(|it| *it != voters(&committed)),
+        committed_epoch: Some(committed.epoch),
+        latest_epoch: Some(latest.epoch),
         is_pending: is_reviving || !view.vouched(group),
         is_below_floor: last.is_behind(view.floor(group).last),
         ..empty
