@@ -98,3 +98,17 @@ A review gathered 64 faults and gaps from the documents, journal and tests of b7
 
 Of [the thirteen](promises/promises-of-0.3.0.md), Z1 to Z5, Z7 and Z9 to Z13 are settled in the manual. Z1, Z3, Z4 and Z7 now name exceptions that only other pages had.
 Z6 is bug 211, whose exception the manual now names. Z8 is K9.
+
+## Promises that 0.3.0 had weakened
+
+| | Verdict |
+|---|---|
+| W1 | The 10 ms is a promise again, without the exception for many payers. Its misses are known issues. |
+| W2, W4, W6 | Open, as K9, K22 and K24. The manual lists them as problems, and the promises stand. |
+| W3 | Fixed in a simulation, as bug 505. |
+| W5 | K1. |
+| W7 | The manual says three commits again. |
+| W8 | It stands, since removed bytes may lag. Bug 357 made the metrics true. |
+| W9 | It stands. Hot groups give way so that the 10 ms holds. |
+| W10, W11, W12 | They stand by design, and the manual names each. |
+| W13 | The manual has all three sentences again, and names tests for each promise. |
