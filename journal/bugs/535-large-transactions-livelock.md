@@ -32,3 +32,5 @@ These were weighed, and not built:
 
 Such a leg gets `BUSY` after a second or two, and no longer at once. Legs over 256 KiB share a quarter of the memory for entries, and no longer at least 24 MiB.
 Beyond that, a follower may hold the intents of one transaction for each node that it follows. That was measured only with three nodes. A quiet write has a few more branches. No format changes.
+
+Its fields took a calm posting to 13,242 bytes allocated, over the ceiling of 13,000. A group's queue now starts with room for one request in place of four, which gives 12,714.

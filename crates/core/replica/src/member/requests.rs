@@ -108,6 +108,10 @@ impl<T> Requests<T> {
 
     pub(super) fn enqueue(&mut self, waiting: Waiting<T>) {
         self.earliest_deadline = self.earliest_deadline.min(waiting.request.deadline_unix_micros);
+        if self.queue.is_empty() {
+            // A quiet group gets no second request before it parks.
+            self.queue.reserve_exact(1);
+        }
         self.queue.push_back(waiting);
     }
 
