@@ -63,5 +63,6 @@ Their oracle excuses a date only if most of the clocks that counted have allowed
 ## Wrong guesses
 
 - That a boot may go by those that it hears once its roll call is over. In seed 170000199 a cut between two disputing halves gave the wrong one a present at once. The first cure overlooked that one half can fence the other.
+- That a lease must still run when a write is dated. That [stopped all writes behind slow links](bugs/548-slow-links-give-no-lease.md).
 - That the stall of expiry would show in the simulator. That ended every round as partial, so its retries hid it.
 - That the median would cure three different clocks. It dated writes, but each node still judged deadlines by its own.

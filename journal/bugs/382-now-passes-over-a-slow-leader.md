@@ -28,7 +28,7 @@ These were not built:
 ## Cost
 
 `Now` takes 2 s longer while a node does not answer it, if another has heard that node within 2 s. Each heartbeat is 8 bytes longer, and `GetHorizon` has two more fields.
-Writes wait while no majority answers the leader's heartbeats within 2 s, and for one heartbeat after its clock has stepped ahead.
+Writes wait for as long as a majority takes [beyond 2 s](548-slow-links-give-no-lease.md) to answer the leader's heartbeats, and for one heartbeat after its clock has stepped ahead.
 
 ## What is left
 

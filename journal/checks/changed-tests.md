@@ -1990,6 +1990,12 @@ These have had no second reader.
 In seed 9403002361, on cda496d2, a node joined and retired by two maps that a disaster then took. The simulated operator waited for that node for ever, and never gave `recover`.
 It now goes on, and after a disaster such a node need not be in the map, but must not run. The seed passes on that commit with this change alone.
 
+## Writes that overlap a call of `Now`
+
+The simulator demanded that a write be dated after every time that `Now` had given when it was *proposed*. No leader can know of those if news takes longer to reach it than `Now` waits ([bug 548](../bugs/548-slow-links-give-no-lease.md)).
+It now goes by when the replica first took that request from its mailbox. That excuses more, but only writes that were sent before `Now` replied, which the old check also let have an earlier date if they were proposed at once.
+The expected failure of bug 382 still trips it.
+
 ## Ties of very many legs
 
 The expected failure `so_can_very_many_small_ones` demanded that no page be too large for one request. [The tests of bug 485](../bugs/485-page-of-ties-cannot-be-restored.md) replace it, and demand that such a page is restored whole.

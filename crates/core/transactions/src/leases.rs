@@ -31,12 +31,12 @@ impl Leases {
         now.0 < self.all_until.load(SeqCst)
     }
 
-    /// Whether this `node`, and those whose leases it holds, are a majority of a group.
-    pub fn cover(&self, group: &Membership, node: NodeId, now: Moment) -> bool {
+    /// Whether this `node`, and those whose leases end after `at`, are a majority of a group.
+    pub fn cover(&self, group: &Membership, node: NodeId, at: Moment) -> bool {
         let until = self.until.read().unwrap_or_else(PoisonError::into_inner);
         group.has_quorum(|voter| {
             let found = until.binary_search_by_key(&voter.node(), |it| it.0);
-            voter.node() == node || found.is_ok_and(|it| now < until[it].1)
+            voter.node() == node || found.is_ok_and(|it| at < until[it].1)
         })
     }
 }

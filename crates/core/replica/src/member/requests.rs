@@ -124,8 +124,10 @@ impl<T> Requests<T> {
         retention: &mut Retention,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        if let Some(until) =
-            followers.slowed_until(turn.now).or_else(|| self.await_leases(asking.consensus, turn))
+        let leased = self.leased_through(asking.consensus, turn);
+        if let Some(until) = followers
+            .slowed_until(turn.now)
+            .or_else(|| leased.is_none().then(|| turn.now + LEASE_POLL))
         {
             let resume = self.serve_only_reads(asking, pace, retention, turn);
             return earliest([resume, (!self.queue.is_empty()).then_some(until)]);
@@ -162,8 +164,10 @@ impl<T> Requests<T> {
         let (mut writes, mut reads, mut bytes, mut weight) = (Vec::new(), Vec::new(), 0, 0);
         // So the number in flight does not cap a group whose pace allows more.
         let quantum = QUANTUM_BYTES * if uncommitted >= IN_FLIGHT / 2 { 2 } else { 1 };
+        let lacks_leases = |it: &Waiting<T>| Some(it.arrived_by) > leased && it.request.writes();
         while weight < quantum
-            && let Some(waiting) = self.queue.pop_front_if(|it| may_read || it.request.writes())
+            && let Some(waiting) =
+                self.queue.pop_front_if(|it| (may_read || it.request.writes()) && !lacks_leases(it))
         {
             if waiting.request.deadline_unix_micros <= turn.unix_micros {
                 turn.refuse(waiting.ticket, expired());
@@ -203,20 +207,32 @@ impl<T> Requests<T> {
             self.rounds.begin(reads, (is_revived, pace.urgency(turn.now)), asking, turn);
         }
         pace.spend_sparing(bytes, spared, turn);
-        (weight >= quantum && !self.queue.is_empty())
+        // The next turn lets reads pass a write that lacks leases.
+        self.queue
+            .front()
+            .is_some_and(|it| weight >= quantum || lacks_leases(it))
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
     }
 
-    /// When to look again, if there are writes, and a time may have been given out as past that this node has not heard of.
+    /// Writes that arrived up to this moment may be dated. `None` if all must wait for leases.
+    ///
+    /// A write must be dated after every time that was given out as past before it was sent. So it needs leases
+    /// that end after its arrival, and those come however slow the links are.
     #[inline]
-    fn await_leases(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> Option<Moment> {
+    fn leased_through(&mut self, consensus: &Consensus, turn: &Turn<'_, T>) -> Option<Moment> {
         let leases = &turn.budget.leases;
-        let may_go_on = leases.are_all_held(turn.now)
+        let covers = |at| leases.cover(consensus.membership(), turn.world.node(), at);
+        if leases.are_all_held(turn.now)
             || turn.world.cluster_version() < Versions::SECOND
             || turn.group == METADATA_GROUP
             || !self.queue.iter().any(|it| it.request.writes())
-            || leases.cover(consensus.membership(), turn.world.node(), turn.now);
-        (!may_go_on).then(|| turn.now + LEASE_POLL)
+            || covers(turn.now)
+        {
+            return Some(Moment(u64::MAX));
+        }
+        self.queue.iter_mut().for_each(|it| it.arrived_by = it.arrived_by.min(turn.now));
+        let writes = self.queue.iter().filter(|it| it.request.writes());
+        writes.map(|it| it.arrived_by).take_while(|&at| covers(at)).last()
     }
 
     /// They add nothing to what a follower lacks, and so pass the writes that wait for its sake.

@@ -63,15 +63,21 @@ impl Simulation {
         let most_inputs = self.rng.pick(&[1, 3, usize::MAX, usize::MAX]);
         let mut effects = Box::new(Effects { committed: Some(Vec::new()), ..Effects::default() });
         let seat = self.seat(node, group);
-        let mut inputs = seat.mailbox.drain(..most_inputs.min(seat.mailbox.len())).collect();
+        let mut inputs: Vec<_> =
+            seat.mailbox.drain(..most_inputs.min(seat.mailbox.len())).collect();
         let mut replica = mem::replace(&mut seat.replica, Replica::new(Stored::default()));
-        let before = replica.status();
+        let (before, boot) = (replica.status(), self.process(node).boot);
+        for input in &inputs {
+            if let Input::Request(request, _) = input {
+                self.oracle.past.note_arrival((node, boot), group, request);
+            }
+        }
         let timer = self
             .wire(node, |io| wiring::take_turn(io, group, &mut replica, &mut inputs, &mut effects));
         assert!(replica.answers_needed() <= 1 || timer.is_some(), "an answer could wait for ever");
         let process = self.process(node);
         let timer = timer.map(|at| process.started_at + at.0);
-        let (status, boot) = (replica.status(), process.boot);
+        let status = replica.status();
         let seat = self.seat(node, group);
         (seat.replica, seat.woken, seat.has_had_turn) = (replica, !seat.mailbox.is_empty(), true);
         let committed = effects.committed.take().expect("they were asked for");
@@ -96,6 +102,7 @@ impl Simulation {
         }
         if status.role == Role::Leader {
             self.oracle.leads(group, status, boot, &effects.writes, unix_micros);
+            self.oracle.past.check((node, boot), &effects.writes);
             self.check_dates(node, &effects.writes);
         }
         self.oracle.handed(group, status.term, &committed);

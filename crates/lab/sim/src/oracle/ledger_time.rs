@@ -20,8 +20,6 @@ pub(crate) struct LedgerTime {
     last_clocks: BTreeMap<(NodeId, Micros), LastClock>,
     /// The least and the greatest error that most of the clocks which counted have allowed.
     of_most: Option<(i64, i64)>,
-    /// The latest time that `Now` has given.
-    past: u64,
 }
 
 struct LastClock {
@@ -89,10 +87,6 @@ impl LedgerTime {
         self.of_most == Some((0, 0)) && self.pushed == 0 && self.errors.values().any(is_far)
     }
 
-    pub(crate) fn note_past(&mut self, time: u64) {
-        self.past = self.past.max(time);
-    }
-
     pub(crate) fn note_push(&mut self, time: u64, truth: u64) {
         self.pushed = self.pushed.max(lead(time, truth));
     }
@@ -124,7 +118,6 @@ impl LedgerTime {
         let excused = errors[0].max(errors[1] - FAR_AHEAD.as_micros() as i64) - DOUBT;
         let excused = self.of_most.map_or(excused, |it| excused.max(it.0 - DOUBT));
         let lead = lead(time, truth);
-        assert!(time > self.past, "node {node} has dated a write before a time from `Now`");
         assert!(lead >= excused, "node {node} has dated a write {} µs early", -lead);
     }
 

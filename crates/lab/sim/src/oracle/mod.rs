@@ -11,6 +11,7 @@ mod heritage;
 mod history;
 mod ledger_time;
 mod maps;
+mod past;
 mod reference;
 mod restarts;
 mod revivals;
@@ -47,6 +48,7 @@ pub(crate) struct Oracle {
     pub(crate) copies: Copies,
     pub(crate) history: History,
     pub(crate) maps: Maps,
+    pub(crate) past: past::Past,
     pub(crate) restarts: Restarts,
     groups: BTreeMap<GroupId, Group>,
     /// The index at which each revived replica has made itself the only voter.

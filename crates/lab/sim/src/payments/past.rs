@@ -43,7 +43,7 @@ impl Simulation {
         }
         if call.storing.is_empty() && call.leased_until <= now {
             self.counts.note("payments: times given out as past");
-            self.oracle.ledger_time.note_past(call.time);
+            self.oracle.past.note(call.time);
         } else {
             self.telling = Some(call);
         }

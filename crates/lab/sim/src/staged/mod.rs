@@ -35,6 +35,7 @@ mod senders;
 mod service;
 mod silences;
 mod slow_disks;
+mod slow_links;
 mod space;
 mod stalls;
 mod stops;
