@@ -26,3 +26,8 @@ Writes can be refused for 5 s after a start. That is only while half of a node's
 
 Clocks that were most of one neighbourhood were still believed there, and ledger time spread from that node to all. An independent test of the fixes showed it with one zone of three a year ahead, on 18 nodes of which one was down. 0.3.0 has it too.
 A node now [counts clocks beyond its neighbours](../149-one-interval.md#whose-clocks). That takes two new notes, and up to 64 more connections while a clock is wrong or all nodes start. After such a start, writes wait for half of those nodes, or for 5 s in which no further one is heard.
+
+## Statements
+
+A leader without a present still makes entries that date no write. In seed 203000615 a statement of a new group gave such an entry's time, which no request may name.
+It now waits for a later entry, or gets `BUSY` while there is no time of day. The test is `the_seed_in_which_a_statement_comes_before_the_first_present_holds`.

@@ -40,7 +40,9 @@ impl Simulation {
         }
         let (shared, are_alike) = (self.draw_error(), self.rng.percent(80));
         for node in wrong {
-            self.machine(node).clock_error = if are_alike { shared } else { self.draw_error() };
+            let error = if are_alike { shared } else { self.draw_error() };
+            trace!(self, "the clock of node {node} is off by {error} µs");
+            self.machine(node).clock_error = error;
         }
     }
 

@@ -11,7 +11,9 @@ use crate::{
 };
 use quillmark_ledger::Step;
 use quillmark_model::GroupId;
-use quillmark_proto::{Refusal, Reply, Request, Statement, op::Kind, refusal::Reason};
+use quillmark_proto::{
+    Refusal, Reply, Request, Statement, limits::check_time, op::Kind, refusal::Reason,
+};
 
 pub(crate) struct Stating<T> {
     group: GroupId,
@@ -48,6 +50,7 @@ impl<T> Stating<T> {
 
     pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
         let Statement { after, through, .. } = self.statement;
+        let is_undated = through == 0 && check_time(reply.time).is_err();
         let reply = match (self.awaited, reply.refusal().map(Refusal::reason)) {
             (Awaited::Try, _) if reply.is_held() && after.max(through) > turn.ledger_time() => {
                 let message = "that time is ahead of the leader's ledger time".into();
@@ -60,6 +63,14 @@ impl<T> Stating<T> {
             }
             (_, Some(Reason::OutcomeUnknown)) => Refusal::unanswered(false, "").into(),
             (_, Some(_)) => Reply { time: 0, ..reply },
+            // The group's only entries came before its leader knew the time, and no caller may name such a one.
+            (_, None) if is_undated && check_time(turn.ledger_time()).is_ok() => {
+                return self.await_entry();
+            }
+            (_, None) if is_undated && turn.outside.steady_unix_micros == 0 => {
+                let message = "too few clocks agree on the time for a statement to be dated".into();
+                Refusal { message, ..Refusal::busy(100_000) }.into()
+            }
             (_, None) => reply,
         };
         turn.reply(self.ticket.take(), reply);
@@ -80,10 +91,9 @@ impl<T> Stating<T> {
 
     /// The group could not answer, and its own time was `time`.
     fn wait(&mut self, time: u64) -> Standing {
-        let (Statement { after, through, .. }, request) = (&self.statement, &self.request);
+        let Statement { after, through, .. } = &self.statement;
         let (awaited, request) = if *after.max(through) > time {
-            let ops = request_for(&Step::Forget(Vec::new())).ops;
-            (Awaited::Entry, Request { ops, request_id: <_>::default(), ..request.clone() })
+            return self.await_entry();
         } else if *through == 0 && !self.has_drained {
             (Awaited::Draining, self.asking_for(Statement { through: time, ..<_>::default() }))
         } else {
@@ -92,6 +102,13 @@ impl<T> Stating<T> {
         };
         self.awaited = awaited;
         Standing::Asking(request)
+    }
+
+    /// Any entry brings the group's time up to the leader's.
+    fn await_entry(&mut self) -> Standing {
+        let ops = request_for(&Step::Forget(Vec::new())).ops;
+        self.awaited = Awaited::Entry;
+        Standing::Asking(Request { ops, request_id: <_>::default(), ..self.request.clone() })
     }
 
     fn asking_for(&self, statement: Statement) -> Request {

@@ -3,8 +3,8 @@
 use super::aged;
 use crate::Io;
 use bytes::{Buf, Bytes};
-use quillmark_coordinator::{Event, View};
-use quillmark_model::{FAR_AHEAD, Moment, Versions, World};
+use quillmark_coordinator::{Event, MAX_SKEW, View};
+use quillmark_model::{CEILING_LEAD, FAR_AHEAD, Moment, Versions, World};
 use std::{collections::BTreeMap, mem, time::Duration};
 
 const KEY: &str = "doubtful-dates";
@@ -14,6 +14,7 @@ const PRECISION: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(super) struct Doubt {
     state: State,
+    /// What the next boot would begin with.
     stored: State,
     /// Ledger time at the last tick.
     ledger_time: u64,
@@ -73,13 +74,17 @@ impl Doubt {
         self.store(io, view, uptime);
         let time = match self.state {
             State::None => return,
+            // Dates that are ahead are safe until the clocks pass them.
+            State::Open { origin } if agreed.is_some_and(|it| it + MAX_SKEW < origin + uptime) => {
+                return;
+            }
             State::Open { origin } => origin + uptime,
             State::Ended { at, lag } => agreed.unwrap_or(at).saturating_sub(lag),
         };
         io.budget().holds.renew(aged(time, view).max(retention.expired_through), now);
     }
 
-    /// What writes are dated at present, if a step ahead is on probation, or the clocks differ and no majority agrees.
+    /// What writes are dated at present, if a step ahead is on probation, the clocks are behind ledger time, or they differ and no majority agrees.
     fn doubtful_date(&mut self, io: &impl Io, view: &View) -> Option<Duration> {
         let (now, time_of_day) = (io.now(), view.time_of_day());
         let time = io.budget().clock.horizon().time;
@@ -89,27 +94,33 @@ impl Doubt {
         if time_of_day.has_present() && steady < shown {
             return Some(Duration::from_micros(steady));
         }
+        // Ledger time then stands still, and the clocks may be set right without a probation.
+        let lead = Duration::from_nanos(time).saturating_sub(Duration::from_micros(steady));
+        let is_behind = time_of_day.has_present() && lead > MAX_SKEW + CEILING_LEAD;
         let is_disputed =
             time_of_day.trouble().is_some() && time_of_day.agreed_unix_micros(now).is_none();
-        (has_moved && is_disputed).then_some(Duration::from_nanos(time))
+        (is_behind || has_moved && is_disputed).then_some(Duration::from_nanos(time))
     }
 
     fn store(&mut self, io: &impl Io, view: &View, uptime: Duration) {
-        let is_stored = match (self.stored, self.state) {
-            (State::Open { origin: old }, State::Open { origin }) => {
-                old.abs_diff(origin) < PRECISION
-            }
+        let state = match self.state {
+            State::Open { origin } => State::Open { origin: origin + uptime },
+            other => other,
+        };
+        let is_stored = match (self.stored, state) {
+            // An earlier one only holds more.
+            (State::Open { origin: old }, State::Open { origin }) => old < origin + PRECISION,
             (old, new) => old == new,
         };
         if !is_stored && view.cluster_version() >= Versions::SECOND {
-            let times = match self.state {
+            let times = match state {
                 State::None => vec![],
-                State::Open { origin } => vec![origin + uptime],
+                State::Open { origin } => vec![origin],
                 State::Ended { at, lag } => vec![at, lag],
             };
             let bytes = times.iter().flat_map(|it| (it.as_micros() as u64).to_le_bytes());
             io.tell(Event::Remember(KEY, bytes.collect()));
-            self.stored = self.state;
+            self.stored = state;
         }
     }
 }

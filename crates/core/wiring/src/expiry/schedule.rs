@@ -58,6 +58,11 @@ impl Schedule {
         })
     }
 
+    /// Takes the place of that during a round, which may outlast a step of the clocks.
+    pub fn watch_clocks(&mut self, io: &impl Io) {
+        io.view().inspect(|view| self.doubt.tick(io, view));
+    }
+
     /// Ends a round. It `is_partial` if it has left any group that was due.
     pub fn end_round(&mut self, is_partial: bool, now: Moment) {
         (self.is_partial, self.ended_at) = (is_partial, now);

@@ -103,6 +103,39 @@ fn so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_re
 }
 
 #[test]
+fn so_are_those_that_were_made_while_all_clocks_were_behind_ledger_time() {
+    for is_set_while_down in [false, true] {
+        let mut simulation = written();
+        simulation.keep_for(100 * SECOND);
+        simulation.nodes().for_each(|node| simulation.halt(node));
+        simulation.run_for(3_600 * SECOND);
+        simulation.set_all_clocks(-(DAY as i64));
+        simulation.nodes().for_each(|node| simulation.start(node));
+        simulation.run_for(10 * SECOND);
+        simulation.write_everywhere();
+        simulation.set_all_clocks(0);
+        if is_set_while_down {
+            simulation.nodes().for_each(|node| simulation.halt(node));
+            simulation.nodes().for_each(|node| simulation.start(node));
+        }
+        simulation.demand_expiry_within(300 * SECOND);
+    }
+}
+
+#[test]
+fn they_are_even_if_the_clocks_fell_back_while_the_nodes_ran() {
+    for seconds in [40, 100] {
+        let mut simulation = written();
+        simulation.keep_for(30 * SECOND);
+        simulation.set_all_clocks(-(DAY as i64));
+        simulation.run_for(seconds * SECOND);
+        simulation.write_everywhere();
+        simulation.set_all_clocks(0);
+        simulation.demand_expiry_within(300 * SECOND);
+    }
+}
+
+#[test]
 fn changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_returned() {
     let mut simulation = written();
     simulation.set_all_clocks(DAY as i64 / 2);

@@ -9,10 +9,14 @@ use quillmark_model::{Data, GroupId};
 use quillmark_replica::Role;
 use quillmark_wiring::expiry::Schedule;
 use std::{
+    pin::pin,
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 const TICK: Duration = Duration::from_secs(1);
 /// Nothing is freed until the cutoffs are flushed.
@@ -37,7 +41,14 @@ pub(super) async fn run(node: Arc<Node>, mut schedule: Schedule) {
         if node.loaded.load(SeqCst)
             && let Some(through) = schedule.tick(&*node)
         {
-            match go_round(&node, through).await {
+            let mut round = pin!(go_round(&node, through));
+            let outcome = loop {
+                match timeout(TICK, &mut round).await {
+                    Ok(outcome) => break outcome,
+                    Err(_) => schedule.watch_clocks(&*node),
+                }
+            };
+            match outcome {
                 Ok(is_partial) => schedule.end_round(is_partial, node.clock.now()),
                 Err(NoPermit) => schedule.break_off_round(node.clock.now()),
             }
