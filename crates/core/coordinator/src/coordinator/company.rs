@@ -10,17 +10,22 @@ use quillmark_placement::{DiskState, Map};
 const FURTHER_CLOCKS: usize = 64;
 
 impl Coordinator {
-    pub(super) fn count_further_clocks(&mut self, map: &Map) {
+    pub(super) fn follow_neighbours(&mut self, map: &Map) {
+        let neighbours = map.watched(self.disk.node);
+        // The monitor judges the clocks as it takes the new neighbours. One that it loses must count as a further one by then.
         if map.cluster_version() >= Versions::SECOND {
-            let count = self.beyond_neighbours(map).take(FURTHER_CLOCKS).count();
+            let further = self.admitted_others(map).filter(|it| !neighbours.contains(it));
+            let count = further.take(FURTHER_CLOCKS).count();
             self.monitor.count_further_clocks(count);
         }
+        self.monitor.follow_map(map.version(), &neighbours);
     }
 
     pub(super) fn ask_further_clocks(&mut self) {
         let question = self.monitor.take_clock_question();
         let Some((question, map)) = question.zip(self.map_store.durable()) else { return };
-        let mut nodes = Vec::from_iter(self.beyond_neighbours(map));
+        let mut nodes =
+            Vec::from_iter(self.admitted_others(map).filter(|&it| !self.monitor.watches(it)));
         // Each node begins after itself, so that no few are asked by all.
         let place = |&node: &NodeId| (map.nodes()[&node].location.zone(), node < self.disk.node);
         nodes.sort_by_cached_key(place);
@@ -30,14 +35,14 @@ impl Coordinator {
         }
     }
 
-    fn beyond_neighbours(&self, map: &Map) -> impl Iterator<Item = NodeId> {
+    fn admitted_others(&self, map: &Map) -> impl Iterator<Item = NodeId> {
         let admitted = map
             .nodes()
             .iter()
             .filter(|(_, it)| !it.state(it.disk()).is_none_or(DiskState::is_shut_out));
-        admitted.map(|(&node, _)| node).filter(|&node| {
-            node != self.disk.node && map.is_in_cluster(node) && !self.monitor.watches(node)
-        })
+        admitted
+            .map(|(&node, _)| node)
+            .filter(|&node| node != self.disk.node && map.is_in_cluster(node))
     }
 
     pub(super) fn excuse_clocks(&mut self) {

@@ -108,8 +108,7 @@ impl Coordinator {
         self.outbox.header.cluster = Some(map.cluster());
         self.outbox.header.version = map.version();
         self.addresses.follow_map(&map, &mut self.outbox);
-        self.monitor.follow_map(map.version(), &map.watched(self.disk.node));
-        self.count_further_clocks(&map);
+        self.follow_neighbours(&map);
         self.monitor.set_zones(|node| map.node(node)?.location.zone());
         self.monitor.set_duty(match map.node(self.disk.node).map(|own| own.standing) {
             _ if self.leaving_since.is_some() => Duty::Leaving,
