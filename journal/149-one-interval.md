@@ -13,7 +13,7 @@ If most clocks are right, the true time lies between the latest time that most h
 **The present goes on by the monotonic clock, and moves only as far as it must to stay in that interval.** It moves back at once, and ahead once the step has lasted a minute.
 A boot takes a neighbour's present, or else the start of the interval, if that is at most a minute long.
 
-A step ahead needs no probation if the node trusted that time within the last minute, if the old time is far behind ledger time, or if every other node that shows the new time already dates writes by it.
+A step ahead needs no probation if the node trusted that time within the last minute, if [its first clocks left it open](bugs/546-a-slow-clock-misdates-a-staggered-start.md), if the old time is far behind ledger time, or if every other node that shows the new time already dates writes by it.
 Unheard clocks are excused as in entry 144, except those that the boot has found in dispute.
 
 ## Whose clocks

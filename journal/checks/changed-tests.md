@@ -2005,3 +2005,8 @@ The expected failure `so_can_very_many_small_ones` demanded that no page be too 
 The expected failure `writes_that_read_much_and_then_abort_are_paced_by_what_they_read` demanded that deletes which abort be held back for what they read.
 [The test of bug 479](../bugs/479-aborted-deletes-read-much.md) sends the same writes to copies with nothing cached, and demands that no copy reads the value even once.
 The old demand stays for writes that get the value, as the expected failure of [bug 533](../bugs/533-aborted-gets-are-not-paced.md).
+## The oracle of dates, and a boot that cannot serve
+
+After seed 170000349, a draft excused the clocks that a boot hears whenever they are most of all, even if it can serve no group. A second reader turned that down, and the oracle is as it was.
+An excuse lasts for the whole run, so that one covered [bug 546](../bugs/546-a-slow-clock-misdates-a-staggered-start.md): seed 174000300 passed with it, and without the fix.
+Both seeds now pass with the strict oracle. The first failure of 170000349 could not be replayed, so its cause is not known.

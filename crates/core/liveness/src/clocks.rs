@@ -279,12 +279,14 @@ impl Clocks {
         let gone_by = self.gone_by();
         let nearest = |it: &PeerClock| it.nearest(gone_by);
         let mut all = Vec::from_iter(peers.clone().filter_map(nearest).chain([own]));
+        let counted = peers.clone().filter(|it| nearest(it).is_some());
+        let read_at = counted.filter_map(|it| it.answered).min().unwrap_or(self.now);
         let mut borne_out = Vec::from_iter(peers.filter(|it| it.is_borne_out).filter_map(nearest));
         all.sort_unstable();
         borne_out.sort_unstable();
         let unheard = (others + 1).saturating_sub(all.len());
         self.hears_others = all.len() > 1;
-        self.present.judge(&Heard { all, borne_out, own, gone_by, unheard }, self.now);
+        self.present.judge(&Heard { all, borne_out, own, gone_by, unheard, read_at }, self.now);
 
         let objection = self.objection();
         if let Some(origin) = objection.or(self.present.origin) {

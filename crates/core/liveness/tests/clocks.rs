@@ -519,3 +519,98 @@ fn it_keeps_its_own_if_theirs_is_far_behind_the_ledger_time_that_it_has_heard() 
     nodes.run(2 * SECOND);
     nodes.run_checking(5 * SECOND, |it| assert_eq!(it.date_error_of(2), Some(0)));
 }
+
+impl Nodes {
+    /// Sets all clocks, and demands for so many seconds that no node which runs dates a write over `most` seconds late.
+    fn hold_all_at(&mut self, error: i64, seconds: u64, most: i64) {
+        self.nodes.iter_mut().for_each(|it| it.error = error);
+        self.run_checking(seconds * SECOND, |it| {
+            for node in (0..it.nodes.len()).filter(|&node| !it.nodes[node].is_paused) {
+                assert!(it.date_error_of(node) <= Some(most), "node {node} at {}", it.now);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_pause_over_the_end_of_a_short_jump_does_not_pass_its_probation() {
+    for (jump, pause) in [(6, 56), (58, 3)] {
+        let mut nodes = Nodes::new(&[0, 0, 0]);
+        nodes.hold_all_at(86_400, jump, 0);
+        nodes.nodes[0].is_paused = true;
+        nodes.hold_all_at(0, pause, 0);
+        nodes.nodes[0].inbox.clear();
+        nodes.nodes[0].is_paused = false;
+        nodes.hold_all_at(0, 3, 0);
+        nodes.hold_all_at(86_400, 10, 0);
+    }
+}
+
+#[test]
+fn two_short_jumps_are_not_one_to_a_node_that_heard_no_clock_between_them() {
+    for paused in [0..1, 1..3] {
+        let mut nodes = Nodes::new(&[0, 0, 0]);
+        nodes.hold_all_at(86_400, 30, 0);
+        nodes.nodes[paused].iter_mut().for_each(|it| it.is_paused = true);
+        nodes.hold_all_at(5, 20, 0);
+        for node in &mut nodes.nodes {
+            node.inbox.clear();
+            node.is_paused = false;
+        }
+        nodes.hold_all_at(86_400, 59, 0);
+        nodes.run(3 * SECOND);
+        assert_eq!(nodes.date_error_of(0), Some(86_400));
+    }
+}
+
+#[test]
+fn a_second_jump_does_not_inherit_the_probation_of_one_that_nearly_returned() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    for (error, seconds) in [(86_400, 3), (3, 52), (86_400, 10), (3, 61)] {
+        nodes.hold_all_at(error, seconds, 3);
+    }
+    assert_eq!(nodes.date_error_of(0), Some(3));
+}
+
+#[test]
+fn nodes_that_start_during_a_jump_take_the_word_of_one_that_was_left_alone() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    nodes.hold_all_at(86_400, 3, 0);
+    nodes.nodes[1..].iter_mut().for_each(|it| it.is_paused = true);
+    nodes.hold_all_at(86_400, 20, 0);
+    for node in 1..3 {
+        nodes.restart(node, 86_400);
+        nodes.nodes[node].inbox.clear();
+        nodes.nodes[node].is_paused = false;
+        nodes.hold_all_at(86_400, 10, 0);
+        assert_eq!(nodes.date_error_of(node), Some(0));
+    }
+}
+
+#[test]
+fn a_clock_that_is_heard_late_settles_what_the_first_present_left_open() {
+    for wrong in [-50, 50] {
+        let mut nodes = Nodes::new(&[0, 0, 0]);
+        nodes.nodes[2].is_paused = true;
+        nodes.nodes.iter_mut().for_each(|it| it.inbox.clear());
+        nodes.restart(0, wrong);
+        nodes.restart(1, 0);
+        for _ in 0..100 {
+            nodes.nodes.iter_mut().for_each(|it| it.monitor.excuse_clocks(Default::default));
+            nodes.run(100 * MILLISECOND);
+        }
+        assert!(nodes.date_error_of(1).is_some());
+        nodes.restart(2, 0);
+        nodes.nodes[2].inbox.clear();
+        nodes.nodes[2].is_paused = false;
+        nodes.run(SECOND);
+        nodes.run_checking(5 * SECOND, |it| {
+            assert_eq!([0, 1].map(|node| it.date_error_of(node)), [Some(0); 2]);
+            // The others' last word of their old present holds it up.
+            assert_eq!(it.date_error_of(2).unwrap_or(0), 0);
+        });
+        nodes.run_checking(70 * SECOND, |it| {
+            assert_eq!([0, 1, 2].map(|node| it.date_error_of(node)), [Some(0); 3]);
+        });
+    }
+}

@@ -5,11 +5,14 @@
 
 use super::{
     MAX_DELAY_MICROS, agree, origin,
-    quorum::{Interval, RollCall},
+    quorum::{Interval, ROLL_CALL, RollCall},
 };
 use quillmark_model::{FAR_AHEAD, Moment, STEP_PROBATION};
+use std::time::Duration;
 
 const FAR_MICROS: i64 = FAR_AHEAD.as_micros() as i64;
+/// A step that a node has not seen for longer may have ended meanwhile, so its probation begins anew.
+const MAX_UNSEEN: Duration = Duration::from_secs(5);
 
 /// The origins of the clocks that a node hears.
 pub(super) struct Heard {
@@ -22,15 +25,39 @@ pub(super) struct Heard {
     pub(super) gone_by: i64,
     /// How many more would count.
     pub(super) unheard: usize,
+    /// None of them was last read before this.
+    pub(super) read_at: Moment,
 }
 
 /// Most clocks have left the trusted time for this one.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Step {
-    /// `None` if this node has only been told of it so far. It is then ahead.
+    /// As far as they have stayed throughout. `None` if this node has only been told of it so far. It is then ahead.
     to: Option<i64>,
     /// When its probation ends.
     until: Moment,
+    first_seen: Moment,
+    last_seen: Moment,
+}
+
+impl Step {
+    fn new(to: Option<i64>, until: Moment, now: Moment) -> Step {
+        Step { to, until, first_seen: now, last_seen: now }
+    }
+
+    /// What is left of this step from `old`, now that most clocks show `new`. One that goes further, or the other way, is another.
+    fn continued(self, old: i64, new: i64, now: Moment) -> Option<Step> {
+        let to = self.to.or((new > old).then_some(new))?;
+        let lasting = new.clamp(old.min(to), old.max(to));
+        let until =
+            if now - self.last_seen > MAX_UNSEEN { now + STEP_PROBATION } else { self.until };
+        (lasting != old && new.abs_diff(lasting) <= MAX_DELAY_MICROS).then_some(Step {
+            to: Some(lasting),
+            until,
+            last_seen: now,
+            ..self
+        })
+    }
 }
 
 #[derive(Debug, Default)]
@@ -70,15 +97,17 @@ impl Present {
         self.get().is_some_and(|it| agree(it, origin))
     }
 
-    /// When the probation of a step ahead ends.
-    pub(super) fn probation_until(&self) -> Option<Moment> {
-        self.step.filter(|it| it.to.is_none() || it.to > self.trusted).map(|it| it.until)
+    /// How much is left of the probation of a step ahead, at least.
+    pub(super) fn probation_left(&self, now: Moment) -> Option<Duration> {
+        let step = self.step.filter(|it| it.to.is_none() || it.to > self.trusted)?;
+        // Even if it has begun anew, a boot must be able to tell that the step came before it.
+        Some((step.until - now).min(STEP_PROBATION - (now - step.first_seen).min(ROLL_CALL)))
     }
 
     /// Takes another node's present, which may have a step ahead on probation `until` then.
     pub(super) fn take_up(&mut self, origin: i64, until: Option<Moment>, now: Moment) {
         self.begin(origin, now);
-        self.step = until.map(|until| Step { to: None, until });
+        self.step = until.map(|until| Step::new(None, until, now));
     }
 
     pub(super) fn hear_of_ledger_time(&mut self, time: u64) {
@@ -100,6 +129,10 @@ impl Present {
             && let Some(first) = self.first(heard, unheard, now)
         {
             self.begin(first.favour(heard.gone_by).earliest, now);
+            // It is no step if the clocks that are heard later settle what these leave open.
+            if heard.unheard > 0 && !first.is_narrow() {
+                self.trusted = Some(first.latest);
+            }
         }
         let is_alone = self.is_alone && self.since.is_none();
         let interval = match is_alone {
@@ -146,18 +179,14 @@ impl Present {
     fn follow(&mut self, interval: Interval, heard: &Heard, now: Moment) {
         let old = self.trusted.unwrap_or(interval.earliest);
         let new = interval.nearest(old);
-        // A step that goes further than the one on probation, or the other way, is another.
-        let covers =
-            |to: i64| new.abs_diff(new.clamp(old.min(to), old.max(to))) <= MAX_DELAY_MICROS;
-        let running = self.step.filter(|it| it.to.map_or(new > old, covers));
-        let until = running.map_or(now + STEP_PROBATION, |it| it.until);
+        let running = self.step.and_then(|it| it.continued(old, new, now));
+        let step = running.unwrap_or(Step::new(Some(new), now + STEP_PROBATION, now));
         let is_trusted = agree(old, new)
-            || until <= now
             || self.is_past(old, now) && !self.is_past(new, now)
             || new > old && self.are_all_strict && heard.is_present_elsewhere(new);
-        let to = running.and_then(|it| it.to).or(Some(new));
-        self.step = (!is_trusted).then_some(Step { to, until });
-        let trusted = *self.trusted.insert(if is_trusted { new } else { old });
+        let passed = is_trusted.then_some(new).or(step.to.filter(|_| step.until <= heard.read_at));
+        self.step = passed.is_none().then_some(step);
+        let trusted = *self.trusted.insert(passed.unwrap_or(old));
         self.origin = Some(trusted.min(interval.nearest(self.origin.unwrap_or(trusted))));
     }
 

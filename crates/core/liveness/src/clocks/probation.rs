@@ -35,10 +35,10 @@ pub(super) struct Unconfirmed {
 
 impl Clocks {
     pub(crate) fn probation(&self) -> Option<Probation> {
-        let (origin, until) = (self.present.get()?, self.present.probation_until());
-        (self.verdict.has_present && (until.is_some() || !self.is_borne_out())).then(|| Probation {
+        let (origin, left) = (self.present.get()?, self.present.probation_left(self.now));
+        (self.verdict.has_present && (left.is_some() || !self.is_borne_out())).then(|| Probation {
             steady_unix_micros: self.now.0.saturating_add_signed(origin),
-            left: until.map_or(STEP_PROBATION, |it| it - self.now),
+            left: left.unwrap_or(STEP_PROBATION),
         })
     }
 
@@ -47,7 +47,8 @@ impl Clocks {
         let Probation { steady_unix_micros, left } = word;
         let Some(lasted) = STEP_PROBATION.checked_sub(left) else { return };
         let has_missed_it = self.present.since.is_none_or(|since| self.now - since < lasted);
-        if has_missed_it && !self.has_taken_word && self.present.probation_until().is_none() {
+        if has_missed_it && !self.has_taken_word && self.present.probation_left(self.now).is_none()
+        {
             let (origin, heard_at) = (origin(steady_unix_micros, self.now), self.now);
             let earlier = self.unconfirmed.get(&from).filter(|it| agree(it.origin, origin));
             let agreeing_since = earlier.map_or(heard_at, |it| it.agreeing_since);
