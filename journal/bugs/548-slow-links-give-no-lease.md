@@ -26,6 +26,21 @@ These were not built:
 
 A write waits for as long as the round trip exceeds 2 s, and up to two heartbeats more. A queued request is 8 bytes larger.
 
+## On real nodes
+
+The longest time for which a group took no write, in one run of 90 s each:
+
+| Round trip | With the fix | Before the leases |
+|---|---|---|
+| 2.2 s, one zone | 5.2 s | 4.8 s |
+| 2.2 s, all links | 5.4 s | 4.9 s |
+| 6 s, one zone | 87 s | 53 s in 0.3.0, and 69 s just before them |
+| 6 s, all links | 90 s | 78 s |
+
+So 6 s is too slow with or without leases. In the simulator that is because a leader gives way after 5 s without progress.
+
+At 2.2 s `status` said that some of these groups could not serve, though they did. By reading, it counts no follower that has kept its leader waiting for over a second, so its verdict depends on the moment. The runs without leases did not show that.
+
 ## Entries without leases
 
 The entry that settles a backlog takes a time, and waits for no lease. It dates no change: each one that it moves to history has its time already.
