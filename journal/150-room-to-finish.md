@@ -26,3 +26,9 @@ Only the last was built. The others were rejected by argument.
 - If it commits, it takes its group's whole reservation from there, and keeps that until the entry is stored. So commits that would not fit together go in turn, while merges free what the earlier ones have replaced.
 - A leader takes a second large commit only if that leaves as much again. Otherwise three leaders could each fill their room, and none could follow another.
 - Full disks let a group's intents move only 8 MiB. The smallest reserve has 20 MiB between the end of the headroom and that sixteenth, so one commit as leader and one as follower fit.
+- Those 8 MiB are for all the groups of one leader together, and for its plain deletes and backlogs too.
+- Beneath the headroom, a follower counts all that its logs hold. With the write buffer, that may be half of what is free, or 5/16 of the reserve if that is more. A compaction may use the other half.
+
+## A wrong guess
+
+The last two rules were missing at first, since a limit for each group seemed enough. Two dozen groups then ran their followers out of disk ([bug 480](bugs/480-burst-of-deletes-ends-full-followers.md)).

@@ -1,6 +1,6 @@
 # 411. A full disk refused a transaction that only deletes
 
-**Status:** fixed. The tests are `full_disks_take_large_deleting_transactions_from_all_leaders_at_once`, on real nodes, and `a_full_disk_takes_a_step_that_only_deletes_while_a_majority_has_headroom`.
+**Status:** fixed, from cluster version 10 on. The tests are `full_disks_take_large_deleting_transactions_from_all_leaders_at_once`, on real nodes, and `a_full_disk_takes_a_step_that_only_deletes_while_a_majority_has_headroom`.
 
 **Found by:** [an attempt to create money](../checks/creating-money.md).
 
@@ -21,4 +21,4 @@ those then kept out the steps that would have ended them. That was [bug 466](466
 
 ## Cost
 
-While a group has no majority without a full disk, its intents may move 8 MiB together. A larger one gets `BUSY`, and is told to delete fewer keys at once.
+Where groups have no majority without a full disk, the intents of one leader may move 8 MiB together. A larger intent gets `BUSY`, and is told to delete fewer keys at once.

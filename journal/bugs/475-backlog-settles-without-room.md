@@ -23,5 +23,5 @@ Two such runs then peaked at 158 and 162 MiB. No node exited, and the trial bala
 
 ## Cost
 
-Large changes that have had to wait may take another round trip to reach statements and the feed. With under a quarter of the reserve they wait for room.
+Large changes that have had to wait may take another round trip to reach statements and the feed. While no majority has headroom they wait for room ([bug 481](481-settling-blocks-the-log.md)).
 Records that were stored before version 10 say nothing of what they move, and settle as they did.

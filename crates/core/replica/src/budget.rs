@@ -350,7 +350,8 @@ impl Budget {
 
     /// The same for the entries that may go further: those that hold their groups up, expiries, and ends of intents.
     pub fn set_last_disk_room(&self, rooms: [u64; 3]) {
-        self.disk.measure_beneath(rooms, self.applying_bytes.load(Relaxed));
+        let passing_bytes = self.followed_bytes.load(Relaxed) + self.applying_bytes.load(Relaxed);
+        self.disk.measure_beneath(rooms, passing_bytes);
     }
 
     /// Says how the state store is doing.

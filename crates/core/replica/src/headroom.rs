@@ -36,23 +36,26 @@ pub(crate) struct Headroom {
     reserved_bytes: AtomicU64,
     /// How much of that is about to be stored beneath the headroom.
     committing_bytes: AtomicU64,
+    /// What this node has asked full disks to store, in all the groups that cannot commit without one.
+    asked_bytes: AtomicU64,
     /// What is left for entries without which their groups can commit nothing, not even an expiry.
     for_blocking: AtomicU64,
     /// What is left for the steps of expiries.
     for_expiry: AtomicU64,
-    /// What is left for the steps that end intents, and for what those store.
+    /// What is left for the steps that end intents, for what those store, and for all that is owed.
     for_ending: AtomicU64,
 }
 
 impl Default for Headroom {
     fn default() -> Headroom {
         let (owed_bytes, reserved_bytes, committing_bytes) = Default::default();
-        let (for_blocking, for_expiry) = Default::default();
+        let (asked_bytes, for_blocking, for_expiry) = Default::default();
         Headroom {
             free_bytes: u64::MAX.into(),
             owed_bytes,
             reserved_bytes,
             committing_bytes,
+            asked_bytes,
             for_blocking,
             for_expiry,
             for_ending: u64::MAX.into(),
@@ -66,12 +69,13 @@ impl Headroom {
         self.owed_bytes.store(unapplied_bytes as u64, Relaxed);
     }
 
-    pub(crate) fn measure_beneath(&self, rooms: [u64; 3], applying_bytes: usize) {
+    /// `passing_bytes` will be stored without this node taking more. Only they may keep out an entry that holds its group up.
+    pub(crate) fn measure_beneath(&self, rooms: [u64; 3], passing_bytes: usize) {
         let [for_blocking, for_expiry, for_ending] = rooms;
-        let taken = applying_bytes as u64 + self.committing_bytes.load(Relaxed);
-        self.for_blocking.store(for_blocking, Relaxed);
+        let committing = self.committing_bytes.load(Relaxed);
+        self.for_blocking.store(for_blocking.saturating_sub(passing_bytes as u64), Relaxed);
         self.for_expiry.store(for_expiry, Relaxed);
-        self.for_ending.store(for_ending.saturating_sub(taken), Relaxed);
+        self.for_ending.store(for_ending.saturating_sub(committing), Relaxed);
     }
 
     /// Changes what one copy's intents have reserved. What they give up may be stored, and so is owed.
@@ -85,6 +89,16 @@ impl Headroom {
     /// Changes how much of that [`Headroom::take_for_ending`] has let in. It counts until it is changed again.
     pub(crate) fn resize_committing(&self, before: u32, after: u32) {
         resize(&self.committing_bytes, before, after);
+    }
+
+    /// Counts `bytes` that full disks are asked to store, unless that would make more than `most`.
+    pub(crate) fn ask(&self, bytes: u32, most: usize) -> bool {
+        let add = |asked: u64| Some(asked + u64::from(bytes)).filter(|&it| it <= most as u64);
+        self.asked_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
+    }
+
+    pub(crate) fn resize_asked(&self, before: u32, after: u32) {
+        resize(&self.asked_bytes, before, after);
     }
 
     /// Whether a leader that commits so much still leaves room to follow another's commit.
@@ -108,17 +122,17 @@ impl Headroom {
 
     /// Counts entries that hold their group up, if they fit beneath the headroom.
     pub(crate) fn take_for_blocking(&self, bytes: usize) -> bool {
-        take_from(&self.for_blocking, bytes)
+        take_from(&self.for_blocking, bytes, 0)
     }
 
     /// The same for one step of an expiry.
     pub(crate) fn take_for_expiry(&self) -> bool {
-        take_from(&self.for_expiry, EXPIRY_BYTES)
+        take_from(&self.for_expiry, EXPIRY_BYTES, 0)
     }
 
     /// The same for the end of an intent.
     pub(crate) fn take_for_ending(&self, bytes: usize) -> bool {
-        take_from(&self.for_ending, bytes)
+        take_from(&self.for_ending, bytes, self.owed_bytes.load(Relaxed))
     }
 
     /// Counts `bytes`, if they fit beside all that is reserved.
@@ -138,6 +152,7 @@ fn resize(total: &AtomicU64, before: u32, after: u32) {
     total.fetch_add(u64::from(after).wrapping_sub(before.into()), Relaxed);
 }
 
-fn take_from(room: &AtomicU64, bytes: usize) -> bool {
-    room.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes as u64)).is_ok()
+fn take_from(room: &AtomicU64, bytes: usize, owed: u64) -> bool {
+    let take = |left: u64| left.checked_sub(bytes as u64).filter(|&left| left >= owed);
+    room.fetch_update(Relaxed, Relaxed, take).is_ok()
 }

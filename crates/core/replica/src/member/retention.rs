@@ -24,6 +24,8 @@ pub(super) struct Retention {
     intended_bytes: u32,
     /// How much of it the entries in the log may store beneath the disk's headroom.
     committing_bytes: u32,
+    /// How much of the log and the intents this node has asked full disks to store.
+    asked_bytes: u32,
     /// That of one of those intents.
     privilege: Option<Box<Privilege>>,
 }
@@ -83,8 +85,8 @@ impl Retention {
     /// Gives back all the memory and disk that the replica holds for entries.
     pub(super) fn retire<T>(&mut self, turn: &mut Turn<'_, T>) {
         self.release(turn);
-        self.account(LogBytes::default(), turn);
         self.reserve(0, false, turn);
+        self.account(LogBytes::default(), turn);
     }
 
     /// Counts what the copy's transactions may come to store. Returns what those that have ended are
@@ -96,7 +98,8 @@ impl Retention {
         turn: &Turn<'_, T>,
     ) -> usize {
         turn.budget.disk.reserve(mem::replace(&mut self.reserved_bytes, bytes), bytes);
-        if self.committing_bytes > bytes {
+        // A follower may have taken the commit before it stored the intent.
+        if self.committing_bytes > 0 {
             self.set_committing(bytes, turn);
         }
         let after = if has_intents && bytes > USUAL_INTENT_BYTES { bytes } else { 0 };
@@ -113,7 +116,7 @@ impl Retention {
 
     /// Takes room beneath the headroom for the copy's intents to commit, unless they have it already.
     pub(super) fn take_for_commit<T>(&mut self, is_leader: bool, turn: &Turn<'_, T>) -> bool {
-        self.take_for_moving(self.reserved_bytes, is_leader, turn)
+        self.take_for_moving(self.reserved_bytes.max(1), is_leader, turn)
     }
 
     /// The same for any `bytes` that the copy must store to finish what it has begun.
@@ -125,11 +128,20 @@ impl Retention {
     ) -> bool {
         let (disk, more) = (&turn.budget.disk, bytes.saturating_sub(self.committing_bytes));
         let must_wait = is_leader && more as usize > MUCH_BYTES && !disk.may_lead_commit(more);
-        let is_taken = !must_wait && disk.take_for_ending(more as usize);
+        let is_taken = more == 0 || !must_wait && disk.take_for_ending(more as usize);
         if is_taken {
             self.set_committing(self.committing_bytes + more, turn);
         }
         is_taken
+    }
+
+    /// Counts `bytes` until they are stored, unless the node would have asked full disks for more than `most`.
+    pub(super) fn ask<T>(&mut self, bytes: u32, most: usize, turn: &Turn<'_, T>) -> bool {
+        let fits = turn.budget.disk.ask(bytes, most);
+        if fits {
+            self.asked_bytes += bytes;
+        }
+        fits
     }
 
     fn set_committing<T>(&mut self, bytes: u32, turn: &Turn<'_, T>) {
@@ -149,6 +161,11 @@ impl Retention {
 
     fn account<T>(&mut self, bytes: LogBytes, turn: &Turn<'_, T>) {
         turn.budget.resize_log(mem::replace(&mut self.budgeted_bytes, bytes), bytes);
+        if self.asked_bytes > 0 {
+            let unstored = bytes.pending + self.reserved_bytes();
+            let left = unstored.min(self.asked_bytes as usize) as u32;
+            turn.budget.disk.resize_asked(mem::replace(&mut self.asked_bytes, left), left);
+        }
     }
 }
 

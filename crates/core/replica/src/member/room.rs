@@ -12,7 +12,9 @@ use crate::{
 };
 use prost::Message;
 use quillmark_ledger::{Command, Step, Verdict};
-use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, Presence, ReplicaId, Willingness};
+use quillmark_model::{
+    Entry, EntryKind, METADATA_GROUP, NodeId, Presence, ReplicaId, Versions, Willingness,
+};
 use quillmark_proto::{Refusal, Request, account_hash};
 use std::mem;
 
@@ -22,6 +24,11 @@ const MAX_BLOCKING_BYTES: usize = 8 << 20;
 const MOVED_PER_BYTE: usize = 16;
 /// Only an oversized write makes an entry grow by more than this.
 pub(super) const MUCH_BYTES: usize = 256 << 10;
+
+/// Whether a step must be looked into, to see if it only deletes. An older node's full disk could not end it.
+pub(super) fn may_admit_deleting_steps<T>(turn: &Turn<'_, T>) -> bool {
+    turn.world.is_room_short() && turn.world.cluster_version() >= Versions::SECOND
+}
 
 /// Why a request that has just arrived may add no data.
 pub(super) fn lacking_for<T>(
@@ -117,7 +124,7 @@ fn beyond_majority<T>(
     write: &Waiting<T>,
     is_alone: bool,
     consensus: &Consensus,
-    retention: &Retention,
+    retention: &mut Retention,
     turn: &Turn<'_, T>,
 ) -> Option<Refusal> {
     let full = needed_voter(is_full, consensus, turn).filter(|_| !write.request.ends_work())?;
@@ -133,7 +140,15 @@ fn beyond_majority<T>(
         return Some(Refusal::deletes_too_much(full));
     }
     let is_crowded = is_intent && retention.reserved_bytes() + write.weight() > MAX_BLOCKING_BYTES;
-    (is_crowded || write.is_oversized && !is_alone).then(|| Refusal::busy(10_000))
+    let must_wait = is_crowded || write.is_oversized && !is_alone;
+    (must_wait || !ask_full_disks(write.weight(), retention, turn)).then(|| Refusal::busy(10_000))
+}
+
+/// Counts what a full disk must store for the group to go on. All of a node's groups share one limit, since they may share that disk.
+fn ask_full_disks<T>(bytes: usize, retention: &mut Retention, turn: &Turn<'_, T>) -> bool {
+    // A large intent that stays undecided must not stop small deletes.
+    let most = MAX_BLOCKING_BYTES + if bytes > MUCH_BYTES { 0 } else { MUCH_BYTES };
+    retention.ask(bytes.min(most) as u32, most, turn)
 }
 
 #[cold]
@@ -163,7 +178,9 @@ pub(super) fn take_for_settling<T>(
     turn: &Turn<'_, T>,
 ) -> bool {
     let (disk, bytes) = (&turn.budget.disk, moved as usize);
-    (bytes <= MAX_BLOCKING_BYTES || needed_voter(has_no_headroom, consensus, turn).is_none())
+    needed_voter(has_no_headroom, consensus, turn).is_none()
+        && (needed_voter(is_full, consensus, turn).is_none()
+            || ask_full_disks(bytes, retention, turn))
         && turn.budget.promise(bytes, false).is_some()
         && (disk.take_beside(0, bytes, Claim::Modest)
             || disk.take_for_blocking(bytes) && retention.take_for_moving(moved, true, turn))
@@ -258,5 +275,7 @@ fn requests_in(entry: &Entry) -> impl Iterator<Item = Request> {
 fn takes_blocking<T>(bytes: usize, consensus: &Consensus, turn: &Turn<'_, T>) -> bool {
     let disk = &turn.budget.disk;
     let is_short = if disk.is_gone() { has_no_headroom } else { is_full };
-    needed_voter(is_short, consensus, turn).is_some() && disk.take_for_blocking(bytes)
+    needed_voter(is_short, consensus, turn).is_some()
+        && disk.take_for_blocking(bytes)
+        && disk.take_for_ending(bytes)
 }

@@ -8,13 +8,18 @@ use crate::{
 use quillmark_ledger::{Answer, Attempt, Counted, Errand, Expiry, Head, Step, Thresholds};
 use quillmark_model::{Data, Moment, NodeId, Versions};
 use quillmark_proto::{Op, Refusal, account_hash};
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 fn use_up_headroom(group: &mut Group, nodes: &[NodeId]) {
     for &node in nodes {
         group.node(node).budget.set_disk_headroom(0);
         group.node(node).budget.set_last_disk_room([8 << 20, 16 << 20, 20 << 20]);
     }
+}
+
+fn upgrade(group: &mut Group) {
+    group.version = Versions::SECOND;
+    group.node(1).budget.leases.set([2, 3].map(|node| (node, Moment(u64::MAX))).into());
 }
 
 fn expire_all(group: &mut Group) {
@@ -101,6 +106,7 @@ fn a_follower_catches_up_with_deletes_that_move_much_of_its_headroom() {
 fn a_full_disk_takes_a_step_that_only_deletes_while_a_majority_has_headroom() {
     let refusal_of = |ops: &[Op], without_headroom| {
         let (mut group, mut step) = (written_once(), prepare(&["account"]));
+        upgrade(&mut group);
         (group.full, group.shortage.without_headroom) = (Some(3), without_headroom);
         let Step::Prepare(it, _) = &mut step else { unreachable!() };
         it.work.transact.legs[0].ops = ops.into();
@@ -188,6 +194,7 @@ fn a_follower_takes_a_commit_only_once_it_can_hold_what_that_moves() {
 #[test]
 fn full_disks_take_only_as_many_intents_as_their_reserves_can_commit() {
     let mut group = with_large_values(160);
+    upgrade(&mut group);
     (group.full, group.boots[2]) = (Some(1), None);
     assert_eq!(intend_deletes(&mut group, 0..160), None);
     assert_eq!(last_refusal(&group), Some(Refusal::deletes_too_much(1)));
@@ -201,8 +208,7 @@ fn full_disks_take_only_as_many_intents_as_their_reserves_can_commit() {
 #[test]
 fn deletes_that_have_waited_for_an_intent_settle_only_as_each_disk_has_room() {
     let mut group = with_large_values(64);
-    group.version = Versions::SECOND;
-    group.node(1).budget.leases.set([2, 3].map(|node| (node, Moment(u64::MAX))).into());
+    upgrade(&mut group);
     let commit = intend_deletes(&mut group, 100..101).unwrap();
     send(&mut group, 1, 100, (0..64).map(|key| Op::delete(key.to_string())).collect());
     pass(&mut group, 1);
@@ -214,5 +220,86 @@ fn deletes_that_have_waited_for_an_intent_settle_only_as_each_disk_has_room() {
         pass(&mut group, 8);
         assert_eq!([1, 2, 3].map(|node| has_settled(&mut group, node)), settled);
         assert_eq!(holds_intents(&mut group), [false; 3]);
+    }
+}
+
+#[test]
+fn a_full_disk_takes_no_intent_until_the_cluster_is_upgraded() {
+    let mut group = with_large_values(1);
+    group.full = Some(3);
+    assert_eq!(intend_deletes(&mut group, 0..1), None);
+    upgrade(&mut group);
+    assert!(intend_deletes(&mut group, 0..1).is_some());
+}
+
+fn delete(group: &mut Group, id: u128, keys: Range<u64>) {
+    send(group, 1, id, keys.map(|key| Op::delete(key.to_string())).collect());
+    pass(group, 1);
+}
+
+/// Lets the other group go on with what the first has left of a node's budget.
+fn swap_budgets([first, other]: &mut [Group; 2], node: NodeId) {
+    mem::swap(&mut first.node(node).budget, &mut other.node(node).budget);
+}
+
+#[test]
+fn a_backlog_that_no_follower_has_room_to_settle_does_not_hold_an_expiry_up() {
+    let mut group = with_large_values(16);
+    upgrade(&mut group);
+    let commit = intend_deletes(&mut group, 100..101).unwrap();
+    delete(&mut group, 100, 0..16);
+    use_up_headroom(&mut group, &[2, 3]);
+    (2..=3).for_each(|node| group.node(node).budget.set_last_disk_room([0, 4 << 20, 8 << 20]));
+    group.shortage.without_headroom = &[2, 3];
+    take_step(&mut group, commit);
+    pass(&mut group, 1);
+    expire_all(&mut group);
+    assert!((1..=3).all(|node| has_lost_history(&mut group, node)));
+
+    group.shortage.without_headroom = &[];
+    (2..=3).for_each(|node| group.node(node).budget.set_disk_headroom(64 << 20));
+    pass(&mut group, 1);
+    assert!((1..=3).all(|node| has_settled(&mut group, node)));
+}
+
+#[test]
+fn the_groups_of_one_leader_share_what_it_may_ask_of_full_disks() {
+    let mut groups = [80, 80].map(with_large_values);
+    for group in &mut groups {
+        upgrade(group);
+        (group.full, group.shortage.without_headroom) = (Some(2), &[3]);
+    }
+    let commit = intend_deletes(&mut groups[0], 0..80).unwrap();
+    let other_deletes = |groups: &mut [Group; 2], id| {
+        swap_budgets(groups, 1);
+        delete(&mut groups[1], id, 0..80);
+        swap_budgets(groups, 1);
+        last_refusal(&groups[1]).is_none()
+    };
+    assert!(!other_deletes(&mut groups, 100));
+    take_step(&mut groups[0], commit);
+    pass(&mut groups[0], 1);
+    assert!(other_deletes(&mut groups, 101));
+}
+
+#[test]
+fn a_follower_takes_nothing_that_would_not_fit_beside_its_other_logs() {
+    for (for_blocking, version) in [(7 << 20, 80), (12 << 20, 81)] {
+        let mut groups = [40, 80].map(with_large_values);
+        // Node 2 takes these deletes, and never hears that they are committed.
+        send(&mut groups[0], 1, 100, (0..40).map(|key| Op::delete(key.to_string())).collect());
+        while groups[0].node(2).budget.entry_bytes() < 2 << 20 {
+            let envelope = groups[0].in_flight.pop_front().unwrap();
+            groups[0].receive(envelope);
+        }
+        swap_budgets(&mut groups, 2);
+        let group = &mut groups[1];
+        use_up_headroom(group, &[3]);
+        group.node(3).budget.set_last_disk_room([0; 3]);
+        (group.full, group.shortage.without_headroom) = (Some(2), &[3]);
+        group.node(2).budget.set_disk_headroom(16 << 20);
+        group.node(2).budget.set_last_disk_room([for_blocking, 20 << 20, 20 << 20]);
+        delete(group, 100, 0..80);
+        assert_eq!(group.versions().last(), Some(&Some(version)));
     }
 }

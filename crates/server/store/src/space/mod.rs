@@ -36,9 +36,12 @@ impl Room {
     }
 
     /// The same for entries that hold their groups up, those that expire history, and those that end transactions.
+    /// Those store much, so they get at a time only about what a compaction must leave, and never less than two commits need.
     pub(crate) fn last_room_bytes(&self, buffered_bytes: usize) -> [u64; 3] {
-        let free_bytes = self.free_bytes.saturating_sub(buffered_bytes as u64);
-        [4, 8, 16].map(|part| free_bytes.saturating_sub(self.reserve_bytes / part))
+        let above = |part: u64| self.free_bytes.saturating_sub(self.reserve_bytes / part);
+        let at_a_time = (self.free_bytes / 2).max(self.reserve_bytes / 16 * 5);
+        let rooms = [above(4), above(8), above(16).min(at_a_time)];
+        rooms.map(|it| it.saturating_sub(buffered_bytes as u64))
     }
 
     /// What a compaction that begins now must leave free, for the entries that have been taken. It
@@ -124,6 +127,13 @@ mod tests {
             room.is_full
         });
         assert_eq!(verdicts, [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn the_ends_of_transactions_fit_in_what_a_compaction_leaves() {
+        let room = Room { reserve_bytes: 1600, ..Room::default() }.with_free(1100);
+        let [.., for_ending] = room.last_room_bytes(100);
+        assert_eq!(100 + for_ending, room.compaction_floor_bytes());
     }
 
     #[test]
