@@ -13,6 +13,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -48,12 +49,13 @@ func LoadTLS(directory, name string) (*tls.Config, error) {
 	return &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots, ServerName: serverName, VerifyConnection: judge}, nil
 }
 
+var endThenBegin = regexp.MustCompile(`(\n-----END [A-Z0-9 ]+-----)(-----BEGIN)`)
+
 // tidy removes what editors and `cat` leave before a BEGIN, as a node does. Anything else there comments it out.
 func tidy(text string) string {
-	const end = "\n-----END CERTIFICATE-----"
 	lines := strings.Split(strings.ReplaceAll(text, "\uFEFF", ""), "\n")
 	text = "\n" + strings.Join(each(lines, strings.TrimSpace), "\n")
-	return strings.ReplaceAll(text, end+"-----BEGIN", end+"\n-----BEGIN")
+	return endThenBegin.ReplaceAllString(text, "$1\n$2")
 }
 
 // readAuthorities takes the certificates one by one, since Go would silently pass over any that is damaged.

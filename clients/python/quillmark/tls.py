@@ -34,7 +34,7 @@ def credentials(directory: str | Path, name: str = "client") -> grpc.ChannelCred
 def _read(path: Path) -> str:
     """As ASCII, and without what editors and `cat` leave before a BEGIN, which would hide it."""
     text = path.read_bytes().replace(codecs.BOM_UTF8, b"")
-    text = re.sub(rb"(?m)^[ \t]*(-----END [A-Z ]+-----)(?=-----BEGIN)", rb"\1\n", text)
+    text = re.sub(rb"(?m)^[ \t]*(-----END [A-Z0-9 ]+-----)(?=-----BEGIN)", rb"\1\n", text)
     return "".join(line.strip().decode("ascii", "backslashreplace") + "\n" for line in text.splitlines())
 
 

@@ -33,7 +33,7 @@ export function credentials(directory: string, name = "client"): ChannelCredenti
 function tidy(text: string): string {
   const lines = text.replaceAll("\uFEFF", "").split("\n");
   const trimmed = lines.map((line) => `\n${line.trim()}`).join("");
-  return trimmed.replaceAll(/\n-----END CERTIFICATE-----(?=-----BEGIN)/g, "$&\n");
+  return trimmed.replaceAll(/\n-----END [A-Z0-9 ]+-----(?=-----BEGIN)/g, "$&\n");
 }
 
 /** OpenSSL would silently pass over any that is damaged. */

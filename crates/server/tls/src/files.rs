@@ -23,9 +23,11 @@ pub(crate) fn read(path: &Path) -> Result<String, Error> {
     let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
     let tidy = |line: &str| {
         let line = [line.replace('\u{feff}', "").trim(), "\n"].concat();
-        match line.starts_with("-----END") {
-            true => line.replace("----------BEGIN", "-----\n-----BEGIN"),
-            false => line,
+        match line.strip_prefix("-----END ").and_then(|it| it.split_once("-----")) {
+            Some((label, rest)) if rest.starts_with("-----BEGIN") => {
+                format!("-----END {label}-----\n{rest}")
+            }
+            _ => line,
         }
     };
     Ok(text.lines().map(tidy).collect())

@@ -28,6 +28,7 @@ fn no_authority_is_lost_to_the_way_its_file_was_saved() {
         for saved in [
             format!("\u{feff}{first}\u{feff}{second}"),
             format!("{}{second}", first.trim_end()),
+            format!("{first}{}{second}", text(&new, "client.key").trim_end()),
             format!("{first}  {second}"),
             format!("{first}{second}").replace('\n', " \r\n\t"),
         ] {
@@ -74,7 +75,8 @@ fn no_application_takes_the_name_of_the_list() {
 fn an_authority_that_is_commented_out_is_not_trusted() {
     let (own, other) = (cluster(), cluster());
     let [first, second] = [&other, &own].map(|it| text(it, "authority.crt"));
-    let marked = ["#", "-- ", "-----"].map(|mark| format!("{mark}{first}"));
+    let after_an_end = format!("{}--", second.trim_end());
+    let marked = ["#", "-- ", "-----", &after_an_end].map(|mark| format!("{mark}{first}"));
     for comment in marked.into_iter().chain([format!("# {}\n", first.replace('\n', "\n# "))]) {
         fs::write(own.path().join("authority.crt"), first.clone() + &second).unwrap();
         let node = Identity::load(own.path(), Role::Node(1)).unwrap();

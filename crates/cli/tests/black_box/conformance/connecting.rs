@@ -75,7 +75,8 @@ async fn no_authority_in_a_file_is_passed_over() {
     quillmark_tls::generate(&foreign, []).unwrap();
     let [own, other] =
         [&certs, &foreign].map(|it| fs::read_to_string(it.join("authority.crt")).unwrap());
-    let (own, other) = (own.trim(), other.trim());
+    let key = fs::read_to_string(foreign.join("client.key")).unwrap();
+    let (own, other, key) = (own.trim(), other.trim(), key.trim());
     for text in [
         format!("\u{feff}{own}\n"),
         format!("\u{feff}{own}\n{other}\n").replace('\n', "\r\n"),
@@ -83,6 +84,7 @@ async fn no_authority_in_a_file_is_passed_over() {
         format!("{own}\u{feff}{other}"),
         format!("{own}{other}"),
         format!("{other}{own}"),
+        format!("{other}\n{key}{own}"),
         format!("# {}\n{own}", other.replace('\n', "\n# ")),
     ] {
         fs::write(certs.join("authority.crt"), &text).unwrap();
