@@ -1,6 +1,6 @@
 # 461. Listings failed while no node reached one node's client port
 
-**Status:** fixed. The test is `listings_get_past_a_leader_whose_client_port_only_clients_reach`.
+**Status:** fixed. The tests are `listings_get_past_a_leader_whose_client_port_only_clients_reach` and `python_lists_the_accounts_of_every_group_beside_such_a_leader`.
 
 **Found by:** an independent test of the fixes, before they were released. It is in 0.3.0 too.
 

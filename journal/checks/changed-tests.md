@@ -1962,6 +1962,11 @@ Both tests are new since 0.3.0. A second reader found the first stricter than be
 
 The expected failures of bugs 435 and 461 passed unchanged once those were fixed, and are replaced by tests in the suite.
 `repeating_proxy.py` now shows bug 495. The tests of a fork and of an authority that is commented out have further cases, and lost none.
+
+A second reader found the test of bug 461 weaker than its script, which had Python list 60 accounts of 20 groups on four nodes within 15 s.
+`python_lists_the_accounts_of_every_group_beside_such_a_leader` lists 60 of 60 groups, in at most two tries of 5 s, and compares their names. It has had no second reader.
+It failed 3 times of 3 on nodes without the fix. A first form, which tried for 55 s, passed on them.
+
 ## The oracle of legs, and retractions
 
 Neither change has had a second reader.

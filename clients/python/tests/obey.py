@@ -1,6 +1,7 @@
 """For each line `KEY ACCOUNT...` of its input, puts that key in all those accounts at once.
 
-It prints their outcomes as a line of JSON. Its arguments are its timeout, and then its seeds.
+It prints their outcomes as a line of JSON. For the line `?` it lists the accounts.
+Its arguments are its timeout, and then its seeds.
 If `CERTS` names a directory, it uses TLS. `DETOURS` may give other addresses for some nodes, as `1=HOST:PORT 2=HOST:PORT`.
 """
 
@@ -9,7 +10,7 @@ import json
 import os
 import sys
 
-from quillmark import AsyncClient, Error, link, ops, routing, tls
+from quillmark import AsyncClient, Error, NotRun, link, ops, routing, tls
 
 # So that a small burst fills a link, however slow the machine is.
 link.MAX_REQUESTS = 100
@@ -36,12 +37,24 @@ async def put(client: AsyncClient, account: str, key: str, timeout: float) -> st
         return type(error).__name__
 
 
+async def accounts(addresses: tuple[str, ...]) -> list[str] | None:
+    """By a client of its own, which has the default timeout."""
+    try:
+        async with AsyncClient(addresses) as client:
+            return [name.decode() async for name in client.accounts()]
+    except NotRun:
+        return None
+
+
 async def main(timeout: str, *addresses: str) -> None:
     credentials = tls.credentials(os.environ["CERTS"]) if "CERTS" in os.environ else None
     async with AsyncClient(addresses, credentials, CONNECTING_SECONDS) as client:
         while line := await asyncio.to_thread(sys.stdin.readline):
-            key, *accounts = line.split()
-            outcomes = await asyncio.gather(*(put(client, it, key, float(timeout)) for it in accounts))
+            key, *names = line.split()
+            if key == "?":
+                print(json.dumps(await accounts(addresses)), flush=True)
+                continue
+            outcomes = await asyncio.gather(*(put(client, it, key, float(timeout)) for it in names))
             print(json.dumps(outcomes), flush=True)
 
 

@@ -5,6 +5,7 @@ use crate::harness::{Cluster, GROUPS, Load, Move, TIMEOUT, account_in, find, req
 use crate::{
     feed::{now, span},
     feed_progress::read_at,
+    python_client::PythonClient,
 };
 use futures::future::join_all;
 use quillmark_client::{Client, Op, Options};
@@ -113,6 +114,42 @@ async fn they_do_so_while_accounts_are_being_opened_there() {
     tokio::select! {
         _ = opens => {}
         () = lists => {}
+    }
+}
+
+#[tokio::test]
+async fn python_lists_the_accounts_of_every_group_beside_such_a_leader() {
+    let cluster = Cluster::launch(4, |it| (it.proxied, it.forwarding_proxied) = (true, true)).await;
+    cluster.shell("cluster wait").await.succeeds();
+    let mut names = Vec::from_iter((0..GROUPS).map(|group| account_in(group, "a")));
+    names.sort();
+    let mut python = PythonClient::start_direct(&cluster, 1);
+    python.await_service(&names).await;
+    let group = cluster.group_led_by(2);
+    cluster.await_leader(2, group).await;
+    let mut leader = cluster.connect(2).await.only_in(&cluster.map(2).await.cluster).ledger();
+    cluster.nodes.network().cut_client_port(2);
+    let keeps_leading = async {
+        loop {
+            _ = leader.execute(request(&account_in(group, "a"), [Op::get("k")])).await;
+        }
+    };
+    // Given many tries, one gets through even with no way by the peer port.
+    let lists = async {
+        for _ in 0..2 {
+            python.await_service(&names).await;
+            if let Some(listed) = python.accounts().await {
+                return listed;
+            }
+        }
+        panic!("two listings in a row were not run");
+    };
+    tokio::select! {
+        _ = keeps_leading => {}
+        mut listed = lists => {
+            listed.sort();
+            assert_eq!(listed, names);
+        }
     }
 }
 

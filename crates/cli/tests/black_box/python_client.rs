@@ -29,9 +29,19 @@ impl PythonClient {
 
     /// One that finds `nodes` at `address`, whatever the map says.
     pub(crate) fn start_misled(seed: String, nodes: &[u32], address: SocketAddr) -> PythonClient {
+        PythonClient::start_with_detours(seed, nodes.iter().map(|node| format!("{node}={address}")))
+    }
+
+    /// One that reaches every node, past the proxies that the seed's map names.
+    pub(crate) fn start_direct(cluster: &Cluster, seed: u32) -> PythonClient {
+        let detour = |node| format!("{node}={}", cluster.address(node));
+        let nodes = Vec::from_iter(cluster.nodes.ids());
+        PythonClient::start_with_detours(cluster.address(seed), nodes.into_iter().map(detour))
+    }
+
+    fn start_with_detours(seed: String, detours: impl Iterator<Item = String>) -> PythonClient {
         let mut command = python("clients/python/tests/obey.py");
-        let detours: Vec<_> = nodes.iter().map(|node| format!("{node}={address}")).collect();
-        command.env("DETOURS", detours.join(" "));
+        command.env("DETOURS", Vec::from_iter(detours).join(" "));
         PythonClient::spawn(command, &[seed], 5)
     }
 
@@ -44,7 +54,15 @@ impl PythonClient {
 
     /// Puts `key` in all the accounts at once. Each outcome is `done`, or the name of an error.
     pub(crate) async fn put(&mut self, accounts: &[String], key: &str) -> Vec<String> {
-        let mut line = format!("{key} {}\n", accounts.join(" "));
+        self.ask(format!("{key} {}\n", accounts.join(" "))).await
+    }
+
+    /// The name of every account, unless the listing ends as `NotRun`.
+    pub(crate) async fn accounts(&mut self) -> Option<Vec<String>> {
+        self.ask("?\n".into()).await
+    }
+
+    async fn ask<T: serde::de::DeserializeOwned>(&mut self, mut line: String) -> T {
         self.child.stdin.as_mut().unwrap().write_all(line.as_bytes()).await.unwrap();
         line.clear();
         self.output.read_line(&mut line).await.unwrap();
