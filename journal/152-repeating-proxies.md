@@ -36,7 +36,7 @@ A node that forwards is a client too, and does the same.
 ## What is left
 
 - Both the client and the node that refuses must be of this release.
-- Behind any proxy that ends HTTP/2, a write that is refused until its deadline ends as unknown, even if that proxy never repeats. Nor can it take a fresh id after the clocks have run ahead.
+- Behind any proxy that ends HTTP/2, a write that is refused until its deadline ends as unknown, even if that proxy never repeats. Nor can it take a fresh id after the clocks have run ahead ([bug 502](bugs/502-no-fresh-id-behind-a-proxy.md)).
 - A proxy that copied its client's settings, or passed on one of the two trailers and not the other, would defeat it. None is known.
 - A write without an id can still [run twice](bugs/495-write-without-an-id-runs-twice.md).
 
