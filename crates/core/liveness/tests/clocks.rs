@@ -1,6 +1,6 @@
 //! Monitors whose wall clocks the test sets, joined by links with a delay.
 
-use quillmark_liveness::{ClockTrouble, Health, Heartbeat, Monitor, Probation};
+use quillmark_liveness::{ClockTrouble, Excused, Health, Heartbeat, Monitor, Probation};
 use quillmark_model::{BootId, Disk, DiskId, Moment, NodeId};
 
 const MILLISECOND: u64 = 1_000;
@@ -613,4 +613,17 @@ fn a_clock_that_is_heard_late_settles_what_the_first_present_left_open() {
             assert_eq!([0, 1, 2].map(|node| it.date_error_of(node)), [Some(0); 3]);
         });
     }
+}
+
+#[test]
+fn the_excuse_of_a_clock_that_has_returned_does_not_pass_to_the_next_that_falls_silent() {
+    let mut nodes = Nodes::new(&[0; 4]);
+    nodes.nodes[2..].iter_mut().for_each(|it| it.error = -600);
+    nodes.run(SECOND);
+    nodes.nodes[3].is_paused = true;
+    nodes.run(7 * SECOND);
+    nodes.nodes[0].monitor.excuse_clocks(|| Excused { shut_out: 1, all_at_first: true });
+    nodes.nodes[3].inbox.clear();
+    (nodes.nodes[1].is_paused, nodes.nodes[3].is_paused) = (true, false);
+    nodes.run_checking(SECOND, |it| assert_eq!(it.date_error_of(0), Some(0)));
 }

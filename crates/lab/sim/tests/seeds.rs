@@ -351,6 +351,11 @@ fn the_seed_in_which_two_neighbours_tell_of_different_probations_holds() {
 }
 
 #[test]
+fn the_seed_in_which_a_node_crashes_as_a_fenced_one_with_a_wrong_clock_returns_holds() {
+    assert_eq!(quillmark_sim::run_all(170_000_128..170_000_129, 1).failures, []);
+}
+
+#[test]
 fn the_seed_in_which_a_statement_comes_before_the_first_present_holds() {
     assert_eq!(quillmark_sim::run_all(203_000_615..203_000_616, 1).failures, []);
 }

@@ -66,6 +66,7 @@ pub(super) struct RollCall {
     /// `None` until it is over.
     pub(super) excused: Option<Excused>,
     most_heard: usize,
+    last_heard: usize,
     review_at: Option<Moment>,
 }
 
@@ -74,6 +75,11 @@ impl RollCall {
         if clocks > self.most_heard || !is_open {
             *self = RollCall { most_heard: clocks, ..RollCall::default() };
         }
+        // The clocks that are unheard now may not be those that were shut out at the last review.
+        if let Some(excused) = self.excused.as_mut().filter(|_| clocks != self.last_heard) {
+            excused.shut_out = 0;
+        }
+        self.last_heard = clocks;
         if is_open {
             self.review_at.get_or_insert(now + ROLL_CALL);
         }
