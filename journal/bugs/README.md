@@ -384,9 +384,9 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 377 | [Expired request ids in a replica without a leader slowed its node's hot groups](377-stranded-request-ids.md) | fixed | `a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards` | That group's first write afterwards waits for the rebuilding |
 | 378 | [A move waited without limit for a sender whose disk hung](378-move-awaits-hung-sender.md) | fixed | `a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver` | A sender that needs over 10 s to prepare its copy is passed over too, so a snapshot may be sent twice |
 | 379 | [A retirement went past a shelved copy while its node restarted](379-retirement-passes-a-silent-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | There, a node that dies while it is being retired holds its moves up for `--repair-after` |
-| 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | open in part | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | Writes can be refused for 5 s after a start |
-| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | open in part | `a_sole_survivor_that_has_restarted_has_a_present` | Nothing in speed or format |
-| 382 | [`Now` passed over a slow leader](382-now-passes-over-a-slow-leader.md) | open in part | `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now` | `Now` can take 2 s longer while a node does not answer it |
+| 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | fixed, for large clusters only from cluster version 10 on | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | Writes can be refused for 5 s after a start |
+| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | fixed | `a_sole_survivor_that_has_restarted_has_a_present` | Nothing in speed or format |
+| 382 | [`Now` passed over a slow leader](382-now-passes-over-a-slow-leader.md) | open in part | `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now` | `Now` takes 2 s longer while a node does not answer it, if another has heard that node within 2 s |
 | 383 | [An inherited intent whose third group was lost never ended](383-intent-with-a-lost-witness.md) | fixed | `an_inherited_intent_whose_third_group_is_lost_ends_as_the_payers_leg_did` | The reply to `ListIntents` has one more field |
 | 384 | [During a rolling upgrade, held history expired](384-old-nodes-outvote-a-hold.md) | fixed | `a_node_that_is_too_old_to_speak_of_holds_has_not_said_that_there_are_none` | Upgraded nodes expire nothing until most of the metadata group is upgraded |
 | 385 | [A restart could hide the first payments after an upgrade from 0.2](385-old-clock-hides-payments.md) | fixed | `a_restart_does_not_move_a_stored_beginning_past_recorded_changes` | None in speed or format |
@@ -409,11 +409,11 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 404 | [A full node deleted its copy though another node could have taken the group](404-surrender-beside-a-node-with-room.md) | fixed, from cluster version 10 | `no_copy_is_surrendered_while_another_node_can_take_its_group` | One new command, which waits for cluster version 10 |
 | 405 | [Two replicas stayed in one zone for good, and even zones were called misspelt](405-old-pins-keep-replicas-in-one-zone.md) | fixed | `zones_are_parted_after_a_move_off_one_that_was_down_whatever_was_moved_before` | An earlier move may be undone, if nothing else parts the zones |
 | 410 | [A node that ran out of inodes exited, with no `BUSY` first](410-inodes-run-out.md) | fixed | `a_disk_with_few_inodes_takes_deletes_but_no_new_data` | Writes are refused with 511 inodes still free, and `disk_free_bytes` then shows less than `df` does |
-| 411 | [A full disk refuses a transaction that only deletes](411-transaction-of-deletes-on-a-full-disk.md) | open, since its fix was undone | `a_full_disk_takes_a_step_that_only_deletes_while_every_voter_has_headroom` |  |
+| 411 | [A full disk refused a transaction that only deletes](411-transaction-of-deletes-on-a-full-disk.md) | fixed, from cluster version 10 on | `full_disks_take_large_deleting_transactions_from_all_leaders_at_once` | Where groups have no majority without a full disk, the intents of one leader may move 8 MiB together |
 | 412 | [`--memory` has no share for a second map](412-second-map.md) | open | `they_do_so_while_a_whole_map_is_fetched_that_differs_everywhere` |  |
 | 415 | [Nobody stood for election beside a voter that had forgotten its promotion](415-nobody-stands-beside-a-seeker.md) | fixed | `a_follower_that_is_cut_off_from_a_useless_leader_stands_once_the_third_voter_seeks_one` | The group still waits for that word, which comes every 20 to 30 s |
 | 416 | [A late word of a probation dated writes early](416-late-word-of-a-probation.md) | fixed | `a_late_word_of_a_probation_dates_no_write_early` | A node that has just started refuses writes for up to 5 s after a late word |
-| 417 | [A deposed leader undid its leg of a forgotten commit, and a recovery made that stand](417-deposed-leader-undoes-a-forgotten-commit.md) | fixed, but for the two cases under Cost | `a_deposed_leader_that_is_told_of_no_decision_keeps_its_intent_for_the_revival` | Undoing an intent after a late answer takes one more round, with no sync |
+| 417 | [A deposed leader undid its leg of a forgotten commit, and a recovery made that stand](417-deposed-leader-undoes-a-forgotten-commit.md) | fixed | `a_deposed_leader_that_is_told_of_no_decision_keeps_its_intent_for_the_revival` | Undoing an intent that its coordinator has left behind takes one more round, with no sync |
 | 418 | [Nobody stood for election beside a voter that had missed its promotion](418-no-election-beside-a-missed-promotion.md) | fixed | `followers_that_are_cut_off_from_a_former_leader_stand_beside_a_voter_that_missed_its_promotion` | A few small messages every 2 s while that lasts |
 | 422 | [History that was made just after the clocks stepped ahead expired at once](422-a-step-ahead-expires-new-history.md) | open in part | `so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart` | Two syncs for each step, and one stored value at version 10 |
 | 423 | [In a rolling upgrade, no backup succeeded while the upgraded node was cut off](423-no-backup-beside-a-cut-off-new-node.md) | fixed | `a_cluster_of_the_last_release_rolls_forward_and_back_under_payments_a_feed_and_faults` | The command waits up to 7 s longer for a silent new node |
@@ -428,13 +428,13 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 432 | [One cut link made every listing time out](432-listing-fails-at-one-cut-link.md) | fixed | `a_copy_that_is_cut_off_from_its_leader_says_so_before_a_listing_gives_it_up` | For 10 s after a node has failed, a listing proves the groups that have no other second copy, which reads all their keys |
 | 433 | [Go and TypeScript kept failing calls at a node with a stale map](433-go-and-typescript-at-a-stale-node.md) | fixed | `a_write_is_resent_if_its_node_holds_it_and_answers_others` | A call to a group that is slow by itself now leaves a copy at up to three nodes in 5 s, where it left one |
 | 434 | [Go and TypeScript passed over authorities in `authority.crt`](434-go-and-typescript-drop-an-authority.md) | fixed | `no_authority_in_a_file_is_passed_over` | A file with one sound and one damaged certificate is now refused |
-| 435 | [A proxy that repeats calls can make a write that ran look refused](435-a-proxy-that-repeats-calls.md) | open |  | None so far |
+| 435 | [A proxy that repeats calls made a write that ran look refused](435-a-proxy-that-repeats-calls.md) | fixed | `a_write_that_ran_is_not_called_refused_when_a_proxy_repeats_it` | Behind a proxy that ends HTTP/2, a write that is refused until its deadline ends as unknown, and not as busy or not run |
 | 437 | [A peer port that was blocked one way stopped payments, while every check said healthy](437-blocked-peer-port-stopped-payments.md) | fixed | `payments_take_the_main_links_until_step_links_can_be_dialed` | It waits for cluster version 10, since 0.3.0 neither reads steps on the main link nor answers probes |
 | 441 | [Every pod could read every key, and the manual let Prometheus write](441-every-pod-reads-every-key.md) | fixed | `scripts/check-chart` | One more pod, and one more container in each |
 | 442 | [A forwarded transaction blocked itself](442-forwarded-transaction-blocks-itself.md) | fixed | `a_transaction_that_comes_by_a_follower_meets_no_intent_of_its_own` | A transaction takes a second round if its node comes to lead the home only after it has arrived |
 | 443 | [With one link cut, `cluster drain` ended early](443-drain-ends-early.md) | fixed | `a_drain_is_followed_to_its_end_though_one_node_takes_the_drained_one_for_down` | Draining a node that is down asks all the others, and waits up to `--timeout` for any that is silent |
-| 444 | [A leader that woke from a pause aborted committed payments, and a recovery made that stand](444-woken-leader-aborts-a-committed-payment.md) | fixed | `a_home_that_is_revived_from_its_deposed_leader_makes_the_leg_that_a_successor_committed` | Such an abort takes one more round, with no sync |
-| 445 | [After the survivor has crashed, `recover` lists none of its intents](445-recover-lists-no-intents-after-a-crash.md) | open | `it_lists_them_though_the_survivor_has_crashed` | None |
+| 444 | [A leader that woke from a pause aborted committed payments, and a recovery made that stand](444-woken-leader-aborts-a-committed-payment.md) | fixed | `a_home_that_is_revived_from_its_deposed_leader_makes_the_leg_that_a_successor_committed` | An abort after the home's vote takes one more commit |
+| 445 | [After the survivor has crashed, `recover` lists none of its intents](445-recover-lists-no-intents-after-a-crash.md) | fixed | `it_lists_them_though_the_survivor_has_crashed` | The question with intents, which `recover` asks once, drafts every unapplied entry of the groups that it lists |
 | 449 | [`history keep 7y` could delete history that was younger](449-months-are-too-short.md) | fixed | `every_usual_spelling_is_read` | None |
 | 450 | [Two small ones: a torn line spoilt the next in the audit log, and an application could take the name `revoked`](450-torn-audit-line.md) | fixed | `half_a_line_in_the_audit_log_spoils_no_other` | None |
 | 451 | [A repair waits if it needs a node that most others miss](451-no-repair-beside-a-node-that-most-miss.md) | open | `a_node_that_dies_in_a_ring_is_repaired` | Those groups stay on two copies until a link or the node returns |
@@ -444,9 +444,70 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 458 | [Expiry stopped after the clocks had jumped ahead and returned](458-expiry-stops-after-a-jump.md) | fixed | `changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_returned` | One more sync for each return |
 | 459 | [No audit log named the node behind a relayed call](459-relay-hides-the-caller.md) | fixed | `holds_a_restores_writes_later_pages_and_long_locations_are_in_the_audit_log` | A few lines a minute while a link is cut |
 | 460 | [A feed on a node that could dial no client port drew all leaders to that node](460-feed-takes-the-lead.md) | fixed, by undoing half of the fix of bug 398 |  | At version 9 the feed waits for such a leader, as in 0.3.0 |
-| 461 | [Listings fail while no node reaches one node's client port](461-no-listing-beside-a-closed-client-port.md) | open | `client_ports.py` |  |
+| 461 | [Listings failed while no node reached one node's client port](461-no-listing-beside-a-closed-client-port.md) | fixed | `listings_get_past_a_leader_whose_client_port_only_clients_reach` | It takes effect at cluster version 10 |
 | 462 | [`history expire` could leave the latest payment for an hour](462-expiry-misses-a-late-commit.md) | fixed by reading, and not confirmed | `what_has_expired_is_too_old_for_a_cut_and_stays_so_after_a_restore` | One more round on a node that leads all its due groups |
-| 463 | [On a starved machine, `history expire` can leave full disks full](463-expiry-frees-nothing-after-starvation.md) | open | `expiry_empties_disks_on_which_deletes_have_taken_all_that_they_may` |  |
+| 463 | [On a starved machine, `history expire` could leave full disks full](463-expiry-frees-nothing-after-starvation.md) | fixed | `expiry_empties_disks_on_which_deletes_have_taken_all_that_they_may` | Those steps also seek the cutoffs of their accounts |
 | 464 | [An authority that was commented out was trusted again, or kept nodes from starting](464-commented-out-authority.md) | fixed | `an_authority_that_is_commented_out_is_not_trusted` | None |
 | 465 | [A snapshot left the old copy's intents counted](465-snapshot-keeps-a-reservation.md) | fixed | `a_snapshot_ends_what_was_reserved_for_the_old_copys_intents` | The new copy's own intents are not counted until its group's next transaction or election |
-| 466 | [A disk that fills under a large deleting intent leaves it undecided](466-disk-fills-under-an-intent.md) | open |  |  |
+| 466 | [A disk that filled under a large deleting intent left it undecided](466-disk-fills-under-an-intent.md) | fixed | `a_transaction_ends_though_the_disks_fill_once_it_has_been_acknowledged` | A follower may hold more intents than it could commit at once, and then commits them in turn |
+| 467 | [A short jump could pass its probation](467-probation-passes-a-short-jump.md) | fixed | `a_short_jump_as_the_probation_of_a_small_step_ends_leaves_ledger_time_alone` | A correction that comes in several steps is followed a minute after the last |
+| 468 | [A time that was known to be right was put on probation](468-probation-of-the-right-time.md) | fixed, for a machine that sleeps only from cluster version 10 on | `writes_are_dated_rightly_as_soon_as_all_clocks_return_from_a_short_jump_back` | Nothing |
+| 469 | [Three different clocks at a start blocked groups](469-three-clocks-block-groups.md) | fixed | `three_nodes_that_start_with_three_times_go_by_the_middle_one` | If two of three are wrong in the same direction, the nearer of them is believed |
+| 470 | [`status` succeeded while no write could be dated](470-status-hides-refused-writes.md) | fixed | `two_halves_that_start_far_apart_are_not_said_to_serve_and_say_why` | Such halves still refuse writes |
+| 471 | [A cut between two disputing halves gave each a present](471-a-cut-settles-a-dispute.md) | fixed | `a_cut_between_them_gives_neither_a_present` | If the wrong half is stopped and not set right, the other must be restarted, or joined by another node |
+| 472 | [Two different probations kept a new boot from dating writes](472-two-probations-block-a-boot.md) | fixed | `a_node_that_starts_gets_a_present_though_its_neighbours_keep_to_two_different_ones` | Nothing |
+| 473 | [Expiry paused for an hour after a long jump](473-expiry-waits-after-a-jump.md) | fixed | `they_do_so_even_if_a_round_of_expiry_went_by_the_jump` | Nothing |
+| 474 | [History that was made while all clocks were far behind expired at once](474-dead-batteries-expire-new-history.md) | fixed | `so_are_those_that_were_made_while_all_clocks_were_behind_ledger_time` | As for bug 422: two syncs, and older changes stay longer too, by `history keep` at most |
+| 475 | [A backlog of large changes settled at once, and ended every node of its group](475-backlog-settles-without-room.md) | fixed, from cluster version 10 on | `large_values_leave_the_backlog_only_in_entries_that_were_counted_for_them` | Large changes that have had to wait may take another round trip to reach statements and the feed |
+| 476 | [One failed read had up to 62 sound files reported as damaged](476-one-failed-open-blames-sound-files.md) | fixed | `a_file_that_once_failed_to_open_has_no_other_reported_as_damaged` | None |
+| 477 | [A file of heads that once could not be read counted as damaged until a restart](477-file-of-heads-never-tried-again.md) | fixed | `a_file_of_heads_that_once_could_not_be_read_is_tried_again` | None |
+| 478 | [A file system that never has a free inode counted as full](478-no-free-inodes-ever.md) | fixed, before it was released | `inodes_count_only_where_some_have_been_free` | None |
+| 479 | [Small writes that read much and then abort hold other groups up](479-aborted-deletes-read-much.md) | fixed | `what_aborts_reads_nothing_that_it_would_replace` | In the apply pool, a write runs twice if another kind of operation follows a put or a delete |
+| 480 | [A burst of deletes ran full followers out of disk](480-burst-of-deletes-ends-full-followers.md) | fixed | `the_groups_of_one_leader_share_what_it_may_ask_of_full_disks` | While no majority has room, large deletes go in turn, and the others get `BUSY` |
+| 481 | [An entry that settled a backlog blocked its group on full followers](481-settling-blocks-the-log.md) | fixed | `a_backlog_that_no_follower_has_room_to_settle_does_not_hold_an_expiry_up` | A backlog now waits while most voters have under three eighths of the reserve, and statements wait with it |
+| 482 | [During an upgrade, a deleting transaction blocked its group on full followers](482-deleting-intents-during-an-upgrade.md) | fixed | `a_full_disk_takes_no_intent_until_the_cluster_is_upgraded` | Until `cluster upgrade` it gets `BUSY`, as in 0.3.0 |
+| 485 | [Very many legs of one time made a backup that could not be restored](485-page-of-ties-cannot-be-restored.md) | fixed, but for statements | `very_many_small_legs_of_one_time_are_restored_in_pieces` | Each piece rewrites its page, and a slice has only that write in flight meanwhile |
+| 486 | [A request that an undecided transaction held did not end as BUSY](486-held-request-blames-its-deadline.md) | fixed | `a_request_that_an_intent_holds_until_its_deadline_is_busy` | None |
+| 487 | [An account that was hot only by its legs was missing from `status`](487-hot-payee-is-not-named.md) | fixed | `an_account_that_is_hot_only_by_its_legs_is_named_with_those_of_all_nodes` | `HotSpot` has one more field |
+| 488 | [A revived group undid a committed leg, since its successor's vote had been counted](488-revived-vote-is-not-the-counted-one.md) | fixed | `an_inherited_vote_stands_in_for_the_one_that_was_counted_unless_it_came_after_the_commit` | None |
+| 489 | [`recover` succeeded, and left a group without a majority](489-recover-passes-over-a-called-off-move.md) | fixed | `a_laggard_that_knows_the_voters_from_before_a_move_cannot_tell_of_the_return_to_them` | Two more fields in a reply to the command |
+| 495 | [Behind a proxy that repeats calls, a write without an id runs twice](495-write-without-an-id-runs-twice.md) | open, since no fix is possible |  |  |
+| 496 | [An authority that was commented out with dashes was still trusted](496-authority-commented-out-with-dashes.md) | fixed | `no_client_trusts_an_authority_that_is_commented_out` | None |
+| 497 | [The audit log needed leave to be read, and dropped lines while its disk stalled](497-audit-log-loses-lines.md) | fixed | `the_audit_log_need_not_be_readable` | In a file that cannot be read, half a line still spoils the next |
+| 498 | [A Python process whose event loop had lagged never recovered](498-lagging-python-loop.md) | fixed on asyncio's own loop | `a_loop_that_has_lagged_gets_many_answers_in_a_turn` | One `poll` for each event |
+| 499 | [A new Python client in a forked child made its parent's calls fail](499-new-client-in-a-forked-child.md) | fixed | `a_parent_is_not_given_the_answers_to_its_forked_childs_calls` | Channels that other code has made are not seen |
+| 500 | [A retired node's certificate can read the map until it is revoked](500-retired-node-reads-the-map.md) | open | `nor_does_it_learn_of_a_node_that_joins_later` |  |
+| 501 | [Two small ones in Python: the feed was slow to find a forwarded port, and an endless timeout could not connect](501-python-feed-through-a-port.md) | fixed | `the_feed_soon_finds_the_one_port_that_is_forwarded` | If such a seed is the node that the feed has just left, it is tried again second, and not last |
+| 502 | [Behind a proxy that speaks HTTP/2, no client takes a fresh id](502-no-fresh-id-behind-a-proxy.md) | open |  |  |
+| 503 | [Go and TypeScript passed over an authority that began on a key's last line](503-authority-after-a-key.md) | fixed | `no_authority_in_a_file_is_passed_over` | None |
+| 504 | [An authority that was commented out with dashes was trusted if it began on an END's line](504-dashes-between-end-and-begin.md) | fixed | `an_authority_that_is_commented_out_is_not_trusted` | None |
+| 505 | [A returning zone's searches swamped the metadata group's leader](505-searches-swamp-the-metadata-leader.md) | fixed, but not run again on a thousand real nodes | `a_silent_metadata_leader_is_not_sought_by_every_node_at_once` | A node whose link to the leader is truly cut begins its search later: on average after 2 s among 100 nodes, and 20 s among 1,000 |
+| 506 | [Connections to a neighbour that had fallen silent were kept](506-dead-connections-are-kept.md) | fixed | `main_links_that_stall_at_a_proxy_are_dialed_afresh` | A node that is paused for over 3 s loses the messages that were queued for it, and its transfers resume or begin again |
+| 507 | [With two links cut, `cluster drain` never ended](507-drain-awaits-deposed-leaders.md) | fixed | `a_drain_does_not_wait_for_leaders_that_two_cut_links_have_deposed` | One more call to that node for each look, and a census if it misses two peers |
+| 508 | [In a ring, a read of many accounts might never end](508-wide-read-in-a-ring.md) | fixed | `in_a_ring_a_step_reaches_any_leader_before_it_is_late` | Nothing new is sent, and a step whose leader is heard does no more work |
+| 509 | [On a crowded machine, a node under TLS could not be connected to](509-handshakes-starve.md) | fixed | `handshakes_get_an_even_share_of_a_crowded_core` | Under a flood of hellos, the thread takes half of a core that it shares with a poller, where it took a seventh |
+| 517 | [One illegible record cost an unproved group its later accounts](517-illegible-record-ends-a-backup.md) | fixed | `a_key_that_is_illegible_in_every_copy_costs_a_restore_no_other_account` | None |
+| 518 | [One node's hung disk hung backups, exports and listings](518-heartbeats-of-a-hung-disk.md) | fixed | `cuts_and_listings_end_though_the_reads_of_one_node_hang` | While any read hangs on a node, a call there that has nothing to send for a whole timeout goes to another node, though it might have got on |
+| 519 | [A resent write ran twice after a restore that did not wait](519-resent-after-a-restore.md) | fixed | `nor_does_it_if_the_restore_did_not_wait_and_new_writes_run_all_the_same` | One look at the map for each batch of requests, and a comparison for each |
+| 520 | [A payment to the account of restores stopped all backups](520-payment-to-the-account-of-restores.md) | fixed | `not_even_an_admin_can_stop_backups_by_paying_the_account_of_restores` | None |
+| 521 | [A request to S3 was signed before it waited for its turn](521-signed-before-its-turn.md) | fixed | `a_request_is_signed_only_once_it_has_its_turn` | A request keeps its turn between repeats, and a read of several ranges of one part counts once |
+| 522 | [A restore that was interrupted after its check compared only the number of keys](522-rerun-restore-counts-keys.md) | fixed | `a_restore_that_is_interrupted_after_its_check_still_notices_a_changed_value` | None |
+| 523 | [A backup of nodes of 0.3.0 did not record `history expire`](523-backup-of-old-nodes-lacks-their-expiry.md) | fixed | `a_backup_of_the_last_release_holds_its_expiry` | One more call, or 64 if history has ever been expired, and only where no node is newer than 0.3.0 |
+| 524 | [A backup could be resumed over a restore by 0.3.0](524-resumed-over-an-uncounted-restore.md) | fixed | `a_backup_is_not_resumed_once_the_last_release_has_restored_into_its_cluster` | An empty cluster is listed twice |
+| 525 | [Listings still failed beside a closed client port, while accounts were being opened](525-listing-beside-new-accounts.md) | fixed | `they_do_so_while_accounts_are_being_opened_there` | None while the read is answered in time |
+| 527 | [`cluster wait` succeeded on what it had seen earlier](527-wait-believes-old-looks.md) | fixed | `an_earlier_look_does_not_hide_an_outage_that_has_begun_since` | Four looks' sets of groups are kept in place of one |
+| 528 | [`safe-to-stop` counted on a disk that took no entries](528-stop-counts-on-a-disk-without-room.md) | fixed | `no_stop_is_safe_that_leaves_a_group_to_a_disk_that_takes_nothing` | None |
+| 529 | [A scrape could show the counts of the scrape before](529-scrape-shows-old-counts.md) | fixed | `a_scrape_that_cannot_wait_for_a_survey_gets_no_old_counts_and_the_next_gets_new_ones` | The first such scrape lacks five gauges |
+| 530 | [A node whose disk read slowly kept leading](530-slow-reads-keep-the-lead.md) | fixed | `a_node_whose_reads_are_slow_hands_its_groups_over_and_no_other_is_safe_to_stop` | Nothing on a request's path |
+| 531 | [`status` showed a node with a stalled store as `waiting`](531-stalled-shown-as-waiting.md) | fixed | `a_node_whose_store_has_stalled_hands_its_groups_over_and_health_says_so` | None |
+| 532 | [Heartbeats told of slow reads at cluster version 9](532-slow-reads-told-at-version-9.md) | fixed, and never released | `slow_reads_are_neither_told_nor_judged_before_cluster_version_10` | Bug 530 remains until `cluster upgrade` |
+| 533 | [Writes that get large values and then abort are not paced](533-aborted-gets-are-not-paced.md) | open | `writes_that_get_much_and_then_abort_are_paced_by_what_they_read` |  |
+| 534 | [A write beyond its allowance reads all that it would replace](534-oversized-writes-read-all-first.md) | open | `a_write_beyond_its_allowance_stops_reading` |  |
+| 535 | [Transactions that delete large values kept each other from committing](535-large-transactions-livelock.md) | fixed | `of_transactions_whose_legs_do_not_all_fit_the_earliest_gets_every_one` | Such a leg gets `BUSY` after a second or two, and no longer at once |
+| 536 | [Transactions that abort on a large value took a node past `--memory`](536-large-failures-outgrow-memory.md) | fixed | `a_node_keeps_only_so_many_large_failures_at_once` | Most of such a burst gets `BUSY`, whatever the node's memory: a node records 63 of the largest failures at once |
+| 543 | [Half of the clocks won as a node lost a neighbour](543-a-lost-neighbour-breaks-a-tie.md) | fixed | `fifty_seeds_date_writes_by_most_clocks_though_a_zone_or_a_half_is_wrong_for_minutes` | None |
+| 544 | [A paused node let a short jump pass its probation](544-a-pause-passes-a-short-jump.md) | fixed | `a_pause_over_the_end_of_a_short_jump_does_not_pass_its_probation` | A probation takes a round of heartbeats longer |
+| 545 | [A second short jump inherited the probation of the first](545-a-second-jump-inherits-a-probation.md) | fixed | `a_second_jump_does_not_inherit_the_probation_of_one_that_nearly_returned` | None |
+| 546 | [One slow clock misdated writes for a minute after a staggered start](546-a-slow-clock-misdates-a-staggered-start.md) | fixed | `a_clock_that_is_heard_late_settles_what_the_first_present_left_open` | A short jump of most clocks can move such a node up within that interval too, so by a minute at most |
+| 547 | [The excuse of a fenced node's clock passed to another](547-an-excuse-passes-to-another-clock.md) | fixed | `the_excuse_of_a_clock_that_has_returned_does_not_pass_to_the_next_that_falls_silent` | Clocks that are shut out count again for up to a second after such a change |
+| 548 | [A leader behind slow links took no write](548-slow-links-give-no-lease.md) | fixed | `a_leader_whose_leases_end_before_they_reach_it_takes_writes` | A write waits for as long as the round trip exceeds 2 s, and up to two heartbeats more |

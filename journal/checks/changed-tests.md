@@ -2015,3 +2015,7 @@ The old demand stays for writes that get the value, as the expected failure of [
 After seed 170000349, a draft excused the clocks that a boot hears whenever they are most of all, even if it can serve no group. A second reader turned that down, and the oracle is as it was.
 An excuse lasts for the whole run, so that one covered [bug 546](../bugs/546-a-slow-clock-misdates-a-staggered-start.md): seed 174000300 passed with it, and without the fix.
 Both seeds now pass with the strict oracle. The first failure of 170000349 could not be replayed, so its cause is not known.
+
+## Deleting transactions and the cluster version
+
+`a_full_disk_takes_a_step_that_only_deletes_while_a_majority_has_headroom` and its neighbour for many intents now set cluster version 10, which that rule waits for since bug 482. Their assertions are unchanged.
