@@ -144,6 +144,10 @@ impl Condition {
         if disk.is_store_strained {
             self.slow_until = self.slow_until.max(now + RELIEVED_FOR);
         }
+        // The strain ends with that read, and the next may be as slow.
+        if disk.reads.is_overdue {
+            self.slow_to_read_until = now + GOOD_FOR;
+        }
         if disk.has_given_way && self.stood_back.is_none_or(|(until, _)| until <= now) {
             let recent = self.stood_back.filter(|&(until, _)| now - until < RELAPSE_WITHIN);
             let doublings = recent.map_or(0, |(_, it)| RELAPSE_DOUBLINGS.min(it + 1));
@@ -163,7 +167,7 @@ impl Condition {
         }
     }
 
-    /// Whether it is slow, and its reads are a reason.
+    /// Whether its reads have lately made it slow.
     pub(crate) fn is_slow_to_read(&self, now: Moment) -> bool {
         now < self.slow_to_read_until
     }

@@ -68,7 +68,7 @@ impl LivenessSnapshot {
         self.symptom
     }
 
-    /// Whether this node's disk reads far more slowly than its neighbours'.
+    /// Whether this node's disk reads far more slowly than its neighbours', or than any working disk.
     pub fn is_slow_to_read(&self) -> bool {
         self.is_slow_to_read
     }

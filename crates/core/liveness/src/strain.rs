@@ -46,6 +46,8 @@ pub struct ReadTimes {
     pub(crate) usual: Duration,
     /// What its neighbours compare theirs with, so that none seems slow merely for reading more.
     pub(crate) longest: Duration,
+    /// Whether one is taking longer than on any working disk. Both times are then zero.
+    pub(crate) is_overdue: bool,
 }
 
 /// Turns reports into a [`Strain`]. A full buffer alone is usual under a bulk load, so it goes by time.
@@ -82,14 +84,15 @@ impl StrainGauge {
         }
     }
 
-    /// How slow reads have been, short of a strain.
+    /// How slow reads have been.
     pub fn read_times(&self) -> ReadTimes {
         let notable = self.samples.iter().filter(|&&it| it * SLOW_FACTOR >= SAMPLE_INTERVAL);
         let mut waits = Vec::from_iter(notable.copied());
         waits.sort_unstable_by(|one, other| other.cmp(one));
         let usual = waits.get(SAMPLES / 2).filter(|&&it| it >= SAMPLE_INTERVAL);
         let [usual, longest] = [usual, waits.first()].map(|it| it.copied().unwrap_or_default());
-        ReadTimes { usual, longest }
+        let is_overdue = self.reads.values().any(|&it| it > READ_ALLOWANCE);
+        ReadTimes { usual, longest, is_overdue }
     }
 
     fn sample(&mut self, read: Duration, now: Moment) {
@@ -114,6 +117,7 @@ impl StrainGauge {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fitness::{Condition, DiskReport};
 
     #[test]
     fn one_read_that_hangs_stalls_a_store_but_neither_many_reads_nor_a_pause_do() {
@@ -146,6 +150,24 @@ mod tests {
         assert_eq!(worst(2_000, 20_000), SLOWEST_READ);
         let (cold_cache, one_hiccup) = (worst(40, 20_000), worst(2_000, 2_000));
         assert_eq!([cold_cache, one_hiccup], [Duration::ZERO; 2]);
+    }
+
+    #[test]
+    fn a_disk_stays_slow_to_read_however_long_each_read_takes() {
+        for each in [2_000, 3_200, 4_000, 10_500, 45_000] {
+            let (mut gauge, mut condition) = (StrainGauge::default(), Condition::new());
+            for millis in (0..130_000).step_by(100) {
+                let now = Moment(millis * 1000);
+                let reads = Vec::from_iter((millis < 100_000).then_some((0, millis / each)));
+                gauge.observe(StoreReport { reads, ..<_>::default() }, now);
+                let disk = DiskReport { reads: gauge.read_times(), ..<_>::default() };
+                condition.observe(disk, Some(Duration::from_millis(1)), now);
+                if (5_000..100_000).contains(&millis) {
+                    assert!(condition.is_slow_to_read(now), "reads of {each} ms, at {millis}");
+                }
+            }
+            assert!(!condition.is_slow_to_read(Moment(130_000_000)));
+        }
     }
 
     #[test]
