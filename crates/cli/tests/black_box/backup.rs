@@ -289,6 +289,42 @@ async fn nor_does_it_if_the_restore_did_not_wait_and_new_writes_run_all_the_same
 }
 
 #[tokio::test]
+async fn nor_does_it_if_the_restored_cluster_is_backed_up_and_restored_in_turn() {
+    let (first, second, third) =
+        (Cluster::start(3).await, Cluster::start(3).await, Cluster::start(3).await);
+    let mut deposit = request("shop", [Op::add("balance", 5, None)]);
+    deposit.deadline_unix_micros = quillmark_proto::unix_micros() + 59_000_000;
+    assert_eq!(first.client.request(deposit.clone()).await.refusal(), None);
+    for (from, to) in [(&first, &second), (&second, &third)] {
+        let directory = scratch();
+        from.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+        to.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    }
+    third.client.request(deposit).await;
+    assert_eq!(third.client.get("shop", "balance").await.unwrap().unwrap(), "5");
+}
+
+#[tokio::test]
+async fn a_cluster_whose_only_key_comes_and_goes_is_backed_up() {
+    let cluster = Cluster::start(3).await;
+    let write = async {
+        loop {
+            cluster.client.put("shop", "lock", "held").await.unwrap();
+            cluster.client.execute("shop", [Op::delete("lock")]).await.unwrap();
+        }
+    };
+    let back_up = async {
+        for directory in std::iter::repeat_with(scratch).take(40) {
+            cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+        }
+    };
+    tokio::select! {
+        never = write => never,
+        () = back_up => {}
+    }
+}
+
+#[tokio::test]
 async fn a_restore_waits_for_the_nodes_clocks_though_its_own_is_ahead_of_them() {
     let (cluster, directory) = (Cluster::start(3).await, scratch());
     let late = Cluster::start_with_clocks(3).await;

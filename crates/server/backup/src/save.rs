@@ -1,18 +1,19 @@
 //! Making a backup: a plan, then each slice's parts and index, and last the manifest.
 
 use crate::{
-    Reader, Repository, Tally, bookmark,
+    Reader, Repository, Tally, bookmark, cut,
     names::{index_name, manifest_name, plan_name},
     repository::Stored,
     series::Place,
     slice::{self, sum_of},
     succession::{Candidate, ensure_may_add, ensure_not_overtaken},
+    walk::{Step, Walk},
 };
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use quillmark_proto::{
-    BackupIndex, BackupManifest, BackupPlan, BeginBackupReply, BeginBackupRequest, HashRange,
+    BackupIndex, BackupManifest, BackupPlan, BeginBackupReply, BeginBackupRequest, Cut, HashRange,
     Retention, UnprovedGroup, unix_micros,
 };
 use std::{collections::BTreeMap, ops::Range};
@@ -93,6 +94,26 @@ async fn is_empty(reader: &Reader) -> Result<bool> {
     bookmark::ensure_no_restore(reader).await.map(|()| is_empty)
 }
 
+/// Whether the cut at `time` has no key. A listing would miss one that has been deleted since.
+/// Fails if a restore is filling the cluster.
+async fn is_empty_at(reader: &Reader, time: u64) -> Result<bool> {
+    let has_no_key = async |first: u64| {
+        let groups = first..reader.groups().min(first + MAX_SLICE_GROUPS);
+        let request = cut::request(Cut { time, history_after: None, only_key: None }, groups);
+        let mut walk = Walk::new(reader, request, None);
+        while let Some(step) = walk.next().await? {
+            if matches!(step, Step::Block(_)) {
+                return Ok(false);
+            }
+        }
+        anyhow::Ok(true)
+    };
+    let firsts = stream::iter((0..reader.groups()).step_by(MAX_SLICE_GROUPS as usize));
+    let all = firsts.map(has_no_key).buffer_unordered(CHECKS_AT_ONCE).try_all(std::future::ready);
+    let is_empty = reader.holding(time, all).await?;
+    bookmark::ensure_no_restore(reader).await.map(|()| is_empty)
+}
+
 async fn plan(
     reader: &Reader,
     (cluster, retention): (Bytes, Retention),
@@ -104,7 +125,7 @@ async fn plan(
     let (began_unix_micros, full) = (unix_micros(), mode == Mode::Full);
     let time = reader.time_for_cut(None).await?;
     // Its first write may have come just before that time.
-    let (floor, was_empty) = (String::new(), Some(was_empty && is_empty(reader).await?));
+    let (floor, was_empty) = (String::new(), Some(was_empty && is_empty_at(reader, time).await?));
     Ok(BackupPlan {
         cluster,
         began_unix_micros,

@@ -3,6 +3,7 @@
 use crate::Node;
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_gateway::{Pieces, Room};
+use quillmark_ledger::NEAR_MICROS;
 use quillmark_placement::Map;
 use quillmark_proto::{Piece, ReadGroupsRequest, Retention, piece::Kind};
 use std::sync::Arc;
@@ -31,7 +32,7 @@ pub(crate) fn read_groups(
         return Ok(pieces);
     }
     let checked = async move {
-        restore_edits_if_whole(&node).await?;
+        restores_if_whole(&node).await?;
         Ok::<_, Status>(pieces.and_then(move |piece| stamp(node.clone(), piece)))
     };
     Ok(stream::once(checked).try_flatten().boxed())
@@ -39,12 +40,18 @@ pub(crate) fn read_groups(
 
 async fn stamp(node: Arc<Node>, mut piece: Piece) -> Result<Piece, Status> {
     if let Some(Kind::End(it) | Kind::Unchanged(it) | Kind::Refuted(it)) = &mut piece.kind {
-        it.restore_edits = restore_edits_if_whole(&node).await?;
+        let (edits, until) = restores_if_whole(&node).await?;
+        it.restore_edits = edits;
+        // No group knows the deadlines of restored writes. Once they are past, a backup may leave unused groups out again.
+        if it.version > 0 || until.saturating_add(NEAR_MICROS) > node.agreed_unix_micros() {
+            it.resendable_until_unix_micros = it.resendable_until_unix_micros.max(until);
+        }
     }
     Ok(piece)
 }
 
-async fn restore_edits_if_whole(node: &Node) -> Result<u32, Status> {
+/// How often a restore has begun or ended, and the latest deadline of a write that came with one.
+async fn restores_if_whole(node: &Node) -> Result<(u32, u64), Status> {
     // A restore's entries may get here before the map that allows them, but they name its version.
     let heard_of = node.budget.clock.horizon().map_version;
     let view = match node.view.load_full() {
@@ -57,5 +64,5 @@ async fn restore_edits_if_whole(node: &Node) -> Result<u32, Status> {
              `quillmark restore` first",
         ));
     }
-    Ok(view.map().restore_edits())
+    Ok((view.map().restore_edits(), view.map().resendable_until_unix_micros()))
 }
