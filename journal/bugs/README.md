@@ -511,3 +511,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 546 | [One slow clock misdated writes for a minute after a staggered start](546-a-slow-clock-misdates-a-staggered-start.md) | fixed | `a_clock_that_is_heard_late_settles_what_the_first_present_left_open` | A short jump of most clocks can move such a node up within that interval too, so by a minute at most |
 | 547 | [The excuse of a fenced node's clock passed to another](547-an-excuse-passes-to-another-clock.md) | fixed | `the_excuse_of_a_clock_that_has_returned_does_not_pass_to_the_next_that_falls_silent` | Clocks that are shut out count again for up to a second after such a change |
 | 548 | [A leader behind slow links took no write](548-slow-links-give-no-lease.md) | fixed | `a_leader_whose_leases_end_before_they_reach_it_takes_writes` | A write waits for as long as the round trip exceeds 2 s, and up to two heartbeats more |
+| 550 | [A resent write ran twice after a second restore](550-resent-after-two-restores.md) | fixed | `nor_does_it_if_the_restored_cluster_is_backed_up_and_restored_in_turn` | A backup in the two minutes after a restore may list every group |
+| 551 | [A backup of a nearly empty cluster failed, and blamed a restore](551-nearly-empty-cluster-blames-a-restore.md) | fixed | `a_cluster_whose_only_key_comes_and_goes_is_backed_up` | The groups of an empty cluster are read twice, where it was listed twice |
+| 552 | [`safe-to-stop` counted on a node whose reads took just over 3 s](552-very-slow-reads-count-for-a-stop.md) | fixed | `a_disk_stays_slow_to_read_however_long_each_read_takes` | After one such read, a node counts for no stop for 20 s |
+| 553 | [Two slow disks of three excuse each other](553-two-slow-disks-excuse-each-other.md) | open | `two_slow_disks_of_three_are_noticed` |  |

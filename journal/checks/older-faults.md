@@ -138,6 +138,8 @@ A review gathered 64 faults and gaps from the documents, journal and tests of b7
 - "A leader behind slow links takes no write": Fixed, as bug 548 (a_leader_whose_leases_end_before_they_reach_it_takes_writes; rerun on real nodes at 2.2 s). At 6 s groups hardly serve, with or without leases, and at 2.2 s status can call serving groups unavailable: both open.
 - "settle_with_room proposes without leases": No bug, by reading only. Its entry dates no change, and cannot lower the group's time.
 - "seed 174000300 dates a write 28 s early": Fixed, as bug 546, by reading its trace; the seed passes with the strict oracle, though its course has changed.
+- "behind an HTTP/2 proxy, clients never take a fresh id": Open, as bug 502. Options were only argued, none built. Shown on real nodes by a restore; the case with clocks was not rerun.
+- "Go and TypeScript silently drop an authority": Fixed, as bugs 503 (no_authority_in_a_file_is_passed_over, seen failing for Go) and 504 (an_authority_that_is_commented_out_is_not_trusted, seen failing).
 
 ## Contradictions
 
