@@ -187,7 +187,7 @@ How the promises were checked, and what each check found.
 Measurements and hunts for a cause.
 
 - [Results on one machine](investigations/results-on-one-machine.md) and [on many](investigations/results-on-many-machines.md). What earlier builds measured. The raw runs are in [data/](data).
-- [The cost of the fixes of 0.3.1](investigations/cost-of-the-fixes.md). The storm, against 0.3.0.
+- [The cost of the fixes of 0.3.1](investigations/cost-of-the-fixes.md). The storm and payments, against 0.3.0.
 - [Three failures](investigations/three-failures.md). Naive designs that drain, delete and tick, run against ours.
 - [Against etcd](investigations/against-etcd.md). The same load on etcd, and what makes that fair.
 - [Baseline](investigations/baseline.md). The first version that ran the storm, against later ones.

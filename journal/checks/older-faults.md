@@ -44,7 +44,7 @@ A review gathered 64 faults and gaps from the documents, journal and tests of b7
 | K38 | With the Helm chart every pod can read the whole Secret, including the admin's key and all nodes' keys. | Fixed, as bug 441. |
 | K39 | There is no authorisation by account: any client may read, export and follow everything, and write anywhere unless read-only. | Fixed for Prometheus, as bug 441. Rights by account and encryption at rest are features. |
 | K40 | Revocation is by hand on each node, and applications trust a revoked node until they get the list and restart. | No fault under default settings, by reading. Spreading revocations, reloading the list in applications, a replicated audit log and telling apart callers with one certificate on one host are features. Counting refusals beyond 100 is the fix of bug 70. Nodes get a backup's keys because they write its parts, and store none. Found beside it: bugs 496 and 497 (fixed), and 500 (open). |
-| K41 | The brief's 10 ms p99 for quiet writes is missed: in 2 of 6 storms (11.1 and 20.0 ms, unexplained), in the worst second of most runs, with full groups (12 to 14), TLS (26.9), a feed consumer (12.7), beside 20,000 payments a second (15 to 24), and on six machines (15.5, with 99.3% served). | Open. Three traced storms on 68da49f6 missed in no window, so the windows of 20 ms and more are not explained. See [the trace](../investigations/cost-of-the-fixes.md) for the smaller stalls. |
+| K41 | The brief's 10 ms p99 for quiet writes is missed: in 2 of 6 storms (11.1 and 20.0 ms, unexplained), in the worst second of most runs, with full groups (12 to 14), TLS (26.9), a feed consumer (12.7), beside 20,000 payments a second (15 to 24), and on six machines (15.5, with 99.3% served). | Open. On 8e59f5f6 it is missed in 2 storms of 6 (waves of 48.6 ms on 32 cores and 12.3 on 16, over limits of 3.0 and 2.8), as often as by 0.3.0 in turns with it, and in all 3 runs beside payments (14.9 to 27.1, over limits of 2.9 to 4.2). The wave on 16 cores has less margin than it had. The other cases were not run again. Three traced storms on 68da49f6 missed in no window, so the windows of 20 ms and more are not explained. See [the runs and the trace](../investigations/cost-of-the-fixes.md). |
 | K42 | Promise 4 gained the exception that payments from many quiet payers are not slowed for quiet writes (a463db58), after `payments` had missed its targets. | Fixed for missed writes, as bug 359. Quiet p99 beside such a flood is still about 55 ms. |
 | K43 | Bug 133: a flood of `Execute` above about 60,000 a second for each core gets late or no answers in place of `BUSY`. | Open. Cannot be fixed by choosing who is refused: three rules were tried, and even refusing all 128,000 calls unread takes 1.22 to 1.30 s of the core, where 1.1 s is allowed (journal/bugs/133). |
 | K44 | Under overload 6% of payments had no answer a second after their deadline. 0b64316c addresses that with unit tests only; the overload was never rerun, and "a node with no cores left cannot even refuse in time" stays. | Open. Tried: BUSY at the deadline once the home has retracted its vote. In seed 9400001368 such a payment then ran after a revival, so that was taken out. By argument, a payment whose home has voted is not certain until its abort is committed; one whose Prepare is still queued at its home could get EXPIRED, which was not built. The overload was not rerun. |
@@ -58,7 +58,7 @@ A review gathered 64 faults and gaps from the documents, journal and tests of b7
 | K52 | Moves off a zone that is down put two replicas in one zone, and the rebalancer never parts them, so `safe-to-stop --wait --zone` goes on refusing. | Fixed in its last part too, as bug 487 (`an_account_that_is_hot_only_by_its_legs_is_named_with_those_of_all_nodes`). A unit test only; it was not run without the fix, nor tried on real nodes. |
 | K53 | Six exports and five backups failed amid faults in `chaos`, and were not traced. | No bug in what was traced. The original failures' logs were not at hand. In one new run of chaos (8 minutes, 10 kinds of fault, among them kills of all nodes) 2 of 24 exports and 2 of 24 backups failed, each with "cannot reach": all five ports refused or reset the connection. The partial backup of 0.2's command was only read: that released command writes its plan before it reads a group, and `restore` rightly passes over no partial backup. |
 | K54 | `--memory` does not count the second map that a node holds while it fetches a whole one. | Open. Bug 412 was read again and no fix was built; its expected failure stays. The cost of a sparse purge is speed work. |
-| K55 | known-issues/README.md says that each open bug has an expected failure, but the seeds of K1 and K14 have none. | Open. Its seeds need no expected failure now (K14 is fixed, K1 cannot be repeated). The storm table in docs/performance.md was not touched. |
+| K55 | known-issues/README.md says that each open bug has an expected failure, but the seeds of K1 and K14 have none. | Fixed. Its seeds need no expected failure now (K14 is fixed, K1 cannot be repeated). The storm table in docs/performance.md was measured again on 8e59f5f6, and the page names that commit. Later fixes were not timed. |
 | K56 | The final build ran no seeds beyond the tests' own (168,300 ran on earlier builds, for an aim of 300,000), though pacing and the manager of transactions changed afterwards. | Open in part. The fixes have been timed against 0.3.0, and new seeds ran on several builds with them. 300,000 seeds have not run on one build. |
 | K57 | The planted bugs `receipt-without-replies` and `withhold-receipt`, caught earlier, were missed on 14228ce9, and the store's nine were not run there. journal/checks/simulator-for-0.3.md; journal/data/planted-bugs.csv.. | Open in part. The two that were missed are now caught, by staged/receipts.rs. The store's nine were each caught by a test on b0ccf8de. The whole of scripts/planted-bugs has not been run. |
 | K58 | The last check of the promises left out latency, scale, memory, overload, TLS, bad blocks, full disks, `recover` of a real loss, old data (N31), `OtherCluster` (N32) and a cursor after a restore. | Open in part. The sixteenth to eighteenth checks give each promise's state. None of them ran at full scale or timed the 10 ms. |
