@@ -39,7 +39,7 @@ The old seeds all pass on 803e8126, with other draws, so they were staged from t
 
 ## Planted bugs
 
-On 14228ce9, [121 of the simulator's 123](../data/planted-bugs.csv) were caught. The store's nine were not run.
+On 14228ce9, [121 of the simulator's 123](../data/planted-bugs-0.3.csv) were caught. The store's nine were not run.
 
 **`receipt-without-replies` and `withhold-receipt` were missed.** Each passed the staged tests and 500 seeds of each of eight ranges. The script's last stage, with 10,000 seeds of damage, was left out. Both need a staged test.
 `ignore-hearsay-of-boots` first failed a test of limping, which may be chance.
