@@ -515,3 +515,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 551 | [A backup of a nearly empty cluster failed, and blamed a restore](551-nearly-empty-cluster-blames-a-restore.md) | fixed | `a_cluster_whose_only_key_comes_and_goes_is_backed_up` | The groups of an empty cluster are read twice, where it was listed twice |
 | 552 | [`safe-to-stop` counted on a node whose reads took just over 3 s](552-very-slow-reads-count-for-a-stop.md) | fixed | `a_disk_stays_slow_to_read_however_long_each_read_takes` | After one such read, a node counts for no stop for 20 s |
 | 553 | [Two slow disks of three excuse each other](553-two-slow-disks-excuse-each-other.md) | open | `two_slow_disks_of_three_are_noticed` |  |
+| 570 | [A program that takes nearly all free space at once stops the node](570-disk-filled-at-once.md) | open | `disk_filled_at_once.py` |  |
+| 571 | [With every disk of a group full, a transaction that deletes megabytes may not commit](571-large-deletes-on-full-disks.md) | open | None |  |
+| 572 | [Under overload, a payment may end as `OUTCOME_UNKNOWN` in place of `BUSY`](572-overload-leaves-payments-in-doubt.md) | open | None |  |
+| 573 | [A group that waits for `mend --accept` can keep its leader's node from leading sound groups](573-stranded-group-keeps-a-node-from-leading.md) | open | None |  |
