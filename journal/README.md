@@ -169,6 +169,8 @@ How the promises were checked, and what each check found.
 - [A fifteenth time](checks/promises/fifteenth-check.md). The verifier, chaos, the four clients, expiry and a rolling upgrade, mostly on commit 8f6ae255. It showed no wrong answer.
 - [A sixteenth time](checks/promises/sixteenth-check.md) and [a seventeenth](checks/promises/seventeenth-check.md). Records of requests against [the 156 promises of 0.3.0](checks/promises/promises-of-0.3.0.md). They found five bugs and three.
 - [An eighteenth](checks/promises/eighteenth-check.md). A shorter record, mostly of transactions and ledger time. It found one bug.
+- [The nineteenth check](checks/promises/nineteenth-check.md)
+- [The final checks of 0.3.1](checks/final-checks-0.3.1.md)
 - [The admitted faults of 0.3.0](checks/older-faults.md). What has become of each.
 - [Trying to create or lose money](checks/creating-money.md). Payments, cuts and the feed, tried from outside. It found two ways, both by a restore.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.

@@ -24,3 +24,7 @@ None was built. They were judged by argument.
 | The leader measures that by its monotonic clock | It seems sound. But it takes an earlier copy of each group's forgotten deadlines, and writes still fail for the first minute, and again after a restart. It does nothing for a restore. |
 | After such a refusal, the client gets the id of its next write by a request that cannot write | It seems sound, and is the one to try. It changes all four clients, and must stay safe beside nodes of 0.3.0. |
 | An option that says that the proxy never repeats | It leaves the default broken. A proxy that passes TCP on already has that effect. |
+
+## A later attempt
+
+With [a patch](502.patch) for 8e59f5f6, the four clients get a write's fresh id beforehand behind a proxy. It was not merged, since it had no independent test.

@@ -15,3 +15,7 @@ A node compares its reads with the median of its neighbours' disks, which of two
 ## Fix
 
 None was tried.
+
+## A later attempt
+
+With [a patch](553-and-556.patch), a node counts as slow to read whatever its neighbours do, and the expected failure passes. The slow nodes still lead, and a cluster whose disks are all slow approves no stop. It was not merged, since it has not run on real nodes and had no independent test.

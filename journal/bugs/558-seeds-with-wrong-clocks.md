@@ -1,0 +1,17 @@
+# 558. While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early
+
+**Status:** open. It has no expected failure.
+
+**Found by:** the simulator, on 8e59f5f6.
+
+## How it showed
+
+In seeds 175000254, 175000458, 175000763, 175001130, 175001607, 176001381 and 176001444, ledger time was further ahead than most clocks had been. Seed 176000856 dated a write 32 s early.
+
+## Cause
+
+Not known, nor whether the product or the oracle is wrong. The first two fail just as two nodes see only each other.
+
+## What was tried
+
+Those two were replayed. No fix was tried, and nothing was run on real nodes.
