@@ -87,6 +87,25 @@ fn changes_that_a_clock_has_dated_too_early_are_kept_for_their_full_time() {
     simulation.demand_expiry_within(80 * SECOND);
 }
 
+/// The node whose clock was right would hold them too, but stays down.
+#[test]
+fn they_are_though_that_clock_is_set_right_in_a_restart() {
+    let mut simulation = written();
+    simulation.keep_for(HOLD + 40 * SECOND);
+    simulation.start_two_after(40 * SECOND, -39 * SECOND as i64);
+    simulation.run_for(2 * SECOND);
+    simulation.write_everywhere();
+    simulation.end_absence(&Absence::Down(3));
+    simulation.nodes().for_each(|node| simulation.begin_absence(Absence::Down(node)));
+    simulation.machine(2).clock_error = 0;
+    [2, 3].into_iter().for_each(|node| simulation.end_absence(&Absence::Down(node)));
+    simulation.run_for(5 * SECOND);
+    simulation.trust_disks();
+    simulation.run_for(HOLD + 30 * SECOND);
+    simulation.end_absence(&Absence::Down(1));
+    simulation.demand_expiry_within(300 * SECOND);
+}
+
 #[test]
 fn so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart() {
     for restart_after in [None, Some(5), Some(65)] {

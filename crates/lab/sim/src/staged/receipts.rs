@@ -40,3 +40,15 @@ fn a_write_is_answered_though_the_receipts_that_followed_its_acknowledgements_we
         simulation.recover_unaided();
     }
 }
+
+/// A checksum shows that a second copy has the same, and not that its node still follows.
+#[test]
+fn a_leader_answers_no_read_on_checksums_alone() {
+    let mut simulation = Simulation::calm(0, 3, 1);
+    simulation.withhold(0, |it| matches!(it.body, Body::ReadIndexAck { .. }));
+    let read = simulation.begin_operation(0, None, 10 * SECOND);
+    simulation.attempt(read, simulation.nodes_of(0)[0]);
+    assert!(!simulation.run_until(100 * MILLISECOND, |it| it.oracle.history.is_complete(read)));
+    simulation.network.filters.clear();
+    assert!(simulation.run_until(5 * SECOND, |it| it.oracle.history.is_complete(read)));
+}
