@@ -60,7 +60,7 @@ A review gathered 64 faults and gaps from the documents, journal and tests of b7
 | K54 | `--memory` does not count the second map that a node holds while it fetches a whole one. | Open. Bug 412 was read again and no fix was built; its expected failure stays. The cost of a sparse purge is speed work. |
 | K55 | known-issues/README.md says that each open bug has an expected failure, but the seeds of K1 and K14 have none. | Fixed. Its seeds need no expected failure now (K14 is fixed, K1 cannot be repeated). The storm table in docs/performance.md was measured again on 8e59f5f6, and the page names that commit. Later fixes were not timed. |
 | K56 | The final build ran no seeds beyond the tests' own (168,300 ran on earlier builds, for an aim of 300,000), though pacing and the manager of transactions changed afterwards. | Open in part. The fixes have been timed against 0.3.0, and new seeds ran on several builds with them. 300,000 seeds have not run on one build. |
-| K57 | The planted bugs `receipt-without-replies` and `withhold-receipt`, caught earlier, were missed on 14228ce9, and the store's nine were not run there. journal/checks/simulator-for-0.3.md; journal/data/planted-bugs.csv.. | Open in part. The two that were missed are now caught, by staged/receipts.rs. [All 146 were planted](planted-bugs.md) on 8e59f5f6: the store's nine and 132 of the simulator's 137 were caught, one of them probably by a side effect. Five were missed. |
+| K57 | The planted bugs `receipt-without-replies` and `withhold-receipt`, caught earlier, were missed on 14228ce9, and the store's nine were not run there. journal/checks/simulator-for-0.3.md; journal/data/planted-bugs.csv.. | Open in part. The two that were missed are now caught, by staged/receipts.rs. [All 146 were planted](planted-bugs.md) on 8e59f5f6: the store's nine and 132 of the simulator's 137 were caught, one of them probably by a side effect. Five were missed, and each now has a staged test that catches it. |
 | K58 | The last check of the promises left out latency, scale, memory, overload, TLS, bad blocks, full disks, `recover` of a real loss, old data (N31), `OtherCluster` (N32) and a cursor after a restore. | Open in part. The sixteenth to eighteenth checks give each promise's state. None of them ran at full scale or timed the 10 ms. |
 | K59 | Never run: a full 470 GiB node; real power cuts, torn blocks or a missing directory sync outside the log; the image and the chart; coverage-guided fuzzing; a feed an hour behind; long storms and the storm on 60 machines with 0.3; Go's client with the versions in its go.mod. docs/limits.md; docs/performance.md; clients/go/README.md.. | Open. None of these was run. They need hardware, a container engine or a module proxy that was not at hand, but for the fuzzing and the feed an hour behind, which were not tried. |
 | K60 | The rolling upgrade was tested only against the same build with `--inject-next-version`, and no code keeps a new format behind the gate. | Fixed for the upgrade, which is now tested against the real 0.3.0. The rest was not looked at. |

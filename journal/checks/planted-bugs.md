@@ -17,6 +17,9 @@ None of the five had the script's long searches. The reasons come from reading t
 | `receipt-without-changes` | The test that caught it before | From cluster version 10 a receipt also covers what was read. |
 | `vote-without-time` | The test that caught it before | From cluster version 10 heartbeats also carry ledger time. |
 
+Each now has a staged test, named in the data, that fails with its patch alone and passes without.
+That of `read-without-quorum` shows only that a read waits for its confirmation. It stages no stale read.
+
 ## A doubtful catch
 
 `refuse-writes-on-arrival` passes the test that was written for it. It fails another, probably because the patch also refuses the steps that end a payment.
