@@ -1,6 +1,6 @@
 # 556. If one node goes just as a fenced one with a wrong clock returns, writes can be dated by wrong clocks
 
-**Status:** open. It has no expected failure.
+**Status:** open. Its expected failure is `nor_does_it_pass_if_both_happen_at_once`.
 
 **Found by:** a reading of bug 547's fix.
 

@@ -1,6 +1,6 @@
 # 558. While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early
 
-**Status:** open. It has no expected failure.
+**Status:** open. Its expected failure is `the_open_seed_in_which_two_nodes_see_only_each_other_holds`.
 
 **Found by:** the simulator, on 8e59f5f6.
 

@@ -1,6 +1,6 @@
 # 559. Amid the loss of several disks and `cluster recover`, a payment can lose a leg that its group held
 
-**Status:** open. It has no expected failure.
+**Status:** open. Its expected failure is `the_open_seed_in_which_a_disaster_costs_a_leg_holds`.
 
 **Found by:** the simulator, in seed 9405001085 on 8e59f5f6.
 

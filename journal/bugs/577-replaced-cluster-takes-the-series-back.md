@@ -1,6 +1,6 @@
 # 577. Until the first backup after `restore --take-over`, the replaced cluster can take the series back
 
-**Status:** open. It has no expected failure.
+**Status:** open. Its expected failure is `a_replaced_cluster_is_refused_before_its_heirs_first_backup`.
 
 **Found by:** an independent test of backups, on real processes, in three runs of three.
 

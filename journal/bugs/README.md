@@ -515,14 +515,14 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 551 | [A backup of a nearly empty cluster failed, and blamed a restore](551-nearly-empty-cluster-blames-a-restore.md) | fixed | `a_cluster_whose_only_key_comes_and_goes_is_backed_up` | The groups of an empty cluster are read twice, where it was listed twice |
 | 552 | [`safe-to-stop` counted on a node whose reads took just over 3 s](552-very-slow-reads-count-for-a-stop.md) | fixed | `a_disk_stays_slow_to_read_however_long_each_read_takes` | After one such read, a node counts for no stop for 20 s |
 | 553 | [Two slow disks of three excuse each other](553-two-slow-disks-excuse-each-other.md) | open | `two_slow_disks_of_three_are_noticed` |  |
-| 554 | [A short jump of the clocks can move a new node up to a minute ahead](554-a-short-jump-after-a-staggered-start.md) | open | None |  |
-| 555 | [Two jumps of the clocks under 5 s apart count as one](555-a-brief-return-of-the-clocks-is-missed.md) | open | None |  |
-| 556 | [If one node goes just as a fenced one with a wrong clock returns, writes can be dated by wrong clocks](556-an-excuse-passes-within-one-turn.md) | open | None |  |
-| 557 | [At round trips of over 2 s, `status` can say that serving groups have no quorum](557-no-quorum-behind-slow-links.md) | open | None |  |
-| 558 | [While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early](558-seeds-with-wrong-clocks.md) | open | None |  |
-| 559 | [Amid the loss of several disks and `cluster recover`, a payment can lose a leg that its group held](559-a-leg-is-lost-in-a-disaster.md) | open | None |  |
+| 554 | [A short jump of the clocks can move a new node up to a minute ahead](554-a-short-jump-after-a-staggered-start.md) | open | `a_short_jump_moves_no_present_within_what_the_first_clocks_left_open` |  |
+| 555 | [Two jumps of the clocks under 5 s apart count as one](555-a-brief-return-of-the-clocks-is-missed.md) | open | `two_short_jumps_are_not_one_to_a_node_that_missed_a_few_seconds_between_them` |  |
+| 556 | [If one node goes just as a fenced one with a wrong clock returns, writes can be dated by wrong clocks](556-an-excuse-passes-within-one-turn.md) | open | `nor_does_it_pass_if_both_happen_at_once` |  |
+| 557 | [At round trips of over 2 s, `status` can say that serving groups have no quorum](557-no-quorum-behind-slow-links.md) | open | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` |  |
+| 558 | [While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early](558-seeds-with-wrong-clocks.md) | open | `the_open_seed_in_which_two_nodes_see_only_each_other_holds` |  |
+| 559 | [Amid the loss of several disks and `cluster recover`, a payment can lose a leg that its group held](559-a-leg-is-lost-in-a-disaster.md) | open | `the_open_seed_in_which_a_disaster_costs_a_leg_holds` |  |
 | 570 | [A program that takes nearly all free space at once stops the node](570-disk-filled-at-once.md) | open | `disk_filled_at_once.py` |  |
 | 571 | [With every disk of a group full, a transaction that deletes megabytes may not commit](571-large-deletes-on-full-disks.md) | open | None |  |
 | 572 | [Under overload, a payment may end as `OUTCOME_UNKNOWN` in place of `BUSY`](572-overload-leaves-payments-in-doubt.md) | open | None |  |
 | 573 | [A group that waits for `mend --accept` can keep its leader's node from leading sound groups](573-stranded-group-keeps-a-node-from-leading.md) | open | None |  |
-| 577 | [Until the first backup after `restore --take-over`, the replaced cluster can take the series back](577-replaced-cluster-takes-the-series-back.md) | open | None |  |
+| 577 | [Until the first backup after `restore --take-over`, the replaced cluster can take the series back](577-replaced-cluster-takes-the-series-back.md) | open | `a_replaced_cluster_is_refused_before_its_heirs_first_backup` |  |

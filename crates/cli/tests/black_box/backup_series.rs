@@ -177,3 +177,19 @@ async fn not_even_an_admin_can_stop_backups_by_paying_the_account_of_restores() 
     }
     cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
 }
+
+/// Bug 577.
+#[tokio::test]
+#[should_panic(expected = "the replaced cluster added to the series")]
+async fn a_replaced_cluster_is_refused_before_its_heirs_first_backup() {
+    let (old, directory) = (Cluster::launch(3, |it| it.groups = 1).await, scratch());
+    let path = directory.path().display();
+    old.client.put("shop", "owed", "30").await.unwrap();
+    old.shell(&format!("backup {path}")).await.succeeds();
+    let heir = Cluster::launch(3, |it| it.groups = 1).await;
+    heir.shell(&format!("restore --no-wait --take-over {path}")).await.succeeds();
+    let backups = || directory.path().read_dir().unwrap().count();
+    let before = backups();
+    let _outcome = old.shell(&format!("backup {path}")).await;
+    assert_eq!(backups(), before, "the replaced cluster added to the series");
+}

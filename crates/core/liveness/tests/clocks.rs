@@ -627,3 +627,56 @@ fn the_excuse_of_a_clock_that_has_returned_does_not_pass_to_the_next_that_falls_
     (nodes.nodes[1].is_paused, nodes.nodes[3].is_paused) = (true, false);
     nodes.run_checking(SECOND, |it| assert_eq!(it.date_error_of(0), Some(0)));
 }
+
+/// One of these delays has the clock return in the very turn in which the other is given up.
+#[test]
+#[should_panic(expected = "assertion `left == right` failed:")]
+fn nor_does_it_pass_if_both_happen_at_once() {
+    for turns in 0..100 {
+        let mut nodes = Nodes::new(&[0; 4]);
+        nodes.nodes[2..].iter_mut().for_each(|it| it.error = -600);
+        nodes.run(SECOND);
+        nodes.nodes[3].is_paused = true;
+        nodes.run(7 * SECOND);
+        nodes.nodes[0].monitor.excuse_clocks(|| Excused { shut_out: 1, all_at_first: true });
+        nodes.nodes[1].is_paused = true;
+        nodes.run(turns * 10 * MILLISECOND);
+        nodes.nodes[3].inbox.clear();
+        nodes.nodes[3].is_paused = false;
+        nodes.run_checking(SECOND, |it| assert_eq!(it.date_error_of(0), Some(0), "{turns} turns"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it follows a short jump")]
+fn a_short_jump_moves_no_present_within_what_the_first_clocks_left_open() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    nodes.nodes[2].is_paused = true;
+    nodes.nodes.iter_mut().for_each(|it| it.inbox.clear());
+    nodes.restart(0, 50);
+    nodes.restart(1, 0);
+    for _ in 0..100 {
+        nodes.nodes.iter_mut().for_each(|it| it.monitor.excuse_clocks(Default::default));
+        nodes.run(100 * MILLISECOND);
+    }
+    assert_eq!(nodes.date_error_of(1), Some(0));
+    nodes.nodes.iter_mut().for_each(|it| it.error += 600);
+    nodes.run_checking(5 * SECOND, |it| {
+        assert!(it.date_error_of(1) <= Some(0), "it follows a short jump");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it takes two jumps for one")]
+fn two_short_jumps_are_not_one_to_a_node_that_missed_a_few_seconds_between_them() {
+    let mut nodes = Nodes::new(&[0, 0, 0]);
+    nodes.hold_all_at(86_400, 40, 0);
+    nodes.nodes[0].is_paused = true;
+    nodes.hold_all_at(0, 3, 0);
+    nodes.hold_all_at(86_400, 1, 0);
+    nodes.nodes[0].inbox.clear();
+    nodes.nodes[0].is_paused = false;
+    nodes.run_checking(40 * SECOND, |it| {
+        assert!(it.date_error_of(0) <= Some(0), "it takes two jumps for one");
+    });
+}

@@ -379,3 +379,17 @@ fn the_seed_in_which_a_disk_falls_silent_while_the_word_of_trust_is_on_its_way_h
 fn the_seed_in_which_word_of_a_probation_comes_six_seconds_late_holds() {
     assert_eq!(quillmark_sim::run_all(800_000_706..800_000_707, 1).failures, []);
 }
+
+/// Bug 558.
+#[test]
+#[should_panic(expected = "further ahead than most clocks")]
+fn the_open_seed_in_which_two_nodes_see_only_each_other_holds() {
+    assert_eq!(quillmark_sim::run_all(175_000_254..175_000_255, 1).failures, []);
+}
+
+/// Bug 559.
+#[test]
+#[should_panic(expected = "and made it 0 times")]
+fn the_open_seed_in_which_a_disaster_costs_a_leg_holds() {
+    assert_eq!(quillmark_sim::run_all(9_405_001_085..9_405_001_086, 1).failures, []);
+}

@@ -68,3 +68,19 @@ fn such_a_leader_dates_no_later_write_before_a_time_from_now() {
         assert!(simulation.run_until(20 * SECOND, |it| it.oracle.history.is_complete(write)));
     }
 }
+
+#[test]
+#[should_panic(expected = "is said not to serve")]
+fn a_group_that_takes_writes_behind_slow_links_is_said_to_serve() {
+    for seed in 0..SEEDS {
+        let mut simulation = with_slow_links(seed, &[1, 2, 3], 2_200 * MILLISECOND);
+        for group in 0..6 {
+            let writes = [1, 2, 3].map(|node| simulation.begin_write(group, node));
+            let is_doubted = simulation.run_until(10 * SECOND, |it| !it.survey().serves(group));
+            let is_done =
+                |it: &Simulation| writes.iter().any(|&write| it.oracle.history.is_complete(write));
+            assert!(simulation.run_until(20 * SECOND, is_done));
+            assert!(!is_doubted, "group {group} takes a write, and is said not to serve");
+        }
+    }
+}
