@@ -15,12 +15,12 @@ use crate::{
 use anyhow::{Result, bail, ensure};
 use futures::future::{join_all, select_ok};
 use quillmark_client::Client;
+use quillmark_forced_recovery::{Obstacle, Recovery, Step};
 use quillmark_model::Versions;
 use quillmark_proto::{
     ChangeRequest, InspectRequest, Inspection, ListSurvivorsRequest, Survivors,
     change_request::Change,
 };
-use quillmark_revival::{Obstacle, Recovery, Step};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,

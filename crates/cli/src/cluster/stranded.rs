@@ -6,8 +6,8 @@ use super::{intents, reach::reach};
 use crate::{change::hex, confirm::confirm, target::Target};
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{StreamExt, future::join_all, stream};
+use quillmark_forced_recovery::Undecided;
 use quillmark_proto::{EndIntentRequest, Intent, Intents, ListIntentsRequest};
-use quillmark_revival::Undecided;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,

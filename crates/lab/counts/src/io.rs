@@ -4,11 +4,11 @@ use crate::{
     agenda::{Micros, Step},
     node::{Node, Waiter, wait_for},
 };
-use quillmark_coordinator::{Event, FrameFilter, View};
+use quillmark_control::{Event, FrameFilter, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::{Reply, reply::Outcome};
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
-use quillmark_wiring::{Io, Job, Mail};
+use quillmark_runtime::{Io, Job, Mail};
 use std::sync::Arc;
 
 const LINK_TIME: Micros = 150;

@@ -137,7 +137,8 @@ impl Cluster {
                 Op::add("balance", 1, None),
             ],
             request_id: self.random.random::<[u8; 16]>().to_vec().into(),
-            deadline_unix_micros: quillmark_wiring::Io::unix_micros(&self.nodes[leader]) + DEADLINE,
+            deadline_unix_micros: quillmark_runtime::Io::unix_micros(&self.nodes[leader])
+                + DEADLINE,
             ..Request::default()
         };
         (group, leader, request)

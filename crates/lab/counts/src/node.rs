@@ -8,8 +8,8 @@ use crate::{
 use quillmark_model::{GroupId, Moment, NodeId, Stored, World};
 use quillmark_proto::Request;
 use quillmark_replica::{Applier, Budget, Effects, Input, Limits, Replica, Task};
+use quillmark_runtime::{self as wiring, AfterSync, Handling};
 use quillmark_sim::Founder;
-use quillmark_wiring::{self as wiring, AfterSync, Handling};
 use std::{cell::RefCell, mem, rc::Rc};
 
 pub(crate) type Waiter = wiring::Waiter<()>;

@@ -8,7 +8,7 @@ use crate::{
 use quillmark_ledger::{Extent, Head};
 use quillmark_model::{Data, NodeId};
 use quillmark_placement::Change;
-use quillmark_wiring::expiry::is_hold_taken;
+use quillmark_runtime::expiry::is_hold_taken;
 use std::time::Duration;
 
 /// How long a hold lasts here. With the real minute, a storm's restarts would let nothing expire.

@@ -1,7 +1,7 @@
 //! A backup of one group: one reading of a frozen copy, which is confirmed if it adds up.
 
 use crate::{simulation::Simulation, world::Cargo};
-use quillmark_copies::{Tally, adoption::is_adopted};
+use quillmark_integrity::{Tally, adoption::is_adopted};
 use quillmark_model::NodeId;
 
 impl Simulation {

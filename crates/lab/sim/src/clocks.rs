@@ -9,7 +9,7 @@ use crate::{
 use quillmark_ledger::Command;
 use quillmark_model::{Disk, LogRecord, METADATA_GROUP, Moment, NodeId, ReplicaId, World};
 use quillmark_replica::LogWrite;
-use quillmark_wiring::time;
+use quillmark_runtime::time;
 
 impl Simulation {
     /// The victim's clock steps, mostly ahead, while that node is down or cut off, or while all are down.

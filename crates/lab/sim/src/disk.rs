@@ -5,7 +5,7 @@ use quillmark_ledger::MemoryData;
 use quillmark_model::{
     self as model, BootId, Data, DiskId, GroupId, LogRecord, MapVersion, Stored, VoteFloor,
 };
-use quillmark_wiring::Write;
+use quillmark_runtime::Write;
 use std::collections::{BTreeMap, btree_map::Entry};
 
 const MARK_PREFIX: &str = "mark/";

@@ -10,7 +10,7 @@ use quillmark_ledger::{Errand, Expiry, Thresholds};
 use quillmark_model::{GroupId, NodeId, ReplicaId, World};
 use quillmark_placement::Change;
 use quillmark_proto::{FollowRequest, follow_request::Start, group_of_hash};
-use quillmark_wiring::feed::admit;
+use quillmark_runtime::feed::admit;
 use std::collections::BTreeSet;
 
 const RETRY: Micros = 300 * MILLISECOND;

@@ -1,7 +1,7 @@
 //! A cluster that has just been founded, for those who drive the wiring by themselves.
 
 use crate::{event_queue::SECOND, simulation::Simulation};
-use quillmark_coordinator::{FrameFilter, View};
+use quillmark_control::{FrameFilter, View};
 use quillmark_model::{BootId, Moment, NodeId};
 use std::sync::Arc;
 

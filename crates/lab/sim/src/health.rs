@@ -29,7 +29,7 @@ impl Simulation {
             let now = Moment(self.event_queue.now() - process.started_at);
             let condition_of =
                 |group| Some(self.replica(node, group)?.condition(group, view, stopping, now));
-            Some(quillmark_wiring::census(view, stopping, condition_of))
+            Some(quillmark_runtime::census(view, stopping, condition_of))
         };
         let censuses: Vec<_> = self.nodes().map(census_of).collect();
         Survey::new(self.scenario.groups, self.nodes().zip(censuses.iter().map(Option::as_ref)))

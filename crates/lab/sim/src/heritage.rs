@@ -1,7 +1,7 @@
 //! Groups that were written before there were sums, and the vote by which they get some.
 
 use crate::{event_queue::SECOND, oracle::Heritage, simulation::Simulation, world::Step};
-use quillmark_copies::{
+use quillmark_integrity::{
     CopyReport,
     adoption::{Vote, is_adopted, is_outvoted, is_repair, vote},
     care,
@@ -10,7 +10,7 @@ use quillmark_copies::{
 };
 use quillmark_ledger::{Head, Sums};
 use quillmark_model::{Applied, CopyId, GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
-use quillmark_wiring::snapshots::adopt;
+use quillmark_runtime::snapshots::adopt;
 
 impl Simulation {
     /// Fills a copy that a bootstrap is about to install.

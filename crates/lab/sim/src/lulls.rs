@@ -5,7 +5,7 @@ use crate::{
     oracle::{Deposit, OperationId},
     simulation::Simulation,
 };
-use quillmark_coordinator::Symptom;
+use quillmark_control::Symptom;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_placement::{Change, NodeState, REPLICAS};
 use std::collections::BTreeMap;

@@ -6,10 +6,10 @@ use crate::{
     world::{Event, Packet},
 };
 use quillmark_config::{ClusterFile, NodeEntry};
-use quillmark_coordinator::Event as Control;
+use quillmark_control::Event as Control;
 use quillmark_model::{Body, Envelope, METADATA_GROUP, NodeId, Urgency};
 use quillmark_placement::DiskState;
-use quillmark_wiring as wiring;
+use quillmark_runtime as wiring;
 
 impl Simulation {
     fn address_of(&self, node: NodeId) -> String {

@@ -6,7 +6,7 @@ use crate::{
     world::{Event, Ticket, Waiter},
 };
 use bytes::Bytes;
-use quillmark_coordinator::Event as Control;
+use quillmark_control::Event as Control;
 use quillmark_model::{
     Applied, Body, ClusterId, CopyId, Envelope, GroupId, METADATA_GROUP, Membership, NodeId,
     Position, ReplicaId,

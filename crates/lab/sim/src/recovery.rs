@@ -8,8 +8,8 @@ use crate::{
     simulation::Simulation,
     world::{Process, Ticket},
 };
-use quillmark_copies::{CopyReport, Standing};
 use quillmark_health::Verdict;
+use quillmark_integrity::{CopyReport, Standing};
 use quillmark_model::{Data, GroupId, METADATA_GROUP, NodeId, ReplicaId};
 use quillmark_placement::{Change, Map, NodeState};
 use quillmark_replica::{Role, Status};
@@ -236,7 +236,7 @@ impl Simulation {
         for (node, process) in self.processes() {
             // The metadata group has its routine, so a request and its timer may be caught in passing.
             let is_routine = |(ticket, since): (&Ticket, &Micros)| {
-                matches!(ticket, Ticket::Coordinator(_)) && now - since < POLL
+                matches!(ticket, Ticket::ControlPlane(_)) && now - since < POLL
             };
             let unanswered = &process.unanswered;
             require!(unanswered.iter().all(is_routine), "node {node} owes answers: {unanswered:?}");

@@ -6,9 +6,7 @@ use crate::{
     simulation::Simulation,
     world::{Call, Event},
 };
-use quillmark_coordinator::{
-    CommandError, Committed, Event as Control, RemovalReport, RemovalWatch,
-};
+use quillmark_control::{CommandError, Committed, Event as Control, RemovalReport, RemovalWatch};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_placement::{Command, Outcome};
 use std::collections::BTreeSet;

@@ -6,11 +6,11 @@ use crate::{
     simulation::Simulation,
     world::Event,
 };
+use quillmark_forced_recovery::{Obstacle, Recovery, Step};
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_placement::Change;
 use quillmark_proto::{DiskName, ReviveRequest, Survivor, Survivors};
-use quillmark_revival::{Obstacle, Recovery, Step};
-use quillmark_wiring::revival::{self, Log};
+use quillmark_runtime::revival::{self, Log};
 
 /// From the end of the faults.
 const TIMEOUT: Micros = 120 * SECOND;

@@ -3,10 +3,10 @@
 //! The rule is the node's own. Room itself is not simulated: chance says that a snapshot does not fit.
 
 use crate::{scenario::VICTIM, simulation::Simulation};
-use quillmark_copies::spare::may_surrender;
+use quillmark_integrity::spare::may_surrender;
 use quillmark_model::{Applied, Data, GroupId, NodeId, ReplicaId, VoteFloor};
 use quillmark_replica::SnapshotOrder;
-use quillmark_wiring::snapshots::{Header, condemn};
+use quillmark_runtime::snapshots::{Header, condemn};
 
 impl Simulation {
     /// Whether `node` drops this snapshot, having given up the copy that it would replace.
@@ -17,7 +17,7 @@ impl Simulation {
             return false;
         }
         let Some(own) = self.sound_copy(header.to, group) else { return false };
-        let snapshot = quillmark_copies::describe(&header.applied);
+        let snapshot = quillmark_integrity::describe(&header.applied);
         if self.rule_on(node, group, |own, others| may_surrender(own, &snapshot, others))
             != Some(true)
         {

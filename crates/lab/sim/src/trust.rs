@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
     world::{Event, Fault},
 };
-use quillmark_coordinator::Event as Control;
+use quillmark_control::Event as Control;
 use quillmark_model::{BootId, Disk, NodeId};
 
 impl Simulation {

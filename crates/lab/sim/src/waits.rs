@@ -16,7 +16,7 @@
 //! What a node says that it waits for is never consulted.
 
 use crate::simulation::Simulation;
-use quillmark_coordinator::View;
+use quillmark_control::View;
 use quillmark_model::{
     Disk, GroupId, METADATA_GROUP, Membership, NodeId, ReplicaId, VoteFloor, World,
 };

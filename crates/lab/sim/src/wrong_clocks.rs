@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
     world::EPOCH,
 };
-use quillmark_coordinator::Health;
+use quillmark_control::Health;
 use quillmark_model::{NodeId, ReplicaId, World};
 
 /// A boot waits this long for the clocks that it does not hear.

@@ -2,7 +2,7 @@
 
 use crate::{Node, copies::report::describe_copy};
 use quillmark_backup::Source;
-use quillmark_copies::adoption::is_independent;
+use quillmark_integrity::adoption::is_independent;
 use quillmark_model::{Applied, Data};
 use quillmark_proto::{Credentials, WantedGroup};
 use quillmark_store::SnapshotReader;
@@ -48,7 +48,7 @@ impl Source for Node {
     }
 
     fn prove_soon(&self, group: u64) {
-        quillmark_wiring::Io::prove_soon(self, group);
+        quillmark_runtime::Io::prove_soon(self, group);
     }
 
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {

@@ -26,7 +26,7 @@ impl Backend for Front {
         };
         let screened =
             batch.into_iter().filter_map(|it| beginning::statements::screen(&self.0, it));
-        quillmark_wiring::submit(&*self.0, screened.map(untagged));
+        quillmark_runtime::submit(&*self.0, screened.map(untagged));
     }
 
     fn note_round_trip(&self, round_trip: Duration) {
@@ -179,7 +179,7 @@ impl Backend for Front {
     }
 
     fn may_pass_over(&self, node: u32, time: u64, ago: Duration) -> bool {
-        quillmark_wiring::time::may_pass_over(&*self.0, node, time, ago)
+        quillmark_runtime::time::may_pass_over(&*self.0, node, time, ago)
     }
 
     fn confirms_hold(&self, answers: &[NodeHorizon]) -> bool {

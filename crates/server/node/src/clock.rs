@@ -1,7 +1,7 @@
 //! Turns the system's monotonic clock into the moments that decisions take.
 
 use crate::Node;
-use quillmark_coordinator::TimeOfDay;
+use quillmark_control::TimeOfDay;
 use quillmark_model::Moment;
 use std::time::{Duration, Instant};
 

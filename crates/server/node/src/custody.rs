@@ -3,7 +3,7 @@
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_model::{Applied, GroupId, Moment, World};
-use quillmark_wiring::custody::{self, Recipient, Withheld};
+use quillmark_runtime::custody::{self, Recipient, Withheld};
 use std::time::Duration;
 
 /// A longer gap between two of the coordinator's ticks is a pause. It is also ample time, after one,

@@ -1,6 +1,6 @@
 //! Why a node did not start, or could not go on.
 
-use quillmark_coordinator::{StartError, StopReason};
+use quillmark_control::{StartError, StopReason};
 use quillmark_store::OpenError;
 use std::{io, path::PathBuf};
 

@@ -1,7 +1,7 @@
 //! The figures that are read only when somebody asks.
 
 use crate::{Node, admin::status::groups_moving};
-use quillmark_coordinator::Health;
+use quillmark_control::Health;
 use quillmark_scheduler::BusyTime;
 use std::sync::Arc;
 

@@ -3,7 +3,7 @@
 use crate::{Node, admin::status::members};
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_proto::GetHorizonRequest;
-use quillmark_wiring::{feed::closing, time};
+use quillmark_runtime::{feed::closing, time};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use tonic::Status;

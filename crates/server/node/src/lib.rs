@@ -41,13 +41,13 @@ pub use start::run;
 use arc_swap::ArcSwapOption;
 use clock::Clock;
 use dashmap::DashMap;
-use quillmark_coordinator::{FrameFilter, View};
+use quillmark_control::{FrameFilter, View};
 use quillmark_model::{BootId, DiskId, GroupId, ReplicaId, Stored, World};
 use quillmark_replica::Budget;
+use quillmark_runtime::AfterSync;
 use quillmark_store::{Log, Spool, State};
 use quillmark_tls::Identity;
 use quillmark_transport::Transport;
-use quillmark_wiring::AfterSync;
 use std::sync::{Arc, Weak, atomic::AtomicBool};
 
 /// The handles that a node's threads share.

@@ -4,7 +4,7 @@ use crate::Node;
 use crossbeam_channel::Sender;
 use quillmark_model::{GroupId, NodeId};
 use quillmark_replica::Replica;
-use quillmark_wiring::loading;
+use quillmark_runtime::loading;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{thread, time::Duration};
 

@@ -88,7 +88,7 @@ pub(crate) async fn read_here(
     let deadline = node.agreed_unix_micros() + TIMEOUT.as_micros() as u64;
     let (sender, answer) = oneshot::channel::<Reply>();
     let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
-    quillmark_wiring::cuts::barrier(node, (group, stored.as_ref()), through, deadline, waiter);
+    quillmark_runtime::cuts::barrier(node, (group, stored.as_ref()), through, deadline, waiter);
     let reply = timeout(TIMEOUT, answer).await.ok()?.ok()?;
     if reply.refusal().is_some() {
         return None;

@@ -2,7 +2,7 @@
 
 use crate::Node;
 use bytesize::ByteSize;
-use quillmark_coordinator::View;
+use quillmark_control::View;
 use quillmark_ledger::account_of;
 use quillmark_model::Moment;
 use quillmark_placement::{AccountSize, Space};

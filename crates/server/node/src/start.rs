@@ -14,7 +14,7 @@ use crate::{
     stop,
 };
 use quillmark_config::is_loopback;
-use quillmark_coordinator::{Coordinator, StartError, next_boot};
+use quillmark_control::{ControlPlane, StartError, next_boot};
 use quillmark_model::DiskId;
 use quillmark_priority::Priority;
 use quillmark_replica::{Budget, Limits};
@@ -78,7 +78,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let links = (0..pollers(&settings))
         .map(|_| single_threaded("links"))
         .collect::<io::Result<Vec<_>>>()?;
-    let schedule = quillmark_wiring::expiry::Schedule::recover(&recovered.values);
+    let schedule = quillmark_runtime::expiry::Schedule::recover(&recovered.values);
     let (node, coordinator, mailbox) =
         assemble(settings, identity, telemetry, &store, recovered, &links)?;
     let poller = links[0].handle().clone();
@@ -135,11 +135,11 @@ fn assemble(
     store: &Store,
     recovered: Recovered,
     links: &[Runtime],
-) -> Result<(Arc<Node>, Coordinator, Mailbox), Error> {
+) -> Result<(Arc<Node>, ControlPlane, Mailbox), Error> {
     let Recovered { groups, values, unproved } = recovered;
     let clock = Clock::start();
     let boot = next_boot(settings.id, &values, quillmark_proto::unix_micros(), rand::random());
-    let coordinator_settings = quillmark_coordinator::Settings {
+    let coordinator_settings = quillmark_control::Settings {
         node: settings.id,
         file: settings.cluster.clone(),
         repair_after: settings.repair_after,
@@ -149,7 +149,7 @@ fn assemble(
     };
     let last_backup = crate::admin::figures::LastBackup::recover(&values);
     let beginning = crate::beginning::recover(&values);
-    let coordinator = Coordinator::start(coordinator_settings, values, clock.now())?;
+    let coordinator = ControlPlane::start(coordinator_settings, values, clock.now())?;
     let frame_filter = coordinator.frame_filter();
 
     let usual = quillmark_transport::Options::default();
@@ -279,7 +279,7 @@ fn open_store(
             delete_delay,
             spool_bytes,
             state_file_bytes,
-            shelving: quillmark_copies::adoption::shelves,
+            shelving: quillmark_integrity::adoption::shelves,
             ..fit
         };
         let (store, recovered) = Store::open(data, options, telemetry.clone())?;

@@ -1,7 +1,7 @@
 //! How a node ends.
 
 use crate::{Error, Node};
-use quillmark_coordinator::{Event, StopReason};
+use quillmark_control::{Event, StopReason};
 use quillmark_model::{ReplicaId, Willingness, World};
 use quillmark_store::exit_at_once;
 use std::{

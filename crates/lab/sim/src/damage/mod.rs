@@ -6,10 +6,10 @@ mod transit;
 mod verdicts;
 
 use crate::{event_queue::Micros, simulation::Simulation, world::Damage};
-use quillmark_copies::describe;
+use quillmark_integrity::describe;
 use quillmark_ledger::Flaw;
 use quillmark_model::{Data, GroupId, NodeId};
-use quillmark_wiring::snapshots::{condemn, resume};
+use quillmark_runtime::snapshots::{condemn, resume};
 
 impl Simulation {
     pub(crate) fn inflict_damage(&mut self, node: NodeId, until: Micros) {

@@ -4,7 +4,7 @@ use crate::{
     simulation::Simulation,
     world::{Cargo, Contents, Damage, Packet, Transfer},
 };
-use quillmark_copies::adoption::is_adopted;
+use quillmark_integrity::adoption::is_adopted;
 use quillmark_model::{Applied, Body, Envelope, GroupId, NodeId, Opinion};
 use std::mem;
 

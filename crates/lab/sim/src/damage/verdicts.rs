@@ -2,7 +2,7 @@
 
 use crate::{scenario::VICTIM, simulation::Simulation};
 use quillmark_model::{Applied, Data, GroupId, Position, ReplicaId};
-use quillmark_wiring::snapshots::condemn;
+use quillmark_runtime::snapshots::condemn;
 
 impl Simulation {
     pub(crate) fn damage_some_copy(&mut self) {

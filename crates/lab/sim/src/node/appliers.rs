@@ -6,10 +6,10 @@ use crate::{
     simulation::Simulation,
     world::Step,
 };
-use quillmark_coordinator::StoreReport;
+use quillmark_control::StoreReport;
 use quillmark_model::{Data, GroupId, Moment, NodeId, Strain};
 use quillmark_replica::{Applier, Task};
-use quillmark_wiring as wiring;
+use quillmark_runtime as wiring;
 use std::mem;
 
 impl Host<'_> {

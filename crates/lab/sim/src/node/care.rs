@@ -7,13 +7,13 @@ use crate::{
     simulation::Simulation,
     world::{Care, Step},
 };
-use quillmark_copies::{
+use quillmark_integrity::{
     CopyReport, Standing,
     care::{self, Prospects},
     has_failed,
 };
 use quillmark_model::{CopyId, Data, GroupId, NodeId};
-use quillmark_wiring::snapshots::{condemn, resume};
+use quillmark_runtime::snapshots::{condemn, resume};
 use std::time::Duration;
 
 const ROUND: Micros = SECOND;

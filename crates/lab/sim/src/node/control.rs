@@ -8,10 +8,10 @@ use crate::{
     world::{Event as Happening, Packet, Step, Ticket},
 };
 use bytes::Bytes;
-use quillmark_coordinator::{Action, CommandError, Committed, Event, RemovalAck, StopReason, View};
+use quillmark_control::{Action, CommandError, Committed, Event, RemovalAck, StopReason, View};
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_replica::Role;
-use quillmark_wiring::control::{ControlIo, carry_out};
+use quillmark_runtime::control::{ControlIo, carry_out};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The same for every event, since they share one queue.
@@ -38,7 +38,7 @@ impl ControlIo for &Host<'_> {
         self.simulation().process(self.node).removal_acks.insert(from, ack);
     }
 
-    fn compute(&mut self, job: quillmark_coordinator::Job) {
+    fn compute(&mut self, job: quillmark_control::Job) {
         self.simulation().tell(self.node, Event::Computed(job.run()));
     }
 
@@ -113,7 +113,7 @@ impl Simulation {
 
     fn carry_out(&mut self, node: NodeId, action: Action) {
         if let Action::Metadata { token, ref request } = action {
-            self.open_ticket(node, Ticket::Coordinator(token));
+            self.open_ticket(node, Ticket::ControlPlane(token));
             let boot = self.process(node).boot;
             self.oracle.copies.questions.insert((node, boot, token), request.clone());
         }

@@ -8,7 +8,7 @@ use crate::{
 use quillmark_ledger::{Errand, Expiry, Head, Thresholds};
 use quillmark_model::{Data, Disk, GroupId, NodeId};
 use quillmark_replica::Role;
-use quillmark_wiring::expiry::Permit;
+use quillmark_runtime::expiry::Permit;
 use std::mem;
 
 const TICK: Micros = 250 * MILLISECOND;

@@ -8,7 +8,7 @@ use crate::{
 use quillmark_feed::{Answer, Call, Question, Refused, Report, read_in_bulk};
 use quillmark_ledger::Errand;
 use quillmark_model::{Data, GroupId, NodeId};
-use quillmark_wiring::feed::{self as wiring, Glimpse};
+use quillmark_runtime::feed::{self as wiring, Glimpse};
 
 impl Simulation {
     pub(crate) fn receive_question(

@@ -6,11 +6,11 @@ use crate::{
     simulation::Simulation,
     world::{Step, Ticket, Waiter},
 };
-use quillmark_coordinator::{Event, FrameFilter, View};
+use quillmark_control::{Event, FrameFilter, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
-use quillmark_wiring::{Io, Job, Mail, revival::Log};
+use quillmark_runtime::{Io, Job, Mail, revival::Log};
 use std::{
     cell::{RefCell, RefMut},
     rc::Rc,
@@ -123,7 +123,7 @@ impl Io for Host<'_> {
     fn tell(&self, event: Event) {
         if let Event::MetadataReply { token, ref reply } = event {
             let (boot, mut simulation) = (self.boot(), self.simulation());
-            simulation.close_ticket(self.node, Ticket::Coordinator(token));
+            simulation.close_ticket(self.node, Ticket::ControlPlane(token));
             let request = simulation.oracle.copies.questions.remove(&(self.node, boot, token));
             if !simulation.is_ghost(self.node) {
                 simulation.oracle.check_metadata_reply(&request.expect("it was asked"), reply);

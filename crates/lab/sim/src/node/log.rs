@@ -6,9 +6,9 @@ use crate::{
     simulation::Simulation,
     world::{Job, RECENT_SYNCS, Step},
 };
-use quillmark_coordinator::DiskReport;
+use quillmark_control::DiskReport;
 use quillmark_model::{EntryKind, LogRecord, NodeId, Strain, Urgency};
-use quillmark_wiring::{self as wiring, AfterSync, Write};
+use quillmark_runtime::{self as wiring, AfterSync, Write};
 use std::{mem, time::Duration};
 
 impl Simulation {

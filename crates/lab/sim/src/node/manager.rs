@@ -10,8 +10,8 @@ use quillmark_ledger::{Answer, Attempt, Traced};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use quillmark_replica::Role;
+use quillmark_runtime::transactions::{ManagerIo, take_turn};
 use quillmark_transactions::{Event as Managed, LATE_AFTER, Manager, Token};
-use quillmark_wiring::transactions::{ManagerIo, take_turn};
 use std::{mem, time::Duration};
 
 impl ManagerIo for &Host<'_> {
@@ -34,7 +34,7 @@ impl ManagerIo for &Host<'_> {
         self.simulation().counts.note("recover: intents in doubt");
         self.simulation().oracle.books.undone.insert(attempt);
         let step = quillmark_ledger::Step::Resolve(attempt, None).to_request("-".into());
-        quillmark_wiring::submit(*self, [(group, step, Waiter::Local(Box::new(drop)))]);
+        quillmark_runtime::submit(*self, [(group, step, Waiter::Local(Box::new(drop)))]);
     }
 }
 

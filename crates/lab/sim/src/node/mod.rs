@@ -20,11 +20,11 @@ use crate::{
     simulation::Simulation,
     world::{EPOCH, Event, Expirer, Log, Machine, ManagerSeat, Packet, Process, Spool, Step},
 };
-use quillmark_coordinator::{Coordinator, Settings, StartError, StopReason, next_boot};
+use quillmark_control::{ControlPlane, Settings, StartError, StopReason, next_boot};
 use quillmark_model::{DiskId, Moment, NodeId};
 use quillmark_replica::Budget;
+use quillmark_runtime::spool::ended;
 use quillmark_transactions::Holds;
-use quillmark_wiring::spool::ended;
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 impl Simulation {
@@ -63,14 +63,14 @@ impl Simulation {
         if disk.is_empty() {
             disk.id = Some(settings.disk);
         }
-        let started = Coordinator::start(settings, disk.values.clone(), Moment(0));
+        let started = ControlPlane::start(settings, disk.values.clone(), Moment(0));
         let coordinator = match started {
             Err(_) if self.disaster.ghosts.contains_key(&node) => return self.lay_ghost(node),
             Err(StartError::Barred(StopReason::Retired)) => return machine.retired = true,
             Err(StartError::Barred(StopReason::Destroyed)) => return self.replace_disk(node),
             started => started.expect("a node starts on its own disk"),
         };
-        let schedule = quillmark_wiring::expiry::Schedule::recover(&disk.values);
+        let schedule = quillmark_runtime::expiry::Schedule::recover(&disk.values);
         let (data, unloaded) = disk.recover(self.scenario.all_groups());
         if self.scenario.has_damage() {
             data.allow_malformed();

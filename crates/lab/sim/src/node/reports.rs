@@ -2,13 +2,13 @@
 
 use crate::{simulation::Simulation, world::Contents};
 use bytes::Bytes;
-use quillmark_copies::{
+use quillmark_integrity::{
     CopyReport, Ruling, Standing, Tally, Unproved, adoption_in, describe, has_failed,
     mend::{Loan, Search},
 };
 use quillmark_model::{Applied, CopyId, Cutoffs, Data, GroupId, NodeId, ReplicaId, World};
 use quillmark_replica::Role;
-use quillmark_wiring::snapshots::{condemn, resume};
+use quillmark_runtime::snapshots::{condemn, resume};
 use std::collections::BTreeSet;
 
 impl Simulation {

@@ -5,10 +5,10 @@ use crate::{
     simulation::Simulation,
     world::{Event, Packet, Step, Transfer},
 };
-use quillmark_copies::Tally;
+use quillmark_integrity::Tally;
 use quillmark_model::{Applied, CopyId, Data, Ending, GroupId, NodeId, ReplicaId};
 use quillmark_replica::SnapshotOrder;
-use quillmark_wiring::snapshots::{Header, INSTALL_ALLOWANCE, check_sender, condemn, ended};
+use quillmark_runtime::snapshots::{Header, INSTALL_ALLOWANCE, check_sender, condemn, ended};
 use std::mem;
 
 impl Simulation {

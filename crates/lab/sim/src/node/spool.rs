@@ -7,7 +7,7 @@ use crate::{
 };
 use quillmark_model::{GroupId, NodeId};
 use quillmark_replica::{Delivery, EntriesOrder, SpoolTask};
-use quillmark_wiring::spool::{appends, may_send};
+use quillmark_runtime::spool::{appends, may_send};
 
 impl Simulation {
     pub(super) fn hand_to_spool(&mut self, node: NodeId, group: GroupId, task: SpoolTask) {

@@ -9,7 +9,7 @@ use crate::{
 use quillmark_model::{Data, GroupId, NodeId, Position, Stored};
 use quillmark_proto::Request;
 use quillmark_replica::{Effects, Input, Replica, Role};
-use quillmark_wiring::{self as wiring, loading};
+use quillmark_runtime::{self as wiring, loading};
 use std::{collections::VecDeque, mem};
 
 impl Simulation {

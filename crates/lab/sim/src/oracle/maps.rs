@@ -1,6 +1,6 @@
 //! That there is one history of the map, and that removals are final.
 
-use quillmark_coordinator::View;
+use quillmark_control::View;
 use quillmark_model::{Disk, DiskId, GroupId, METADATA_GROUP, MapVersion, NodeId, ReplicaId};
 use quillmark_placement::{Map, Removal};
 use std::{

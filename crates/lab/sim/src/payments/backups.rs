@@ -9,7 +9,7 @@ use quillmark_feed::{Question, Report, is_closed};
 use quillmark_ledger::{CutReader, Head};
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_proto::Cut;
-use quillmark_wiring::cuts::barrier;
+use quillmark_runtime::cuts::barrier;
 use std::collections::BTreeMap;
 
 type Reports = BTreeMap<NodeId, Report>;

@@ -1,11 +1,11 @@
 //! Times for cuts, which must cover every write that has been answered.
 
 use crate::simulation::Simulation;
-use quillmark_coordinator::View;
+use quillmark_control::View;
 use quillmark_model::{Disk, GroupId, Horizon, NodeId, ReplicaId, World};
 use quillmark_proto::group_of;
+use quillmark_runtime::transactions::{horizon, known_voters, now};
 use quillmark_transactions::{KnownVoters, time_for_cut};
-use quillmark_wiring::transactions::{horizon, known_voters, now};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 type Answers = BTreeMap<Disk, Horizon>;

@@ -2,7 +2,7 @@
 
 use crate::{event_queue::Micros, simulation::Simulation};
 use quillmark_model::{BootId, LEASE, NodeId};
-use quillmark_wiring::{feed::closing, time::leaseholders};
+use quillmark_runtime::{feed::closing, time::leaseholders};
 
 /// A call that has chosen its time.
 pub(crate) struct Telling {

@@ -9,12 +9,12 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Damage, Step},
 };
-use quillmark_copies::Standing;
+use quillmark_forced_recovery::Recovery;
+use quillmark_integrity::Standing;
 use quillmark_ledger::Flaw;
 use quillmark_model::{Body, Data, NodeId, section};
 use quillmark_replica::{Limits, Task};
-use quillmark_revival::Recovery;
-use quillmark_wiring::snapshots::condemn;
+use quillmark_runtime::snapshots::condemn;
 
 const FLAWS: [Option<Flaw>; 5] =
     [None, Some(Flaw::Filter), Some(Flaw::Cache), Some(Flaw::OneRead), Some(Flaw::OneWrite)];

@@ -8,7 +8,7 @@ use crate::{
 };
 use quillmark_feed::Question;
 use quillmark_model::{GroupId, NodeId};
-use quillmark_wiring::time::may_pass_over;
+use quillmark_runtime::time::may_pass_over;
 use std::time::Duration;
 
 pub(super) const YEAR: i64 = 365 * 86_400 * SECOND as i64;

@@ -1,7 +1,7 @@
 //! Damage to the map in one node's memory.
 
 use super::*;
-use quillmark_coordinator::Event;
+use quillmark_control::Event;
 use quillmark_model::METADATA_GROUP;
 use quillmark_placement::{Change, Command, Damage};
 

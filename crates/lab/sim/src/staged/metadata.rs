@@ -2,9 +2,9 @@
 
 use super::SEEDS;
 use crate::{event_queue::SECOND, lulls::MARK_TIMEOUT, simulation::Simulation, world::Absence};
+use quillmark_forced_recovery::Recovery;
 use quillmark_model::{METADATA_GROUP, Membership};
 use quillmark_placement::Change;
-use quillmark_revival::Recovery;
 
 #[test]
 fn a_restarted_newcomer_votes_in_a_metadata_group_that_has_a_majority() {

@@ -2,7 +2,7 @@
 
 use super::{SEEDS, ledger_time::YEAR};
 use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};
-use quillmark_coordinator::TimeOfDay;
+use quillmark_control::TimeOfDay;
 use quillmark_model::NodeId;
 
 impl Simulation {

@@ -8,10 +8,10 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Event, Packet},
 };
+use quillmark_forced_recovery::{Obstacle, Recovery, Step};
 use quillmark_model::{Body, Data, GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::{Change, Command};
-use quillmark_revival::{Obstacle, Recovery, Step};
-use quillmark_wiring::snapshots::condemn;
+use quillmark_runtime::snapshots::condemn;
 
 impl Simulation {
     pub(super) fn recover_once(&mut self) {

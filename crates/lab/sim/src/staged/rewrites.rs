@@ -7,10 +7,10 @@ use crate::{
     world::Absence,
 };
 use quillmark_feed::Refused;
+use quillmark_forced_recovery::{Obstacle, Recovery, Step};
 use quillmark_placement::Change;
 use quillmark_proto::{FollowRequest, follow_request::Start};
-use quillmark_revival::{Obstacle, Recovery, Step};
-use quillmark_wiring::feed::admit;
+use quillmark_runtime::feed::admit;
 
 impl Simulation {
     /// The request that goes on from the cursor which node 1 gives for this one.

@@ -4,7 +4,7 @@ use crate::{
     event_queue::Micros,
     oracle::{AttemptId, OperationId},
 };
-use quillmark_coordinator::RemovalWatch;
+use quillmark_control::RemovalWatch;
 use quillmark_model::{BootId, Disk, GroupId, NodeId};
 use quillmark_placement::Command;
 use std::collections::{BTreeMap, BTreeSet};

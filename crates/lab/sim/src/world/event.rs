@@ -46,7 +46,7 @@ pub(crate) enum Event {
 
 pub(crate) enum Step {
     Tick,
-    Control(quillmark_coordinator::Event),
+    Control(quillmark_control::Event),
     Timer(GroupId),
     Turn(GroupId),
     EndTurn(GroupId, Box<Effects<Waiter>>),
@@ -67,7 +67,7 @@ pub(crate) enum Step {
     Scrub,
     Expire,
     Prove(GroupId),
-    Care(GroupId, CopyId, quillmark_copies::care::Step),
+    Care(GroupId, CopyId, quillmark_integrity::care::Step),
     /// After SIGTERM: exit if nothing is led here any more, or if this time has come.
     Leave(Micros),
 }

@@ -6,11 +6,11 @@ use crate::{
     event_queue::{Micros, SECOND},
 };
 use quillmark_config::ClusterFile;
-use quillmark_coordinator::{Coordinator, FrameFilter, RemovalAck, StrainGauge, View};
+use quillmark_control::{ControlPlane, FrameFilter, RemovalAck, StrainGauge, View};
 use quillmark_ledger::{MemoryData, Thresholds};
 use quillmark_model::{self as model, BootId, CopyId, GroupId, NodeId, Stamp, Stored};
 use quillmark_replica::Budget;
-use quillmark_wiring::expiry::{Permit, Schedule};
+use quillmark_runtime::expiry::{Permit, Schedule};
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 /// The true wall clock when a simulation begins.
@@ -53,7 +53,7 @@ pub(crate) struct Process {
     pub(crate) boot: BootId,
     pub(crate) started_at: Micros,
     pub(crate) paused_until: Micros,
-    pub(crate) coordinator: Coordinator,
+    pub(crate) coordinator: ControlPlane,
     pub(crate) tick_at: Option<Micros>,
     pub(crate) hot_work_taken_at: Option<Micros>,
     pub(crate) frame_filter: Arc<FrameFilter>,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use quillmark_feed::{Answer, Question};
 use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
 use quillmark_proto::{Reply, Request};
-use quillmark_wiring::snapshots::Header;
+use quillmark_runtime::snapshots::Header;
 use std::collections::BTreeMap;
 
 const NODES: usize = MAX_NODES as usize + 1;

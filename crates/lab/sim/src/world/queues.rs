@@ -3,7 +3,7 @@
 use crate::{event_queue::Micros, oracle::AttemptId};
 use quillmark_model::{Entry, Excerpt, GroupId, Position, Urgency};
 use quillmark_replica::{Applier, Input, Replica, Task};
-use quillmark_wiring::{self as wiring, AfterSync, Write};
+use quillmark_runtime::{self as wiring, AfterSync, Write};
 use std::collections::VecDeque;
 
 pub(crate) type Waiter = wiring::Waiter<AttemptId>;
@@ -12,7 +12,7 @@ pub(crate) type Waiter = wiring::Waiter<AttemptId>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Ticket {
     Client(AttemptId),
-    Coordinator(u64),
+    ControlPlane(u64),
     Operator(u64),
 }
 

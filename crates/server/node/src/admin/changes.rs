@@ -1,7 +1,7 @@
 //! `Admin.Change`: an operator's edit to the map.
 
 use crate::Node;
-use quillmark_coordinator::{Event, objection_to_destroying};
+use quillmark_control::{Event, objection_to_destroying};
 use quillmark_ledger::NEAR_MICROS;
 use quillmark_model::{BootId, Disk, DiskId, Versions};
 use quillmark_placement::{

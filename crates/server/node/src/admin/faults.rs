@@ -1,7 +1,7 @@
 //! `Admin.InjectFault`
 
 use crate::Node;
-use quillmark_coordinator::Event;
+use quillmark_control::Event;
 use quillmark_placement::Damage;
 use quillmark_proto::InjectFaultRequest;
 use quillmark_store::Fault;

@@ -4,7 +4,7 @@ use crate::{Node, space};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use quillmark_coordinator::Event;
+use quillmark_control::Event;
 use quillmark_proto::{BackupNote, Figures, LargeAccount};
 use std::collections::BTreeMap;
 use tonic::Status;

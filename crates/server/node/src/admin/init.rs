@@ -2,7 +2,7 @@
 
 use super::status::node_status;
 use crate::Node;
-use quillmark_coordinator::Event;
+use quillmark_control::Event;
 use quillmark_model::ClusterId;
 use quillmark_proto::{InitReply, InitRequest};
 use tonic::Status;

@@ -2,7 +2,7 @@
 
 use crate::{Node, path::Waiter};
 use prost::Message;
-use quillmark_coordinator::View;
+use quillmark_control::View;
 use quillmark_ledger::{
     Attempt, Counted, Head, Scanner, Step, Verdict, visit_commits, visit_intents_from,
 };
@@ -99,7 +99,7 @@ pub(crate) async fn end(node: Arc<Node>, order: EndIntentRequest) -> Result<(), 
     let submit = move || {
         let (group, step) = (order.group, step_for(&node, order)?.to_request("-".into()));
         let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
-        quillmark_wiring::submit(&*node, [(group, step, waiter)]);
+        quillmark_runtime::submit(&*node, [(group, step, waiter)]);
         Ok::<_, Status>(())
     };
     spawn_blocking(submit).await.map_err(|_| not_ready())??;

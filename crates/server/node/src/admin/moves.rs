@@ -4,7 +4,7 @@
 
 use super::removals;
 use crate::Node;
-use quillmark_coordinator::{Committed, RemovalWatch};
+use quillmark_control::{Committed, RemovalWatch};
 use quillmark_gateway::Removals;
 use quillmark_placement::{Command, Outcome, Refused};
 use quillmark_proto::MoveRequest;

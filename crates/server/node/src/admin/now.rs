@@ -4,13 +4,13 @@ use crate::Node;
 use quillmark_ledger::Head;
 use quillmark_model::{Data, Disk, DiskId, Horizon, ReplicaId};
 use quillmark_proto::{DiskName, GetHorizonRequest, NodeHorizon, NowReply, ReplicaVoters};
-use quillmark_transactions::MAX_ASKED_GROUPS;
-use quillmark_wiring::{
+use quillmark_runtime::{
     Io,
     expiry::{Held, is_hold_taken},
     revival::Log,
     time, transactions,
 };
+use quillmark_transactions::MAX_ASKED_GROUPS;
 use std::sync::atomic::Ordering::SeqCst;
 
 pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHorizon> {

@@ -6,7 +6,7 @@
 use super::watches::Call;
 use crate::Node;
 use futures::StreamExt;
-use quillmark_coordinator::{Event, RemovalAck, RemovalWatch};
+use quillmark_control::{Event, RemovalAck, RemovalWatch};
 use quillmark_gateway::Removals;
 use quillmark_model::{DiskId, NodeId};
 use quillmark_proto::{self as proto, DiskName, GetRemovalAckRequest};

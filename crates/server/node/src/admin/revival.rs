@@ -6,7 +6,7 @@ use quillmark_ledger::{Head, Scanner, preview, visit_intents};
 use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
 use quillmark_proto::{ListSurvivorsRequest, ReviveRequest, Survivor, Survivors};
 use quillmark_replica::Revival;
-use quillmark_wiring::revival::{self, Log};
+use quillmark_runtime::revival::{self, Log};
 use std::{
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},

@@ -1,7 +1,7 @@
 //! What a node says of itself and of the map, without waking any group.
 
 use crate::{Node, control::MIN_LEADING_HEADROOM_BYTES, space};
-use quillmark_coordinator::{Health, View};
+use quillmark_control::{Health, View};
 use quillmark_model::{Condition, Disk, NodeId, Strain, Willingness, World};
 use quillmark_placement::{Map, NodeRecord, NodeState};
 use quillmark_proto::{
@@ -91,7 +91,7 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
         || view.is_slow_to_read()
         || view.time_of_day().trouble().is_some();
     let groups_moving = groups_moving(view.map());
-    let mut census = quillmark_wiring::census(&view, stopping, condition_of);
+    let mut census = quillmark_runtime::census(&view, stopping, condition_of);
     census.notices.extend(view.symptom().map(|it| it.complaint().into()));
     census.notices.extend(node.budget.stalls.complaint(now));
     census.notices.extend(is_log_slow.then(|| "its syncs take over half a second".into()));

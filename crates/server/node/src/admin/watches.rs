@@ -1,7 +1,7 @@
 //! The calls of `Move` that wait for their removals, by the node that the replicas are leaving.
 
 use parking_lot::Mutex;
-use quillmark_coordinator::{RemovalAck, RemovalReport, RemovalWatch};
+use quillmark_control::{RemovalAck, RemovalReport, RemovalWatch};
 use quillmark_model::NodeId;
 use quillmark_placement::Map;
 use quillmark_proto::Removed;

@@ -3,7 +3,7 @@
 use crate::Node;
 use bytes::Bytes;
 use prost::Message;
-use quillmark_coordinator::Event;
+use quillmark_control::Event;
 use quillmark_ledger::Beginning;
 use quillmark_model::Versions;
 use quillmark_proto::HistoryBeginning;

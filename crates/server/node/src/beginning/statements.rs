@@ -57,6 +57,6 @@ async fn answer(node: &Node, group: GroupId, request: Request, asked: Statement)
 async fn submit(node: &Node, group: GroupId, request: Request) -> Reply {
     let (sender, reply) = oneshot::channel();
     let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
-    quillmark_wiring::submit(node, [(group, Request { tag: 0, ..request }, waiter)]);
+    quillmark_runtime::submit(node, [(group, Request { tag: 0, ..request }, waiter)]);
     reply.await.unwrap_or_else(|_| Refusal::busy(RETRY_MICROS).into())
 }

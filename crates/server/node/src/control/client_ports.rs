@@ -1,7 +1,7 @@
 //! What the gateway has seen of this node's client port and of others', until the coordinator's next tick.
 
 use parking_lot::Mutex;
-use quillmark_coordinator::Event;
+use quillmark_control::Event;
 use quillmark_model::NodeId;
 use std::{
     collections::BTreeSet,

@@ -1,7 +1,7 @@
 //! Waiting for a map that is known to be current.
 
 use crate::{Node, copies::comes_true};
-use quillmark_coordinator::{Event, View};
+use quillmark_control::{Event, View};
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
 

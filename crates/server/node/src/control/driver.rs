@@ -9,15 +9,15 @@ use super::{
 use crate::{Node, governor::Governor, loading, space::SpaceGauge};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
-use quillmark_coordinator::{
-    CommandError, Committed, Coordinator, DiskReport, Event, Redials, RemovalAck, StopReason,
+use quillmark_control::{
+    CommandError, Committed, ControlPlane, DiskReport, Event, Redials, RemovalAck, StopReason,
     StoreReport, StrainGauge, View,
 };
 use quillmark_model::{Data, GroupId, NodeId, Strain, Versions};
 use quillmark_placement::NodeState;
 use quillmark_proto::unix_micros;
+use quillmark_runtime::control::{ControlIo, carry_out};
 use quillmark_store::Store;
-use quillmark_wiring::control::{ControlIo, carry_out};
 use rustc_hash::FxHashMap;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
@@ -27,7 +27,7 @@ pub(crate) const MIN_LEADING_HEADROOM_BYTES: u64 = 1 << 20;
 pub(crate) struct Driver {
     node: Arc<Node>,
     store: Arc<Store>,
-    coordinator: Coordinator,
+    coordinator: ControlPlane,
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     governor: Governor,
@@ -40,7 +40,7 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, coordinator: Coordinator) -> Driver {
+    pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, coordinator: ControlPlane) -> Driver {
         Driver {
             governor: Governor::new(node.settings.hot_bytes_per_second.is_some()),
             node,
@@ -199,7 +199,7 @@ impl ControlIo for Driver {
         crate::admin::removals::keep_ack(&self.node, from, ack);
     }
 
-    fn compute(&mut self, job: quillmark_coordinator::Job) {
+    fn compute(&mut self, job: quillmark_control::Job) {
         // There is one job at a time, a few times a second, and only where the metadata group is led.
         let control = self.node.control.clone();
         let planner = std::thread::Builder::new().name("planner".into());

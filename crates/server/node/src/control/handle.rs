@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
-use quillmark_coordinator::{CommandError, Committed, Coordinator, Counts, Event};
+use quillmark_control::{CommandError, Committed, ControlPlane, Counts, Event};
 use quillmark_model::{ClusterId, NodeId};
 use quillmark_placement::{Command, Refused};
 use std::{
@@ -55,7 +55,7 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    pub(crate) fn of(coordinator: &Coordinator) -> Report {
+    pub(crate) fn of(coordinator: &ControlPlane) -> Report {
         let (cluster, waiting) = (coordinator.cluster(), coordinator.waiting());
         Report { cluster, waiting, counts: coordinator.counts(), may_stop: coordinator.may_stop() }
     }

@@ -2,7 +2,7 @@
 
 use crate::{Node, copies::spare};
 use futures::FutureExt;
-use quillmark_coordinator::Coordinator;
+use quillmark_control::ControlPlane;
 use quillmark_model::GroupId;
 use quillmark_store::Store;
 use std::{
@@ -24,7 +24,7 @@ pub(super) struct SetAside {
 }
 
 impl SetAside {
-    pub(super) fn make_way(&mut self, node: &Arc<Node>, store: &Store, coordinator: &Coordinator) {
+    pub(super) fn make_way(&mut self, node: &Arc<Node>, store: &Store, coordinator: &ControlPlane) {
         if !store.is_crowded_by_set_aside() {
             return;
         }

@@ -2,7 +2,7 @@
 
 use super::comes_true;
 use crate::{Node, admin::changes::commit};
-use quillmark_coordinator::Event;
+use quillmark_control::Event;
 use quillmark_model::{GroupId, METADATA_GROUP, Versions};
 use quillmark_placement::Change;
 use std::time::Duration;

@@ -10,15 +10,15 @@ use super::{
 use crate::Node;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use quillmark_copies::{
+use quillmark_integrity::{
     CopyReport,
     adoption::{Vote, is_outvoted, vote},
     adoption_in,
 };
 use quillmark_ledger::{Adoption, Head, Sums};
 use quillmark_model::{Applied, CopyId, Data, GroupId, LogRecord, ReplicaId, Stored, World};
+use quillmark_runtime::snapshots;
 use quillmark_store::State;
-use quillmark_wiring::snapshots;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -147,7 +147,7 @@ fn is_pending(stored: &Stored) -> bool {
         Some(LogRecord::Tail(tail)) => (tail.restore.as_deref(), !tail.entries.is_empty()),
         _ => (None, false),
     };
-    let head = arriving.or(stored.applied.as_ref()).map(quillmark_copies::describe);
+    let head = arriving.or(stored.applied.as_ref()).map(quillmark_integrity::describe);
     may_need_adoption(&head.unwrap_or_default(), has_entries)
 }
 

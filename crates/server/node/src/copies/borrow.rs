@@ -7,7 +7,7 @@ use super::{
 };
 use crate::Node;
 use bytes::Bytes;
-use quillmark_copies::{
+use quillmark_integrity::{
     CopyReport, Finding, Standing, adoption_in,
     mend::{Loan, Search},
 };

@@ -7,13 +7,13 @@ use super::{
     survey::{Names, Survey, members},
 };
 use crate::Node;
-use quillmark_copies::{
+use quillmark_integrity::{
     CopyReport, Standing, Unproved,
     care::{Prospects, Step, next_step, patience},
     has_failed,
 };
 use quillmark_model::{GroupId, METADATA_GROUP, ReplicaId, World};
-use quillmark_wiring::snapshots;
+use quillmark_runtime::snapshots;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,

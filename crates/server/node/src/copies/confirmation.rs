@@ -7,8 +7,8 @@ use super::{
 };
 use crate::{Node, snapshots::reading_head};
 use parking_lot::Mutex;
-use quillmark_coordinator::View;
-use quillmark_copies::{
+use quillmark_control::View;
+use quillmark_integrity::{
     adoption::{Vote, is_adopted, is_repair},
     confirmation::{Confirmation, by_operator, confirm},
 };

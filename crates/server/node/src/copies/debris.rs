@@ -6,7 +6,7 @@ use super::{
     refusal,
 };
 use crate::Node;
-use quillmark_copies::{
+use quillmark_integrity::{
     CopyReport, Debris, Finding,
     mend::{Loan, Objection},
 };

@@ -2,11 +2,11 @@
 
 use super::{check_group, in_background, refusal, survey::Survey};
 use crate::Node;
-use quillmark_copies::{CopyReport, Standing, care::has_successor, has_failed};
+use quillmark_integrity::{CopyReport, Standing, care::has_successor, has_failed};
 use quillmark_model::{CopyId, Data, GroupId, ReplicaId};
 use quillmark_proto::{CondemnRequest, condemn_request::Step};
+use quillmark_runtime::snapshots;
 use quillmark_store::Mark;
-use quillmark_wiring::snapshots;
 use std::sync::Arc;
 use tokio::{sync::oneshot, task::block_in_place};
 use tonic::Status;

@@ -9,8 +9,8 @@ use super::{
 use crate::Node;
 use bytes::Bytes;
 use futures::future::join_all;
-use quillmark_coordinator::holds_map;
-use quillmark_copies::{
+use quillmark_control::holds_map;
+use quillmark_integrity::{
     CopyReport, Finding, Standing, adoption_in, encode_adoption, has_failed,
     mend::{acceptance, objection},
 };

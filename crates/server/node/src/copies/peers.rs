@@ -1,7 +1,7 @@
 //! Calls to the nodes that hold a group's replicas.
 
 use crate::Node;
-use quillmark_coordinator::View;
+use quillmark_control::View;
 use quillmark_gateway::Question;
 use quillmark_model::{GroupId, ReplicaId, World};
 use quillmark_proto::{CopyReport, InspectCopyRequest, inspect_copy_request::Depth};

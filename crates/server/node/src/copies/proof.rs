@@ -2,7 +2,7 @@
 
 use super::{marks, report::describe_copy};
 use crate::Node;
-use quillmark_copies::{CopyReport, Finding, Standing, Tally};
+use quillmark_integrity::{CopyReport, Finding, Standing, Tally};
 use quillmark_model::{Applied, GroupId, METADATA_GROUP};
 use quillmark_store::{SnapshotReader, Unreadable};
 use tokio::{task::block_in_place, time::Instant};

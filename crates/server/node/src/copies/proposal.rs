@@ -3,10 +3,10 @@
 use super::{mend::awaited, refusal, survey::Survey};
 use crate::Node;
 use parking_lot::Mutex;
-use quillmark_copies::{CopyReport, mend::bears_out};
+use quillmark_integrity::{CopyReport, mend::bears_out};
 use quillmark_ledger::Adoption;
 use quillmark_model::GroupId;
-use quillmark_wiring::snapshots;
+use quillmark_runtime::snapshots;
 use std::{collections::BTreeSet, slice};
 use tonic::Status;
 

@@ -5,11 +5,11 @@ use super::{
     proof::{self, Pace},
 };
 use crate::Node;
-use quillmark_copies::{CopyReport, Standing};
+use quillmark_integrity::{CopyReport, Standing};
 use quillmark_model::{Applied, Data, GroupId, World};
 use quillmark_proto::{CopyName, InspectCopyRequest, inspect_copy_request::Depth};
 use quillmark_replica::{Replica, Role};
-use quillmark_wiring::custody::Withheld;
+use quillmark_runtime::custody::Withheld;
 use std::{
     sync::{
         Arc,
@@ -129,7 +129,7 @@ pub(crate) fn describe_copy(node: &Node, group: GroupId, applied: &Applied) -> O
         is_yielding,
         leads: role == Some(Role::Leader),
         shelved: node.state.legacy().shelved(group).len() as u32,
-        ..quillmark_copies::describe(applied)
+        ..quillmark_integrity::describe(applied)
     };
     if !report.is_adopted {
         let agreed = node.state.legacy().agreed_copies(group).into_iter();

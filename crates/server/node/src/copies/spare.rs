@@ -3,12 +3,12 @@
 use super::{report, survey::Survey};
 use crate::Node;
 use futures::{StreamExt, TryStreamExt, stream};
-use quillmark_copies::{
+use quillmark_integrity::{
     CopyReport,
     spare::{is_held_elsewhere, may_surrender},
 };
 use quillmark_model::{Applied, Assignment, Data, GroupId, METADATA_GROUP, ReplicaId, World};
-use quillmark_wiring::snapshots;
+use quillmark_runtime::snapshots;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::oneshot, task::block_in_place, time::sleep};
 
@@ -35,7 +35,7 @@ pub(crate) async fn surrender(
     applied: &Applied,
     snapshot: &Applied,
 ) -> bool {
-    let snapshot = quillmark_copies::describe(snapshot);
+    let snapshot = quillmark_integrity::describe(snapshot);
     node.copies.yielding.lock().push(group);
     let _yielding = Yielding(node, group);
     let Some(mut survey) = Survey::take(node, group).await else { return false };

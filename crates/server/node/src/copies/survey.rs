@@ -7,7 +7,7 @@ use super::{
 };
 use crate::Node;
 use futures::future::join_all;
-use quillmark_copies::{CopyReport, Finding, Ruling, Unproved};
+use quillmark_integrity::{CopyReport, Finding, Ruling, Unproved};
 use quillmark_model::{Data, GroupId, ReplicaId, World};
 use std::time::Duration;
 use tokio::{

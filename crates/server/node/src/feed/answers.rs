@@ -6,7 +6,7 @@ use quillmark_feed::{Answer, Question, Report, read_in_bulk};
 use quillmark_ledger::{Errand, Stretch};
 use quillmark_model::{Data, GroupId};
 use quillmark_proto::{FeedMessage, limits::LISTED_MESSAGES};
-use quillmark_wiring::feed::{self as wiring, Glimpse};
+use quillmark_runtime::feed::{self as wiring, Glimpse};
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 use tokio::{sync::oneshot, task::spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;

@@ -7,7 +7,7 @@ use quillmark_feed::Question;
 use quillmark_ledger::{Errand, Expiry, Extent, Head, Thresholds};
 use quillmark_model::{Data, GroupId};
 use quillmark_replica::Role;
-use quillmark_wiring::expiry::Schedule;
+use quillmark_runtime::expiry::Schedule;
 use std::{
     pin::pin,
     sync::{Arc, atomic::Ordering::SeqCst},

@@ -61,7 +61,7 @@ impl Feed {
     }
 }
 
-pub(crate) fn start(node: &Arc<Node>, schedule: quillmark_wiring::expiry::Schedule) {
+pub(crate) fn start(node: &Arc<Node>, schedule: quillmark_runtime::expiry::Schedule) {
     node.feed.runtime.spawn(expiry::run(node.clone(), schedule));
 }
 

@@ -5,7 +5,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_ledger::Thresholds;
 use quillmark_model::{Disk, DiskId, NodeId};
 use quillmark_proto::{GetHorizonRequest, NodeHorizon};
-use quillmark_wiring::expiry::{Held, Permit};
+use quillmark_runtime::expiry::{Held, Permit};
 use std::time::Duration;
 use tokio::{
     sync::Mutex,

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
 use quillmark_gateway::{ChangeBatches, Room};
 use quillmark_proto::{ChangeBatch, FeedMessage, FollowRequest};
-use quillmark_wiring::feed as wiring;
+use quillmark_runtime::feed as wiring;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,

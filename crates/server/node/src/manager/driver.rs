@@ -6,16 +6,16 @@ use crate::{
     path::{Waiter, poller::read_sockets},
 };
 use prost::Message;
-use quillmark_coordinator::{Health, View};
+use quillmark_control::{Health, View};
 use quillmark_ledger::{Attempt, Step};
 use quillmark_model::{GroupId, Moment, NodeId, World};
 use quillmark_priority::Priority;
 use quillmark_proto::{Reply, Request, reply::Outcome};
-use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Thrift, Token};
-use quillmark_wiring::{
+use quillmark_runtime::{
     submit,
     transactions::{ManagerIo, take_turn},
 };
+use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Thrift, Token};
 use std::{
     pin::pin,
     sync::Arc,

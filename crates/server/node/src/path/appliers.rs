@@ -4,9 +4,9 @@ use super::priority::priority_for;
 use crate::Node;
 use quillmark_model::GroupId;
 use quillmark_replica::{Applier, Task};
+use quillmark_runtime as wiring;
 use quillmark_scheduler::{Duty, Handler, Inbox};
 use quillmark_telemetry::Stage;
-use quillmark_wiring as wiring;
 use std::{sync::Arc, time::Instant};
 
 pub(crate) struct ApplyWorker(pub(crate) Arc<Node>);

@@ -6,15 +6,15 @@ use crate::{
     snapshots::{self, Order},
 };
 use arc_swap::Guard;
-use quillmark_coordinator::{Event, FrameFilter, View};
+use quillmark_control::{Event, FrameFilter, View};
 use quillmark_gateway::Ticket;
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
+use quillmark_runtime::{Handling, Io, Job, Mail, Write};
 use quillmark_scheduler::{Haste, Router};
 use quillmark_store as store;
 use quillmark_transactions::Event as Managed;
-use quillmark_wiring::{Handling, Io, Job, Mail, Write};
 use std::{ops::Deref, sync::Arc};
 
 /// About as many lines of memory as a processor can fetch at once.

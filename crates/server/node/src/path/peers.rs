@@ -2,10 +2,10 @@
 
 use crate::{Node, manager, peer_port, snapshots};
 use bytes::Bytes;
-use quillmark_coordinator::Event;
+use quillmark_control::Event;
 use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
+use quillmark_runtime::{self as wiring, Io};
 use quillmark_transport::{Bulk, Inbound};
-use quillmark_wiring::{self as wiring, Io};
 use std::sync::Arc;
 
 pub(crate) struct Peers(pub(crate) Arc<Node>);

@@ -2,8 +2,8 @@
 
 use super::wakeup::flushing_own_output;
 use crate::Node;
+use quillmark_runtime::{self as wiring, AfterSync};
 use quillmark_store::Sink;
-use quillmark_wiring::{self as wiring, AfterSync};
 use std::sync::Weak;
 
 pub(crate) struct Synced {

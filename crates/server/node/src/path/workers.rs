@@ -4,9 +4,9 @@ use super::{Waiter, priority::priority_for};
 use crate::Node;
 use quillmark_model::{GroupId, METADATA_GROUP};
 use quillmark_replica::{Effects, Input, Replica, Role, Visit};
+use quillmark_runtime as wiring;
 use quillmark_scheduler::{Duty, Handler, Inbox};
 use quillmark_telemetry::Stage;
-use quillmark_wiring as wiring;
 use std::{mem, sync::Arc, time::Instant};
 
 pub(crate) struct Worker {

@@ -8,8 +8,8 @@ use super::{
 use crate::Node;
 use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
 use quillmark_replica::{Delivery, EntriesOrder};
+use quillmark_runtime::{Io, spool};
 use quillmark_transport::Bulk;
-use quillmark_wiring::{Io, spool};
 use std::{io, mem, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::task::block_in_place;
 

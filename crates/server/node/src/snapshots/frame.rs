@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use quillmark_model::Stamp;
-use quillmark_wiring::snapshots::Header;
+use quillmark_runtime::snapshots::Header;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
 

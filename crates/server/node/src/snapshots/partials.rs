@@ -7,8 +7,8 @@ use super::{
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_model::{BootId, GroupId};
+use quillmark_runtime::snapshots::Header;
 use quillmark_store::{Origin, Staging};
-use quillmark_wiring::snapshots::Header;
 use std::{io, sync::Arc};
 use tokio::{task::block_in_place, time::Instant};
 

@@ -10,11 +10,11 @@ use super::{
 };
 use crate::Node;
 use bytes::Bytes;
-use quillmark_copies::{Tally, adoption::is_adopted};
+use quillmark_integrity::{Tally, adoption::is_adopted};
 use quillmark_model::NodeId;
+use quillmark_runtime::snapshots::Header;
 use quillmark_store::Staging;
 use quillmark_transport::Bulk;
-use quillmark_wiring::snapshots::Header;
 use std::{io, sync::Arc, time::Duration};
 use tokio::{
     task::block_in_place,

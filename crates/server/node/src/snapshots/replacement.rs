@@ -5,8 +5,8 @@
 
 use crate::Node;
 use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
+use quillmark_runtime::snapshots::Header;
 use quillmark_store::{Mark, Room};
-use quillmark_wiring::snapshots::Header;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,

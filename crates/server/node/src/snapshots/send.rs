@@ -13,15 +13,15 @@ use crate::{
     copies::{confirmation, marks},
 };
 use bytes::Bytes;
-use quillmark_copies::Standing;
+use quillmark_integrity::Standing;
 use quillmark_model::{Applied, Ending, GroupId, ReplicaId, World};
 use quillmark_replica::{Delivery, Role, SnapshotOrder, Status};
-use quillmark_store::SnapshotReader;
-use quillmark_wiring::{
+use quillmark_runtime::{
     Io,
     custody::{self, Recipient},
     snapshots::{Header, check_receiver, check_sender},
 };
+use quillmark_store::SnapshotReader;
 use std::{
     io, iter,
     sync::{Arc, atomic::Ordering::Relaxed},

@@ -9,7 +9,7 @@ use super::{
 use crate::Node;
 use quillmark_model::{Ending, GroupId, NodeId};
 use quillmark_replica::Delivery;
-use quillmark_wiring::{
+use quillmark_runtime::{
     snapshots::{self, INSTALL_ALLOWANCE},
     spool,
 };

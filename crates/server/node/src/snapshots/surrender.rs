@@ -9,9 +9,9 @@ use crate::{Node, copies::spare};
 use quillmark_model::Versions;
 use quillmark_placement::{Command, REPLICAS};
 use quillmark_replica::SnapshotOrder;
+use quillmark_runtime::snapshots::Header;
 use quillmark_store::SnapshotReader;
 use quillmark_transport::Bulk;
-use quillmark_wiring::snapshots::Header;
 use std::{io, sync::Arc};
 use tokio::{sync::Mutex, task::block_in_place, time::Instant};
 

@@ -38,7 +38,7 @@ fn a_store_of_the_next_format_is_left_alone() {
 fn no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format() {
     let sources = [
         "core/ledger/src/format.rs",
-        "core/coordinator/src/codec.rs",
+        "core/control/src/codec.rs",
         "server/store/src/log/commit.rs",
         "server/store/src/state/record.rs",
         "server/store/src/state/engine/vouching.rs",

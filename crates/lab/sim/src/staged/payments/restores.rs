@@ -20,7 +20,7 @@ impl Simulation {
             let request = Request { deadline_unix_micros, ..request.clone() };
             let waiter = Waiter::Local(Box::new(move |reply| _ = sender.send(reply)));
             if self.is_awake(node) {
-                self.wire(node, |io| quillmark_wiring::submit(io, [(group, request, waiter)]));
+                self.wire(node, |io| quillmark_runtime::submit(io, [(group, request, waiter)]));
             }
             self.run_for(100 * MILLISECOND);
             if let Ok(reply @ Reply { outcome: Some(Outcome::Done(_)), .. }) = replies.try_recv() {

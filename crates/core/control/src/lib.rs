@@ -1,0 +1,44 @@
+//! A node's control plane, as one deterministic state machine.
+//!
+//! The [`ControlPlane`] bootstraps or joins the cluster, keeps the map, watches its neighbours, and
+//! tells replicas what they may know through a [`View`]. Replicas have no ticks, so it also decides
+//! when each must be reviewed. On the node that leads the metadata group it edits the map as well.
+//!
+//! It takes [`Event`]s and the time, and returns [`Action`]s. It reads no clock and does no I/O, so
+//! a node and a simulator run the same code.
+
+mod advice;
+mod ceiling;
+mod codec;
+mod coordinator;
+mod error;
+mod interface;
+mod joining;
+mod map;
+mod message;
+mod metadata;
+mod outbox;
+mod recovery;
+mod removals;
+mod reviews;
+mod view;
+mod waiting;
+mod warnings;
+
+pub use advice::{Notice, notices, objection_to_destroying};
+pub use ceiling::ceiling_value;
+pub use codec::with_time;
+pub use coordinator::ControlPlane;
+pub use error::{CommandError, StartError, StopReason};
+pub use interface::{Action, Counts, Event, Settings};
+pub use joining::boots::next_boot;
+pub use message::Committed;
+pub use metadata::job::{Computed, Job};
+pub use metadata::layout::holds_map;
+pub use quillmark_liveness::{
+    DiskReport, FrameFilter, Health, MAX_SKEW, Redials, StoreReport, StrainGauge, Symptom,
+    TimeOfDay,
+};
+pub use removals::{RemovalAck, RemovalReport, RemovalWatch};
+pub use view::View;
+pub use warnings::Warnings;

@@ -1,0 +1,186 @@
+//! A node's two parts in the feed: it runs streams, and it answers them.
+
+use crate::{
+    AfterSync, Io, Job, Waiter, Write,
+    clients::{reply, submit_to_replicas},
+    time,
+};
+use quillmark_control::{View, ceiling_value};
+use quillmark_feed::{
+    Call, Cursor, Lead, Poll, Question, Refused, Report, Seat, Stance, Stream, Surroundings,
+};
+use quillmark_ledger::{Errand, Excerpt, Head, Stretch};
+use quillmark_model::{
+    Applied, Data, GroupId, LogSummary, Moment, Position, ReplicaId, Urgency, World,
+};
+use quillmark_proto::{FollowRequest, Refusal, group_of_hash};
+use quillmark_replica::{Replica, Role};
+use std::{ops::Range, time::Duration};
+
+/// How long a group has for an errand.
+pub const ERRAND_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A replica, as seen between its turns.
+pub struct Glimpse {
+    id: ReplicaId,
+    term: u64,
+    /// Only a leader's is taken.
+    log: Option<LogSummary>,
+}
+
+impl Glimpse {
+    /// `None` if the group's place is vacant.
+    pub fn of<T>(replica: &Replica<T>) -> Option<Glimpse> {
+        let status = replica.status();
+        let log = (status.role == Role::Leader).then(|| replica.summary()).flatten();
+        Some(Glimpse { id: status.id?, term: status.term, log })
+    }
+}
+
+/// Where a stream begins, and the groups that it follows. Only they know whether anything that it needs has expired.
+pub fn admit(io: &impl Io, request: &FollowRequest) -> Result<(Cursor, Range<GroupId>), Refused> {
+    let view = io.view().ok_or(Refused::NotReady)?;
+    let (map, retention) = (view.map(), view.map().retention());
+    if map.is_restoring() {
+        return Err(Refused::Restoring);
+    }
+    let cursor = Cursor::at_start(request, map.cluster(), retention.recoveries)?;
+    let [first, last] =
+        [cursor.hashes.start(), cursor.hashes.end()].map(|&it| group_of_hash(it, map.groups()));
+    let accepting = map.accepting(first..last + 1).next();
+    accepting.map_or(Ok((cursor, first..last + 1)), |group| Err(Refused::Accepting(group)))
+}
+
+/// See [`Stream::calls`]. The stream must end if its `cursor` is no longer good.
+pub fn calls(
+    io: &impl Io,
+    stream: &mut Stream,
+    cursor: &Cursor,
+) -> Result<(Vec<Call>, Option<Moment>), Refused> {
+    let view = io.view().ok_or(Refused::NotReady)?;
+    let map = view.map();
+    cursor.check(map.cluster(), map.retention().recoveries)?;
+    let holders = &|groups| {
+        let mut nodes = std::collections::BTreeSet::new();
+        map.spans_in(groups)
+            .for_each(|span| nodes.extend(span.assignment.replicas().map(ReplicaId::node)));
+        nodes
+    };
+    let (calls, timer) = stream.calls(&Surroundings {
+        now: io.now(),
+        ledger_time: time::next(io),
+        map_version: map.version(),
+        holders,
+    });
+    // The stream passes on what nodes have reported, and this node must be able to bear that out.
+    calls.iter().for_each(|it| io.budget().clock.hear(it.question.heard()));
+    Ok((calls, timer))
+}
+
+/// The latest time that this node may close, if it [accepts](time::accept) the one that it has `heard`.
+/// Less than that means a sync is under way.
+pub fn closing(io: &impl Io, heard: u64) -> Option<u64> {
+    let budget = io.budget();
+    let time = (io.view().is_some() && time::accept(io, heard)).then(|| time::next(io))?;
+    Some(budget.bulletin.close(time, |ceiling| {
+        let write = Write::Values(vec![ceiling_value(ceiling)]);
+        io.write([Job { write, urgency: Urgency::Hot, then: AfterSync::Ceiling(ceiling) }]);
+    }))
+}
+
+/// Answers a question that asks for a report, unless this node may have forgotten a time. The
+/// [`loading`](crate::loading) must be over.
+///
+/// `glimpse` must wait for a turn that is under way. `head_of` reads the state store.
+pub fn report(
+    io: &impl Io,
+    question: &Question,
+    glimpse: impl Fn(GroupId) -> Option<Glimpse>,
+    head_of: impl Fn(GroupId) -> Option<Applied>,
+) -> Option<Report> {
+    let (&Question::Poll(Poll { heard, .. }) | &Question::Close { heard, .. }) = question else {
+        return None;
+    };
+    let (closing, bulletin) = (closing(io, heard)?, &io.budget().bulletin);
+    // All that follows is at least as recent as the closing.
+    let view = &*io.view().filter(|view| view.vouches_for_all())?;
+    let peers =
+        view.present_nodes().filter(|&(node, boot)| io.frame_filter().admits(node, boot)).collect();
+    let (boot, (edition, stances, rest, news, news_through, has_more_news)) =
+        (io.boot(), Default::default());
+    let mut report =
+        Report { boot, closing, peers, edition, stances, rest, news, news_through, has_more_news };
+    let look = |group| {
+        let (stance, is_lasting) = glimpse(group).map_or((Stance::Absent, true), |it| {
+            stance(it, view.floor(group).term, || head_of(group))
+        });
+        if !is_lasting {
+            bulletin.touch(group);
+        }
+        (group, stance)
+    };
+    let count = view.map().groups();
+    if let Question::Poll(poll) = question {
+        bulletin.gather(count, io.now());
+        let due = bulletin.list(poll, |group| view.own_replica(group).is_some(), &mut report);
+        report.stances.extend(due.into_iter().map(look));
+        bulletin.add_news(poll, io.budget().limits.news_bytes, &mut report);
+    } else if let Question::Close { groups, .. } = question {
+        report.stances.extend(groups.iter().copied().filter(|&it| it < count).map(look));
+    }
+    Some(report)
+}
+
+/// Also whether that can change only in a turn. A head may be stored after the last.
+fn stance(
+    Glimpse { id, term, log }: Glimpse,
+    floor: u64,
+    head: impl FnOnce() -> Option<Applied>,
+) -> (Stance, bool) {
+    // One that has restarted takes up the term of its floor only as it wakes.
+    let Some(LogSummary { last, latest, .. }) = log.filter(|_| floor <= term) else {
+        return (Stance::Following(Seat::of(id, term.max(floor))), true);
+    };
+    let (mut lead, mut is_stored, mut is_settled) =
+        (Lead { term, index: last.index, ..Lead::default() }, true, true);
+    if last != Position::BOOTSTRAP {
+        let stored = head().filter(|it| it.replica == id);
+        let Some((position, head)) = stored.and_then(|it| Some((it.position, Head::of(&it)?)))
+        else {
+            return (Stance::Leading(lead), false);
+        };
+        (lead.final_through, lead.last_change) = (head.final_through, head.extent.last_change);
+        (is_stored, is_settled) = (position == last, head.final_through == head.time);
+    }
+    let mut others = latest.voters.iter().filter(|&&it| it != id).map(|&it| Seat::of(it, term));
+    let is_plain = latest.voters.len() == 3 && latest.outgoing.is_empty() && latest.votes(id);
+    // An entry of its own term shows that no earlier leader's can still commit.
+    if is_stored && is_settled && is_plain && last.term == term {
+        lead.followers = others.next().zip(others.next()).map(Into::into);
+    }
+    (Stance::Leading(lead), is_stored)
+}
+
+/// Reads what this node has stored of a group's history, without a turn. May block.
+pub fn read(view: &View, data: &dyn Data, group: GroupId, stretch: &Stretch) -> Option<Excerpt> {
+    let replica = (group < view.map().groups()).then(|| view.own_replica(group))??;
+    stretch.read_stored(data, group, replica)
+}
+
+/// Submits an errand here, once the node's ledger time has risen to `heard`.
+pub fn run_errand<I: Io>(
+    io: &I,
+    group: GroupId,
+    errand: Errand,
+    heard: u64,
+    waiter: Waiter<I::Ticket>,
+) {
+    if !time::accept(io, heard) {
+        return reply(io, [(waiter, Refusal::busy(0).into())]);
+    }
+    let time_of_day = io.view().map(|view| view.time_of_day()).unwrap_or_default();
+    let mut request = errand.into_request();
+    request.deadline_unix_micros =
+        time_of_day.unix_micros(io.now(), io.unix_micros()) + ERRAND_TIMEOUT.as_micros() as u64;
+    submit_to_replicas(io, [(group, request, waiter)]);
+}

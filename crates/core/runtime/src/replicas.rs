@@ -1,0 +1,101 @@
+//! A replica's turn, and where its effects go. Nothing here waits.
+
+use crate::{
+    AfterSync, Io, Job, Waiter, Write, appliers,
+    clients::{is_withdrawn, reply},
+    peers::send,
+};
+use quillmark_control::Event;
+use quillmark_model::{GroupId, Moment};
+use quillmark_replica::{Effects, Input, LogWrite, Replica, Role, Status, Turn};
+use quillmark_transactions::Event as Managed;
+
+/// Has `replica` act on `inputs`, and returns when it wants its next turn, if no mail comes first.
+///
+/// The inputs must have left the mailbox already, or a review among them could be newer than the
+/// view. The effects must be [`flush`]ed before anyone else gives this group a turn.
+pub fn take_turn<I: Io>(
+    io: &I,
+    group: GroupId,
+    replica: &mut Replica<Waiter<I::Ticket>>,
+    inputs: &mut Vec<Input<Waiter<I::Ticket>>>,
+    effects: &mut Effects<Waiter<I::Ticket>>,
+) -> Option<Moment> {
+    let view = io.view().expect("no replica has a turn before there is a map");
+    let (now, budget) = (io.now(), io.budget());
+    let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
+    let steady_unix_micros = view.time_of_day().steady_unix_micros(now, unix_micros);
+    let mut turn = Turn {
+        group,
+        now,
+        unix_micros,
+        steady_unix_micros,
+        has_present: view.time_of_day().has_present(),
+        world: &*view,
+        budget,
+        path: io.path(),
+        is_withdrawn: is_withdrawn::<I>,
+        with_idle_applier: &|run| io.with_idle_applier(group, run),
+        effects,
+    };
+    let before = replica.status();
+    if before.role == Role::Leader {
+        budget.bulletin.touch(group);
+    }
+    let timer = replica.turn(inputs.drain(..), &mut turn);
+    if before.role != Role::Leader
+        && before != (Status { applied: before.applied, ..replica.status() })
+    {
+        budget.bulletin.touch(group);
+    }
+    timer
+}
+
+/// Passes on the effects of any number of turns. Only their counters are left, for the caller.
+pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
+    // First, because one of the tasks may report that a removed replica has sent its last reply.
+    reply(io, effects.replies.drain(..));
+    for (group, request, ticket, reply) in effects.held.drain(..) {
+        io.manage(match ticket {
+            Waiter::Manager(token, _) => Managed::Reply { token, reply },
+            ticket => Managed::Held { group, request, ticket },
+        });
+    }
+    for (group, unfinished, time) in effects.unfinished.drain(..) {
+        io.manage(Managed::Progress { group, unfinished, time });
+    }
+    // Before the log, whose sync must find the drafts made or queued.
+    if !effects.tasks.is_empty() {
+        io.post_tasks(effects.tasks.drain(..).map(appliers::mail));
+    }
+    if !effects.writes.is_empty() {
+        effects.writes.iter().for_each(|write| io.budget().clock.hear_record(&write.record));
+        io.write(effects.writes.drain(..).map(job));
+    }
+    if !effects.messages.is_empty() {
+        send(io, effects.messages.drain(..));
+    }
+    if !effects.spool_tasks.is_empty() {
+        io.spool(effects.spool_tasks.drain(..));
+    }
+    for (group, epoch) in effects.sealed.drain(..) {
+        io.tell(Event::Sealed { group, epoch });
+    }
+    for (group, round) in effects.unvouched.drain(..) {
+        io.tell(Event::Unvouched { group, round });
+    }
+    for group in effects.obstructed.drain(..) {
+        io.tell(Event::Obstructed(group));
+    }
+    for group in effects.contradicted.drain(..) {
+        io.prove_soon(group);
+    }
+    for (group, copy) in effects.discarded.drain(..) {
+        io.discard(group, copy);
+    }
+}
+
+fn job(LogWrite { group, record, urgency, then_send }: LogWrite) -> Job {
+    let then = AfterSync::Replica { group, then_send, urgency };
+    Job { write: Write::Record(group, record), urgency, then }
+}

@@ -1,0 +1,58 @@
+//! The two ways in which ledger time rises beyond what some node has had: by the time of day, and at a caller's word.
+
+use crate::Io;
+use quillmark_control::{Health, MAX_SKEW};
+use quillmark_model::{FAR_AHEAD, NodeId, ReplicaId, Versions, World};
+use std::time::Duration;
+
+/// A ledger time that is later than any that this node has given or heard.
+pub(crate) fn next(io: &impl Io) -> u64 {
+    io.budget().clock.next(steady_unix_micros(io))
+}
+
+/// Raises ledger time to one that a call names, if it is nearly there, and returns whether it has reached that.
+///
+/// Anyone may be calling. So if it has not, the node asks the others for their [`latest`], and tries again.
+#[must_use]
+pub fn accept(io: &impl Io, time: u64) -> bool {
+    io.budget().clock.accept(time, steady_unix_micros(io), io.now())
+}
+
+/// This node's ledger time, for others to rise to. One without a view may be waiting for its clock to pass that.
+pub fn latest(io: &impl Io) -> u64 {
+    io.view().map_or(0, |_| io.budget().clock.horizon().time)
+}
+
+/// By how much ledger time leads the time of day that a majority agrees on, if that is far.
+pub fn far_lead(io: &impl Io) -> Option<Duration> {
+    let of_day = Duration::from_micros(io.view()?.time_of_day().agreed_unix_micros(io.now())?);
+    Duration::from_nanos(latest(io)).checked_sub(of_day).filter(|&lead| lead > FAR_AHEAD)
+}
+
+/// The nodes that may date a write before a time that this one has reached, for up to a [`LEASE`](quillmark_model::LEASE) from now.
+///
+/// `None` before cluster version 10, which brings leases.
+pub fn leaseholders(io: &impl Io) -> Option<Vec<NodeId>> {
+    let view = io.view().filter(|it| it.cluster_version() >= Versions::SECOND)?;
+    Some(view.leaseholders().collect())
+}
+
+/// Without leases: whether a `time` that this node chose so long `ago` may be given out as past, though `node` has not said that it has heard it.
+///
+/// A majority binds only later leaders. So the time of day must first carry that node past it, if it may still lead.
+pub fn may_pass_over(io: &impl Io, node: NodeId, time: u64, ago: Duration) -> bool {
+    let Some(view) = io.view().filter(|_| ago < MAX_SKEW) else { return true };
+    let replica = view.map().node(node).map(|it| ReplicaId::new(node, it.since()));
+    let may_lead = replica.is_some_and(|it| !view.is_out_of_bounds(it))
+        && view.map().spans_of(node).next().is_some();
+    // Its groups are choosing other leaders, and it may be down for long.
+    let is_absent = view.health(node) == Health::Down
+        && !view.present_nodes().any(|(other, _)| view.sees_any_boot(other, node));
+    let of_absent = view.time_of_day().absent_unix_micros(io.now()).unwrap_or(u64::MAX);
+    !may_lead || is_absent && of_absent.min(steady_unix_micros(io)) > time / 1_000
+}
+
+fn steady_unix_micros(io: &impl Io) -> u64 {
+    let (time_of_day, now) = (io.view().map(|it| it.time_of_day()).unwrap_or_default(), io.now());
+    time_of_day.steady_unix_micros(now, time_of_day.unix_micros(now, io.unix_micros()))
+}

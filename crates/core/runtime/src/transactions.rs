@@ -1,0 +1,155 @@
+//! The turns of a node's manager of transactions, and where their actions go.
+
+use crate::{
+    Io, Waiter,
+    clients::{is_withdrawn, reply, submit_to_replicas},
+    revival::{Log, is_destroyed, own_log, voters},
+    time,
+};
+use quillmark_control::{Health, View};
+use quillmark_ledger::Attempt;
+use quillmark_model::{Disk, GroupId, Horizon, Moment, NodeId, ReplicaId, World};
+use quillmark_proto::{Request, limits::check_time};
+use quillmark_transactions::{
+    Action, Event, KnownVoters, MAX_ASKED_GROUPS, Manager, Surroundings, Token, TooFew,
+    time_for_cut,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// What only the manager needs from its process. No method may block.
+pub trait ManagerIo {
+    /// See [`Action::Call`]. The step is [`submit`](crate::submit)ted at the leader, and its reply
+    /// comes back here as [`Event::Reply`].
+    fn call(&mut self, group: GroupId, step: Request, token: Token, timeout: Duration);
+
+    /// Sets what [`Io::is_shut`] returns.
+    fn set_shut(&mut self, group: GroupId, is_shut: bool);
+
+    /// See [`Action::Doubt`].
+    fn note_doubt(&mut self, group: GroupId, attempt: Attempt);
+}
+
+/// Has `manager` act on the events from [`Io::manage`]. Returns when it wants its next turn, if none comes first.
+pub fn take_turn<I: Io>(
+    io: &I,
+    own: &mut impl ManagerIo,
+    manager: &mut Manager<Waiter<I::Ticket>>,
+    events: impl IntoIterator<Item = Event<Waiter<I::Ticket>>>,
+) -> Option<Moment> {
+    let view = io.view().expect("no request is taken before there is a map");
+    let (now, groups, clock) = (io.now(), view.map().groups(), &io.budget().clock);
+    let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
+    let steady_unix_micros = view.time_of_day().steady_unix_micros(now, unix_micros);
+    let surroundings = Surroundings {
+        now,
+        unix_micros,
+        steady_unix_micros,
+        groups,
+        clock,
+        cluster_version: view.cluster_version(),
+        is_stopped: &|group| is_stopped(&view, group),
+        is_led: &|group| io.budget().led_groups.contains(group),
+        is_withdrawn: is_withdrawn::<I>,
+    };
+    let (mut actions, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+    let timer = manager.turn(events, &surroundings, &mut actions);
+    for action in actions {
+        match action {
+            Action::Submit { group, request, token, caller } => {
+                requests.push((group, request, Waiter::Manager(token, caller)))
+            }
+            Action::Call { group, request, token, timeout } => {
+                own.call(group, request, token, timeout)
+            }
+            Action::Reply(waiter, it) => replies.push((waiter, it)),
+            Action::Shut(group, is_shut) => own.set_shut(group, is_shut),
+            Action::Doubt(group, attempt) => own.note_doubt(group, attempt),
+        }
+    }
+    reply(io, replies);
+    submit_to_replicas(io, requests);
+    timer
+}
+
+fn is_stopped(view: &View, group: GroupId) -> bool {
+    view.assignment(group).is_some_and(|it| {
+        let is_most = |count: usize| 2 * count > it.replicas().count();
+        let unheard = || it.replicas().filter(|it| view.health(it.node()) == Health::Down);
+        // One that another node hears is only cut off from this one, and a relay reaches it.
+        let is_down = |it: &ReplicaId| view.observers(it.node()).next().is_none();
+        is_most(unheard().count()) && is_most(unheard().filter(is_down).count())
+    })
+}
+
+/// What this node answers when a cut is asked for. `None` while it may have forgotten a time.
+///
+/// The [`loading`](crate::loading) must be over. It does not cover a group whose copy has a bad head.
+pub fn horizon(io: &impl Io) -> Option<(Disk, Horizon)> {
+    let view = io.view().filter(|view| view.vouches_for_all())?;
+    let own = Horizon {
+        time: 0,
+        map_version: view.map().version(),
+        kept_after: view.map().retention().expired_through,
+    };
+    Some((view.disk(), io.budget().clock.horizon().max(own)))
+}
+
+/// The voters of those `groups` whose logs here have no change of them under way, and lack nothing that they once had.
+pub fn known_voters(
+    io: &impl Io,
+    groups: &[GroupId],
+    log_of: impl Fn(GroupId) -> Option<Log>,
+) -> KnownVoters {
+    let Some(view) = io.view() else { return KnownVoters::new() };
+    let known = groups.iter().take(MAX_ASKED_GROUPS).filter_map(|&group| {
+        let (own, Some(log)) = own_log(&view, group, &log_of)? else { return None };
+        let is_whole = view.vouched(group) && !log.last.is_behind(view.floor(group).last);
+        let committed = voters(&log.committed);
+        (is_whole && committed == voters(&log.latest)).then_some(((group, own), committed))
+    });
+    known.collect()
+}
+
+/// Fails unless the `answers` are enough for each group in `bad_heads` without those of the nodes that are named with it.
+pub fn check_bad_heads(
+    io: &impl Io,
+    answers: &BTreeMap<Disk, Horizon>,
+    bad_heads: &BTreeSet<(GroupId, NodeId)>,
+) -> Result<(), TooFew> {
+    let view = io.view().ok_or_else(TooFew::default)?;
+    let (map, is_destroyed) = (view.map(), |replica| is_destroyed(&view, replica));
+    for &(group, _) in bad_heads.range(..(map.groups(), 0)) {
+        let span = map.assignment(group).map(|it| (group..group + 1, it));
+        let answer_of = |id: ReplicaId| {
+            answers
+                .get(&map.disk_of(id)?)
+                .copied()
+                .filter(|_| !bad_heads.contains(&(group, id.node())))
+        };
+        time_for_cut(map.version(), span, answer_of, is_destroyed, &KnownVoters::new())
+            .map_err(|_| TooFew::default())?;
+    }
+    Ok(())
+}
+
+/// A time that no write exceeds which was answered before the nodes were asked for their `answers`.
+pub fn now(
+    io: &impl Io,
+    answers: &BTreeMap<Disk, Horizon>,
+    voters: &KnownVoters,
+) -> Result<u64, TooFew> {
+    let view = io.view().ok_or_else(TooFew::default)?;
+    let map = view.map();
+    let answer_of = |replica| answers.get(&map.disk_of(replica)?).copied();
+    let spans = map.spans().map(|it| (it.groups.clone(), &it.assignment));
+    let is_destroyed = |replica| is_destroyed(&view, replica);
+    io.budget().clock.hear(time_for_cut(map.version(), spans, answer_of, is_destroyed, voters)?);
+    // It moves on even if nothing is written.
+    let time = time::next(io);
+    // Until its nodes have compared clocks, a new cluster has only counted. A node that is left alone never will.
+    let is_dated = time > 1 && check_time(time).is_ok();
+    (is_dated || answers.len() == 1).then_some(time).ok_or_else(TooFew::default)
+}

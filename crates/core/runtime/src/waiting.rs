@@ -1,0 +1,47 @@
+//! What is handed to a queue, and who waits for it.
+
+use bytes::Bytes;
+use quillmark_model::{Envelope, GroupId, LogRecord, Urgency};
+use quillmark_proto::Reply;
+use quillmark_transactions::{Caller, Token};
+
+/// Whoever waits for a request's reply.
+pub enum Waiter<T> {
+    /// A client, by its ticket.
+    Client(T),
+    /// The coordinator, using the metadata group.
+    ControlPlane(u64),
+    /// The manager of transactions, and whoever may yet cancel the request.
+    Manager(Token, Caller<Waiter<T>>),
+    /// Some other part of the node. This must not block.
+    Local(Box<dyn FnOnce(Reply) + Send>),
+}
+
+/// A write, and who waits for it.
+#[allow(missing_docs)]
+pub struct Job {
+    pub write: Write,
+    pub urgency: Urgency,
+    pub then: AfterSync,
+}
+
+/// Something to make durable.
+pub enum Write {
+    /// A group's next record.
+    Record(GroupId, LogRecord),
+    /// Sets or deletes some of the node's own values, atomically. With none, it only asks for a sync.
+    Values(Vec<(String, Option<Bytes>)>),
+}
+
+/// Who waits for a write to the log.
+#[allow(missing_docs)]
+pub enum AfterSync {
+    Replica {
+        group: GroupId,
+        then_send: Vec<Envelope>,
+        urgency: Urgency,
+    },
+    ControlPlane(u64),
+    /// The feed, for this ceiling of ledger time.
+    Ceiling(u64),
+}
