@@ -90,6 +90,9 @@ struct System {
     /// Keep the cluster's data in a new directory under this one [default: the temporary one]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Give the nodes these directories in turn for their data, so that each can have its own disk
+    #[arg(long, value_name = "DIR", value_delimiter = ',', conflicts_with_all = ["cluster", "against"])]
+    node_disks: Vec<PathBuf>,
     // Gains the nodes' logs and data after a run; there is nothing to measure. Off because they
     // would fill the disk. Turn it on to look into a failed run. No journal entry covers it.
     /// Leave that directory, with the nodes' logs, in place afterwards
@@ -190,6 +193,7 @@ impl System {
         Ok(Setup {
             against,
             data: self.data.unwrap_or_else(env::temp_dir),
+            node_disks: self.node_disks,
             keep_data: self.keep_data,
             client: Options { tls, ..Options::default() },
             share: self.share.unwrap_or(Share::WHOLE),

@@ -1,4 +1,4 @@
-//! Backs a cluster up, and shows that another can be restored to the same contents.
+//! Runs the commands that read a whole cluster. It sums one or backs it up, and shows that another can be restored to the same contents.
 
 use crate::{
     Against, Scenario, Setup, machine::disk_usage, progress, record::Transfer, subject::Subject,
@@ -26,6 +26,17 @@ pub(crate) async fn back_up(
     let mut command = command(scenario, setup, &*subject.local()?.lock().await, "backup")?;
     finish(command.arg(&directory)).await?;
     Ok(Transfer { entry_bytes: disk_usage(&directory), ..Transfer::default() })
+}
+
+/// The sum of all balances at one time.
+pub(crate) async fn trial_balance(
+    scenario: &Scenario,
+    setup: &Setup,
+    subject: &Subject,
+) -> Result<i128> {
+    let mut command = command(scenario, setup, &*subject.local()?.lock().await, "trial-balance")?;
+    let printed = finish(&mut command).await?;
+    printed.trim().parse().with_context(|| format!("the trial balance is {printed:?}"))
 }
 
 /// Backs up the cluster once it is at rest, deletes it, and restores it onto `nodes` new nodes.
@@ -92,11 +103,12 @@ fn command(
     Ok(command)
 }
 
-async fn finish(command: &mut Command) -> Result<()> {
+/// Returns what it printed.
+async fn finish(command: &mut Command) -> Result<String> {
     let output = command.output().await?;
     let complaints = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{}", complaints.lines().last().unwrap_or_default());
-    Ok(())
+    Ok(String::from_utf8_lossy(&output.stdout).into())
 }
 
 /// How many lines a command prints, and their hash.

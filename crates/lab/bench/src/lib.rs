@@ -11,10 +11,12 @@ extern crate anstream;
 
 mod answer;
 mod backup;
+mod confinement;
 mod disk_traffic;
 mod etcd;
 mod events;
 mod histogram;
+mod host;
 mod ledger;
 pub mod limit;
 mod load;

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use std::{
+    ffi::OsString,
     fs,
     path::{Path, PathBuf},
     process,
@@ -38,10 +39,12 @@ impl MemoryLimits {
         Ok(limits)
     }
 
-    /// Puts a node's new process under its limit. Nodes that were added later have none.
-    pub(crate) fn confine(&self, node: u32, pid: u32) -> Result<()> {
-        let Some(group) = self.0.get(node as usize - 1) else { return Ok(()) };
-        Ok(fs::write(group.join("cgroup.procs"), pid.to_string())?)
+    /// A command that starts another under the node's limit, so that the node sees the limit as it
+    /// chooses its default `--memory`. Nodes that were added later have none.
+    pub(crate) fn wrapper(&self, node: u32) -> Vec<OsString> {
+        let Some(group) = self.0.get(node as usize - 1) else { return Vec::new() };
+        let script = r#"echo $$ >"$0" && exec "$@""#;
+        vec!["sh".into(), "-c".into(), script.into(), group.join("cgroup.procs").into()]
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::{
     etcd,
     histogram::Histogram,
+    host::{self, HostSample},
     machine,
     record::{Inside, NodeSample, Stage},
     threads::Threads,
@@ -41,12 +42,19 @@ pub(crate) struct Monitor {
     timeline: Timeline,
     period: Duration,
     samples: Arc<Mutex<BTreeMap<u32, Vec<NodeSample>>>>,
+    host: Arc<Mutex<Vec<HostSample>>>,
     tasks: JoinSet<()>,
 }
 
 impl Monitor {
     pub(crate) fn new(timeline: Timeline, period: Duration) -> Monitor {
-        Monitor { timeline, period, samples: Arc::default(), tasks: JoinSet::new() }
+        Monitor {
+            timeline,
+            period,
+            samples: Arc::default(),
+            host: Arc::default(),
+            tasks: JoinSet::new(),
+        }
     }
 
     pub(crate) fn watch(&mut self, node: u32, probe: Probe) {
@@ -62,10 +70,15 @@ impl Monitor {
         });
     }
 
+    /// Also samples this machine, and the disk of `data`.
+    pub(crate) fn watch_host(&mut self, data: PathBuf) {
+        self.tasks.spawn(host::watch(data, (self.timeline, self.period), self.host.clone()));
+    }
+
     /// Waits for one more round of samples, so that they cover the whole run.
-    pub(crate) async fn finish(self) -> BTreeMap<u32, Vec<NodeSample>> {
+    pub(crate) async fn finish(self) -> (BTreeMap<u32, Vec<NodeSample>>, Vec<HostSample>) {
         tokio::time::sleep(self.period).await;
-        self.samples.lock().clone()
+        (self.samples.lock().clone(), self.host.lock().clone())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Everything a run observed. Reports are computed from this alone, so records can be merged.
 
-use crate::{histogram::Histogram, scenario::Scenario};
+use crate::{histogram::Histogram, host::HostSample, scenario::Scenario};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
@@ -25,6 +25,9 @@ pub struct Record {
     /// Times without a successful quiet write, by the node that led the groups at first.
     pub(crate) gaps: BTreeMap<u32, Vec<Range<u64>>>,
     pub(crate) nodes: BTreeMap<u32, Vec<NodeSample>>,
+    /// The machine of a cluster that the run started.
+    #[serde(default)]
+    pub(crate) host: Vec<HostSample>,
     pub(crate) windows: Vec<WindowRecord>,
     pub(crate) checks: Checks,
     /// What the load generator itself used, if one machine sent all the load.

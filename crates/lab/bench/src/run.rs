@@ -5,7 +5,7 @@ use crate::{
     backup::restore_elsewhere,
     disk_traffic::Replay,
     events::Director,
-    ledger::{Books, Payments, audit, preload},
+    ledger::{Books, Payments, audit, import, preload},
     load::{Loads, Recorder},
     machine::{Unfit, process_cpu},
     monitor::{Monitor, Probe},
@@ -88,7 +88,7 @@ async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<
         [outcome, drained, replayed].into_iter().filter_map(|r| Some(format!("{:#}", r.err()?))),
     );
     let windows = with_insides(conductor.windows, conductor.insides).await?;
-    let nodes = conductor.monitor.finish().await;
+    let (nodes, host) = conductor.monitor.finish().await;
 
     let is_special = |index: usize| index >= plan.quiet || plan.seats[index].moves;
     if !is_broken {
@@ -116,6 +116,7 @@ async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<
         lag: recorder.lag(),
         gaps: recorder.gaps(),
         nodes,
+        host,
         windows,
         generator_cores: Some(generator_cores),
         limit: subject.limit.clone(),
@@ -126,6 +127,9 @@ async fn drive(scenario: &Scenario, setup: &Setup, subject: &Subject) -> Result<
 async fn fill_cluster(director: &Director<'_>) -> Result<()> {
     let shape = &director.scenario.cluster;
     preload(director.books, director.targets, shape.turnover).await?;
+    if shape.imported > 0.0 {
+        import(director.books, director.targets, shape.imported).await?;
+    }
     if shape.cold_start {
         let started = timeout(EVENT_LIMIT, director.start_cold()).await;
         started.map_err(|_| anyhow!("the restarts were not over after {EVENT_LIMIT:?}"))??;
@@ -163,6 +167,9 @@ impl<'a> Conductor<'a> {
                 .await?;
 
         let mut monitor = Monitor::new(timeline, Duration::from_millis(sample_ms));
+        if let Ok(directory) = subject.directory() {
+            monitor.watch_host(directory.to_owned());
+        }
         let mut stressed = None;
         for node in subject.nodes_to_watch(plan, setup.share) {
             let probe = subject.probe(node).await?;

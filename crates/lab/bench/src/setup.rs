@@ -30,6 +30,8 @@ pub struct Setup {
     pub against: Against,
     /// A cluster that the run starts gets a new directory inside this one.
     pub data: PathBuf,
+    /// If there are any, its nodes are dealt out to these, and keep their data there instead.
+    pub node_disks: Vec<PathBuf>,
     /// Leaves that directory, with the nodes' logs, in place afterwards.
     pub keep_data: bool,
     /// How to connect.

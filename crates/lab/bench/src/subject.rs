@@ -1,9 +1,9 @@
 //! The system under test: starting it, reaching it, and stopping it.
 
 use crate::{
-    Against, EtcdLimits, Setup, etcd,
-    machine::{self, Unfit},
-    memory_limit::MemoryLimits,
+    Against, EtcdLimits, Setup,
+    confinement::Confinement,
+    etcd, machine,
     monitor::Probe,
     plan::{Plan, Share},
     progress,
@@ -23,7 +23,7 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use tokio::{process::Command, sync::Mutex};
+use tokio::sync::Mutex;
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 /// A run ends rather than take the last of the machine's disk.
@@ -37,7 +37,7 @@ pub(crate) struct Subject {
     pub limit: Slot,
     /// Nodes that were told to retire, and so will exit.
     pub retiring: parking_lot::Mutex<Vec<u32>>,
-    memory_limits: Option<MemoryLimits>,
+    _confinement: Confinement,
     threads: parking_lot::Mutex<BTreeMap<u32, Threads>>,
     /// Last, so that it is deleted once nothing writes to it.
     directory: Option<TempDir>,
@@ -63,6 +63,8 @@ impl Subject {
         if machine::is_in_memory(path) {
             scenario.notes.push("the data directory is in memory, so syncs are not real".into());
         }
+        // What other programs have left in the page cache would be written back during the run.
+        nix::unistd::syncfs(fs::File::open(path)?)?;
         let limit = measure_limit(scenario, path).await?;
         if scenario.cluster.memory_mib.is_some() {
             scenario.notes.push(machine::random_read_limit(path)?);
@@ -86,7 +88,7 @@ impl Subject {
             map,
             limit: Slot::default(),
             retiring: Default::default(),
-            memory_limits: None,
+            _confinement: Confinement::default(),
             threads: Default::default(),
             directory: None,
         }
@@ -104,9 +106,13 @@ impl Subject {
         Ok(subject)
     }
 
-    async fn launch(scenario: &mut Scenario, options: Options, setup: &Setup) -> Result<Subject> {
-        let limits = limit_memory(scenario, &options.binary).await?;
-        keep_hot_groups(scenario, &options.binary).await?;
+    async fn launch(
+        scenario: &mut Scenario,
+        mut options: Options,
+        setup: &Setup,
+    ) -> Result<Subject> {
+        let confinement = Confinement::prepare(scenario, setup, &mut options)?;
+        keep_hot_groups(scenario);
         let mut cluster = LocalCluster::start(Options {
             node_arguments: scenario.cluster.node_args.clone(),
             proxied: scenario.has_event(Event::CutOff),
@@ -116,12 +122,9 @@ impl Subject {
             ..options
         })
         .await?;
-        for node in cluster.ids() {
-            confine(limits.as_ref(), &cluster, node)?;
-        }
         cluster.wait_ready(START_LIMIT).await?;
         let subject = Subject::connect(cluster.client_addresses(), Some(cluster), setup).await?;
-        Ok(Subject { memory_limits: limits, ..subject })
+        Ok(Subject { _confinement: confinement, ..subject })
     }
 
     async fn connect(
@@ -238,7 +241,6 @@ impl Subject {
         let mut cluster = self.local()?.lock().await;
         for &node in nodes {
             cluster.restart(node).await?;
-            confine(self.memory_limits.as_ref(), &cluster, node)?;
             self.follow(&cluster, node);
         }
         for &node in nodes {
@@ -295,37 +297,12 @@ async fn measure_limit(scenario: &Scenario, directory: &Path) -> Result<Slot> {
     Ok(latencies.context("cannot measure the machine's limit")?.total())
 }
 
-/// Makes the scenario's limits, and tells the nodes of them if that build can be told.
-async fn limit_memory(scenario: &mut Scenario, binary: &Path) -> Result<Option<MemoryLimits>> {
-    let shape = &mut scenario.cluster;
-    let Some(mib) = shape.memory_mib else { return Ok(None) };
-    let limits = MemoryLimits::create(shape.nodes, mib)
-        .map_err(|error| Unfit(format!("the nodes' memory cannot be limited here: {error:#}")))?;
-    let has_flag = has_flag(binary, "--memory").await?;
-    if has_flag && !shape.node_args.iter().any(|flag| flag.starts_with("--memory=")) {
-        shape.node_args.push(format!("--memory={mib}MiB"));
-    }
-    scenario.notes.push(format!("each node has {mib} MiB of memory, page cache included"));
-    Ok(Some(limits))
-}
-
 /// Has the groups that the scenario wants led by the stressed node stay there.
-async fn keep_hot_groups(scenario: &mut Scenario, binary: &Path) -> Result<()> {
+fn keep_hot_groups(scenario: &mut Scenario) {
     const FLAG: &str = "--keep-hot-groups";
     let is_wanted = scenario.sets.values().any(|set| set.led_by_stressed);
     let flags = &mut scenario.cluster.node_args;
-    if is_wanted && !flags.iter().any(|it| it == FLAG) && has_flag(binary, FLAG).await? {
+    if is_wanted && !flags.iter().any(|it| it == FLAG) {
         flags.push(FLAG.into());
     }
-    Ok(())
-}
-
-async fn has_flag(binary: &Path, flag: &str) -> Result<bool> {
-    let help = Command::new(binary).args(["node", "--help"]).output().await;
-    let help = help.with_context(|| format!("cannot run {}", binary.display()))?.stdout;
-    Ok(String::from_utf8_lossy(&help).split_whitespace().any(|word| word == flag))
-}
-
-fn confine(limits: Option<&MemoryLimits>, cluster: &LocalCluster, node: u32) -> Result<()> {
-    limits.zip(cluster.pid(node)).map_or(Ok(()), |(limits, pid)| limits.confine(node, pid))
 }

@@ -30,6 +30,11 @@ pub(crate) enum Use {
 
 const USES: [Use; 4] = [Use::CpuMicros, Use::ReadCalls, Use::ReadBytes, Use::WrittenBytes];
 
+/// Among a sample's counts, the threads of each name have their microseconds on a core under the
+/// first of these prefixes, and those that they waited for a core under the second.
+pub(crate) const RUNNING: &str = "running/";
+pub(crate) const QUEUED: &str = "queued/";
+
 /// Follows one node through its restarts.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Threads(Arc<Mutex<Watched>>);
@@ -43,7 +48,8 @@ struct Watched {
     totals: BTreeMap<String, u64>,
 }
 
-type Reading = [u64; USES.len()];
+/// The [`USES`], and then the times for [`RUNNING`] and [`QUEUED`].
+type Reading = [u64; USES.len() + 2];
 
 impl Work {
     fn of(thread: &str) -> Work {
@@ -73,26 +79,32 @@ impl Threads {
         let mut watched = self.0.lock();
         let threads = fs::read_dir(format!("/proc/{}/task", watched.process));
         for thread in threads.into_iter().flatten().flatten() {
-            let Some((work, now)) = read(&thread.path()) else { continue };
+            let Some((name, now)) = read(&thread.path()) else { continue };
             let id = thread.file_name().to_string_lossy().into();
             let before = watched.readings.insert(id, now).unwrap_or_default();
-            for ((of, before), now) in USES.into_iter().zip(before).zip(now) {
-                *watched.totals.entry(work.count(of)).or_default() +=
-                    crate::record::rise(before, now);
+            let pool = name.trim_end_matches(|it: char| it.is_ascii_digit() || it == '-');
+            let times = [RUNNING, QUEUED].map(|prefix| format!("{prefix}{pool}"));
+            let counts = USES.map(|of| Work::of(&name).count(of)).into_iter().chain(times);
+            for ((count, before), now) in counts.zip(before).zip(now) {
+                *watched.totals.entry(count).or_default() += crate::record::rise(before, now);
             }
         }
         watched.totals.clone()
     }
 }
 
-fn read(thread: &Path) -> Option<(Work, Reading)> {
+fn read(thread: &Path) -> Option<(String, Reading)> {
     let text = |name| fs::read_to_string(thread.join(name)).ok();
-    let (work, io) = (Work::of(text("comm")?.trim()), text("io")?);
+    let (name, io, times) = (text("comm")?.trim().to_owned(), text("io")?, text("schedstat")?);
     let field = |name| io.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
-    let nanos: u64 = text("schedstat")?.split_whitespace().next()?.parse().ok()?;
+    let micros = |column| Some(times.split_whitespace().nth(column)?.parse::<u64>().ok()? / 1_000);
+    let (running, queued) = (micros(0)?, micros(1)?);
     // The page cache charges the log a whole folio for each page that it dirties.
-    let written = if work == Work::Logging { "wchar:" } else { "write_bytes:" };
-    Some((work, [nanos / 1_000, field("syscr:")?, field("read_bytes:")?, field(written)?]))
+    let written = if Work::of(&name) == Work::Logging { "wchar:" } else { "write_bytes:" };
+    Some((
+        name,
+        [running, field("syscr:")?, field("read_bytes:")?, field(written)?, running, queued],
+    ))
 }
 
 #[cfg(test)]

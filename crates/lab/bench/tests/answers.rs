@@ -24,7 +24,8 @@ const MIXED_SCENARIO: &str = r#"
     loads.execute = { pace.per_second = 500, unary = true }
     loads.balances = { pace.per_second = 500, sends = "balances" }
     loads.overwrites = { pace.per_second = 1500, sends = "overwrites" }
-    windows = [{ name = "load", loads = ["quiet", "execute", "balances", "overwrites"], lasts = "500ms" }]
+    loads.records = { pace.per_second = 500, sends = "records" }
+    windows = [{ name = "load", loads = ["quiet", "execute", "balances", "overwrites", "records"], lasts = "500ms" }]
 "#;
 
 async fn is_caught(fault: Fault) -> bool {
@@ -38,6 +39,7 @@ async fn is_caught_in(scenario: &str, fault: Fault) -> bool {
     let setup = Setup {
         against: Against::RunningCluster(vec![stand_in::serve(fault)]),
         data: std::env::temp_dir(),
+        node_disks: Vec::new(),
         keep_data: false,
         client: quillmark_client::Options::default(),
         share: Share::WHOLE,

@@ -118,8 +118,11 @@ impl LocalCluster {
         self.kill(id).await?;
         let cluster_file = self.cluster_file_for(id).await?;
         let open_log = || File::options().create(true).append(true).open(self.log_path(id));
-        let mut command = Command::new(&self.options.binary);
+        let binary = self.options.binary.clone().into();
+        let mut words = self.options.node_wrappers.get(&id).into_iter().flatten().chain([&binary]);
+        let mut command = Command::new(words.next().expect("the binary is among them"));
         command
+            .args(words)
             .args(["node", "--id", &id.to_string(), "--cluster"])
             .arg(cluster_file)
             .arg("--data")

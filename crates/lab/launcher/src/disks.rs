@@ -15,7 +15,7 @@ const TAIL_LINES: usize = 30;
 impl LocalCluster {
     /// The node's `--data` directory.
     pub fn data_directory(&self, id: u32) -> PathBuf {
-        self.options.directory.join(format!("node-{id}"))
+        self.options.data_directory(id)
     }
 
     /// The file that collects the node's output, over all its restarts.

@@ -2,7 +2,7 @@
 
 use crate::PowerSwitch;
 use quillmark_proto::Credentials;
-use std::{ffi::OsString, path::PathBuf};
+use std::{collections::BTreeMap, ffi::OsString, path::PathBuf};
 
 /// What to start, and where.
 #[derive(Debug, Clone)]
@@ -23,6 +23,8 @@ pub struct Options {
     pub node_arguments: Vec<String>,
     /// Added to every node's environment.
     pub node_environment: Vec<(OsString, OsString)>,
+    /// For a node, a command such as `taskset` that is given the node's own, and must `exec` it.
+    pub node_wrappers: BTreeMap<u32, Vec<OsString>>,
     /// Whether nodes reach each other through a [`Network`](crate::Network) that can be cut.
     pub proxied: bool,
     /// Whether that goes for forwarded requests too. Nodes then name the proxies in their maps,
@@ -35,6 +37,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// Where the node keeps its data.
+    pub fn data_directory(&self, id: u32) -> PathBuf {
+        self.directory.join(format!("node-{id}"))
+    }
+
     /// A plain cluster on free ports.
     pub fn new(
         binary: impl Into<PathBuf>,
@@ -51,6 +58,7 @@ impl Options {
             base_port: None,
             node_arguments: Vec::new(),
             node_environment: Vec::new(),
+            node_wrappers: BTreeMap::new(),
             // Gains links that can be cut without root. Off because every packet then takes a
             // further hop, whose cost was not measured. Turn it on to test partitions:
             // journal/checks/checking-histories.md.

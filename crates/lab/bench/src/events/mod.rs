@@ -5,7 +5,7 @@ mod wave;
 
 use crate::{
     Setup,
-    backup::back_up,
+    backup::{back_up, trial_balance},
     ledger::{self, Books, Volume},
     monitor::{Monitor, inspect, status},
     plan::Plan,
@@ -63,6 +63,7 @@ impl Director<'_> {
             Event::SparseWave => return self.run_sparse_wave().await,
             Event::UndoWave => return self.undo_wave().await,
             Event::Backup => return back_up(self.scenario, self.setup, subject).await,
+            Event::TrialBalance => self.sum_balances().await?,
             Event::AwaitCleanup => self.await_cleanup().await?,
             Event::AwaitSpace => self.await_space().await?,
             Event::Kill => self.kill_stressed().await?,
@@ -107,6 +108,17 @@ impl Director<'_> {
             }
         }
         Ok(Transfer::default())
+    }
+
+    /// Payments sum to zero, so only the wallets' funds and the postings count.
+    async fn sum_balances(&self) -> Result<()> {
+        let least = *self.books.total_balance().start();
+        let sum = trial_balance(self.scenario, self.setup, self.subject).await?;
+        let most = *self.books.total_balance().end();
+        if !(least..=most).contains(&sum) {
+            self.books.note_wrong(format!("the trial balance {sum} is outside {least} to {most}"));
+        }
+        Ok(())
     }
 
     async fn await_leaderships(&self, id: u32) -> Result<()> {

@@ -32,6 +32,7 @@ pub(super) enum Asked {
     Posting { entry: u32, entry_bytes: u32, request_bytes: u32 },
     Statement { from: Key },
     Balance,
+    Record { key: Key },
     Overwrite { entry: u32, stamp: u32 },
 }
 
@@ -73,6 +74,19 @@ impl Account<'_> {
             (Answer::Done { results, version }, Asked::Balance) => {
                 tally.lock().read(self.index, stub.known, seen(results.first(), *version)?)?;
             }
+            (Answer::Done { results, .. }, Asked::Record { key }) => {
+                tally.lock().other_answers += 1;
+                let is_right = match results.first().and_then(|it| it.value.as_ref()) {
+                    Some(value) => self.is_written(key, value),
+                    None => self.old_entries() == 0,
+                };
+                if !is_right {
+                    return Err(format!(
+                        "{:?} does not hold what was written",
+                        self.key_bytes(key)
+                    ));
+                }
+            }
             (Answer::Done { version, .. }, Asked::Overwrite { entry, stamp }) => {
                 let version = version.ok_or("an overwrite has no version")?;
                 tally.lock().acknowledge_overwrite(stub.known, version)?;
@@ -90,7 +104,7 @@ impl Account<'_> {
             (Answer::Unknown, Asked::Posting { entry, .. }) => {
                 tally.lock().doubt(self.index, entry)
             }
-            (_, Asked::Statement { .. } | Asked::Balance) => {}
+            (_, Asked::Statement { .. } | Asked::Balance | Asked::Record { .. }) => {}
         }
         Ok(matches!(answer, Answer::Done { .. }))
     }
@@ -99,21 +113,24 @@ impl Account<'_> {
     fn is_right_page(self, from: Key, page: &OpResult) -> bool {
         let old_keys = self.old_keys();
         let mut awaited = old_keys[old_keys.partition_point(|&key| key < from)..].iter().peekable();
-        let (name, layout, mut previous) = (self.name(), self.group.seat.layout, None);
+        let (layout, mut previous) = (self.group.seat.layout, None);
         let are_right = page.entries.iter().all(|entry| {
             let Some(key) = Key::parse(&entry.key, layout) else { return false };
             let is_in_order = key >= from && previous.replace(key) < Some(key);
             let is_whole = awaited.next_if_eq(&&key).is_none()
                 || entry.value.len() == layout.old_value_bytes();
-            let is_written =
-                name.is_value_of(key, &entry.value) || name.stamp_of(key, &entry.value).is_some();
-            is_in_order && is_whole && is_written
+            is_in_order && is_whole && self.is_written(key, &entry.value)
         });
         let is_complete = match awaited.next() {
             Some(&next) => page.more && previous.is_some_and(|last| last < next),
             None => true,
         };
         are_right && is_complete
+    }
+
+    /// Whether a posting or an overwrite can have put that value there.
+    fn is_written(self, key: Key, value: &[u8]) -> bool {
+        self.name().is_value_of(key, value) || self.name().stamp_of(key, value).is_some()
     }
 
     fn old_keys(self) -> Arc<[Key]> {

@@ -4,6 +4,7 @@ mod account;
 mod audit;
 mod contents;
 mod group;
+mod import;
 mod overwrites;
 mod payments;
 mod preload;
@@ -14,13 +15,14 @@ pub(crate) use account::{Account, Stub};
 pub(crate) use audit::audit;
 pub(crate) use contents::{BALANCE, Layout};
 pub(crate) use group::Group;
+pub(crate) use import::import;
 pub(crate) use payments::Payments;
 pub(crate) use preload::{fill, preload, write_to_all};
 
 use crate::{answer::Answer, plan::Seat, record::Checks};
 use contents::Name;
 use parking_lot::Mutex;
-use std::sync::atomic::Ordering::Relaxed;
+use std::{ops::RangeInclusive, sync::atomic::Ordering::Relaxed};
 
 /// The groups that this load machine writes to, in the order of the plan's seats.
 pub(crate) struct Books {
@@ -65,6 +67,22 @@ impl Books {
             volume.request_bytes += group.request_bytes.load(Relaxed);
         }
         volume
+    }
+
+    /// The sum of all balances, from what has been acknowledged to what may have happened.
+    pub(crate) fn total_balance(&self) -> RangeInclusive<i128> {
+        let (mut least, mut most) = (self.payments.funds(), self.payments.funds());
+        for group in &self.groups {
+            for (_, tally) in group.tally.lock().used() {
+                least += i128::from(tally.acknowledged);
+                most += i128::from(tally.issued);
+            }
+        }
+        least..=most
+    }
+
+    pub(crate) fn note_wrong(&self, description: String) {
+        self.checks.lock().note_wrong(description);
     }
 
     /// What has been checked so far.

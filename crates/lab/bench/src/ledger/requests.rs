@@ -86,11 +86,17 @@ impl Account<'_> {
         (self.request(vec![Op::get(BALANCE)]), self.stub(Asked::Balance))
     }
 
+    /// A read of one of the old entries.
+    pub(crate) fn record(self) -> (Request, Stub) {
+        let key = self.name().old_entry(self.any_old_entry());
+        (self.request(vec![Op::get(self.key_bytes(key))]), self.stub(Asked::Record { key }))
+    }
+
     fn any_old_entry(self) -> u32 {
         rand::random_range(0..self.old_entries().max(1))
     }
 
-    fn write(self, ops: Vec<Op>) -> Request {
+    pub(super) fn write(self, ops: Vec<Op>) -> Request {
         let request_id = Bytes::copy_from_slice(&rand::random::<u128>().to_le_bytes());
         Request { request_id, ..self.request(ops) }
     }

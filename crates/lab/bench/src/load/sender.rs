@@ -27,7 +27,7 @@ use tokio::sync::Semaphore;
 const LONGEST_SLEEP: Duration = Duration::from_millis(10);
 /// A sender that is behind lets answers be read after this many requests.
 const MAX_SENDS_PER_TURN: usize = 64;
-/// A load on a set skips ahead once it is this far behind, and the report shows what was offered.
+/// A flood or a load on a set skips ahead once it is this far behind, and the report shows what was offered.
 /// One on the quiet groups never skips: its lag is part of its latency.
 const LONGEST_LAG: Duration = Duration::from_millis(100);
 
@@ -70,7 +70,7 @@ impl Sender {
 
     /// Poisson arrivals, whatever becomes of earlier requests.
     async fn open_loop(&self, rate: f64) -> io::Result<()> {
-        let is_quiet = self.load.set.is_none();
+        let is_quiet = self.load.set.is_none() && !self.load.is_flood;
         if is_quiet {
             quillmark_priority::Priority::Prompt.adopt();
         }
@@ -120,6 +120,7 @@ impl Sender {
             _ if rand::random_bool(self.load.read_share) => account.statement(),
             Sends::Postings => account.posting(self.load.value_bytes, self.load.keep_entries),
             Sends::Balances => account.balance(),
+            Sends::Records => account.record(),
             Sends::Overwrites => account.overwrite(),
             _ => return self.send_order(rank, due, then),
         };
@@ -139,7 +140,7 @@ impl Sender {
     fn send_order(&self, rank: usize, due: Instant, then: impl FnOnce() + Send + 'static) {
         let (shared, deadline) = (self.shared.clone(), self.load.deadline);
         let place = rank as f64 / self.groups.len() as f64;
-        let (mut request, order) = shared.books.order(self.load.sends, place);
+        let (mut request, order) = shared.books.order(&self.load, place);
         request.deadline_unix_micros = shared.recorder.timeline.unix_micros(due + deadline);
         self.target.send(request, move |reply| {
             let (latency, is_right) = (due.elapsed(), shared.books.settle_order(order, &reply));

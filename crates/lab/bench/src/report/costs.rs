@@ -11,9 +11,9 @@ use crate::{
     monitor::STEPS,
     record::{NodeSample, Record, WindowRecord, rise},
     scenario::Event,
-    threads::{Use, Work},
+    threads::{QUEUED, RUNNING, Use, Work},
 };
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -35,6 +35,16 @@ pub(super) fn of_writes(record: &Record, span: &Range<u64>) -> Figures {
     let all = STEPS.map(|(figure, counter)| (figure, each(counter))).into_iter().chain(usage);
     let known = all.filter(|_| served > 0.0);
     known.filter_map(|(name, value)| Some((format!("write.{name}"), value?))).collect()
+}
+
+/// For the threads of each name, `running/NAME.cores` and `queued/NAME.cores`: how many of them ran
+/// on average over all nodes, and how many waited for a core.
+pub(super) fn of_threads(record: &Record, span: &Range<u64>) -> Figures {
+    let names = record.nodes.values().filter_map(|it| it.last()).flat_map(|it| it.counts.keys());
+    let names = names.filter(|name| name.starts_with(RUNNING) || name.starts_with(QUEUED));
+    let cores =
+        |name| Some((format!("{name}.cores"), counted(record, span, name)?.per_second / 1e6));
+    names.map(String::as_str).collect::<BTreeSet<_>>().into_iter().filter_map(cores).collect()
 }
 
 /// The figures named `move.` and `removal.`, if the window at `position` has a wave. Removals are

@@ -4,7 +4,7 @@
 //! `stressed` (the groups that the stressed node led at the start), `staying` (those of them that
 //! no wave moves), `followed`, or `others`. What requests and waves cost is in [`costs`].
 
-use super::{costs, nodes::of_cluster};
+use super::{costs, host::of_host, nodes::of_cluster};
 use crate::{
     load::{FOLLOWED, STAYING, STRANGE, STRESSED},
     record::{Record, Slot, WindowRecord},
@@ -39,8 +39,10 @@ pub(super) fn of_span(record: &Record, span: &Range<u64>) -> Figures {
     add(QUIET, gap(&|_| true));
     add("stressed", gap(&|leader| leader == record.stressed));
     add("others", gap(&|leader| leader != record.stressed));
+    add("host", of_host(record, span));
     add("nodes", of_cluster(record, span));
     figures.extend(costs::of_writes(record, span));
+    figures.extend(costs::of_threads(record, span));
     for load in record.scenario.loads.keys().filter(|&load| load != QUIET) {
         for quantile in ["p50", "p99"] {
             let [own, quiet] =
@@ -100,6 +102,7 @@ fn of_requests(
     };
     vec![
         ("p50_ms", sum.quantile_ms(0.5)),
+        ("served_p50_ms", sum.served.quantile_ms(0.5, 0)),
         ("p99_ms", sum.quantile_ms(0.99)),
         ("p999_ms", sum.quantile_ms(0.999)),
         ("worst_second_p99_ms", worst(1_000)),

@@ -2,6 +2,7 @@
 
 mod costs;
 mod figures;
+mod host;
 mod html;
 mod judged;
 mod nodes;
@@ -88,5 +89,6 @@ fn headline(windows: &[Judged]) -> Option<f64> {
         let asked = thresholds.filter(|it| it.threshold.figure.ends_with(suffix));
         asked.filter_map(|it| it.value).reduce(f64::max)
     };
-    worst("stressed.p99_ms").or(worst(".p99_ms")).or(windows.last()?.figure("quiet.p99_ms"))
+    let asked = ["stressed.p99_ms", "quiet.p99_ms", ".p99_ms"].into_iter().find_map(worst);
+    asked.or(windows.last()?.figure("quiet.p99_ms"))
 }

@@ -5,9 +5,15 @@ use super::{
     figures::{self, number},
     judged::{Judged, JudgedThreshold},
 };
-use crate::{monitor::STEPS, scenario::QUIET};
-use std::cmp::Reverse;
+use crate::{
+    monitor::STEPS,
+    scenario::QUIET,
+    threads::{QUEUED, RUNNING},
+};
+use std::{cmp::Reverse, collections::BTreeSet};
 
+/// Threads that use less of a core than this are not listed.
+const LEAST_CORES_LISTED: f64 = 0.05;
 /// Of a large cluster, only this many nodes are listed. The JSON has them all.
 const NODES_LISTED: usize = 12;
 
@@ -33,6 +39,8 @@ impl Report {
         let mut tables = vec![self.quiet_table(), self.load_table(), self.window_table()];
         tables.extend([
             self.write_cost_table(),
+            self.host_table(),
+            self.thread_table(),
             self.node_table(),
             self.stage_table(),
             self.threshold_table("Promises", true),
@@ -70,6 +78,8 @@ impl Report {
             "served_per_second",
             "busy_per_second",
             "neither_served_nor_busy",
+            "served_p50_ms",
+            "p99_ms",
         ];
         let mut rows = Vec::new();
         for window in self.listed_windows() {
@@ -82,8 +92,17 @@ impl Report {
                 rows.push(row);
             }
         }
-        let headings =
-            ["window", "load", "offered/s", "served/s", "busy/s", "failed", "served/s by group"];
+        let headings = [
+            "window",
+            "load",
+            "offered/s",
+            "served/s",
+            "busy/s",
+            "failed",
+            "served p50",
+            "p99",
+            "served/s by group",
+        ];
         Table::new("Other loads", &headings, rows)
     }
 
@@ -121,6 +140,47 @@ impl Report {
             &[&["window"], &names[..]].concat(),
             self.listed_windows().iter().filter_map(row),
         )
+    }
+
+    fn host_table(&self) -> Table {
+        let columns = [
+            ("user %", "user_percent"),
+            ("kernel %", "kernel_percent"),
+            ("network %", "network_percent"),
+            ("idle %", "idle_percent"),
+            ("stolen %", "stolen_percent"),
+            ("disk busy %", "disk_busy_percent"),
+            ("read MB/s", "disk_read_mb_per_second"),
+            ("written", "disk_written_mb_per_second"),
+            ("discarded", "disk_discarded_mb_per_second"),
+            ("by others", "foreign_mb_per_second"),
+        ];
+        let row = |window: &Judged| {
+            window.figure("host.idle_percent")?;
+            let cells = columns.map(|(_, what)| number(window.figure(&format!("host.{what}"))));
+            Some([window.name.clone()].into_iter().chain(cells).collect())
+        };
+        let headings = [&["window"][..], &columns.map(|(heading, _)| heading)].concat();
+        Table::new("The machine", &headings, self.listed_windows().iter().filter_map(row))
+    }
+
+    fn thread_table(&self) -> Table {
+        let windows = self.listed_windows();
+        let figures = windows.iter().flat_map(|window| &window.figures);
+        let busy = figures.filter(|&(_, &cores)| cores >= LEAST_CORES_LISTED);
+        let names: BTreeSet<_> = busy.filter_map(|(name, _)| name.strip_prefix(RUNNING)).collect();
+        let row = |name: &str| {
+            let cells = windows.iter().map(|window| {
+                let [running, queued] = [RUNNING, QUEUED]
+                    .map(|prefix| window.figure(&format!("{prefix}{name}")).unwrap_or_default());
+                format!("{running:.2}/{queued:.2}")
+            });
+            [name.trim_end_matches(".cores").into()].into_iter().chain(cells).collect()
+        };
+        let headings: Vec<_> =
+            ["threads"].into_iter().chain(windows.iter().map(|it| it.name.as_str())).collect();
+        let title = "Threads of all nodes that are running/waiting for a core, on average";
+        Table::new(title, &headings, names.into_iter().map(row))
     }
 
     fn node_table(&self) -> Table {

@@ -3,6 +3,7 @@
 use crate::{
     Record, Report, Scenario, Verdict, built_in_names,
     histogram::Histogram,
+    host::{CoreTicks, HostSample},
     load::{FOLLOWED, STAYING},
     monitor::STEPS,
     record::{Checks, Inside, NodeSample, Slot, Transfer, WindowRecord},
@@ -58,6 +59,7 @@ fn steady(name: &str) -> Record {
         lag: Histogram::default(),
         gaps: [(1, Vec::new()), (2, Vec::new())].into(),
         nodes: [(1, (0..=seconds).map(sample).collect())].into(),
+        host: Vec::new(),
         windows: (0..scenario.windows.len()).map(window).collect(),
         checks: Checks::default(),
         generator_cores: None,
@@ -109,6 +111,24 @@ fn a_slow_machine_excuses_a_latency_but_never_a_wrong_answer() {
     assert_eq!(on_slow_machine(|_| {}), 0);
     assert_eq!(on_slow_machine(refuse_some), 3);
     assert_eq!(on_slow_machine(|record| record.checks.note_wrong("lost".into())), 1);
+}
+
+#[test]
+fn a_window_is_marked_as_disturbed_by_stolen_time_or_foreign_writes_and_is_still_judged() {
+    let summary = |stolen, foreign_mb: u64| {
+        let mut record = steady("calm");
+        let cores = CoreTicks { idle: 1_000 - stolen, stolen, ..CoreTicks::default() };
+        let foreign_written_bytes = foreign_mb * 1_000_000;
+        let last = HostSample { at_ms: 10_000, cores, disk: None, foreign_written_bytes };
+        record.host = vec![HostSample::default(), last];
+        refuse_some(&mut record);
+        let report = Report::new(record);
+        assert_eq!(report.verdict().exit_code(), 1);
+        report.summary(None)
+    };
+    assert!(summary(10, 50).contains("1.0%, 5 MB/s\n"));
+    assert!(summary(11, 0).contains("1.1%, 0 MB/s: disturbed"));
+    assert!(summary(0, 60).contains("0.0%, 6 MB/s: disturbed"));
 }
 
 fn refuse_some(record: &mut Record) {

@@ -75,6 +75,7 @@ impl Report {
                 window.figure("quiet.served_share").map_or("-".into(), percent),
                 number(others.reduce(|a, b| a + b).map(f64::round).filter(|&rate| rate >= 100.0)),
                 number(window.figure("nodes.cpu_micros_per_write").map(f64::round)),
+                disturbance(window),
             ]
         };
         let headings = [
@@ -86,6 +87,7 @@ impl Report {
             "served",
             "other load/s",
             "CPU µs/write",
+            "stolen, others' writes",
         ];
         let title = "Quiet writes, in ms, on the stressed node and on all:";
         Table::new(title, &headings, self.summary_windows().iter().map(row))
@@ -136,8 +138,11 @@ impl Report {
         let of = |window: Option<&Judged>, name| window?.figure(name);
         let p99 =
             |window: &Judged| (format!("{}_p99_ms", window.name), window.figure("stressed.p99_ms"));
+        let most = |name| self.windows.iter().filter_map(|it| it.figure(name)).reduce(f64::max);
         let others = [
             ("limit_p99_ms", self.record.limit_p99_ms()),
+            ("most_stolen_percent", most("host.stolen_percent")),
+            ("most_foreign_mb_per_second", most("host.foreign_mb_per_second")),
             ("worst_second_ms", of(whole, "stressed.worst_second_p99_ms")),
             (
                 "cpu_us_per_write",
@@ -199,6 +204,17 @@ impl Report {
         });
         [counts].into_iter().chain(missed).collect()
     }
+}
+
+/// What the host took of the cores' time, and what other programs wrote.
+fn disturbance(window: &Judged) -> String {
+    let figure = |what: &str| window.figure(&format!("host.{what}"));
+    let Some((stolen, foreign)) = figure("stolen_percent").zip(figure("foreign_mb_per_second"))
+    else {
+        return "-".into();
+    };
+    let mark = if figure("disturbed") == Some(1.0) { ": disturbed" } else { "" };
+    format!("{stolen:.1}%, {foreign:.0} MB/s{mark}")
 }
 
 fn wave_cost_line(window: &Judged) -> Option<String> {

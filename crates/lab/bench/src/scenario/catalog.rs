@@ -21,7 +21,8 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "merchant-restarts", "merchant-move", "cold", "soak", "peak", "grow-shrink", "rebuild", "versus",
     "rolling-restart", "repair",
     "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
-    "payments", "payments-peak", "payments-kill", "storm-transfers",
+    "payments", "payments-peak", "payments-kill", "storm-transfers", "market",
+    "flood-writes", "flood-payments", "flood-cold",
     "storm-feed", "idle-feed", "feed-behind", "feed-kill",
     "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",
 ];

@@ -52,4 +52,6 @@ pub(crate) enum Event {
     AwaitRebuild,
     /// Over once `quillmark backup` is.
     Backup,
+    /// Over once `quillmark trial-balance` has summed every account at one time.
+    TrialBalance,
 }

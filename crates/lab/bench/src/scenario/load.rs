@@ -13,12 +13,21 @@ pub(crate) struct Load {
     #[serde(default)]
     pub sends: Sends,
     pub pace: Pace,
+    /// It skips what the generator cannot send in time, as a load on a set does.
+    #[serde(default)]
+    pub is_flood: bool,
     /// From a request's intended send. An answer after this is a miss.
     #[serde(default = "a_second", with = "quillmark_config::duration")]
     pub deadline: Duration,
     /// The group at rank `n * u^skew` is picked, for a uniform `u`; 1 is uniform.
     #[serde(default = "uniform")]
     pub skew: f64,
+    /// The same for the merchants.
+    #[serde(default = "uniform")]
+    pub merchant_skew: f64,
+    /// The part of the payments that are split among several merchants.
+    #[serde(default)]
+    pub split_share: f64,
     #[serde(default = "value_bytes")]
     pub value_bytes: usize,
     /// The part of the requests that read the balance and scan old entries instead.
@@ -52,6 +61,8 @@ pub(crate) enum Sends {
     Postings,
     /// Reads of an account's balance.
     Balances,
+    /// Reads of one old entry, which is seldom in a cache.
+    Records,
     /// Puts over old entries, which ask for nothing to be read.
     Overwrites,
     /// From a wallet to a merchant, with a fee.
@@ -60,17 +71,29 @@ pub(crate) enum Sends {
     Transfers,
     /// From the fee account to a wallet.
     Payouts,
+    /// From a merchant to a wallet.
+    Refunds,
+    /// The same, of all that the merchant is known to hold. That keeps it near its floor.
+    Settlements,
     /// Reads of the fee account's balance, by `Get`.
     FeeBalances,
     /// Its balance and last ten changes, by `Statement`.
     FeeStatements,
+    /// The same two for a merchant.
+    MerchantBalances,
+    MerchantStatements,
+    /// A wallet's balance and last ten changes.
+    WalletStatements,
     /// Nothing. Each sender follows its share of the change feed, from where the run began.
     Feed,
 }
 
 impl Sends {
     pub(crate) fn is_of_payments(self) -> bool {
-        !matches!(self, Sends::Postings | Sends::Balances | Sends::Overwrites | Sends::Feed)
+        !matches!(
+            self,
+            Sends::Postings | Sends::Balances | Sends::Records | Sends::Overwrites | Sends::Feed
+        )
     }
 }
 

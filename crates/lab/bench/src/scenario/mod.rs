@@ -73,6 +73,8 @@ pub(crate) struct ClusterShape {
     pub disk_gb: f64,
     /// Limits each node's memory, page cache included.
     pub memory_mib: Option<u64>,
+    /// Confines each node to this many cores of its own.
+    pub cores: Option<NonZero<usize>>,
     /// Old entries written to every group beforehand.
     #[serde(default)]
     pub fill_bytes: usize,
@@ -82,6 +84,9 @@ pub(crate) struct ClusterShape {
     /// written first and then deleted. That ages the store.
     #[serde(default)]
     pub turnover: f64,
+    /// The part of the accounts whose balance is last written by `Put`, as after an import.
+    #[serde(default)]
+    pub imported: f64,
     /// Entries have keys of 9 bytes, and the old ones values of 2. They are as many as otherwise.
     #[serde(default)]
     pub small_entries: bool,
@@ -182,6 +187,7 @@ impl Scenario {
             "`sparse_one_in` is missing"
         );
         ensure!((0.0..=1.0).contains(&self.cluster.turnover), "`turnover` must be from 0 to 1");
+        ensure!((0.0..=1.0).contains(&self.cluster.imported), "`imported` must be from 0 to 1");
         ensure!(self.cluster.accounts != Some(0), "a group needs an account");
         if let Some(DiskTraffic { written_mb_per_second, read_mb_per_second }) = self.disk_traffic {
             let is_in_range = |rate| (1.0..=1e5).contains(&rate);
@@ -199,9 +205,11 @@ impl Scenario {
         ensure!(name != QUIET || set.is_none(), "`{QUIET}` cannot name a set");
         let is_filled = self.cluster.fill_bytes > 0 || set.is_some_and(|set| set.fill_bytes > 0);
         let overwrites = load.sends == Sends::Overwrites;
-        let needs_entries = load.read_share > 0.0 || overwrites;
+        let needs_entries = load.read_share > 0.0 || overwrites || load.sends == Sends::Records;
         ensure!(is_filled || !needs_entries, "`{name}` needs groups that are filled");
         ensure!((0.0..=1.0).contains(&load.read_share), "`read_share` must be from 0 to 1");
+        ensure!((0.0..=1.0).contains(&load.split_share), "`split_share` must be from 0 to 1");
+        ensure!(load.merchant_skew > 0.0, "`merchant_skew` must be above 0");
         ensure!(!overwrites || !self.cluster.small_entries, "small entries cannot be overwritten");
         ensure!(set.is_none_or(|set| set.accounts != Some(0)), "`{name}` needs an account");
         if load.sends.is_of_payments() {

@@ -1,29 +1,22 @@
 //! The accounts that pay one another: what is sent to them, and the check of every answer.
 
 mod audit;
+mod orders;
 mod purse;
 
 use super::{BALANCE, Books, contents::Name};
-use crate::{plan::Plan, scenario::Sends, target::Target};
+use crate::{plan::Plan, target::Target};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use purse::{Purse, Sums};
-use quillmark_proto::{
-    Leg, Op, Reply, Request, Statement, aborted, op::Kind, refusal::Reason, reply::Outcome,
-};
+use quillmark_proto::{Leg, Op, Reply, Request, aborted, refusal::Reason, reply::Outcome};
 
 /// The accounts are numbered: the fee account, the merchants, and then the wallets.
 const FEES: usize = 0;
-const FEE: i64 = 3;
-const LARGEST_PRICE: i64 = 10_000;
-/// What the fee account pays out at once. It has no funds but its fees.
-const PAYOUT: i64 = 5_000;
 /// No wallet spends that in a run.
 const FUNDS: i64 = 1 << 40;
-/// The part of the payments that ask for more than a wallet has, and must abort.
-const UNCOVERED_SHARE: f64 = 0.002;
 const FUNDINGS_IN_FLIGHT: usize = 1_024;
 
 #[derive(Default)]
@@ -53,6 +46,11 @@ impl Payments {
         let wanted: Vec<_> = plan.payees.iter().copied().chain(wallets).map(|it| (it, 1)).collect();
         let accounts = Name::find(&wanted, groups).into_iter().map(|it| (it[0], Mutex::default()));
         Payments { accounts: accounts.collect(), first_wallet: plan.payees.len(), ..<_>::default() }
+    }
+
+    /// What all the wallets were given at the start.
+    pub(super) fn funds(&self) -> i128 {
+        (self.accounts.len() - self.first_wallet) as i128 * i128::from(FUNDS)
     }
 
     fn request(&self, account: usize, op: Op) -> Request {
@@ -102,50 +100,19 @@ impl Payments {
 impl Books {
     /// Gives every wallet its funds.
     pub(super) async fn fund_wallets(&self, target: &Target) -> Result<()> {
-        let fund = async |wallet| loop {
+        let fund = async |wallet| {
             let (request, order) = self.transact(&[(wallet, FUNDS)]);
-            if self.settle_order(order, &target.ask(request).await) {
-                return Ok(());
+            // It keeps its id, since a funding of unknown outcome could otherwise count twice.
+            let mut reply = target.ask(request.clone()).await;
+            while reply.refusal().is_some() {
+                tokio::time::sleep(super::preload::RETRY_PAUSE).await;
+                reply = target.ask(request.clone()).await;
             }
-            let wrong = self.checks.lock().examples.first().cloned();
-            ensure!(wrong.is_none(), "a wrong answer: {}", wrong.unwrap_or_default());
-            tokio::time::sleep(super::preload::RETRY_PAUSE).await;
+            ensure!(self.settle_order(order, &reply), "a wrong answer: {reply:?}");
+            Ok(())
         };
         let wallets = stream::iter(self.payments.first_wallet..self.payments.accounts.len());
         wallets.map(Ok).try_for_each_concurrent(FUNDINGS_IN_FLIGHT, fund).await
-    }
-
-    /// A request of that kind. `place` is from 0 to 1, and says which wallet pays or is paid out to.
-    pub(crate) fn order(&self, sends: Sends, place: f64) -> (Request, Order) {
-        let payments = &self.payments;
-        let (first, count) =
-            (payments.first_wallet, payments.accounts.len() - payments.first_wallet);
-        let rank = (place * count as f64) as usize;
-        let price = match rand::random_bool(UNCOVERED_SHARE) {
-            true => 2 * FUNDS,
-            false => rand::random_range(1..=LARGEST_PRICE),
-        };
-        let read = |op| {
-            let post = Post { account: FEES, delta: 0, known: payments.purse(FEES).lock().sure };
-            (payments.request(FEES, op), Order { id: Bytes::new(), posts: vec![post] })
-        };
-        match sends {
-            Sends::Payments => {
-                let merchant = rand::random_range(FEES + 1..first);
-                self.transact(&[(first + rank, -price - FEE), (merchant, price), (FEES, FEE)])
-            }
-            Sends::Transfers => {
-                let payee = (rank + rand::random_range(1..count)) % count;
-                self.transact(&[(first + rank, -price), (first + payee, price)])
-            }
-            Sends::Payouts => self.transact(&[(first + rank, PAYOUT), (FEES, -PAYOUT)]),
-            Sends::FeeBalances => read(Op::get(BALANCE)),
-            Sends::FeeStatements => {
-                let (keys, usual) = (vec![BALANCE.into()], Statement::default());
-                read(Kind::Statement(Statement { limit: 10, reverse: true, keys, ..usual }).into())
-            }
-            _ => unreachable!("{sends:?} has no part in payments"),
-        }
     }
 
     /// Checks an answer, and says whether the request was carried out correctly.
