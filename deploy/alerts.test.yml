@@ -30,7 +30,7 @@ tests:
       - alertname: QuillmarkGroupsUnavailable
         eval_time: 10m
         exp_alerts:
-          - exp_labels: { severity: page }
+          - exp_labels: { severity: page, job: quillmark }
             exp_annotations:
               summary: Some groups cannot serve, and `quillmark status` says why.
               runbook: docs/operating/monitor.md#is-the-cluster-well
@@ -51,7 +51,7 @@ tests:
       - alertname: QuillmarkGroupsUnderReplicated
         eval_time: 25m
         exp_alerts:
-          - exp_labels: { severity: page }
+          - exp_labels: { severity: page, job: quillmark }
             exp_annotations:
               summary: Some groups are short of a copy, so one more failure may stop them.
               runbook: docs/operating/monitor.md#is-the-cluster-well
@@ -68,7 +68,7 @@ tests:
       - alertname: QuillmarkGroupsExposed
         eval_time: 25m
         exp_alerts:
-          - exp_labels: { severity: ticket }
+          - exp_labels: { severity: ticket, job: quillmark }
             exp_annotations:
               summary: Some groups would not survive the loss of a zone, and `quillmark status` names it.
               runbook: docs/operating/troubleshoot.md#groups-depend-on-one-zone
@@ -411,3 +411,55 @@ tests:
             exp_annotations:
               summary: Some groups from version 0.2 have no sums yet, and move only for repair.
               runbook: docs/operating/upgrade.md#data-from-version-02
+
+  # A healthy cluster hides no other's trouble, whether it is in another job or in the same.
+  - interval: 1m
+    input_series:
+      - series: quillmark_groups_unavailable{job="quillmark",instance="ill"}
+        values: 7x30
+      - series: quillmark_groups_under_replicated{job="quillmark",instance="ill"}
+        values: 3x30
+      - series: quillmark_cluster_info{job="quillmark",instance="ill",cluster_id="a"}
+        values: 1x30
+      - series: quillmark_groups_unavailable{job="quillmark",instance="well"}
+        values: 0x30
+      - series: quillmark_groups_under_replicated{job="quillmark",instance="well"}
+        values: 0x30
+      - series: quillmark_cluster_info{job="quillmark",instance="well",cluster_id="b"}
+        values: 1x30
+      - series: quillmark_groups_unavailable{job="quillmark-staging",instance="well"}
+        values: 0x30
+      - series: quillmark_groups_under_replicated{job="quillmark-staging",instance="well"}
+        values: 0x30
+      - series: quillmark_cluster_info{job="quillmark-staging",instance="well",cluster_id="c"}
+        values: 1x30
+    alert_rule_test:
+      - alertname: QuillmarkGroupsUnavailable
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: page, job: quillmark, cluster_id: a }
+            exp_annotations:
+              summary: Some groups cannot serve, and `quillmark status` says why.
+              runbook: docs/operating/monitor.md#is-the-cluster-well
+      - alertname: QuillmarkGroupsUnderReplicated
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: page, job: quillmark, cluster_id: a }
+            exp_annotations:
+              summary: Some groups are short of a copy, so one more failure may stop them.
+              runbook: docs/operating/monitor.md#is-the-cluster-well
+
+  - interval: 1m
+    input_series:
+      - series: quillmark_cpu_throttled_periods_total{job="quillmark",instance="ill"}
+        values: 0+60x30
+      - series: quillmark_cpu_throttled_periods_total{job="quillmark",instance="well"}
+        values: 0+1x30
+    alert_rule_test:
+      - alertname: QuillmarkCpuThrottled
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: quillmark, instance: ill }
+            exp_annotations:
+              summary: The node keeps reaching its CPU limit, which stops quiet requests too.
+              runbook: docs/operating/troubleshoot.md#a-cpu-limit-throttles-a-node

@@ -1,11 +1,26 @@
-# Example rules for Prometheus. They expect the nodes to be scraped by a job called `quillmark`.
+# Example rules for Prometheus. They expect the nodes to be scraped by a job whose name begins with `quillmark`.
 groups:
   - name: quillmark
     rules:
+      # One Prometheus may watch several clusters, even in one job. So the figures for a whole
+      # cluster get its id, and are never compared with another's.
+      - record: node:quillmark_groups_unavailable:with_cluster_id
+        expr: |
+          quillmark_groups_unavailable * ignoring (cluster_id) group_left (cluster_id) quillmark_cluster_info
+            or ignoring (cluster_id) quillmark_groups_unavailable
+      - record: node:quillmark_groups_under_replicated:with_cluster_id
+        expr: |
+          quillmark_groups_under_replicated * ignoring (cluster_id) group_left (cluster_id) quillmark_cluster_info
+            or ignoring (cluster_id) quillmark_groups_under_replicated
+      - record: node:quillmark_groups_exposed:with_cluster_id
+        expr: |
+          quillmark_groups_exposed * ignoring (cluster_id) group_left (cluster_id) quillmark_cluster_info
+            or ignoring (cluster_id) quillmark_groups_exposed
+
       # Every node reports these two for the whole cluster, but one that is cut off
       # counts what it cannot see as lost. So the node with the best news is right.
       - alert: QuillmarkGroupsUnavailable
-        expr: min(quillmark_groups_unavailable) > 0
+        expr: min by (job, namespace, cluster, cluster_id) (node:quillmark_groups_unavailable:with_cluster_id) > 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -14,8 +29,10 @@ groups:
 
       - alert: QuillmarkGroupsUnderReplicated
         expr: |
-          max(quillmark_groups_under_replicated) > 0
-            and min(quillmark_groups_under_replicated + quillmark_groups_unavailable) > 0
+          max by (job, namespace, cluster, cluster_id) (node:quillmark_groups_under_replicated:with_cluster_id) > 0
+            and min by (job, namespace, cluster, cluster_id) (
+              node:quillmark_groups_under_replicated:with_cluster_id + node:quillmark_groups_unavailable:with_cluster_id
+            ) > 0
         for: 15m
         labels: { severity: page }
         annotations:
@@ -23,7 +40,7 @@ groups:
           runbook: docs/operating/monitor.md#is-the-cluster-well
 
       - alert: QuillmarkGroupsExposed
-        expr: max(quillmark_groups_exposed) > 0
+        expr: max by (job, namespace, cluster, cluster_id) (node:quillmark_groups_exposed:with_cluster_id) > 0
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -31,7 +48,7 @@ groups:
           runbook: docs/operating/troubleshoot.md#groups-depend-on-one-zone
 
       - alert: QuillmarkNodeDown
-        expr: up{job="quillmark"} == 0
+        expr: up{job=~"quillmark.*"} == 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -64,6 +81,14 @@ groups:
         annotations:
           summary: Quiet requests take over 10 ms at p99.
           runbook: docs/operating/troubleshoot.md#quiet-requests-are-slow
+
+      - alert: QuillmarkCpuThrottled
+        expr: rate(quillmark_cpu_throttled_periods_total[2m]) > 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The node keeps reaching its CPU limit, which stops quiet requests too.
+          runbook: docs/operating/troubleshoot.md#a-cpu-limit-throttles-a-node
 
       - alert: QuillmarkDiskSlow
         expr: |

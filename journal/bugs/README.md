@@ -526,3 +526,9 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 572 | [Under overload, a payment may end as `OUTCOME_UNKNOWN` in place of `BUSY`](572-overload-leaves-payments-in-doubt.md) | open | None |  |
 | 573 | [A group that waits for `mend --accept` can keep its leader's node from leading sound groups](573-stranded-group-keeps-a-node-from-leading.md) | open | None |  |
 | 577 | [Until the first backup after `restore --take-over`, the replaced cluster can take the series back](577-replaced-cluster-takes-the-series-back.md) | open | `a_replaced_cluster_is_refused_before_its_heirs_first_backup` |  |
+| 650 | [The command overdrew an account on a payment that a client had declined](650-command-overdraws.md) | fixed | `the_commands_pay_and_show_what_was_paid` | A script that pays from an account which may go below 0 must add `--no-floor` |
+| 651 | [A payroll that was run again with Windows line ends paid twice](651-line-end-pays-twice.md) | fixed | `no_command_takes_a_name_with_a_line_end_unless_it_is_escaped` | Such names need `--escaped` |
+| 652 | [`--through 2026-12-31` silently left out that day](652-bare-date-omits-its-day.md) | fixed | `a_date_alone_ends_no_period` | A script that ends a period with a date must add `T00:00` |
+| 653 | [A healthy second cluster silenced the alerts for an outage](653-second-cluster-hides-an-outage.md) | fixed | `alerts.test.yml` | The three alerts for a whole cluster have more labels |
+| 654 | [Unless a node ran as root, the log's threads had bulk priority](654-log-threads-at-bulk-priority.md) | fixed | `the_logs_threads_need_no_privilege_for_their_priority` | None |
+| 655 | [Under a CPU limit, heavy work kept all its threads, and nothing named the throttling](655-cpu-limit-goes-unmentioned.md) | fixed | `the_lowest_quota_and_its_throttling_are_found_in_either_version_of_control_groups` | Under a limit, hot groups have fewer threads |

@@ -1,6 +1,6 @@
 //! `quillmark add`
 
-use crate::{exit, target::Target};
+use crate::{exit, names::Spelling, target::Target};
 use anyhow::Result;
 
 #[derive(clap::Args)]
@@ -16,10 +16,14 @@ pub(crate) struct Arguments {
     #[arg(long)]
     floor: Option<i64>,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { account, key, delta, floor, target }: Arguments) -> Result<()> {
+pub(crate) async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { account, key, delta, floor, spelling, target } = arguments;
+    let (account, key) = (spelling.name(&account)?, spelling.name(&key)?);
     let sum = target.connect().await?.add(account, key, delta, floor).await;
     println!("{}", sum.map_err(exit::of_write)?);
     Ok(())

@@ -24,7 +24,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "I/N", value_parser = parse_share)]
     share: Option<FollowRequest>,
     /// End once every change up to this is printed [default: never]
-    #[arg(long, value_name = "T", value_parser = time::parse)]
+    #[arg(long, value_name = "T", value_parser = time::parse_end)]
     through: Option<u64>,
     #[command(flatten)]
     target: Target,

@@ -7,7 +7,7 @@ use quillmark_backup::Reader;
 #[derive(Default, clap::Args)]
 pub(crate) struct At {
     /// Read the ledger as it was at this time [default: now]
-    #[arg(long, value_name = "T", value_parser = time::parse)]
+    #[arg(long, value_name = "T", value_parser = time::parse_end)]
     at: Option<u64>,
 }
 

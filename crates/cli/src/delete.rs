@@ -1,6 +1,6 @@
 //! `quillmark delete`
 
-use crate::{exit, target::Target};
+use crate::{exit, names::Spelling, target::Target};
 use anyhow::Result;
 use quillmark_client::Op;
 
@@ -11,12 +11,15 @@ pub(crate) struct Arguments {
     /// It need not exist
     key: String,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { account, key, target }: Arguments) -> Result<()> {
+pub(crate) async fn run(Arguments { account, key, spelling, target }: Arguments) -> Result<()> {
+    let (account, key) = (spelling.name(&account)?, spelling.name(&key)?);
     let client = target.connect().await?;
-    let group = client.map().group_of(account.as_bytes());
+    let group = client.map().group_of(&account);
     let version = client.execute(account, [Op::delete(key)]).await.map_err(exit::of_write)?.version;
     println!("committed in group {group} at version {version}");
     Ok(())

@@ -1,6 +1,6 @@
 //! `quillmark execute`
 
-use crate::{exit, output::shown, target::Target};
+use crate::{exit, names::Spelling, output::shown, target::Target};
 use anyhow::{Context, Result, bail, ensure};
 use quillmark_client::Op;
 use quillmark_proto::op::Kind;
@@ -24,11 +24,16 @@ pub(crate) struct Arguments {
     #[arg(required = true, allow_negative_numbers = true)]
     operations: Vec<String>,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { account, operations, target }: Arguments) -> Result<()> {
-    let ops = parse(operations).map_err(exit::misused)?;
+pub(crate) async fn run(
+    Arguments { account, operations, spelling, target }: Arguments,
+) -> Result<()> {
+    let account = spelling.name(&account)?;
+    let ops = parse(&operations, spelling).map_err(exit::misused)?;
     let committed = target.connect().await?.execute(account, ops.clone()).await;
     for (op, result) in ops.iter().zip(committed.map_err(exit::of_write)?.results) {
         if matches!(op.kind, Some(Kind::Get(_) | Kind::Add(_))) {
@@ -38,33 +43,33 @@ pub(crate) async fn run(Arguments { account, operations, target }: Arguments) ->
     Ok(())
 }
 
-fn parse(words: Vec<String>) -> Result<Vec<Op>> {
-    let (mut words, mut ops) = (words.into_iter().map(Vec::from), Vec::new());
+fn parse(words: &[String], spelling: Spelling) -> Result<Vec<Op>> {
+    let (mut words, mut ops) = (words.iter().map(String::as_str), Vec::new());
     while let Some(verb) = words.next() {
-        parse_one(&verb, &mut words, &mut ops)?;
+        parse_one(verb, &mut words, spelling, &mut ops)?;
     }
     Ok(ops)
 }
 
 /// Adds what `verb` says to `ops`, and takes its arguments from `words`.
-pub(crate) fn parse_one(
-    verb: &[u8],
-    words: &mut impl Iterator<Item = Vec<u8>>,
+pub(crate) fn parse_one<'a>(
+    verb: &str,
+    words: &mut impl Iterator<Item = &'a str>,
+    spelling: Spelling,
     ops: &mut Vec<Op>,
 ) -> Result<()> {
-    let verb = &*String::from_utf8_lossy(verb);
     let mut next = || words.next().with_context(|| format!("`{verb}` lacks an argument"));
-    let number = |word: Vec<u8>| {
-        let word = String::from_utf8_lossy(&word);
-        word.parse().with_context(|| format!("`{word}` is no number"))
+    let (key, value) = (|word| spelling.name(word), |word| spelling.value(word));
+    let number = |word: &str| {
+        word.parse().with_context(|| format!("`{}` is no number", shown(word.as_bytes())))
     };
     let op = match (verb, ops.last_mut()) {
-        ("get", _) => Op::get(next()?),
-        ("put", _) => Op::put(next()?, next()?),
-        ("delete", _) => Op::delete(next()?),
-        ("add", _) => Op::add(next()?, number(next()?)?, None),
-        ("expect", _) => Op::expect(next()?, next()?),
-        ("expect-missing", _) => Op::expect_missing(next()?),
+        ("get", _) => Op::get(key(next()?)?),
+        ("put", _) => Op::put(key(next()?)?, value(next()?)?),
+        ("delete", _) => Op::delete(key(next()?)?),
+        ("add", _) => Op::add(key(next()?)?, number(next()?)?, None),
+        ("expect", _) => Op::expect(key(next()?)?, value(next()?)?),
+        ("expect-missing", _) => Op::expect_missing(key(next()?)?),
         ("floor", Some(Op { kind: Some(Kind::Add(add)) })) => {
             ensure!(add.floor.is_none(), "an `add` may have only one `floor`");
             add.floor = Some(number(next()?)?);

@@ -1,6 +1,6 @@
 //! `quillmark get`
 
-use crate::{exit, output, target::Target, time};
+use crate::{exit, names::Spelling, output, target::Target, time};
 use anyhow::{Context, Result};
 
 #[derive(clap::Args)]
@@ -11,17 +11,20 @@ pub(crate) struct Arguments {
     /// A key in that account
     key: String,
     /// Print what it held at this time
-    #[arg(long, value_name = "T", value_parser = time::parse)]
+    #[arg(long, value_name = "T", value_parser = time::parse_end)]
     at: Option<u64>,
+    #[command(flatten)]
+    spelling: Spelling,
     #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { account, key, at, target }: Arguments) -> Result<()> {
+pub(crate) async fn run(Arguments { account, key, at, spelling, target }: Arguments) -> Result<()> {
+    let names = (spelling.name(&account)?, spelling.name(&key)?);
     let client = target.connect().await.map_err(exit::unanswered)?;
     let read = match at {
-        Some(time) => client.get_at(account.clone(), key.clone(), time).await,
-        None => client.get(account.clone(), key.clone()).await,
+        Some(time) => client.get_at(names.0, names.1, time).await,
+        None => client.get(names.0, names.1).await,
     };
     let missing = || match at.map(time::date) {
         Some(date) => format!("account `{account}` had no key `{key}` at {date}"),

@@ -19,7 +19,7 @@ enum Action {
     #[command(after_help = time::HELP)]
     Expire {
         /// Changes up to and including this time expire
-        #[arg(long, value_name = "T", value_parser = time::parse)]
+        #[arg(long, value_name = "T", value_parser = time::parse_end)]
         through: u64,
         /// Do not ask
         #[arg(long)]

@@ -30,6 +30,7 @@ mod limit;
 mod logging;
 mod missing_map;
 mod move_groups;
+mod names;
 mod newest_map;
 mod node;
 mod own_addresses;

@@ -38,9 +38,9 @@ pub(crate) struct Arguments {
 /// What the nodes of a cluster usually have in common. `quillmark up` takes these too.
 #[derive(clap::Args)]
 pub(crate) struct Flags {
-    /// Threads that run consensus
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
-    workers: u16,
+    /// Threads that run consensus [default: 8, or fewer under a CPU limit]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    workers: Option<u16>,
     /// The memory that the process may use, such as 16GiB [default: three quarters of the machine's, or of
     /// the cgroup's limit]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory)]
@@ -139,7 +139,7 @@ fn serve(arguments: Arguments) -> Result<()> {
         listen_peer,
         listen_probes,
         data,
-        workers: flags.workers.into(),
+        workers: flags.workers.map_or_else(quillmark_node::default_workers, usize::from),
         memory,
         spool_bytes: flags.spool_size.map(|size| size.as_u64()),
         hot_bytes_per_second: flags.hot_bandwidth.map(|it| u64::from(it) * 1_000_000),

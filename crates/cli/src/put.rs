@@ -1,6 +1,6 @@
 //! `quillmark put`
 
-use crate::{exit, target::Target};
+use crate::{exit, names::Spelling, target::Target};
 use anyhow::Result;
 
 #[derive(clap::Args)]
@@ -13,12 +13,18 @@ pub(crate) struct Arguments {
     #[arg(allow_negative_numbers = true)]
     value: String,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { account, key, value, target }: Arguments) -> Result<()> {
+pub(crate) async fn run(
+    Arguments { account, key, value, spelling, target }: Arguments,
+) -> Result<()> {
+    let (account, key, value) =
+        (spelling.name(&account)?, spelling.name(&key)?, spelling.value(&value)?);
     let client = target.connect().await?;
-    let group = client.map().group_of(account.as_bytes());
+    let group = client.map().group_of(&account);
     let version = client.put(account, key, value).await.map_err(exit::of_write)?;
     println!("committed in group {group} at version {version}");
     Ok(())

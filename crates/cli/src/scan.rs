@@ -1,9 +1,8 @@
 //! `quillmark scan`
 
 use crate::output::{self, shown};
-use crate::target::Target;
+use crate::{names::Spelling, target::Target};
 use anyhow::Result;
-use bytes::Bytes;
 
 const PAGE_ENTRIES: u64 = 1000;
 
@@ -25,13 +24,16 @@ pub(crate) struct Arguments {
     #[arg(long)]
     reverse: bool,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     target: Target,
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { account, start, end, limit, reverse, target } = arguments;
+    let Arguments { account, start, end, limit, reverse, spelling, target } = arguments;
+    let account = spelling.name(&account)?;
+    let (mut start, mut end) = (spelling.name(&start)?, spelling.name(&end)?);
     let client = target.connect().await?;
-    let (mut start, mut end) = (Bytes::from(start), Bytes::from(end));
     let mut wanted = limit.unwrap_or(u64::MAX);
     while wanted > 0 {
         let (account, limit) = (account.clone(), wanted.min(PAGE_ENTRIES) as u32);

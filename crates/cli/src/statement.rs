@@ -1,6 +1,6 @@
 //! `quillmark statement`
 
-use crate::{change, output, target::Target, time};
+use crate::{change, names::Spelling, output, target::Target, time};
 use anyhow::Result;
 use futures::TryStreamExt;
 use quillmark_client::Period;
@@ -14,17 +14,20 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "T", value_parser = time::parse)]
     after: Option<u64>,
     /// Only changes up to and including this [default: now]
-    #[arg(long, value_name = "T", value_parser = time::parse)]
+    #[arg(long, value_name = "T", value_parser = time::parse_end)]
     through: Option<u64>,
     /// The newest first
     #[arg(long)]
     reverse: bool,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     target: Target,
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { account, after, through, reverse, target } = arguments;
+    let Arguments { account, after, through, reverse, spelling, target } = arguments;
+    let account = spelling.name(&account)?;
     let client = target.connect().await?;
     let period = Period { after, through, reverse };
     let kept = client.statement_page(account.clone(), period.into()).await?;

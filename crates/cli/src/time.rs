@@ -1,14 +1,18 @@
 //! Ledger times, as people type and read them.
 
-use anyhow::{Context, Result, ensure};
-use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use anyhow::{Context, Result, bail, ensure};
+use jiff::{
+    Timestamp,
+    civil::{Date, DateTime},
+    tz::Offset,
+};
 use quillmark_proto::limits::check_time;
 use std::ops::Range;
 
 /// For the help of a command that takes a time.
 pub(crate) const HELP: &str = "T is a ledger time, or a date and time such as 2026-01-31T17:00 or \
-    2026-01-31T17:00:00+01:00. Without an offset it is UTC. A date alone is the midnight at which \
-    that day begins.";
+    2026-01-31T17:00:00+01:00. Without an offset it is UTC. For --after, a date alone is the \
+    midnight at which that day begins. As the end of a period it is ambiguous, and so is refused.";
 
 /// From a year, to a date with fractions of a second in digits. As nanoseconds, these end in 2001.
 const OTHER_UNITS: Range<u64> = 1..10_u64.pow(18);
@@ -30,6 +34,21 @@ pub(crate) fn parse(text: &str) -> Result<u64> {
     let instant = text.parse::<Timestamp>().or_else(|_| in_utc(text))?;
     let time = u64::try_from(instant.as_nanosecond()).ok().filter(|&it| check_time(it).is_ok());
     time.context("it must lie between 1974 and 2554, or be 0")
+}
+
+/// The same for the end of a period. To many people a date alone would include that day.
+pub(crate) fn parse_end(text: &str) -> Result<u64> {
+    let (time, text) = (parse(text)?, text.trim());
+    if !text.contains(['T', 't', ' '])
+        && let Ok(day) = text.parse::<Date>()
+    {
+        bail!(
+            "a date alone does not say whether that day counts. To include it, up to {}T00:00, write \
+             {day}T23:59:59.999999999. To end where it begins, write {day}T00:00",
+            day.tomorrow()?
+        );
+    }
+    Ok(time)
 }
 
 fn in_utc(text: &str) -> Result<Timestamp> {
@@ -59,6 +78,20 @@ mod tests {
             "2026-01-30 19:00-05",
         ] {
             assert_eq!(parse(text).unwrap(), 1_769_817_600_000_000_000, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_date_alone_ends_no_period() {
+        let advice = parse_end(" 2026-12-31").unwrap_err().to_string();
+        let midnight = parse("2026-12-31").unwrap();
+        let ends = [("2026-12-31T00:00", 0), ("2026-12-31T23:59:59.999999999", 86_399_999_999_999)];
+        for (spelling, nanos) in ends {
+            assert!(advice.contains(spelling), "{advice}");
+            assert_eq!(parse_end(spelling).unwrap(), midnight + nanos);
+        }
+        for time in [0, midnight] {
+            assert_eq!(parse_end(&time.to_string()).unwrap(), time);
         }
     }
 

@@ -1,6 +1,6 @@
 //! `quillmark transact`
 
-use crate::{execute, exit, output::shown, target::Target};
+use crate::{execute, exit, names::Spelling, output::shown, target::Target};
 use anyhow::{Context, Result};
 use quillmark_client::{Error, Leg};
 
@@ -19,22 +19,15 @@ pub(crate) struct Arguments {
     /// A note for the statements of all its accounts
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     memo: String,
-    // Gains names that no shell can pass, as `cluster recover` prints them; there is nothing to measure.
-    // Off so that a backslash is a backslash: journal/bugs/303-intent-of-a-lost-group.md.
-    /// Read escapes in accounts, keys and values: \xNN, \n, \r, \t, \\, \' and \"
-    #[arg(long)]
-    escaped: bool,
+    #[command(flatten)]
+    spelling: Spelling,
     #[command(flatten)]
     target: Target,
 }
 
 impl Arguments {
     pub(crate) fn legs(&self) -> Result<Vec<Leg>> {
-        let read = |word: &String| match self.escaped {
-            true => unescape(word.as_bytes()).with_context(|| format!("`{word}` has a bad escape")),
-            false => Ok(word.clone().into()),
-        };
-        parse(self.legs.iter().map(read).collect::<Result<_>>()?)
+        parse(self.legs.iter().map(String::as_str), self.spelling)
     }
 }
 
@@ -62,34 +55,15 @@ pub(crate) fn explain(error: Error, legs: &[Leg]) -> anyhow::Error {
     }
 }
 
-/// The reverse of `escape_ascii`.
-fn unescape(mut text: &[u8]) -> Option<Vec<u8>> {
-    let (mut bytes, digit) = (Vec::new(), |it: u8| char::from(it).to_digit(16));
-    let mut next = || text.split_off_first().copied();
-    while let Some(byte) = next() {
-        bytes.push(match byte {
-            b'\\' => match next()? {
-                b'x' => (digit(next()?)? << 4 | digit(next()?)?) as u8,
-                b'n' => b'\n',
-                b'r' => b'\r',
-                b't' => b'\t',
-                own @ (b'\\' | b'\'' | b'"') => own,
-                _ => return None,
-            },
-            _ => byte,
-        });
-    }
-    Some(bytes)
-}
-
-fn parse(words: Vec<Vec<u8>>) -> Result<Vec<Leg>> {
-    let (mut words, mut legs) = (words.into_iter(), Vec::new());
+fn parse<'a>(mut words: impl Iterator<Item = &'a str>, spelling: Spelling) -> Result<Vec<Leg>> {
+    let mut legs = Vec::new();
     while let Some(verb) = words.next() {
-        if verb == b"on" {
-            legs.push(Leg::new(words.next().context("`on` lacks an account")?, []));
+        if verb == "on" {
+            let account = words.next().context("`on` lacks an account")?;
+            legs.push(Leg::new(spelling.name(account)?, []));
         } else {
             let leg = legs.last_mut().context("begin with `on ACCOUNT`")?;
-            execute::parse_one(&verb, &mut words, &mut leg.ops)?;
+            execute::parse_one(verb, &mut words, spelling, &mut leg.ops)?;
         }
     }
     Ok(legs)
@@ -101,7 +75,7 @@ mod tests {
     use quillmark_client::Op;
 
     fn read(line: &str) -> Result<Vec<Leg>> {
-        parse(line.split(' ').map(Vec::from).collect())
+        parse(line.split(' '), Spelling::default())
     }
 
     #[test]

@@ -1,14 +1,16 @@
 //! `quillmark transfer`
 
-use crate::{exit, target::Target, transact};
-use anyhow::{Context, Result};
+use crate::{exit, names::Spelling, output::shown, target::Target, transact};
+use anyhow::{Result, bail, ensure};
+use clap::Args;
 use quillmark_client::{Error, Paid, Transfer};
+use std::num::IntErrorKind;
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
 #[command(after_help = "It changes the key `balance` of all its accounts, or of none, and prints \
     its ledger time. For example:
-  quillmark transfer alice shop 30 --fee fees 1 --floor 0 --memo tea --key order-17")]
+  quillmark transfer alice shop 30 --fee fees 1 --memo tea --key order-17")]
 pub(crate) struct Arguments {
     /// The account that pays
     payer: String,
@@ -20,30 +22,58 @@ pub(crate) struct Arguments {
     /// The payer also pays this much to this account
     #[arg(long, num_args = 2, value_names = ["ACCOUNT", "AMOUNT"])]
     fee: Vec<String>,
-    /// Change nothing, and fail, if the payer would have less than this [default: no floor]
+    /// Change nothing, and fail, if the payer would have less than this [default: 0]
     #[arg(long, value_name = "N")]
     floor: Option<i64>,
+    /// Let the payer go below 0 without limit, as an account that stands for the outside world does
+    #[arg(long, conflicts_with = "floor")]
+    no_floor: bool,
     /// A note for the statements of all its accounts
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     memo: String,
     /// An idempotency key. The payer pays once for each, however often the command is given
-    #[arg(long)]
+    #[arg(long, allow_hyphen_values = true, value_parser = key)]
     key: Option<String>,
+    #[command(flatten)]
+    spelling: Spelling,
     #[command(flatten)]
     target: Target,
 }
 
 fn amount(word: &str) -> Result<i64> {
-    let amount = word.parse().ok().filter(|&amount| amount > 0);
-    amount.with_context(|| format!("an amount must be a positive whole number, not `{word}`"))
+    match word.parse::<i64>() {
+        Ok(amount @ 1..) => Ok(amount),
+        Err(error) if *error.kind() == IntErrorKind::PosOverflow => {
+            bail!("that amount is too large: the most is {}, so count in a larger unit", i64::MAX)
+        }
+        _ => bail!("an amount must be a positive whole number, not `{}`", shown(word.as_bytes())),
+    }
+}
+
+/// A key may begin with a hyphen. But `--key $EMPTY --no-floor` must not take the flag for one.
+fn key(word: &str) -> Result<String> {
+    let flag = word.strip_prefix("--").and_then(|it| it.split('=').next());
+    let command = Arguments::augment_args(clap::Command::new("transfer"));
+    let is_flag = flag.is_some() && command.get_arguments().any(|it| it.get_long() == flag);
+    ensure!(
+        !is_flag && !["-h", "--help", "--"].contains(&word),
+        "that is a flag, so the key is missing"
+    );
+    Ok(word.into())
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { payer, payee, fee, floor, memo, key, target, .. } = arguments;
+    let Arguments { payer, payee, fee, floor, no_floor, memo, key, spelling, target, .. } =
+        arguments;
+    let key = key.map(|key| spelling.name(&key)).transpose()?;
     let mut transfer =
-        Transfer::new(payer, payee, arguments.amount).floor(floor).memo(memo.clone());
+        Transfer::new(spelling.name(&payer)?, spelling.name(&payee)?, arguments.amount)
+            .memo(memo.clone());
+    if no_floor || floor.is_some() {
+        transfer = transfer.floor(floor);
+    }
     for [account, word] in fee.as_chunks().0 {
-        transfer = transfer.fee(account.clone(), amount(word).map_err(exit::misused)?);
+        transfer = transfer.fee(spelling.name(account)?, amount(word).map_err(exit::misused)?);
     }
     let (legs, client) = (transfer.legs()?, target.connect().await?);
     let paid = match key {

@@ -1,6 +1,6 @@
 //! `quillmark trial-balance`
 
-use crate::{cut::At, target::Target, time};
+use crate::{cut::At, names::Spelling, target::Target, time};
 use anyhow::{Result, ensure};
 use quillmark_backup::{TrialBalance, trial_balance};
 use quillmark_proto::limits::NAME_BYTES;
@@ -15,13 +15,16 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     at: At,
     #[command(flatten)]
+    spelling: Spelling,
+    #[command(flatten)]
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { key, at, target }: Arguments) -> Result<()> {
+pub(crate) async fn run(Arguments { key, at, spelling, target }: Arguments) -> Result<()> {
+    let key = spelling.name(&key)?;
     ensure!((1..=NAME_BYTES).contains(&key.len()), "a key must be 1 to {NAME_BYTES} bytes");
     let reader = target.reader().await?;
-    let add_up = async |time| trial_balance(&reader, key.into(), time).await;
+    let add_up = async |time| trial_balance(&reader, key, time).await;
     let TrialBalance { sum, accounts } = at.read(&reader, add_up).await?;
     eprintln!("Accounts that hold the key: {accounts}.");
     println!("{sum}");

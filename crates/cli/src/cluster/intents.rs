@@ -64,7 +64,7 @@ fn words(legs: &[Leg]) -> String {
 
 /// Whether it is text that can be shown as it is, and would not be taken for a flag.
 fn is_plain(bytes: &[u8]) -> bool {
-    str::from_utf8(bytes).is_ok_and(|it| !it.contains(char::is_control) && !it.starts_with('-'))
+    str::from_utf8(bytes).is_ok_and(|it| crate::names::flaw(it).is_none() && !it.starts_with('-'))
 }
 
 fn word(bytes: &[u8], is_escaped: bool) -> String {

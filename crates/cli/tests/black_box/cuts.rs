@@ -149,7 +149,7 @@ async fn a_trial_balance_adds_up_any_key_at_any_past_time_and_refuses_what_it_ca
     sum("held").await.fails_with("`carol` does not hold a number");
     assert_eq!(sum(&format!("held --at {first}")).await.succeeds(), "9223372036854775807\n");
     assert_eq!(sum(&format!("held --at {}", first - 1)).await.succeeds(), "0\n");
-    sum("--at 2200-01-01").await.fails_with("yet to come");
+    sum("--at 2200-01-01T00:00").await.fails_with("yet to come");
 
     let cut = Some(Cut { time: 2 * first, ..Cut::default() });
     let ahead = ReadGroupsRequest { groups: vec![WantedGroup::default()], cut, ..<_>::default() };

@@ -1,4 +1,4 @@
-//! Nodes with a low limit on open files.
+//! Nodes with a low limit on open files, or without privileges.
 
 use crate::harness::{
     Cluster, Filling, GROUPS, QUILLMARK, TIMEOUT, UNTHROTTLED, account_in, find, run,
@@ -17,10 +17,10 @@ use tokio::{
 
 const LIMIT: usize = 1024;
 
-/// Makes `path` run `quillmark` under a limit. A program that this process had open for writing could
+/// Makes `path` run `quillmark` after these words of a shell. A program that this process had open for writing could
 /// not be run while another test's child shares that descriptor, so a shell writes it.
-fn write_wrapper(path: &Path, limit: usize) {
-    let text = format!("#!/bin/sh\nulimit -n {limit}\nexec '{QUILLMARK}' \"$@\"\n");
+fn write_wrapper(path: &Path, before: &str) {
+    let text = format!("#!/bin/sh\n{before} '{QUILLMARK}' \"$@\"\n");
     let mut shell = std::process::Command::new("sh");
     shell.args(["-c", r#"printf %s "$1" >"$0" && chmod +x "$0""#]).arg(path).arg(text);
     assert!(shell.status().unwrap().success());
@@ -30,7 +30,7 @@ async fn limited(limit: usize, flag: &str) -> Cluster {
     Cluster::launch(3, |options| {
         options.binary = options.directory.join("limited");
         options.node_arguments = vec![flag.into()];
-        write_wrapper(&options.binary, limit);
+        write_wrapper(&options.binary, &format!("ulimit -n {limit}\nexec"));
     })
     .await
 }
@@ -62,7 +62,7 @@ async fn idle_connections_leave_a_node_the_descriptors_that_it_needs() {
     assert!(find("the port has room again", refused).await >= LIMIT as u64 / 8);
 
     let too_low = cluster.path("too-low");
-    write_wrapper(&too_low, 256);
+    write_wrapper(&too_low, &format!("ulimit -n {}\nexec", 256));
     let mut node = Command::new(too_low);
     node.args(["node", "--id", "1", "--cluster"]).arg(cluster.nodes.cluster_file_path());
     run(node.arg("--data").arg(cluster.path("unused"))).await.fails_with("limit on open files");
@@ -111,4 +111,29 @@ async fn a_node_of_8_gib_with_20_000_open_files_serves_5_000_clients_at_once() {
     let counters = cluster.inspect(1).await.counters;
     assert!(counters["client_connections"] > CLIENTS * 9 / 10);
     assert_eq!(counters["client_connections_refused_total"], 0);
+}
+
+#[tokio::test]
+async fn the_logs_threads_need_no_privilege_for_their_priority() {
+    let cluster = Cluster::launch(3, |options| {
+        options.binary = options.directory.join("unprivileged");
+        write_wrapper(
+            &options.binary,
+            "exec setpriv --bounding-set -sys_nice --inh-caps -sys_nice",
+        );
+    })
+    .await;
+    cluster.client.put("shop", "state", "open").await.unwrap();
+    let process = Path::new("/proc").join(cluster.nodes.pid(1).unwrap().to_string());
+    // A thread's name, and its niceness and policy.
+    let priority = |thread: &Path| {
+        let text = std::fs::read_to_string(thread.join("stat")).ok()?;
+        let fields = Vec::from_iter(text.split(' '));
+        Some((fields[1].to_owned(), [18, 40].map(|it| fields[it].to_owned())))
+    };
+    let threads = process.join("task").read_dir().unwrap().flatten();
+    let logs =
+        Vec::from_iter(threads.filter_map(|it| priority(&it.path())).filter(|it| it.0 == "(log)"));
+    let wanted = [priority(&process).unwrap().1[0].clone(), "0".into()];
+    assert!(!logs.is_empty() && logs.iter().all(|it| it.1 == wanted), "{logs:?}");
 }

@@ -259,7 +259,10 @@ async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_n
         .await
         .unwrap()
         .time;
-    cluster.shell("history expire --through 2200-01-01 --yes").await.fails_with("in the future");
+    cluster
+        .shell("history expire --through 2200-01-01T00:00 --yes")
+        .await
+        .fails_with("in the future");
     cluster.shell(&format!("history expire --through {cut}")).await.fails_with("pass --yes");
     cluster.shell(&format!("history expire --through {cut} --yes")).await.succeeds();
     until("payments expire", async || kept(&cluster, "shop").await.1.len() == 1).await;

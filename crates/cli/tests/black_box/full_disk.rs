@@ -186,8 +186,8 @@ async fn a_command_that_a_full_disk_refuses_names_that_disk() {
     fs::write(cluster.path("node-3/.other-program"), vec![1; free - (60 << 20)]).unwrap();
     for words in [
         format!("add {full} n"),
-        format!("transfer {full} {roomy}"),
-        format!("transfer {roomy} {full}"),
+        format!("transfer --no-floor {full} {roomy}"),
+        format!("transfer --no-floor {roomy} {full}"),
     ] {
         until(&words, async || {
             let mut command = tokio::process::Command::new(crate::harness::QUILLMARK);

@@ -13,7 +13,9 @@ async fn small_cluster() -> Cluster {
 
 async fn small_ledger() -> Cluster {
     let cluster = small_cluster().await;
-    for command in ["transfer bank alice 100", "transfer alice shop 30", "put bob name Bob"] {
+    for command in
+        ["transfer bank alice 100 --no-floor", "transfer alice shop 30", "put bob name Bob"]
+    {
         cluster.shell(command).await.succeeds();
     }
     cluster

@@ -129,7 +129,8 @@ async fn every_series_that_an_alert_names_is_exported() {
     assert!(!named.is_empty());
     // Only a node that has certificates says when they expire.
     for series in named.into_iter().filter(|series| !series.contains("certificate")) {
-        assert!(metrics.contains(&format!("\n{series} ")), "{series} is not in {metrics}");
+        let end = if series.ends_with("_info") { "{cluster_id=\"" } else { " " };
+        assert!(metrics.contains(&format!("\n{series}{end}")), "{series} is not in {metrics}");
     }
 }
 

@@ -86,8 +86,8 @@ async fn a_statement_of_many_pages_covers_one_period_in_either_direction() {
 async fn the_commands_pay_and_show_what_was_paid() {
     let cluster = Cluster::start(3).await;
     let shell = async |line: &str| cluster.shell(line).await.succeeds().trim().to_owned();
-    let funded = shell("transfer bank alice 100").await;
-    let tea = "transfer alice shop 30 --fee fees 1 --floor -5 --memo tea --key 17";
+    let funded = shell("transfer bank alice 100 --no-floor").await;
+    let tea = "transfer alice shop 30 --fee fees 1 --floor -5 --memo tea --key -X17";
     let paid = shell(tea).await;
     assert_eq!(shell(tea).await, "");
     for (line, code, words) in [
@@ -97,6 +97,15 @@ async fn the_commands_pay_and_show_what_was_paid() {
             "insufficient funds: the payer has 69",
         ),
         ("transfer alice shop 70 --floor 0 --key 18", 1, "the payer has 69"),
+        ("transfer alice shop 70", 1, "the payer has 69"),
+        ("transfer alice shop 70 --key 18", 1, "the payer has 69"),
+        ("transfer alice shop 70 --floor 0 --no-floor", 2, "cannot be used with"),
+        ("transfer alice shop 1 --key --no-floor", 2, "the key is missing"),
+        ("transfer alice shop 10000000000000000000", 2, "too large"),
+        ("statement alice --through 2026-12-31", 2, "2026-12-31T23:59:59.999999999"),
+        ("changes --through 2026-12-31", 2, "2026-12-31T00:00"),
+        ("history expire --through 2020-12-31 --yes", 2, "a date alone"),
+        ("trial-balance --at 2020-12-31", 2, "a date alone"),
         ("transfer alice alice 1", 1, "must differ"),
         ("transfer alice shop 0", 2, "positive"),
         ("transfer alice shop -1", 2, "positive"),
@@ -111,11 +120,18 @@ async fn the_commands_pay_and_show_what_was_paid() {
         ("transact on alice add balance -1 on shop get balance", 1, "no Get"),
         ("transact add balance 1", 2, "on ACCOUNT"),
         ("statement alice --after yesterday", 2, "a date and time"),
-        ("get alice balance --at 2020-01-01", 1, "had no key `balance` at 2020-01-01T00:00:00Z"),
+        (
+            "get alice balance --at 2020-01-01T00:00",
+            1,
+            "had no key `balance` at 2020-01-01T00:00:00Z",
+        ),
     ] {
         cluster.shell(line).await.exits_with(code, words);
     }
-    cluster.shell_within("get alice balance --at 2500-01-01", "3s").await.exits_with(5, "future");
+    cluster
+        .shell_within("get alice balance --at 2500-01-01T00:00", "3s")
+        .await
+        .exits_with(5, "future");
     shell("transact --memo back on shop add balance -9 floor 0 on alice add balance 9").await;
     assert_eq!(
         shell("transact on alice get balance get none on shop get balance").await,
@@ -136,6 +152,36 @@ async fn the_commands_pay_and_show_what_was_paid() {
     assert_eq!(all[1]["keys"][0], json!({"key": "balance", "value": "69", "delta": -31}));
     let date = all[1]["date"].as_str().unwrap();
     assert_eq!(statement(&format!("--after {funded} --through {date}")).await, all[1..2]);
+}
+
+#[tokio::test]
+async fn no_command_takes_a_name_with_a_line_end_unless_it_is_escaped() {
+    let cluster = Cluster::start(3).await;
+    for line in [
+        "transfer @ shop 1 --no-floor",
+        "transfer bank @ 1 --no-floor",
+        "transfer bank shop 1 --no-floor --fee @ 1",
+        "transfer bank shop 1 --no-floor --key @",
+        "transact on @ add n 1",
+        "transact on a expect-missing @ put k v",
+        "execute @ get k",
+        "execute a put @ v",
+        "add @ @ 1",
+        "put @ k v",
+        "get @ k",
+        "delete a @",
+        "scan @",
+        "statement @",
+        "trial-balance @",
+    ] {
+        let words = line.split(' ').map(|word| word.replace('@', "may\r"));
+        let mut command = crate::harness::quillmark("");
+        command.args(words).args(["--address", &cluster.address(1)]);
+        run(&mut command).await.exits_with(2, r"`may\r` has a control character");
+        cluster.shell(&format!("{} --escaped", line.replace('@', r"may\r"))).await.succeeds();
+    }
+    assert_eq!(cluster.client.get("may\r", "may\r").await.unwrap().unwrap(), "1");
+    assert_eq!(cluster.client.get("shop", "balance").await.unwrap().unwrap(), "3");
 }
 
 #[tokio::test]

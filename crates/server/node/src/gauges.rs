@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     let telemetry = &node.metrics.telemetry;
+    crate::cpu_limit::report(telemetry);
     let watch = |name: &str, help: &str, read: fn(&Node) -> u64| {
         let node = node.clone();
         telemetry.gauge_with(name, help, move || read(&node));

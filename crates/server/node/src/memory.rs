@@ -1,5 +1,6 @@
 //! How the memory that a node may use is found, and divided among its parts.
 
+use crate::cgroups;
 use quillmark_gateway::{Credits, Options};
 use quillmark_placement::MAX_SPANS;
 use quillmark_replica::Limits;
@@ -165,25 +166,11 @@ fn available(root: &Path) -> Option<u64> {
         let total = text.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
         Some(total.split_whitespace().next()?.parse::<u64>().ok()? << 10)
     });
-    let memberships = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
-    memberships.lines().filter_map(|line| group_limit(root, line)).chain(machine).min()
-}
-
-/// The lowest limit on a control group or any above it. In a container only the top one is there.
-fn group_limit(root: &Path, membership: &str) -> Option<u64> {
-    let (controllers, group) = membership.split_once(':')?.1.split_once(':')?;
-    let (mount, settings) = match controllers {
-        // Above `memory.high` the kernel does not kill a process, but all but stops it.
-        "" => ("sys/fs/cgroup", &["memory.max", "memory.high"][..]),
-        _ if controllers.split(',').any(|name| name == "memory") => {
-            ("sys/fs/cgroup/memory", &["memory.limit_in_bytes"][..])
-        }
-        _ => return None,
-    };
-    let groups = Path::new(group.trim_start_matches('/')).ancestors();
-    let files =
-        groups.flat_map(|it| settings.iter().map(move |name| root.join(mount).join(it).join(name)));
-    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+    // Above `memory.high` the kernel does not kill a process, but all but stops it.
+    let settings = ["memory.max", "memory.high", "memory.limit_in_bytes"];
+    let groups = cgroups::directories(root, "memory");
+    let files = groups.iter().flat_map(|group| settings.map(|name| group.join(name)));
+    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).chain(machine).min()
 }
 
 #[cfg(test)]
@@ -191,12 +178,7 @@ mod tests {
     use super::*;
 
     fn available_with(files: &[(&str, &str)]) -> Option<u64> {
-        let root = tempfile::tempdir().unwrap();
-        for (name, text) in [("proc/meminfo", "MemTotal:  8 kB\n")].iter().chain(files) {
-            let path = root.path().join(name);
-            fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, text).unwrap();
-        }
+        let root = cgroups::root_with(&[&[("proc/meminfo", "MemTotal:  8 kB\n")], files].concat());
         available(root.path())
     }
 

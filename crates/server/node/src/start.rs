@@ -6,6 +6,7 @@ use crate::{
     clock::Clock,
     control::{Control, Driver, Mailbox, Report},
     copies::{self, Copies, adoption::Adoptions},
+    cpu_limit::heavy_threads,
     feed::{self, Feed},
     gauges,
     metrics::Metrics,
@@ -30,7 +31,9 @@ use tokio::{
 };
 
 /// They wait on cold reads, so there are more of them than there is work for when all is cached.
-const APPLY_THREADS: usize = 16;
+const QUIET_APPLIERS: usize = 5;
+const OTHER_APPLIERS: usize = 11;
+const OTHER_WORKERS: usize = 5;
 /// The pollers and the reserved workers, which run only quiet groups.
 const QUIET_WORKERS: usize = 3;
 /// How many tasks a runtime runs between looks at its sockets. On the poller, any more wait a beat.
@@ -83,8 +86,9 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         assemble(settings, identity, telemetry, &store, recovered, &links)?;
     let poller = links[0].handle().clone();
     let workers = start_workers(&node, links)?;
-    let appliers =
-        Pool::start(&node.appliers, "apply", APPLY_THREADS, |_| ApplyWorker(node.clone()));
+    // One may wait for the disk while the others work.
+    let appliers = QUIET_APPLIERS + 1 + heavy_threads(OTHER_APPLIERS - 1);
+    let appliers = Pool::start(&node.appliers, "apply", appliers, |_| ApplyWorker(node.clone()));
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
     copies::start(&node);
@@ -205,7 +209,7 @@ fn assemble(
         wakeup: Default::default(),
         appliers: Appliers::new(Config {
             expected_groups,
-            reserved_workers: 5,
+            reserved_workers: QUIET_APPLIERS,
             ..Config::blocking()
         }),
         log: store.start_log(Synced { node: this.clone() }),
@@ -236,6 +240,11 @@ fn assemble(
     snapshots::await_resumption(&node);
     crate::beginning::start(&node, material, beginning);
     Ok((node, coordinator, mailbox))
+}
+
+/// How many threads run consensus, unless an operator says. A CPU limit lowers that.
+pub fn default_workers() -> usize {
+    QUIET_WORKERS + heavy_threads(OTHER_WORKERS)
 }
 
 /// A second is worth its thread only beside other workers, and on a core of its own.
@@ -279,6 +288,7 @@ fn open_store(
             delete_delay,
             spool_bytes,
             state_file_bytes,
+            merges_per_table: 1 + heavy_threads(fit.merges_per_table - 1),
             shelving: quillmark_integrity::adoption::shelves,
             ..fit
         };

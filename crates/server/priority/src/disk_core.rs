@@ -15,15 +15,27 @@ const LEAST_CORES: usize = 8;
 static DISK_CORE: LazyLock<Option<usize>> =
     LazyLock::new(|| find(&fs::read_to_string("/proc/softirqs").ok()?));
 
-/// Keeps the calling thread off it.
-pub(crate) fn avoid() -> nix::Result<()> {
-    let Some(disk_core) = *DISK_CORE else { return Ok(()) };
-    let mut cores = sched_getaffinity(Pid::from_raw(0))?;
-    if (0..CpuSet::count()).filter(|&it| cores.is_set(it) == Ok(true)).count() < LEAST_CORES {
+/// Keeps the calling thread off it, and off `other`, but lets it use any other core that the process may.
+///
+/// Since Linux 6.2 a thread's mask outlasts a change of its cpuset. So unless the process was given a narrower
+/// mask, as by `taskset`, this one includes the cores that the cpuset does not have yet.
+pub fn keep_off_cores(other: Option<usize>) -> nix::Result<()> {
+    let (this_thread, of_process) = (Pid::from_raw(0), sched_getaffinity(Pid::this())?);
+    let count = (0..CpuSet::count()).filter(|&it| of_process.is_set(it) == Ok(true)).count();
+    let disk_core = DISK_CORE.filter(|_| count >= LEAST_CORES);
+    if disk_core.or(other).is_none() {
         return Ok(());
     }
-    cores.unset(disk_core)?;
-    sched_setaffinity(Pid::from_raw(0), &cores)
+    if other.is_some() && count == 1 {
+        return Err(nix::Error::EINVAL);
+    }
+    let mut all = CpuSet::new();
+    (0..CpuSet::count()).try_for_each(|it| all.set(it))?;
+    // The kernel narrows this to the cpuset.
+    sched_setaffinity(this_thread, &all)?;
+    let mut cores = if sched_getaffinity(this_thread)? == of_process { all } else { of_process };
+    disk_core.into_iter().chain(other).try_for_each(|it| cores.unset(it))?;
+    sched_setaffinity(this_thread, &cores)
 }
 
 fn find(softirqs: &str) -> Option<usize> {
@@ -42,5 +54,25 @@ mod tests {
         assert_eq!(find("  NET_RX: 900 1 1\n   BLOCK: 8 9 840\n"), Some(2));
         assert_eq!(find("   BLOCK: 40 35 25\n"), None);
         assert_eq!(find("   BLOCK: 0 0 0\n"), None);
+    }
+
+    #[test]
+    fn a_threads_cores_come_from_the_process_and_not_from_its_own_last_mask() {
+        let cores = |of| {
+            let mask = sched_getaffinity(of).unwrap();
+            Vec::from_iter((0..CpuSet::count()).filter(|&it| mask.is_set(it).unwrap()))
+        };
+        let narrow_then_widen = move || {
+            let (mut wanted, mut narrow) = (cores(Pid::this()), CpuSet::new());
+            narrow.set(wanted[0]).unwrap();
+            sched_setaffinity(Pid::from_raw(0), &narrow).unwrap();
+            assert_eq!(keep_off_cores(Some(wanted[0])).is_ok(), wanted.len() > 1);
+            let (first, count) = (wanted[0], wanted.len());
+            wanted.retain(|&it| {
+                count == 1 || it != first && (count < LEAST_CORES || Some(it) != *DISK_CORE)
+            });
+            assert_eq!(cores(Pid::from_raw(0)), wanted);
+        };
+        std::thread::spawn(narrow_then_widen).join().unwrap();
     }
 }

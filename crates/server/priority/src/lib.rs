@@ -8,6 +8,9 @@
 #[cfg(target_os = "linux")]
 mod disk_core;
 
+#[cfg(target_os = "linux")]
+pub use disk_core::keep_off_cores;
+
 /// How a thread competes for a core.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
@@ -22,6 +25,9 @@ pub enum Priority {
 
 impl Priority {
     /// Applies to the calling thread, and to those that it starts. A kernel may ignore it.
+    ///
+    /// Only root can leave [`Bulk`](Priority::Bulk), so a bulk thread must start no thread of another kind.
+    /// The first refusal is logged.
     #[cfg(target_os = "linux")]
     #[expect(unsafe_code, reason = "no library wraps `sched_setattr`")]
     pub fn adopt(self) {
@@ -33,10 +39,10 @@ impl Priority {
             Priority::Bulk => (libc::SCHED_BATCH, BULK_NICENESS, 0),
         };
         if self == Priority::Prompt {
-            _ = disk_core::avoid();
+            _ = keep_off_cores(None);
         }
         // SAFETY: the kernel only reads `attributes`, which is as large as it says.
-        unsafe {
+        let outcome = unsafe {
             let of_process = libc::getpriority(libc::PRIO_PROCESS, std::process::id());
             let attributes = libc::sched_attr {
                 size: size_of::<libc::sched_attr>() as u32,
@@ -48,7 +54,14 @@ impl Priority {
                 sched_deadline: 0,
                 sched_period: 0,
             };
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0)
+        };
+        if outcome != 0 {
+            static WARNED: std::sync::Once = std::sync::Once::new();
+            let (error, thread) = (std::io::Error::last_os_error(), std::thread::current());
+            WARNED.call_once(|| {
+                tracing::warn!(%error, thread = thread.name(), priority = ?self, "the kernel refused a thread's priority, so quiet requests may wait longer for a core");
+            });
         }
     }
 

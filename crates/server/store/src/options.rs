@@ -21,6 +21,8 @@ pub struct Options {
     pub deletion_timeout: Duration,
     /// How many syncs of the log may overlap.
     pub overlapping_syncs: usize,
+    /// The most merges that one table of the state store may have under way.
+    pub merges_per_table: usize,
     /// The size of one log file.
     pub log_file_bytes: u64,
     /// How much log is written between checkpoints. It bounds the replay at start-up.
@@ -70,6 +72,7 @@ impl Options {
             // A full node flushes about as often anyway.
             deletion_timeout: Duration::from_secs(30),
             overlapping_syncs: 3,
+            merges_per_table: 5,
             log_file_bytes: checkpoint_bytes / 8,
             checkpoint_bytes,
             cache_bytes: memory_bytes.saturating_sub(buffer_bytes).max(16 * MIB) as usize,

@@ -91,8 +91,17 @@ pub(crate) fn repeat_nicely(
 }
 
 pub(crate) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    spawn_as(name, Priority::Bulk, run)
+}
+
+/// Only root may raise a thread's priority, so each thread takes its own at once.
+pub(crate) fn spawn_as(
+    name: &str,
+    priority: Priority,
+    run: impl FnOnce() + Send + 'static,
+) -> JoinHandle<()> {
     let run = move || {
-        Priority::Bulk.adopt();
+        priority.adopt();
         run()
     };
     thread::Builder::new().name(name.to_owned()).spawn(run).expect("a thread can be started")

@@ -32,7 +32,7 @@ async fn add_a_node(reader: &mut Reader) {
 #[tokio::test]
 async fn the_readmes_first_payment_and_tour_do_what_their_comments_say() {
     let mut reader = after_the_first_payment().await;
-    let overdraft = "quillmark transfer alice shop 70 --floor 0 2>&1";
+    let overdraft = "quillmark transfer alice shop 70 2>&1";
     reader.enter(&format!("{overdraft} | grep 'insufficient funds: the payer has 69'")).await;
     reader.follow("README.md", "A tour").await;
 }

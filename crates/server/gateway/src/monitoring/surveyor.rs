@@ -101,6 +101,12 @@ impl<B: Backend> Surveyor<B> {
                 }
             }
             let health = this.delegate(max_age / 2).await?;
+            let info = Series::labelled("cluster_info", "cluster_id", &this.backend.cluster());
+            this.telemetry.gauge_with(
+                info,
+                "Always 1. Its label tells one cluster's nodes from another's",
+                || 1,
+            );
             for (name, help, value) in gauges(&health) {
                 this.telemetry.gauge_with(name, help, move || value);
             }

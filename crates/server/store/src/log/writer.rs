@@ -80,8 +80,7 @@ impl Writer {
         let (writer, sink) = (Arc::new(self), Arc::new(sink));
         let start_thread = |syncer| {
             let (writer, sink, shared) = (writer.clone(), sink.clone(), shared.clone());
-            signal::spawn("log", move || {
-                Priority::Prompt.adopt();
+            signal::spawn_as("log", Priority::Prompt, move || {
                 // Or an injected delay would be 50 µs longer than asked for.
                 #[cfg(target_os = "linux")]
                 let _ = nix::sys::prctl::set_timerslack(1);

@@ -79,6 +79,7 @@ pub(crate) struct Compaction {
     pub(crate) file_bytes: u64,
     /// The size of a flush.
     run_bytes: u64,
+    merges_per_table: usize,
     /// The runs of the table that has most.
     runs: AtomicU32,
     /// Held while the files are listed, so that an older list never replaces a newer.
@@ -112,7 +113,18 @@ impl Compaction {
         let most = sizes.reserve_bytes / 2 / FILES_PER_STEP;
         let file_bytes = sizes.state_file_bytes.map_or(most, |bytes| bytes.min(most));
         let (runs, listing, usage, shared, thinning) = Default::default();
-        Compaction { filters, file_bytes, run_bytes, runs, listing, usage, shared, thinning }
+        let merges_per_table = sizes.merges_per_table;
+        Compaction {
+            filters,
+            file_bytes,
+            run_bytes,
+            merges_per_table,
+            runs,
+            listing,
+            usage,
+            shared,
+            thinning,
+        }
     }
 
     pub(super) fn close(&self) {
@@ -201,7 +213,10 @@ impl Tables {
     }
 
     pub(super) fn start_compaction(self: &Arc<Self>) -> impl Iterator<Item = JoinHandle<()>> {
-        let tables = THREADS.into_iter().flat_map(|(table, count)| iter::repeat_n(table, count));
+        let most = self.compaction.merges_per_table;
+        let tables = THREADS
+            .into_iter()
+            .flat_map(move |(table, count)| iter::repeat_n(table, count.min(most)));
         tables.map(Some).chain([None]).map(|table| {
             let tables = self.clone();
             signal::repeat_nicely("compaction", NICENESS, move || tables.compact_next(table))
