@@ -34,11 +34,13 @@ impl ReplicaId {
     }
 
     /// The node that hosts it.
+    #[inline]
     pub fn node(self) -> NodeId {
         (self.0 & ((1 << Self::NODE_BITS) - 1)) as NodeId
     }
 
     /// The map version that added it.
+    #[inline]
     pub fn version(self) -> MapVersion {
         self.0 >> Self::NODE_BITS
     }

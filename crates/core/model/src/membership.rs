@@ -20,6 +20,7 @@ pub struct Assignment {
 
 impl Assignment {
     /// Every replica that may still exist. Any other has been removed for good.
+    #[inline]
     pub fn replicas(&self) -> impl Iterator<Item = ReplicaId> + '_ {
         self.wanted.iter().chain(&self.leaving).copied()
     }
@@ -77,11 +78,13 @@ impl Membership {
     }
 
     /// Whether `replica` has a vote on either side of a joint consensus.
+    #[inline]
     pub fn votes(&self, replica: ReplicaId) -> bool {
         self.voters.contains(&replica) || self.outgoing.contains(&replica)
     }
 
     /// Whether the group has been revived from one survivor, and has yet to get other voters.
+    #[inline]
     pub fn has_sole_voter(&self) -> bool {
         self.voters.len() == 1 && self.outgoing.is_empty()
     }
@@ -94,6 +97,7 @@ impl Membership {
     }
 
     /// Every member, once.
+    #[inline]
     pub fn members(&self) -> impl Iterator<Item = ReplicaId> + '_ {
         let only_outgoing = self.outgoing.iter().filter(|id| !self.voters.contains(id));
         self.voters.iter().chain(only_outgoing).chain(&self.learners).copied()

@@ -74,11 +74,13 @@ pub enum Ending {
 
 impl Envelope {
     /// One without an opinion.
+    #[inline]
     pub fn new(group: GroupId, from: ReplicaId, to: ReplicaId, term: u64, body: Body) -> Envelope {
         Envelope { group, from, to, term, body, opinion: None }
     }
 
     /// Roughly its size in bytes, for the queues that it waits in.
+    #[inline]
     pub fn cost(&self) -> usize {
         let payload = match &self.body {
             Body::Append { entries, .. } => entries.iter().map(|entry| entry.data.len() + 16).sum(),

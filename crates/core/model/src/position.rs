@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 /// A place in a group's log.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
+#[derive(Hash)]
 pub struct Position {
     pub index: u64,
     pub term: u64,

@@ -49,6 +49,7 @@ impl Horizon {
 impl Add<Duration> for Moment {
     type Output = Moment;
 
+    #[inline]
     fn add(self, duration: Duration) -> Moment {
         Moment(self.0 + duration.as_micros() as u64)
     }
@@ -58,6 +59,7 @@ impl Sub for Moment {
     type Output = Duration;
 
     /// Zero if `earlier` is in fact later.
+    #[inline]
     fn sub(self, earlier: Moment) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

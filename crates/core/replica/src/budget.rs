@@ -112,10 +112,12 @@ pub(crate) struct LogBytes {
 }
 
 impl LogBytes {
+    #[inline]
     fn stranded(self) -> usize {
         if self.is_stranded { self.pending } else { 0 }
     }
 
+    #[inline]
     fn followed(self) -> usize {
         if self.is_followed { self.pending } else { 0 }
     }
@@ -224,16 +226,19 @@ impl Budget {
     }
 
     /// Memory held by entries, in logs and on their way to being applied.
+    #[inline]
     pub fn entry_bytes(&self) -> usize {
         self.needed_bytes() + self.retained_bytes.load(Relaxed)
     }
 
     /// Memory held by entries that cannot be dropped.
+    #[inline]
     fn needed_bytes(&self) -> usize {
         self.pending_bytes.load(Relaxed) + self.applying_bytes.load(Relaxed)
     }
 
     /// Notes that a group's log has changed in size.
+    #[inline]
     pub(crate) fn resize_log(&self, before: LogBytes, after: LogBytes) {
         resize(&self.pending_bytes, before.pending, after.pending);
         resize(&self.retained_bytes, before.retained, after.retained);
@@ -246,11 +251,13 @@ impl Budget {
         resize(&self.intended_bytes, before, after);
     }
 
+    #[inline]
     pub(crate) fn resize_index(&self, before: usize, after: usize) {
         resize(&self.index_bytes, before, after);
     }
 
     /// Memory held by the indexes of outcomes.
+    #[inline]
     pub fn index_bytes(&self) -> usize {
         self.index_bytes.load(Relaxed)
     }
@@ -264,10 +271,12 @@ impl Budget {
         self.arriving_bytes.fetch_sub(bytes, Relaxed);
     }
 
+    #[inline]
     pub(crate) fn begin_applying(&self, bytes: usize) {
         self.applying_bytes.fetch_add(bytes, Relaxed);
     }
 
+    #[inline]
     pub(crate) fn finish_applying(&self, bytes: usize) {
         self.applying_bytes.fetch_sub(bytes, Relaxed);
     }
@@ -280,6 +289,7 @@ impl Budget {
         (before <= self.limits.entry_bytes / 2).then_some(held)
     }
 
+    #[inline]
     pub(crate) fn may_retain(&self) -> bool {
         self.entry_bytes() < self.limits.retained_bytes
     }
@@ -329,6 +339,7 @@ impl Budget {
     }
 
     /// The same for an entry of another leader. This node's own do not count, as below.
+    #[inline]
     pub(crate) fn may_follow_oversized(&self) -> bool {
         self.followed_bytes.load(Relaxed) < self.room_for_oversized()
     }
@@ -339,6 +350,7 @@ impl Budget {
         HeldBytes(self.promised_bytes.clone(), bytes)
     }
 
+    #[inline]
     fn room_for_oversized(&self) -> usize {
         self.limits.entry_bytes / 4
     }
@@ -360,6 +372,7 @@ impl Budget {
     }
 
     /// What was last said of that.
+    #[inline]
     pub fn strain(&self) -> Strain {
         Strain::ALL[self.strain.load(Relaxed)]
     }
@@ -375,6 +388,7 @@ impl Budget {
 
     /// Whether to ignore other leaders' entries for now. Only memory that frees itself may count:
     /// nodes full of uncommitted entries would otherwise wait for each other for ever.
+    #[inline]
     pub(crate) fn is_behind_with_applying(&self) -> bool {
         self.backlog_bytes() > self.room_for_applying()
     }
@@ -386,10 +400,12 @@ impl Budget {
         bytes <= (self.room_for_applying() / 4).min(4 << 20) * (1 + usize::from(is_small))
     }
 
+    #[inline]
     fn backlog_bytes(&self) -> usize {
         self.undrafted_bytes.load(Relaxed) + self.applying_bytes.load(Relaxed)
     }
 
+    #[inline]
     fn room_for_applying(&self) -> usize {
         self.limits.entry_bytes.saturating_sub(self.limits.retained_bytes)
     }
@@ -524,6 +540,7 @@ impl Budget {
     }
 }
 
+#[inline]
 fn resize(total: &AtomicUsize, before: usize, after: usize) {
     if after != before {
         total.fetch_add(after.wrapping_sub(before), Relaxed);

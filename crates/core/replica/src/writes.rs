@@ -19,17 +19,20 @@ enum OnPersisted {
 }
 
 impl Writes {
+    #[inline]
     pub(crate) fn is_idle(&self) -> bool {
         self.0.is_empty()
     }
 
     /// Whether every entry, term and vote is durable. On a slow disk the replies to another's
     /// pre-votes follow each other without a gap, and must not keep this member from campaigning.
+    #[inline]
     pub(crate) fn are_only_barriers(&self) -> bool {
         self.0.iter().all(|it| matches!(it, OnPersisted::Barrier | OnPersisted::Enforced(_)))
     }
 
     /// Whether a snapshot has yet to be installed. Until then the applier has the copy that it replaces.
+    #[inline]
     pub(crate) fn is_restoring(&self) -> bool {
         self.0.iter().any(|it| matches!(it, OnPersisted::Restored(_)))
     }

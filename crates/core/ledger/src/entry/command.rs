@@ -173,6 +173,7 @@ impl Command {
     }
 
     /// The receipt that an entry's proposer knew two copies to have had.
+    #[inline]
     pub fn agreed_in(entry: &Entry) -> Option<Receipt> {
         entry
             .data
@@ -193,6 +194,7 @@ impl Command {
     }
 
     /// What an entry's writes may store that its size does not show.
+    #[inline]
     pub fn growth_of(entry: &Entry) -> usize {
         match (entry.kind, entry.data.first_chunk::<5>()) {
             (EntryKind::Requests, Some(&[MARK | format::VERSION, ref growth @ ..])) => {
@@ -203,6 +205,7 @@ impl Command {
     }
 
     /// Whether an entry holds neither a request nor a membership, so that it can only free space.
+    #[inline]
     pub fn is_bare(entry: &Entry) -> bool {
         entry.kind == EntryKind::Requests
             && match entry.data.first() {
@@ -212,6 +215,7 @@ impl Command {
     }
 }
 
+#[inline]
 fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
     let (header, body) = data.split_first_chunk::<BODY_AT>()?;
     let words = header[HEADING_AT..].as_chunks().0;
@@ -221,6 +225,7 @@ fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
     Some((Heading { agreed, time, is_short, is_second }, body))
 }
 
+#[inline]
 fn kind_of(data: &[u8]) -> Option<u8> {
     data.get(KIND_AT).map(|kind| kind & !(IS_SHORT | IS_SECOND))
 }

@@ -106,6 +106,7 @@ impl Dormant {
             unconfirmed,
         });
         Consensus {
+            marks: engine.marks(),
             engine,
             output: Output::default(),
             is_compared: false,
@@ -120,8 +121,8 @@ impl Consensus {
     /// Only for a replica with nothing left to write, send or confirm.
     pub(crate) fn park(mut self) -> Dormant {
         let (id, hard_state, last) = (self.id(), self.hard_state(), self.last_index());
-        assert!(self.take_messages(0, 0).next().is_none() && self.engine.first_unwritten() > last);
-        assert_eq!(self.engine.persisted(), last, "parked with a write outstanding");
+        assert!(self.take_messages(0, 0).next().is_none() && self.marks.first_unwritten > last);
+        assert_eq!(self.marks.persisted, last, "parked with a write outstanding");
         let (mut log, followers) = match self.engine {
             Engine::Steady(Steady { log, mut followers, .. }) => {
                 for it in &mut followers {

@@ -1,7 +1,7 @@
 //! Whichever of the steady path and the library holds a member's state, and what can be read from both.
 
-use super::{library, log::Log, spares::Machine, steady::Steady, wire};
-use quillmark_model::{Entry, HardState, ReplicaId};
+use super::{library, log::Log, spares::Machine, steady::Steady};
+use quillmark_model::{Entry, HardState, Position, ReplicaId};
 use raft::StateRole;
 use std::mem;
 
@@ -11,8 +11,40 @@ pub(super) enum Engine {
     Library(Machine),
 }
 
+/// What a turn asks of Raft dozens of times. It is copied from the engine after each change, so that
+/// no reader has to find out which engine there is.
+#[derive(Clone, Copy, Hash)]
+pub(super) struct Marks {
+    pub(super) id: ReplicaId,
+    pub(super) is_leader: bool,
+    pub(super) term: u64,
+    pub(super) last: Position,
+    pub(super) committed: u64,
+    /// The last entry that is durable here.
+    pub(super) persisted: u64,
+    /// The index from which entries have yet to be taken for the disk.
+    pub(super) first_unwritten: u64,
+}
+
 impl Engine {
+    #[inline(never)]
+    pub(super) fn marks(&self) -> Marks {
+        match self {
+            Engine::Steady(steady) => Marks {
+                id: steady.id,
+                is_leader: steady.is_leader(),
+                term: steady.term(),
+                last: steady.last(),
+                committed: steady.committed,
+                persisted: steady.persisted,
+                first_unwritten: steady.log.last() + 1,
+            },
+            Engine::Library(raft) => library::marks(raft),
+        }
+    }
+
     /// The library's state, which is rebuilt if need be, and stays until the member parks.
+    #[cold]
     pub(super) fn library(&mut self, handed: u64) -> &mut Machine {
         if let Engine::Steady(steady) = self {
             let taken = Steady { log: steady.log.take(), ..steady.clone() };
@@ -22,13 +54,7 @@ impl Engine {
         raft
     }
 
-    pub(super) fn id(&self) -> ReplicaId {
-        match self {
-            Engine::Steady(steady) => steady.id,
-            Engine::Library(raft) => ReplicaId(raft.id),
-        }
-    }
-
+    #[inline]
     pub(super) fn role(&self) -> StateRole {
         match self {
             Engine::Steady(steady) if steady.is_leader() => StateRole::Leader,
@@ -37,6 +63,7 @@ impl Engine {
         }
     }
 
+    #[inline]
     pub(super) fn hard_state(&self) -> HardState {
         match self {
             Engine::Steady(it) => HardState { commit: it.committed, ..it.log.hard_state },
@@ -48,6 +75,7 @@ impl Engine {
     }
 
     /// The entries that have been taken for the disk.
+    #[inline]
     pub(super) fn log(&self) -> &Log {
         match self {
             Engine::Steady(steady) => &steady.log,
@@ -55,6 +83,7 @@ impl Engine {
         }
     }
 
+    #[inline]
     pub(super) fn log_mut(&mut self) -> &mut Log {
         match self {
             Engine::Steady(steady) => &mut steady.log,
@@ -62,59 +91,28 @@ impl Engine {
         }
     }
 
-    pub(super) fn last_index(&self) -> u64 {
-        match self {
-            Engine::Steady(steady) => steady.last_index(),
-            Engine::Library(raft) => raft.raft_log.last_index(),
-        }
-    }
-
     /// The term of the entry at `index`, or 0 if that is not known.
     pub(super) fn term_at(&self, index: u64) -> u64 {
         match self {
             Engine::Steady(steady) => steady.term_at(index).unwrap_or(0),
-            Engine::Library(raft) => raft.raft_log.term(index).unwrap_or(0),
+            Engine::Library(raft) => library::term_at(raft, index),
         }
     }
 
-    /// The last entry that is durable here.
-    pub(super) fn persisted(&self) -> u64 {
-        match self {
-            Engine::Steady(steady) => steady.persisted,
-            Engine::Library(raft) => raft.raft_log.persisted,
-        }
-    }
-
-    /// The index from which entries have yet to be taken for the disk.
-    pub(super) fn first_unwritten(&self) -> u64 {
-        match self {
-            Engine::Steady(steady) => steady.log.last() + 1,
-            Engine::Library(raft) => raft.raft_log.unstable.offset,
-        }
-    }
-
-    /// One of those entries.
+    /// One of the entries that have yet to be taken for the disk.
     pub(super) fn unwritten(&self, place: usize) -> Option<Entry> {
         match self {
             Engine::Steady(steady) => steady.unwritten.get(place).cloned(),
-            Engine::Library(raft) => {
-                raft.raft_log.unstable_entries().get(place).map(wire::from_raft_entry)
-            }
+            Engine::Library(raft) => library::unwritten(raft, place),
         }
     }
 
     /// All of them. The caller adds them to the log.
+    #[inline]
     pub(super) fn take_unwritten(&mut self) -> Vec<Entry> {
         match self {
             Engine::Steady(steady) => mem::take(&mut steady.unwritten),
-            Engine::Library(raft) => {
-                let unstable = raft.raft_log.unstable_entries();
-                let entries = unstable.iter().map(wire::from_raft_entry).collect();
-                if let Some((index, term)) = unstable.last().map(|it| (it.index, it.term)) {
-                    raft.raft_log.stable_entries(index, term);
-                }
-                entries
-            }
+            Engine::Library(raft) => library::take_unwritten(raft),
         }
     }
 
@@ -126,10 +124,7 @@ impl Engine {
                 let (follower, next) = (steady.follower(member), steady.last_index() + 1);
                 follower.map_or((0, next), |it| (it.matched, it.probe_at.unwrap_or(next)))
             }
-            Engine::Library(raft) => {
-                let progress = raft.prs().get(member.0).expect("a follower is a member");
-                (progress.matched, progress.next_idx)
-            }
+            Engine::Library(raft) => library::progress(raft, member),
         }
     }
 }

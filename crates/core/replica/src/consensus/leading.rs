@@ -11,30 +11,35 @@ const NEARBY_ENTRIES: u64 = 16;
 
 impl Consensus {
     /// The last entry that `follower` is known to hold durably.
+    #[inline]
     pub(crate) fn matched(&self, follower: ReplicaId) -> u64 {
         self.engine.progress(follower).0
     }
 
     /// The entry that the next append to `follower` would follow.
+    #[inline]
     pub(crate) fn presumed_matched(&self, follower: ReplicaId) -> u64 {
         self.engine.progress(follower).1 - 1
     }
 
     /// Whether `follower` needs entries that are no longer in memory.
+    #[inline]
     pub(crate) fn is_beyond_reach(&self, follower: ReplicaId) -> bool {
         self.presumed_matched(follower) < self.engine.log().base.index
     }
 
     /// Takes what `follower` has acknowledged for no more than a guess, until it does so again.
     pub(crate) fn forget_matched(&mut self, follower: ReplicaId) {
-        self.probe(follower).matched = 0;
+        self.with_library(|raft| library::probe(raft, follower).matched = 0);
     }
 
     /// Whether all that `follower` has yet to acknowledge is in memory.
+    #[inline]
     pub(crate) fn is_within_reach(&self, follower: ReplicaId) -> bool {
         self.matched(follower) >= self.engine.log().base.index
     }
 
+    #[inline]
     pub(crate) fn is_nearby(&self, follower: ReplicaId) -> bool {
         let matched = self.matched(follower);
         matched >= self.engine.log().base.index && matched + NEARBY_ENTRIES >= self.last_index()
@@ -55,8 +60,10 @@ impl Consensus {
 
     /// `follower` has forgotten what it acknowledged, and now ends at `last`.
     pub(crate) fn rewind(&mut self, follower: ReplicaId, last: u64) {
-        let progress = self.probe(follower);
-        (progress.next_idx, progress.matched) = (last.min(progress.matched) + 1, 0);
+        self.with_library(|raft| {
+            let progress = library::probe(raft, follower);
+            (progress.next_idx, progress.matched) = (last.min(progress.matched) + 1, 0);
+        });
         self.resend(follower);
     }
 
@@ -67,16 +74,18 @@ impl Consensus {
 
     /// Assumes that everything unacknowledged was lost.
     pub(crate) fn resend(&mut self, follower: ReplicaId) {
-        self.probe(follower).resume();
-        self.library().send_append(follower.0);
+        let is_intact = self.with_library(|raft| {
+            library::probe(raft, follower).resume();
+            raft.send_append(follower.0);
+            let resent = raft.msgs.last().into_iter().flat_map(|message| message.entries.iter());
+            resent.map(wire::from_raft_entry).all(|entry| Command::is_intact(&entry))
+        });
         // No follower would ever take it. A restart reads it from the log again.
-        let resent =
-            self.library().msgs.last().into_iter().flat_map(|message| message.entries.iter());
-        let is_intact = resent.map(wire::from_raft_entry).all(|entry| Command::is_intact(&entry));
         assert!(is_intact, "an entry has been damaged in memory");
     }
 
     /// Until then a new leader knows neither the commit index nor the membership for sure.
+    #[inline]
     pub(crate) fn has_committed_in_term(&self) -> bool {
         self.engine.term_at(self.committed()) == self.term()
     }
@@ -119,7 +128,7 @@ impl Consensus {
     /// Its ledger time keeps new voters from going back on a closing.
     pub(crate) fn propose_membership(&mut self, membership: &Membership, heading: Heading) {
         assert!(self.may_reconfigure(), "two membership changes at once");
-        self.library();
+        self.with_library(|_| ());
         self.propose_at(&Command::Configure(membership.clone()), heading);
     }
 
@@ -132,7 +141,7 @@ impl Consensus {
 
     /// Asks again, for the latest round and so for all.
     pub(crate) fn confirm_again(&mut self) {
-        self.library().ping();
+        self.with_library(|raft| raft.ping());
     }
 
     /// The rounds that have been confirmed.
@@ -148,9 +157,5 @@ impl Consensus {
     /// The last committed entry, which is of this term once reads may begin.
     pub(crate) fn committed_position(&self) -> Position {
         Position { index: self.committed(), term: self.term() }
-    }
-
-    fn probe(&mut self, follower: ReplicaId) -> &mut raft::Progress {
-        library::probe(self.library(), follower)
     }
 }

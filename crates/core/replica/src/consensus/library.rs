@@ -2,12 +2,13 @@
 
 use super::{
     APPENDS_IN_FLIGHT,
+    engine::Marks,
     log::Log,
     spares::{self, Machine},
     steady::{Event, Follower, Followers, Steady},
     wire,
 };
-use quillmark_model::ReplicaId;
+use quillmark_model::{Entry, Position, ReplicaId};
 use raft::{
     Config, ProgressState, Raft, StateRole,
     eraftpb::{self, Message, MessageType},
@@ -129,4 +130,44 @@ pub(super) fn followers(raft: &Raft<Log>) -> Followers {
         Follower { id: ReplicaId(id), matched: progress.matched, probe_at, is_suspended: false }
     };
     others.filter(|_| raft.state == StateRole::Leader).map(follower).collect()
+}
+
+#[cold]
+pub(super) fn marks(raft: &Raft<Log>) -> Marks {
+    let log = &raft.raft_log;
+    Marks {
+        id: ReplicaId(raft.id),
+        is_leader: raft.state == StateRole::Leader,
+        term: raft.term,
+        last: Position { index: log.last_index(), term: term_at(raft, log.last_index()) },
+        committed: log.committed,
+        persisted: log.persisted,
+        first_unwritten: log.unstable.offset,
+    }
+}
+
+#[cold]
+pub(super) fn term_at(raft: &Raft<Log>, index: u64) -> u64 {
+    raft.raft_log.term(index).unwrap_or(0)
+}
+
+#[cold]
+pub(super) fn unwritten(raft: &Raft<Log>, place: usize) -> Option<Entry> {
+    raft.raft_log.unstable_entries().get(place).map(wire::from_raft_entry)
+}
+
+#[cold]
+pub(super) fn take_unwritten(raft: &mut Raft<Log>) -> Vec<Entry> {
+    let unstable = raft.raft_log.unstable_entries();
+    let entries = unstable.iter().map(wire::from_raft_entry).collect();
+    if let Some((index, term)) = unstable.last().map(|it| (it.index, it.term)) {
+        raft.raft_log.stable_entries(index, term);
+    }
+    entries
+}
+
+#[cold]
+pub(super) fn progress(raft: &Raft<Log>, member: ReplicaId) -> (u64, u64) {
+    let progress = raft.prs().get(member.0).expect("a follower is a member");
+    (progress.matched, progress.next_idx)
 }

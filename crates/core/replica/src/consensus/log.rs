@@ -12,6 +12,7 @@ use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use std::{collections::VecDeque, mem};
 
 /// Roughly the memory that an entry holds, or may come to as it is applied.
+#[inline]
 pub fn memory_of(entry: &Entry) -> usize {
     entry.data.len() + Command::growth_of(entry) + 96
 }
@@ -39,15 +40,23 @@ impl Log {
         mem::replace(self, empty)
     }
 
+    #[inline]
     pub(super) fn last(&self) -> u64 {
         self.base.index + self.entries.len() as u64
     }
 
+    #[inline]
+    pub(super) fn last_term(&self) -> u64 {
+        self.entries.back().map_or(self.base.term, |entry| entry.term)
+    }
+
+    #[inline]
     pub(super) fn get(&self, index: u64) -> Option<&Entry> {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
     }
 
     /// The position of the entry at `index`, unless that is no longer known.
+    #[inline]
     pub(super) fn position(&self, index: u64) -> Option<Position> {
         let base = (index == self.base.index).then_some(self.base);
         self.get(index).map(|entry| Position { index, term: entry.term }).or(base)
@@ -79,16 +88,33 @@ impl Log {
     /// Replaces everything from `first_index` on.
     pub(super) fn append(&mut self, first_index: u64, entries: impl IntoIterator<Item = Entry>) {
         let kept = (first_index - self.base.index - 1) as usize;
-        self.bytes -= self.entries.drain(kept..).map(|entry| memory_of(&entry)).sum::<usize>();
+        if kept != self.entries.len() {
+            self.truncate(kept);
+        }
         for entry in entries {
             self.bytes += memory_of(&entry);
             self.entries.push_back(entry);
         }
     }
 
-    /// The memory of the entries up to `index`. It is asked every turn, so it sums the shorter side.
+    #[cold]
+    fn truncate(&mut self, kept: usize) {
+        self.bytes -= self.entries.drain(kept..).map(|entry| memory_of(&entry)).sum::<usize>();
+    }
+
+    /// The memory of the entries up to `index`.
+    #[inline]
     pub(super) fn bytes_through(&self, index: u64) -> usize {
         let count = (index.saturating_sub(self.base.index) as usize).min(self.entries.len());
+        match count {
+            0 => 0,
+            _ if count == self.entries.len() => self.bytes,
+            _ => self.bytes_of_first(count),
+        }
+    }
+
+    /// A hot group asks in every turn, so it sums the shorter side.
+    fn bytes_of_first(&self, count: usize) -> usize {
         if count * 2 <= self.entries.len() {
             self.entries.range(..count).map(memory_of).sum()
         } else {

@@ -19,7 +19,7 @@ pub use log::memory_of;
 pub use membership::is_loadable;
 
 use crate::{Role, Status, Visit, budget::LogBytes};
-use engine::Engine;
+use engine::{Engine, Marks};
 use membership::decode_membership;
 use quillmark_model::{
     Body, Entry, EntryKind, Envelope, Excerpt, GroupId, HardState, LogSummary, Membership,
@@ -49,6 +49,7 @@ pub enum Path {
 }
 
 pub(crate) struct Consensus {
+    marks: Marks,
     engine: Engine,
     /// Of the steady path. It comes before the library's.
     output: Output,
@@ -68,19 +69,22 @@ struct Agreed {
 }
 
 impl Consensus {
+    #[inline]
     pub(crate) fn take_path(&mut self, path: Path) {
         self.is_compared = path == Path::Compared;
         if path == Path::Library {
-            self.library();
+            self.with_library(|_| ());
         }
     }
 
     /// Whether it has done without the library since it woke.
+    #[inline]
     pub(crate) fn is_steady(&self) -> bool {
         matches!(self.engine, Engine::Steady(_))
     }
 
     /// Whether it has heard from its leader since it woke, and nothing unusual.
+    #[inline]
     pub(crate) fn follows_steadily(&self) -> bool {
         matches!(&self.engine, Engine::Steady(steady) if steady.leader.is_some())
     }
@@ -90,8 +94,12 @@ impl Consensus {
         log.get(log.last()).into_iter().for_each(|entry| visit.visit(entry));
     }
 
-    fn library(&mut self) -> &mut spares::Machine {
-        self.engine.library(self.handed)
+    /// Leaves the steady path, and has the library do `work`.
+    #[cold]
+    fn with_library<R>(&mut self, work: impl FnOnce(&mut spares::Machine) -> R) -> R {
+        let result = work(self.engine.library(self.handed));
+        self.marks = self.engine.marks();
+        result
     }
 
     fn handle(&mut self, event: Event) {
@@ -101,102 +109,124 @@ impl Consensus {
                     comparison::compare(steady, self.handed, &event);
                 }
                 steady.handle(event, &mut self.output);
+                self.marks = self.engine.marks();
             }
-            _ => library::handle(self.library(), event),
+            _ => self.with_library(|raft| library::handle(raft, event)),
         }
     }
 
+    #[inline]
     pub(crate) fn id(&self) -> ReplicaId {
-        self.engine.id()
+        self.marks.id
     }
 
+    #[inline]
     pub(crate) fn term(&self) -> u64 {
-        self.hard_state().term
+        self.marks.term
     }
 
+    #[inline]
     pub(crate) fn hard_state(&self) -> HardState {
         self.engine.hard_state()
     }
 
     /// As of the last entry that has been [handed](Self::handed) on.
+    #[inline]
     pub(crate) fn membership(&self) -> &Membership {
         &self.engine.log().membership
     }
 
+    #[inline]
     pub(crate) fn is_leader(&self) -> bool {
-        self.engine.role() == StateRole::Leader
+        self.marks.is_leader
     }
 
     /// Whether it is asking for real votes.
+    #[inline]
     pub(crate) fn is_candidate(&self) -> bool {
         self.engine.role() == StateRole::Candidate
     }
 
     /// Whether it is asking for votes, real or pre-vote.
+    #[inline]
     pub(crate) fn is_campaigning(&self) -> bool {
         matches!(self.engine.role(), StateRole::PreCandidate | StateRole::Candidate)
     }
 
+    #[inline]
     pub(crate) fn last(&self) -> Position {
-        Position { index: self.last_index(), term: self.engine.term_at(self.last_index()) }
+        self.marks.last
     }
 
+    #[inline]
     pub(crate) fn last_index(&self) -> u64 {
-        self.engine.last_index()
+        self.marks.last.index
     }
 
+    #[inline]
     pub(crate) fn committed(&self) -> u64 {
-        self.hard_state().commit
+        self.marks.committed
     }
 
     /// The last committed entry that has been handed on, to take effect and to be stored once agreed.
+    #[inline]
     pub(crate) fn handed(&self) -> u64 {
         self.handed
     }
 
     /// The last of those that is agreed, and so has been sent to the store.
+    #[inline]
     pub(crate) fn agreed(&self) -> u64 {
         self.agreed.index
     }
 
     /// Its receipt.
+    #[inline]
     pub(crate) fn receipt(&self) -> Option<Receipt> {
         self.agreed.receipt
     }
 
+    #[inline]
     pub(crate) fn agree(&mut self, index: u64, receipt: Option<Receipt>) {
         assert!(index <= self.handed, "only what is committed is stored");
         self.agreed = Agreed { index, receipt };
     }
 
     /// The last agreed entry that is also durable here. Later ones stay in memory, since no snapshot has them.
+    #[inline]
     pub(crate) fn secured(&self) -> u64 {
-        self.engine.persisted().min(self.agreed())
+        self.marks.persisted.min(self.agreed())
     }
 
     /// Whether every entry is committed, and durable here.
+    #[inline]
     pub(crate) fn is_all_handed(&self) -> bool {
         self.applied() == self.last_index()
     }
 
     /// Whether an entry has yet to be taken for the disk, and is not known to be committed.
+    #[inline]
     pub(crate) fn is_fresh(&self, index: u64) -> bool {
-        index >= self.engine.first_unwritten() && index > self.committed()
+        index >= self.marks.first_unwritten && index > self.committed()
     }
 
     /// An entry that is in memory, whether or not it has been taken for the disk.
     pub(crate) fn entry(&self, index: u64) -> Option<Entry> {
-        match index.checked_sub(self.engine.first_unwritten()) {
+        match index.checked_sub(self.marks.first_unwritten) {
             Some(place) => self.engine.unwritten(place as usize),
             None => self.engine.log().get(index).cloned(),
         }
     }
 
+    #[inline]
     pub(crate) fn holds(&self, position: Position) -> bool {
-        position.index <= self.last_index() && self.engine.term_at(position.index) == position.term
+        position == self.last()
+            || position.index < self.last_index()
+                && self.engine.term_at(position.index) == position.term
     }
 
     /// Whether the log reaches `position`, which a present leader has, and agrees with it so far.
+    #[inline]
     pub(crate) fn reaches(&self, position: Position) -> bool {
         position.index <= self.committed() || self.holds(position)
     }
@@ -207,6 +237,7 @@ impl Consensus {
     }
 
     /// The applier has been through the entries up to `drafted`.
+    #[inline]
     pub(crate) fn log_bytes(&self, drafted: u64) -> LogBytes {
         let log = self.engine.log();
         let retained = log.bytes_through(self.secured());
@@ -233,28 +264,33 @@ impl Consensus {
     pub(crate) fn is_plausible(&self, envelope: &Envelope) -> bool {
         // Votes are asked for only once the log and the term are durable. The library panics if it wins sooner.
         let unasked = matches!(envelope.body, Body::Vote { pre_vote: false, granted: true, .. })
-            && (self.engine.persisted() < self.last_index()
+            && (self.marks.persisted < self.last_index()
                 || self.engine.log().hard_state.term < self.term());
         !unasked && wire::is_plausible(envelope, self.last_index(), self.term())
     }
 
     /// Handles a plausible message.
+    #[inline]
     pub(crate) fn step(&mut self, envelope: Envelope) {
         self.handle(Event::Message(envelope));
     }
 
     /// Starts a pre-vote.
     pub(crate) fn campaign(&mut self) {
-        // The library would let a learner win.
-        assert!(self.library().promotable(), "only a voter may campaign");
-        let message = Message { msg_type: MessageType::MsgHup, ..Message::default() };
-        self.library().step(message).expect("only proposals can be refused");
+        self.with_library(|raft| {
+            // The library would let a learner win.
+            assert!(raft.promotable(), "only a voter may campaign");
+            let message = Message { msg_type: MessageType::MsgHup, ..Message::default() };
+            raft.step(message).expect("only proposals can be refused");
+        });
     }
 
     /// Stops leading or campaigning.
     pub(crate) fn stand_down(&mut self) {
-        let term = self.term();
-        self.library().become_follower(term, raft::INVALID_ID);
+        self.with_library(|raft| {
+            let term = raft.term;
+            raft.become_follower(term, raft::INVALID_ID);
+        });
     }
 
     pub(crate) fn persisted(&mut self, last: Position) {
@@ -263,9 +299,13 @@ impl Consensus {
     }
 
     /// Whether the next entry to apply is a committed membership that takes this member's vote.
+    #[inline]
     pub(crate) fn is_losing_vote(&self) -> bool {
-        let next =
-            self.engine.log().get(self.handed + 1).filter(|_| self.handed < self.committed());
+        self.handed < self.committed() && self.next_takes_vote()
+    }
+
+    fn next_takes_vote(&self) -> bool {
+        let next = self.engine.log().get(self.handed + 1);
         next.is_some_and(|entry| {
             entry.kind == EntryKind::Membership
                 && self.membership().votes(self.id())
@@ -277,40 +317,45 @@ impl Consensus {
     ///
     /// Any majority will do, so a leader whose disk is busy need not hold up its clients: it applies
     /// requests once both followers have them. All else waits until it is durable here.
-    pub(crate) fn hand_next(&mut self) -> Option<(u64, Entry)> {
+    pub(crate) fn hand_next(&mut self) -> Option<(u64, &Entry)> {
         let index = self.handed() + 1;
-        let persisted = self.engine.persisted();
+        let persisted = self.marks.persisted;
         let ahead = if self.is_leader() { MAX_AHEAD_OF_DISK } else { 0 };
         if index > self.committed().min(persisted + ahead) {
             return None;
         }
-        let entry = self.engine.log().get(index).expect("unapplied entries are kept").clone();
-        if entry.kind == EntryKind::Membership && index > persisted {
-            return None;
-        }
+        let entry = self.engine.log().get(index).expect("unapplied entries are kept");
         if entry.kind == EntryKind::Membership {
-            let next = decode_membership(&entry);
-            for change in membership::conf_changes(self.membership(), &next) {
-                self.library()
-                    .apply_conf_change(&change)
-                    .expect("a leader proposes only valid steps");
+            if index > persisted {
+                return None;
             }
-            (self.engine.log_mut().membership, self.was_reconfigured) = (next, true);
+            self.take_up(decode_membership(entry));
         }
         self.handed = index;
         self.secure();
-        Some((index, entry))
+        Some((index, self.engine.log().get(index)?))
+    }
+
+    #[cold]
+    fn take_up(&mut self, next: Membership) {
+        for change in membership::conf_changes(self.membership(), &next) {
+            self.with_library(|raft| raft.apply_conf_change(&change))
+                .expect("a leader proposes only valid steps");
+        }
+        (self.engine.log_mut().membership, self.was_reconfigured) = (next, true);
     }
 
     /// The last entry that has been handed on, and is durable here.
+    #[inline]
     fn applied(&self) -> u64 {
-        self.handed.min(self.engine.persisted())
+        self.handed.min(self.marks.persisted)
     }
 
+    #[inline]
     fn secure(&mut self) {
-        let applied = self.applied();
-        if let Engine::Library(raft) = &mut self.engine {
-            raft.commit_apply(applied);
+        if !self.is_steady() {
+            let applied = self.applied();
+            self.with_library(|raft| raft.commit_apply(applied));
         }
     }
 
@@ -330,23 +375,26 @@ impl Consensus {
     }
 
     /// Whether there are new entries, a new term or vote, or a commit index that matters, for the disk.
+    #[inline]
     pub(crate) fn has_unwritten(&self) -> bool {
-        let (written, now) = (self.engine.log().hard_state, self.hard_state());
-        (written.term, written.vote) != (now.term, now.vote)
-            || self.engine.first_unwritten() <= self.last_index()
-            || written.commit < now.commit && self.is_losing_vote()
+        let written = &self.engine.log().hard_state;
+        self.marks.first_unwritten <= self.last_index()
+            || !self.is_steady()
+                && (written.term, written.vote) != (self.term(), self.hard_state().vote)
+            || self.is_losing_vote() && written.commit < self.committed()
     }
 
     /// Takes whatever is new for the disk. The commit index goes along, so that whoever holds an
     /// entry durably also knows what was committed before it was sent.
     pub(crate) fn take_unwritten(&mut self) -> Tail {
-        let first_index = self.engine.first_unwritten();
+        let first_index = self.marks.first_unwritten;
         let entries = self.engine.take_unwritten();
         if !entries.is_empty() {
             self.engine.log_mut().append(first_index, entries.iter().cloned());
         }
         let hard_state = self.hard_state();
         self.engine.log_mut().hard_state = hard_state;
+        self.marks = self.engine.marks();
         Tail { replica: self.id(), hard_state, restore: None, first_index, entries }
     }
 

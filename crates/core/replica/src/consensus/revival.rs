@@ -25,11 +25,13 @@ impl Consensus {
         };
         let entry =
             Command::Configure(alone).to_entry(term, Heading { agreed: self.receipt(), ..heading });
-        let (index, raft) = (self.last_index() + 1, self.library());
-        raft.become_follower(term, raft::INVALID_ID);
-        raft.vote = raft.id;
-        raft.raft_log.append(&[to_raft_entry(index, entry)]);
-        raft.raft_log.commit_to(index);
+        let index = self.last_index() + 1;
+        self.with_library(|raft| {
+            raft.become_follower(term, raft::INVALID_ID);
+            raft.vote = raft.id;
+            raft.raft_log.append(&[to_raft_entry(index, entry)]);
+            raft.raft_log.commit_to(index);
+        });
         true
     }
 }

@@ -60,15 +60,18 @@ pub(super) struct Follower {
 }
 
 impl Steady {
+    #[inline]
     pub(super) fn is_leader(&self) -> bool {
         !self.followers.is_empty()
     }
 
+    #[inline]
     pub(super) fn last_index(&self) -> u64 {
         self.log.last() + self.unwritten.len() as u64
     }
 
     /// The term of the entry at `index`, unless that is not known.
+    #[inline]
     pub(super) fn term_at(&self, index: u64) -> Option<u64> {
         match index.checked_sub(self.log.last() + 1) {
             Some(place) => self.unwritten.get(place as usize).map(|entry| entry.term),
@@ -76,11 +79,13 @@ impl Steady {
         }
     }
 
+    #[inline]
     pub(super) fn follower(&self, id: ReplicaId) -> Option<&Follower> {
         self.followers.iter().find(|follower| follower.id == id)
     }
 
     /// Whether it can [`handle`](Self::handle) `event`.
+    #[inline]
     pub(super) fn knows(&self, event: &Event) -> bool {
         let (follows, leads) = (!self.is_leader(), self.leads_two_voters());
         match event {
@@ -170,21 +175,25 @@ impl Steady {
         }
     }
 
-    fn term(&self) -> u64 {
+    #[inline]
+    pub(super) fn term(&self) -> u64 {
         self.log.hard_state.term
     }
 
-    fn last(&self) -> Position {
-        let index = self.last_index();
-        Position { index, term: self.term_at(index).expect("a log knows its end") }
+    #[inline]
+    pub(super) fn last(&self) -> Position {
+        let term = self.unwritten.last().map_or_else(|| self.log.last_term(), |entry| entry.term);
+        Position { index: self.last_index(), term }
     }
 
+    #[inline]
     fn leads_two_voters(&self) -> bool {
         let membership = &self.log.membership;
         self.followers.len() == 2 && membership.voters.len() == 3 && membership.outgoing.is_empty()
     }
 
     /// Whether `follower` has been sent all, and can take more.
+    #[inline]
     fn supplies(&self, follower: &Follower) -> bool {
         let in_flight = self.last_index() - follower.matched;
         follower.probe_at.is_none() && in_flight + 1 < APPENDS_IN_FLIGHT as u64
@@ -195,6 +204,7 @@ impl Steady {
         Body::Append { previous: self.last(), entries, commit: self.committed, settled: 0 }
     }
 
+    #[inline]
     fn follow(&mut self, leader: ReplicaId, commit: u64) {
         (self.leader, self.committed) = (Some(leader), self.committed.max(commit));
     }

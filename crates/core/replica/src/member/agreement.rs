@@ -54,28 +54,33 @@ pub(super) struct Retry {
 }
 
 impl Slot {
+    #[inline]
     fn receipt(&self) -> Option<Receipt> {
         self.drafted.as_ref()?.findings.receipt
     }
 }
 
 impl Agreement {
+    #[inline]
     pub(super) fn is_empty(&self) -> bool {
         self.slots.is_empty() && self.opinions.is_empty() && self.ask.is_none()
     }
 
     /// Whether its drafts have been contradicted, or have long lacked a second receipt. They may then wait
     /// for any time, as if the group had no majority.
+    #[inline]
     pub(super) fn is_in_doubt(&self) -> bool {
         self.redraft.is_some() || self.ask.is_some_and(|it| it.count > 0)
     }
 
     /// The last entry that has gone to the applier.
+    #[inline]
     pub(super) fn last(&self) -> Option<Position> {
         self.slots.last().map(|slot| slot.position)
     }
 
     /// How many of them it has yet to draft.
+    #[inline]
     pub(super) fn outstanding(&self) -> usize {
         self.slots.len() - self.returned().len()
     }
@@ -186,6 +191,7 @@ impl Agreement {
     }
 
     /// Those that have come back, up to the first that has not.
+    #[inline]
     fn returned(&self) -> &[Slot] {
         &self.slots[..self.slots.iter().take_while(|slot| slot.drafted.is_some()).count()]
     }

@@ -15,6 +15,7 @@ pub(super) struct Followers {
 
 impl Followers {
     /// Whether an acknowledgement is likely to arrive at any moment.
+    #[inline]
     pub(super) fn expects_answers(&self) -> bool {
         self.laggards.iter().any(Laggard::is_about_to_answer)
     }
@@ -63,6 +64,7 @@ impl Followers {
     }
 
     /// When the group may next write, if a follower needs it to wait.
+    #[inline]
     pub(super) fn slowed_until(&self, now: Moment) -> Option<Moment> {
         self.laggards.iter().filter_map(Laggard::slowed_until).max().filter(|&until| until > now)
     }
@@ -76,10 +78,12 @@ impl Followers {
         visit.visit(&self.laggards[..]);
     }
 
+    #[inline]
     fn laggard(&self, member: ReplicaId) -> Option<&Laggard> {
         self.laggards.iter().find(|laggard| laggard.id == member)
     }
 
+    #[inline]
     pub(super) fn laggard_mut(&mut self, member: ReplicaId) -> Option<&mut Laggard> {
         self.laggards.iter_mut().find(|laggard| laggard.id == member)
     }
@@ -137,6 +141,7 @@ impl Followers {
     }
 
     /// The index up to which no member needs entries.
+    #[inline]
     pub(super) fn settled(&self, consensus: &Consensus) -> u64 {
         self.laggards.iter().map(|laggard| laggard.matched).fold(consensus.secured(), u64::min)
     }

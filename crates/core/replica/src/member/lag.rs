@@ -21,11 +21,13 @@ pub(super) struct Lag {
 
 impl Lag {
     /// For a follower that has just been found to lack something.
+    #[inline]
     pub(super) fn new(consensus: &Consensus, follower: ReplicaId, now: Moment) -> Lag {
         let is_late = consensus.matched(follower) < consensus.committed();
         Lag { mark: consensus.last_index(), marked_at: now, is_late, lap_millis: u16::MAX }
     }
 
+    #[inline]
     pub(super) fn update(&mut self, matched: u64, last_index: u64, now: Moment) {
         let is_slow = now - self.marked_at > MAX_FLIGHT;
         if matched >= self.mark {

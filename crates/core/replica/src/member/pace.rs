@@ -28,11 +28,13 @@ pub(super) struct Pace {
 }
 
 impl Pace {
+    #[inline]
     pub(super) fn urgency(&self, now: Moment) -> Urgency {
         if self.paid_until - now > BURST { Urgency::Hot } else { Urgency::Quiet }
     }
 
     /// When the group may next start work, unless it may now.
+    #[inline]
     pub(super) fn held_until(&self, now: Moment) -> Option<Moment> {
         (self.resume_at > now).then_some(self.resume_at)
     }
@@ -54,6 +56,7 @@ impl Pace {
     }
 
     /// Counts work that another node has already paced.
+    #[inline]
     pub(super) fn note(&mut self, bytes: usize, now: Moment) {
         let duration = time_for(bytes, QUIET_BYTES_PER_SECOND);
         self.paid_until = (self.paid_until.max(now) + duration).min(now + BURST + MEMORY);
@@ -74,6 +77,7 @@ impl Pace {
     }
 }
 
+#[inline]
 pub(super) fn time_for(bytes: usize, bytes_per_second: u64) -> Duration {
     Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_second)
 }
