@@ -14,6 +14,8 @@ use std::{collections::BTreeSet, sync::Arc};
 #[derive(Debug)]
 pub struct View {
     disk: Disk,
+    /// All this node's replicas from this version on are on that disk.
+    own_since: MapVersion,
     pub(crate) facts: Facts,
     /// The disks that are fenced, destroyed or parted from. Most often there is none, which spares all lookups.
     shut_out: BTreeSet<Disk>,
@@ -73,8 +75,10 @@ impl View {
             !it.refused_accounts.is_empty() || it.presence.is_some_and(|it| it.is_disk_full)
         });
         let unwilling = facts.unwilling();
+        let record = facts.map.node(disk.node).filter(|it| it.disk() == disk.id);
         let mut view = View {
             disk,
+            own_since: record.map_or(MapVersion::MAX, |it| it.since()),
             facts,
             shut_out,
             is_room_short,
@@ -88,6 +92,11 @@ impl View {
             });
         view.presences = presences.collect();
         view
+    }
+
+    #[cold]
+    fn presence_on_any_disk(&self, replica: ReplicaId) -> Option<Presence> {
+        self.presence_on(self.map().disk_of(replica)?)
     }
 
     fn presence_on(&self, disk: Disk) -> Option<Presence> {
@@ -113,6 +122,7 @@ impl View {
     }
 
     /// The map.
+    #[inline]
     pub fn map(&self) -> &Arc<Map> {
         &self.facts.map
     }
@@ -252,6 +262,7 @@ impl View {
     }
 
     /// Whether nothing may be sent to `replica`, as its disk is fenced, destroyed or parted from.
+    #[inline]
     pub fn is_out_of_bounds(&self, replica: ReplicaId) -> bool {
         !self.shut_out.is_empty()
             && self.map().disk_of(replica).is_some_and(|disk| self.shut_out.contains(&disk))
@@ -259,12 +270,6 @@ impl View {
 
     pub(crate) fn verdict(&self) -> &Verdict {
         &self.facts.verdict
-    }
-
-    /// This disk's replica in `assignment`.
-    pub(crate) fn own_in(&self, assignment: &Assignment) -> Option<ReplicaId> {
-        let mut local = assignment.replicas().filter(|id| id.node() == self.disk.node);
-        local.find(|&id| self.map().disk_of(id) == Some(self.disk))
     }
 }
 
@@ -277,12 +282,19 @@ impl World for View {
         self.facts.map.cluster_version()
     }
 
+    #[inline]
     fn assignment(&self, group: GroupId) -> Option<&Assignment> {
         self.facts.map.assignment(group)
     }
 
-    fn own_replica(&self, group: GroupId) -> Option<ReplicaId> {
-        self.own_in(self.assignment(group)?)
+    #[inline]
+    fn own_in(&self, assignment: &Assignment) -> Option<ReplicaId> {
+        let is_own = |id: &ReplicaId| {
+            id.node() == self.disk.node
+                && (self.own_since <= id.version() || self.map().disk_of(*id) == Some(self.disk))
+        };
+        let find = |among: &[ReplicaId]| among.iter().copied().find(is_own);
+        find(&assignment.wanted).or_else(|| find(&assignment.leaving))
     }
 
     fn proves_dropped(&self, group: GroupId, replica: ReplicaId) -> bool {
@@ -306,10 +318,11 @@ impl World for View {
         self.verdict().floor(group)
     }
 
+    #[inline]
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {
         match self.presences.get(&replica.node()) {
             Some(&(since, presence)) if since <= replica.version() => presence,
-            _ => self.presence_on(self.map().disk_of(replica)?),
+            _ => self.presence_on_any_disk(replica),
         }
     }
 

@@ -22,7 +22,12 @@ pub trait World {
     fn assignment(&self, group: GroupId) -> Option<&Assignment>;
 
     /// The replica of `group`, wanted or leaving, that belongs on this disk.
-    fn own_replica(&self, group: GroupId) -> Option<ReplicaId>;
+    fn own_replica(&self, group: GroupId) -> Option<ReplicaId> {
+        self.own_in(self.assignment(group)?)
+    }
+
+    /// The same, given the group's assignment.
+    fn own_in(&self, assignment: &Assignment) -> Option<ReplicaId>;
 
     /// Whether `replica`, which is not [`own_replica`](Self::own_replica), was really dropped. It was
     /// not if that part of the map fails its proof. Slow, so ask only before removing it.
@@ -65,6 +70,7 @@ pub trait World {
     }
 
     /// Whether `replica` must be ignored, as the map has dropped it from `group` or shut its disk out.
+    /// One that is both listed and present never is.
     fn shuts_out(&self, group: GroupId, replica: ReplicaId) -> bool;
 
     /// Whether `observer`, a live peer, last reported `subject` as present in `boot`.

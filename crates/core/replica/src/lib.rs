@@ -15,6 +15,7 @@ mod consensus;
 mod headroom;
 mod line;
 mod member;
+mod placement;
 mod recovery;
 mod redirect;
 mod replica;
@@ -29,6 +30,7 @@ pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading,
 pub use bookings::Bookings;
 pub use budget::{Budget, Limits};
 pub use consensus::{Path, is_loadable, memory_of};
+pub use placement::Placement;
 pub use redirect::redirect;
 pub use replica::{Replica, Visit};
 pub use snapshot::{Snapshot, SnapshotOrder};

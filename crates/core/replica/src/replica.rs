@@ -192,11 +192,13 @@ impl<T> Replica<T> {
             Occupant::Parked(parked) => parked.id(),
             _ => return,
         };
-        if turn.world.own_replica(turn.group) == Some(id)
-            || !turn.world.proves_dropped(turn.group, id)
-        {
-            return;
+        if turn.placement.own != Some(id) && turn.world.proves_dropped(turn.group, id) {
+            self.remove(id, turn);
         }
+    }
+
+    #[cold]
+    fn remove(&mut self, id: ReplicaId, turn: &mut Turn<'_, T>) {
         match mem::replace(&mut self.occupant, Occupant::Vacant(None)) {
             Occupant::Awake(member) => member.retire(turn),
             Occupant::Parked(parked) => Box::new(parked.wake()).retire(turn),
@@ -222,7 +224,7 @@ impl<T> Replica<T> {
 
     fn handle(&mut self, input: Input<T>, turn: &mut Turn<'_, T>) {
         if matches!(input, Input::Enforce(_))
-            && self.status().id.is_some_and(|id| turn.world.own_replica(turn.group) != Some(id))
+            && self.status().id.is_some_and(|id| turn.placement.own != Some(id))
         {
             // It was spared by a damaged map. The barrier comes again once that has been replaced.
             return;
@@ -303,7 +305,7 @@ impl<T> Replica<T> {
     /// Whether `replica` is one that the map has put here, and that has yet to get its snapshot.
     fn awaits(&self, replica: ReplicaId, turn: &Turn<'_, T>) -> bool {
         matches!(self.occupant, Occupant::Vacant(_))
-            && turn.world.own_replica(turn.group) == Some(replica)
+            && turn.placement.own == Some(replica)
             && self.tombstone < Some(replica)
             && turn.world.vouched(turn.group)
     }
@@ -329,7 +331,7 @@ impl<T> Replica<T> {
         if !matches!(self.occupant, Occupant::Vacant(_)) {
             return None;
         }
-        let own = turn.world.own_replica(turn.group)?;
+        let own = turn.placement.own?;
         (self.awaits(own, turn) && turn.world.floor(turn.group).term > 0).then_some(own)
     }
 

@@ -1,8 +1,8 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Path, Readout, Snapshot, SpoolTask, Task,
-    redirect::redirect_to,
+    Applier, Budget, Context, Delivery, Drafted, Path, Placement, Readout, Snapshot, SpoolTask,
+    Task, redirect::redirect_to,
 };
 use quillmark_ledger::{Adoption, Heading, Unfinished};
 use quillmark_model::{
@@ -150,6 +150,8 @@ pub struct Turn<'a, T> {
     pub has_present: bool,
     /// Must be read after the turn's inputs were taken, or a review could see a stale world.
     pub world: &'a dyn World,
+    /// What that says of this group.
+    pub placement: Placement,
     pub budget: &'a Budget,
     pub path: Path,
     /// Whether a request's caller has cancelled it.
@@ -161,7 +163,12 @@ pub struct Turn<'a, T> {
 
 impl<T> Turn<'_, T> {
     pub(crate) fn is_present(&self, replica: ReplicaId) -> bool {
-        self.world.presence(replica).is_some()
+        self.placement.boot_of(replica).is_some() || self.world.presence(replica).is_some()
+    }
+
+    /// See [`World::shuts_out`].
+    pub(crate) fn shuts_out(&self, replica: ReplicaId) -> bool {
+        self.placement.boot_of(replica).is_none() && self.world.shuts_out(self.group, replica)
     }
 
     /// For an entry of `count` writes, which get ledger times that nothing here has had.

@@ -7,7 +7,7 @@ use crate::{
 };
 use quillmark_control::Event;
 use quillmark_model::{GroupId, Moment};
-use quillmark_replica::{Effects, Input, LogWrite, Replica, Role, Status, Turn};
+use quillmark_replica::{Effects, Input, LogWrite, Placement, Replica, Role, Status, Turn};
 use quillmark_transactions::Event as Managed;
 
 /// Has `replica` act on `inputs`, and returns when it wants its next turn, if no mail comes first.
@@ -32,6 +32,7 @@ pub fn take_turn<I: Io>(
         steady_unix_micros,
         has_present: view.time_of_day().has_present(),
         world: &*view,
+        placement: Placement::of(group, &*view),
         budget,
         path: io.path(),
         is_withdrawn: is_withdrawn::<I>,

@@ -4,7 +4,7 @@ use super::{Answer, Page, answer::Change};
 use crate::{Action, View, message::Body, outbox::Actions};
 use quillmark_model::{
     Assignment, BootId, Disk, GroupId, Horizon, LogSummary, METADATA_GROUP, Membership, NodeId,
-    ReplicaId,
+    ReplicaId, World,
 };
 use quillmark_placement::Map;
 use std::{collections::BTreeMap, sync::Arc};

@@ -5,7 +5,7 @@ use crate::{
     reviews::scan::Scan, reviews::sweep::Sweeps, view::Facts,
 };
 use quillmark_liveness::LivenessSnapshot;
-use quillmark_model::{Disk, GroupId, MapVersion, Moment};
+use quillmark_model::{Disk, GroupId, MapVersion, Moment, World};
 use quillmark_placement::{DiskState, Map};
 use std::{
     collections::{BTreeSet, VecDeque},

@@ -4,7 +4,7 @@
 //! each neighbour notices it. Reading the map at each change would hold up heartbeats for seconds.
 
 use crate::{View, reviews::sweep::Sweeps};
-use quillmark_model::{Assignment, GroupId, Moment, NodeId};
+use quillmark_model::{Assignment, GroupId, Moment, NodeId, World};
 use std::{collections::BTreeSet, mem, time::Duration};
 
 const SLICE: Duration = Duration::from_millis(2);

@@ -26,17 +26,15 @@ impl Parked {
 impl<T> Member<T> {
     pub(crate) fn receive(&mut self, mut envelope: Envelope, turn: &mut Turn<'_, T>) {
         // A leader that was removed must still be able to say that it leads no more.
-        let is_heard =
-            envelope.body == Body::NotLeading || !turn.world.shuts_out(turn.group, envelope.from);
+        let is_disclaimer = matches!(envelope.body, Body::NotLeading);
+        let is_heard = is_disclaimer || !turn.shuts_out(envelope.from);
         if !is_heard || !self.consensus.is_plausible(&envelope) {
             return;
         }
         self.hold_back(&mut envelope, turn);
         let Envelope { from, term, .. } = envelope;
         // Even a silent replica answers a doubt.
-        if envelope.body != Body::NotLeading
-            && let Some(laggard) = self.lasting.followers.laggard_mut(from)
-        {
+        if !is_disclaimer && let Some(laggard) = self.lasting.followers.laggard_mut(from) {
             laggard.hear(turn.now);
         }
         envelope.opinion.into_iter().for_each(|it| self.note_opinion(Source::Member(from), it));
@@ -152,7 +150,7 @@ impl<T> Member<T> {
             _ => (false, 0),
         };
         let campaigning = matches!(envelope.body, Body::RequestVote { pre_vote: false, .. });
-        let leader_transfer = envelope.body == Body::TimeoutNow;
+        let leader_transfer = matches!(envelope.body, Body::TimeoutNow);
         let term_before = self.consensus.term();
         self.consensus.step(envelope);
 

@@ -115,8 +115,8 @@ impl World for Surroundings<'_> {
         Some(self.assignment)
     }
 
-    fn own_replica(&self, _: GroupId) -> Option<ReplicaId> {
-        self.assignment.replicas().find(|replica| replica.node() == self.node)
+    fn own_in(&self, assignment: &Assignment) -> Option<ReplicaId> {
+        assignment.replicas().find(|replica| replica.node() == self.node)
     }
 
     fn bootstrap(&self, _: GroupId) -> Option<Bootstrap> {
@@ -407,6 +407,7 @@ impl Group {
             steady_unix_micros: now.0,
             has_present: true,
             world,
+            placement: quillmark_replica::Placement::of(GROUP, world),
             budget,
             path: quillmark_replica::Path::Compared,
             is_withdrawn: self.is_withdrawn,
