@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 /// equal have agreed on all entries so far.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
+#[derive(Hash)]
 pub struct Receipt {
     pub position: Position,
     pub hash: u64,
@@ -15,6 +16,7 @@ pub struct Receipt {
 /// A member's latest receipt, as it tells the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
+#[derive(Hash)]
 pub struct Opinion {
     pub receipt: Receipt,
     /// Whether two copies have had it. Otherwise it is of a draft.

@@ -49,7 +49,7 @@ impl Default for Limits {
 
 /// Work that no client waits for, and that one event can ask of every group at once. Each kind has
 /// a queue of time slots, so that it runs at a steady rate instead of in a wave.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum BackgroundTask {
     /// Electing a leader.
     Elect,
@@ -97,7 +97,7 @@ impl RateLimiter {
 }
 
 /// The memory that one group's log takes.
-#[derive(Debug, Default, Clone, Copy)]
+#[derive(Debug, Default, Clone, Copy, Hash)]
 pub(crate) struct LogBytes {
     /// Entries that cannot be dropped, since they are not yet both committed and durable here.
     pub(crate) pending: usize,

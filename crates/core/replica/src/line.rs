@@ -31,7 +31,7 @@ struct Holder {
 }
 
 /// A transaction has it until each of its legs has dropped this.
-#[derive(Debug, Default, Clone)]
+#[derive(Debug, Default, Clone, Hash)]
 pub(crate) struct RightOfWay(Arc<()>);
 
 /// A leg is in the line until this is dropped.

@@ -6,6 +6,7 @@ use quillmark_model::{Applied, Position, ReplicaId};
 /// Asks for the group's current copy to be sent to another replica.
 #[derive(Debug, Clone, Copy)]
 #[allow(missing_docs)]
+#[derive(Hash)]
 pub struct SnapshotOrder {
     pub from: ReplicaId,
     pub to: ReplicaId,

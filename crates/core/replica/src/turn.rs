@@ -134,6 +134,27 @@ impl<T> Default for Effects<T> {
     }
 }
 
+impl<T> Effects<T> {
+    /// A number that rises with each effect.
+    pub(crate) fn count(&self) -> u64 {
+        let lengths = [
+            self.messages.len(),
+            self.writes.len(),
+            self.tasks.len(),
+            self.spool_tasks.len(),
+            self.replies.len(),
+            self.held.len(),
+            self.unfinished.len(),
+            self.sealed.len(),
+            self.unvouched.len(),
+            self.obstructed.len(),
+            self.contradicted.len(),
+            self.discarded.len(),
+        ];
+        lengths.iter().sum::<usize>() as u64 + self.elections + self.handovers + self.rewinds
+    }
+}
+
 /// Something to do with an applier and its store.
 pub type ApplierUse<'a> = &'a mut dyn FnMut(&mut Applier, &dyn Data);
 

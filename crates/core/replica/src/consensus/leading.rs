@@ -144,6 +144,11 @@ impl Consensus {
         self.with_library(|raft| raft.ping());
     }
 
+    #[inline]
+    pub(crate) fn may_have_confirmed(&self) -> bool {
+        !self.output.confirmed.is_empty() || !self.is_steady()
+    }
+
     /// The rounds that have been confirmed.
     pub(crate) fn take_confirmed(&mut self) -> impl Iterator<Item = u64> {
         if let Engine::Library(raft) = &mut self.engine {

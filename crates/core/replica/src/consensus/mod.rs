@@ -29,7 +29,10 @@ use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
-use std::iter;
+use std::{
+    hash::{Hash, Hasher},
+    iter,
+};
 use steady::{Event, Output};
 
 /// How many entries a leader may apply that its followers hold durably and it does not yet.
@@ -42,7 +45,8 @@ const APPENDS_IN_FLIGHT: usize = 32;
 pub enum Path {
     /// The steady path wherever it can, and otherwise the library. A node takes this.
     Steady,
-    /// The same, and each steady step panics unless the library would have done just that.
+    /// The same, and each steady step panics unless the library would have done just that. The concerns that
+    /// a member would skip run too, and panic if they do anything.
     Compared,
     /// The library.
     Library,
@@ -62,10 +66,18 @@ pub(crate) struct Consensus {
 }
 
 /// The last entry that is committed, and whose result a second copy has worked out too.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 struct Agreed {
     index: u64,
     receipt: Option<Receipt>,
+}
+
+impl Hash for Consensus {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let (role, log) = (self.engine.role() as u8, self.engine.log());
+        (self.marks, self.handed, self.agreed, role, self.is_steady(), log.base).hash(state);
+        (self.output.messages.len(), self.output.confirmed.len()).hash(state);
+    }
 }
 
 impl Consensus {
@@ -396,6 +408,11 @@ impl Consensus {
         self.engine.log_mut().hard_state = hard_state;
         self.marks = self.engine.marks();
         Tail { replica: self.id(), hard_state, restore: None, first_index, entries }
+    }
+
+    #[inline]
+    pub(crate) fn may_have_messages(&self) -> bool {
+        !self.output.messages.is_empty() || !self.is_steady()
     }
 
     pub(crate) fn take_messages(

@@ -3,9 +3,10 @@
 use crate::Drafted;
 use quillmark_model::{Moment, Opinion, Position, Receipt, ReplicaId};
 use smallvec::SmallVec;
+use std::hash::{Hash, Hasher};
 
 /// The entries that have gone to the applier and are not stored yet, and what other copies made of them.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Agreement {
     slots: SmallVec<[Slot; 1]>,
     /// Of entries that are not stored yet.
@@ -29,7 +30,7 @@ pub(super) struct Slot {
 }
 
 /// Who has given an opinion.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Source {
     Member(ReplicaId),
     /// A later entry of the log.
@@ -47,10 +48,16 @@ pub(super) struct Contradiction {
 }
 
 /// Something that is tried again, less and less often.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub(super) struct Retry {
     pub(super) at: Moment,
     pub(super) count: u8,
+}
+
+impl Hash for Slot {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.position, self.is_careful, self.drafted.is_some()).hash(state);
+    }
 }
 
 impl Slot {
@@ -71,6 +78,13 @@ impl Agreement {
     #[inline]
     pub(super) fn is_in_doubt(&self) -> bool {
         self.redraft.is_some() || self.ask.is_some_and(|it| it.count > 0)
+    }
+
+    /// Whether any draft could be contradicted, or be one that an operator has trusted.
+    #[inline]
+    pub(super) fn may_be_doubted(&self) -> bool {
+        let mut drafts = self.slots.iter().flat_map(|slot| &slot.drafted);
+        !self.opinions.is_empty() || drafts.any(|it| it.findings.trusted.is_some())
     }
 
     /// The last entry that has gone to the applier.

@@ -9,9 +9,10 @@ use std::time::Duration;
 const MAX_STANDSTILL: Duration = Duration::from_secs(10);
 
 /// One order at most for each receiver. A restart forgets them, and their transfers too.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Delegations(Vec<Delegation>);
 
+#[derive(Hash)]
 struct Delegation {
     order: SnapshotOrder,
     /// The entry that the copy must reach first, until the order has gone to the applier.

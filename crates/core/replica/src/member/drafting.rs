@@ -15,7 +15,7 @@ use crate::{
     consensus::memory_of,
 };
 use quillmark_ledger::Command;
-use quillmark_model::{Body, Moment, Opinion, Position, ReplicaId, Urgency};
+use quillmark_model::{Body, Moment, Opinion, Position, Replicas, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
 use std::time::Duration;
 
@@ -41,11 +41,13 @@ impl<T> Member<T> {
             self.agreement().superseded = None;
             self.start_over(turn);
         }
-        self.order_drafts(turn);
+        self.if_due(self.ordered() < self.consensus.last_index(), turn, Self::order_drafts);
         // Before the copy is stored beyond them.
-        self.order_readings(turn);
-        self.store_agreed(turn);
-        self.settle_doubts(turn);
+        self.if_due(self.readings.are_waiting(), turn, Self::order_readings);
+        self.if_due(self.consensus.agreed() < self.consensus.handed(), turn, Self::store_agreed);
+        let Some(agreement) = &self.lasting.agreement else { return };
+        let may_doubt = agreement.may_be_doubted() || self.consensus.membership().has_sole_voter();
+        self.if_due(may_doubt, turn, Self::settle_doubts);
         self.lasting.agreement.take_if(|it| it.is_empty());
     }
 
@@ -92,13 +94,19 @@ impl<T> Member<T> {
         }
     }
 
+    pub(super) fn may_lack_receipts(&self) -> bool {
+        let is_waiting =
+            self.consensus.is_leader() && self.consensus.agreed() < self.consensus.handed();
+        self.lasting.agreement.as_ref().is_some_and(|it| is_waiting || it.ask.is_some())
+    }
+
     /// Has a leader ask for the receipts that its committed entries lack. Returns when to look again.
     pub(super) fn ask_for_receipts(&mut self, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let (id, consensus) = (self.id(), &self.consensus);
         let others = consensus.membership().members().filter(|&it| it != id && turn.is_present(it));
-        let others: Vec<ReplicaId> = match consensus.agreed() < consensus.handed() {
+        let others: Replicas = match consensus.agreed() < consensus.handed() {
             true if consensus.is_leader() => others.collect(),
-            _ => Vec::new(),
+            _ => Replicas::new(),
         };
         let agreement = self.lasting.agreement.as_mut()?;
         let earlier = agreement.ask.take();
@@ -122,6 +130,7 @@ impl<T> Member<T> {
         self.lasting.agreement.get_or_insert_default()
     }
 
+    #[cold]
     fn start_over(&mut self, turn: &mut Turn<'_, T>) {
         self.lasting.generation = self.lasting.generation.wrapping_add(1);
         self.agreement().start_over();

@@ -3,7 +3,7 @@
 //! With one exception in `could_win`, none of this bears on safety. It only decides when to try.
 
 use super::earliest;
-use crate::{Turn, budget::BackgroundTask, consensus::Consensus};
+use crate::{Placement, Turn, budget::BackgroundTask, consensus::Consensus};
 use quillmark_model::{
     Body, BootId, METADATA_GROUP, Moment, NodeId, Presence, ReplicaId, Replicas, Urgency,
     Willingness, World,
@@ -44,7 +44,7 @@ pub(super) enum Demand {
     Waiting,
 }
 
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Election {
     /// The leader of this term, or the candidate that got this member's vote, and the boot it was
     /// heard in. It is believed for as long as that boot is present.
@@ -82,6 +82,14 @@ impl Election {
     /// Whether a leader was live when last tended.
     pub(super) fn has_leader(&self) -> bool {
         self.leader.is_some() && self.campaign_at.is_none()
+    }
+
+    /// Whether it follows a member of a stable group, and has no plans of its own.
+    #[inline]
+    pub(super) fn is_content(&self, placement: &Placement) -> bool {
+        self.leader.is_some_and(|(leader, boot)| placement.boot_of(leader) == Some(boot))
+            && self.campaign_at.is_none()
+            && self.slot.is_none()
     }
 
     /// Whether this member has campaigned several times since it last knew of a leader.

@@ -5,7 +5,7 @@ use crate::{Budget, Turn, Visit, consensus::Consensus};
 use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Replicas, Urgency};
 use std::time::Duration;
 
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Followers {
     /// Only those who lack something.
     laggards: Vec<Laggard>,
@@ -14,6 +14,15 @@ pub(super) struct Followers {
 }
 
 impl Followers {
+    /// For a member that does not lead.
+    #[inline]
+    pub(super) fn clear(&mut self) {
+        if self.laggards.capacity() > 0 {
+            self.laggards = Vec::new();
+        }
+        self.announced = (0, 0);
+    }
+
     /// Whether an acknowledgement is likely to arrive at any moment.
     #[inline]
     pub(super) fn expects_answers(&self) -> bool {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 const MAX_FLIGHT: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub(super) struct Lag {
     mark: u64,
     marked_at: Moment,

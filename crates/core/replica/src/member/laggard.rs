@@ -31,6 +31,7 @@ const TRAVEL_TIME: Duration = Duration::from_secs(1);
 const TRAVEL_SYNCS: u32 = 4;
 
 /// A follower that lacks something.
+#[derive(Hash)]
 pub(super) struct Laggard {
     pub(super) id: ReplicaId,
     pub(super) matched: u64,
@@ -50,7 +51,7 @@ pub(super) struct Laggard {
     senders: Option<Box<Senders>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Wait {
     /// For an answer, until then.
     Answer(Moment),

@@ -17,7 +17,7 @@ const MAX_DOUBLINGS: u8 = 5;
 const SUCCESSOR_SYNCS: u32 = 3;
 const BACKOFF: Duration = Duration::from_secs(2);
 
-#[derive(Default, Clone, Copy)]
+#[derive(Default, Clone, Copy, Hash)]
 pub(super) enum LeaderTransfer {
     #[default]
     None,

@@ -5,6 +5,7 @@ mod answers;
 mod condition;
 mod delegation;
 mod drafting;
+mod due;
 mod election;
 mod followers;
 mod in_place;
@@ -52,9 +53,13 @@ use quillmark_model::{
 use readings::Readings;
 use requests::Requests;
 use retention::Retention;
+use roles::Standing;
 use rounds::{Asking, Outvoted};
 use stall::Stall;
-use std::mem;
+use std::{
+    hash::{Hash, Hasher},
+    mem,
+};
 
 pub(crate) struct Member<T> {
     pub(crate) consensus: Consensus,
@@ -80,8 +85,18 @@ pub(crate) struct Member<T> {
     reported: Option<MapVersion>,
 }
 
+/// It covers all that a concern can change, for [`Member::if_due`].
+impl<T> Hash for Member<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let Member { consensus, lasting, requests, readings, spent, owes_receipt, .. } = self;
+        (consensus, lasting, requests, readings, spent, owes_receipt).hash(state);
+        (self.adoption.is_some(), self.handover.is_some(), self.reviewing).hash(state);
+        (self.has_turned_away, self.backdate, self.until_settled, self.reported).hash(state);
+    }
+}
+
 /// The parts that survive parking.
-#[derive(Default)]
+#[derive(Default, Hash)]
 struct Lasting {
     election: Election,
     followers: Followers,
@@ -275,55 +290,54 @@ impl<T> Member<T> {
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         self.spent = 0;
-        if !writes.is_restoring() {
-            self.hand_committed(writes.is_idle(), turn);
+        let is_restoring = writes.is_restoring();
+        if !is_restoring {
+            let has_committed = self.consensus.handed() < self.consensus.committed();
+            self.if_due(has_committed, turn, |it, turn| it.hand_committed(writes.is_idle(), turn));
             self.work_out(turn);
         }
-        self.tend_delegations(writes.is_restoring(), turn);
+        self.if_due(self.lasting.delegations.is_some(), turn, |it, turn| {
+            it.tend_delegations(is_restoring, turn)
+        });
         if self.requests.expire(&mut self.consensus, turn) {
             self.suspect_stall(turn.now);
             self.drop_unwanted_replies();
         }
         if self.consensus.is_leader() {
-            self.tend_rounds(turn);
+            let has_reads = !self.requests.rounds.is_empty() || self.consensus.may_have_confirmed();
+            self.if_due(has_reads, turn, Self::tend_rounds);
         }
         let reviewing = mem::take(&mut self.reviewing);
         if self.consensus.is_leader() || self.consensus.is_candidate() {
             self.lasting.election.stand();
         }
         let look_at = if self.lasting.stall.is_some() { self.tend_stall(turn) } else { None };
-        let is_shaken = self.consensus.is_leader() && !self.is_well_followed(turn);
-        if is_shaken && self.must_resign(turn) {
-            self.resign(turn);
-        } else if is_shaken && (self.must_make_way(turn) || self.is_in_way_of_third_copy(turn))
-            || self.consensus.is_leader() && self.is_in_way_of_other_logs(turn)
-        {
-            self.resign(turn);
-            self.lasting.election.make_way(turn.now);
-        }
+        let is_stable = self.is_stable(turn);
+        let is_shaken = self.consensus.is_leader() && {
+            let is_due = !is_stable || self.lasting.is_condemned || self.consensus.is_losing_vote();
+            self.if_due(is_due, turn, Self::resign_if_unfit)
+        };
         let timer = if self.consensus.is_leader() {
-            self.lead(reviewing, is_shaken, turn)
+            self.lead(Standing { reviewing, is_stable, is_shaken }, turn)
         } else {
-            self.follow(reviewing, writes, turn)
+            self.follow(reviewing, is_stable, writes, turn)
         };
         let (was_condemned, agreed) = (self.lasting.is_condemned, self.consensus.agreed());
-        if self.consensus.is_leader() && !writes.is_restoring() {
+        if self.consensus.is_leader() && !is_restoring {
             self.work_out(turn);
         }
         let must_settle = self.lasting.owed_settling.is_some() && self.consensus.agreed() != agreed;
         let at_once =
             (self.lasting.is_condemned != was_condemned || must_settle).then_some(turn.now);
-        let ask_at = self.ask_for_receipts(turn);
-        self.flush(writes, turn);
+        let ask_at = self.if_due(self.may_lack_receipts(), turn, Self::ask_for_receipts);
+        let has_output = self.consensus.has_unwritten()
+            || self.consensus.may_have_messages()
+            || self.owes_receipt;
+        self.if_due(has_output, turn, |it, turn| it.flush(writes, turn));
         self.trim(turn);
-        earliest([
-            timer,
-            at_once,
-            ask_at,
-            look_at,
-            self.requests.timer(),
-            self.ask_for_snapshot(writes, turn),
-        ])
+        let snapshot_at = self
+            .if_due(self.lasting.is_condemned, turn, |it, turn| it.ask_for_snapshot(writes, turn));
+        earliest([timer, at_once, ask_at, look_at, self.requests.timer(), snapshot_at])
     }
 
     fn tend_rounds(&mut self, turn: &mut Turn<'_, T>) {
@@ -410,6 +424,9 @@ impl<T> Member<T> {
     }
 }
 
-fn earliest(timers: impl IntoIterator<Item = Option<Moment>>) -> Option<Moment> {
-    timers.into_iter().flatten().min()
+#[inline(always)]
+fn earliest<const N: usize>(timers: [Option<Moment>; N]) -> Option<Moment> {
+    const NEVER: Moment = Moment(u64::MAX);
+    let first = timers.iter().fold(NEVER, |first, it| first.min(it.unwrap_or(NEVER)));
+    (first != NEVER).then_some(first)
 }

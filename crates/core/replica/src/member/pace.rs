@@ -20,7 +20,7 @@ const MAX_BACKLOG_FOR_READS: Duration = Duration::from_millis(500);
 /// The same for any request.
 const MAX_BACKLOG: Duration = Duration::from_millis(1_500);
 
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Pace {
     /// When the group's recent work would have been done, at the quiet rate.
     paid_until: Moment,

@@ -77,6 +77,12 @@ impl<T> Member<T> {
         self.lasting.prune_at = Some(if turn.now < until { at.min(until) } else { at });
     }
 
+    pub(super) fn may_prune(&self) -> bool {
+        self.backdate.is_some()
+            || self.lasting.owed_settling.is_some()
+            || self.lasting.prune_at.is_some()
+    }
+
     /// Proposes a prune if one is due, and otherwise returns when to wake for it.
     pub(super) fn prune(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
         if let Some(time) = self.backdate.take() {

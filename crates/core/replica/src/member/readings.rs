@@ -3,7 +3,10 @@
 use super::Member;
 use crate::{Applier, Context, Reading, Readout, Task, Turn, apply::Question};
 use quillmark_model::Body;
-use std::mem;
+use std::{
+    hash::{Hash, Hasher},
+    mem,
+};
 
 /// Twice as many as a leader has under way.
 const MAX_READINGS: usize = 16;
@@ -16,7 +19,19 @@ pub(super) struct Readings {
     running: Vec<Question>,
 }
 
+impl Hash for Readings {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.waiting.len(), self.running.len()).hash(state);
+    }
+}
+
 impl Readings {
+    #[inline]
+    pub(super) fn are_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    #[inline]
     pub(super) fn is_running(&self) -> bool {
         !self.running.is_empty()
     }

@@ -19,7 +19,7 @@ const MAX_HARMLESS_GAP: u64 = 256;
 const MAX_DEBT: Duration = Duration::from_secs(2);
 
 /// When a group may write again, for one follower's sake. It is kept with its cause, and so ends with that.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Debt(pub(super) Moment);
 
 impl Debt {
@@ -31,7 +31,7 @@ impl Debt {
 }
 
 /// A follower's gain on its leader, from one transfer of spooled entries to the next.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Pursuit {
     /// How many entries it still lacked after the last.
     gap: u64,
@@ -51,6 +51,7 @@ impl Pursuit {
 }
 
 /// The last snapshot ordered for a follower.
+#[derive(Hash)]
 pub(super) struct Refill {
     ordered_at: Moment,
     matched_before: u64,

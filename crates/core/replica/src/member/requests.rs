@@ -22,7 +22,12 @@ use deferred::Deferred;
 use quillmark_ledger::{Batch, Command, Heading};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency, Versions};
 use quillmark_proto::{Refusal, refusal::Reason};
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{
+    collections::VecDeque,
+    hash::{Hash, Hasher},
+    mem,
+    time::Duration,
+};
 
 /// How much is started at once. It bounds a turn, here and at every later stage.
 const QUANTUM_BYTES: usize = 64 << 10;
@@ -79,7 +84,19 @@ impl<T> Default for Requests<T> {
     }
 }
 
+impl<T> Hash for Requests<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        [self.queue.len(), self.deferred.len(), self.proposals.len(), self.rounds.len()]
+            .hash(state);
+        (self.poll_at, self.earliest_deadline, self.inspect_at, self.bulk_at).hash(state);
+    }
+}
+
 impl<T> Requests<T> {
+    pub(super) fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.has_only_proposals() && self.proposals.is_empty()
     }
@@ -259,6 +276,7 @@ impl<T> Requests<T> {
 
     /// The writes leave the queue, so that they hold up no read.
     /// Steps that begin nothing still pass, or a group that can get no other copy could not be backed up.
+    #[cold]
     fn refuse_writes(&mut self, why: &str, turn: &mut Turn<'_, T>) {
         let mut queue = Vec::from(mem::take(&mut self.queue));
         for Waiting { ticket, .. } in
@@ -350,6 +368,7 @@ impl<T> Requests<T> {
         is_due
     }
 
+    #[cold]
     fn drop_overdue(&mut self, consensus: &mut Consensus, turn: &mut Turn<'_, T>) {
         let now = turn.unix_micros;
         let mut earliest = u64::MAX;
@@ -380,6 +399,7 @@ impl<T> Requests<T> {
     }
 
     /// Gives up on everything, sending clients to `leader`.
+    #[cold]
     pub(super) fn abandon(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
         self.abandon_in_flight(leader, turn);
         let deferred = self.deferred.drain(..).map(|it| it.leg);
@@ -389,6 +409,7 @@ impl<T> Requests<T> {
     }
 
     /// Gives up on what was started as leader.
+    #[cold]
     pub(super) fn abandon_in_flight(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
         let unknown = |why| Refusal { leader, ..Refusal::new(Reason::OutcomeUnknown, why) };
         for ticket in self.proposals.drain(..).flat_map(|proposal| proposal.tickets).flatten() {

@@ -10,7 +10,7 @@ use std::mem;
 /// Those of a few payments, which need not be counted against memory.
 const USUAL_INTENT_BYTES: u32 = 16 << 10;
 
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Retention {
     /// No member needs the entries up to here.
     pub(super) settled: u64,

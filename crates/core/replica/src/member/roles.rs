@@ -3,7 +3,6 @@
 use super::{
     Lasting, Member, earliest,
     election::{self, Demand},
-    followers::Followers,
     leader_transfer::LeaderTransfer,
     reconfigure::{self, Readiness},
     rounds::Asking,
@@ -29,11 +28,35 @@ fn is_held_up<T>(id: ReplicaId, turn: &Turn<'_, T>) -> bool {
             && turn.budget.stalls.sync_of(id.node()) * CATCH_UP_SYNCS < PATIENCE
 }
 
+/// How a leader stands in this turn.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    /// Whether the world has changed since the last turn.
+    pub(super) reviewing: bool,
+    /// See [`Member::is_stable`].
+    pub(super) is_stable: bool,
+    /// Whether it is not [well followed](Member::is_well_followed).
+    pub(super) is_shaken: bool,
+}
+
 impl<T> Member<T> {
+    /// Has a leader stand down if another would serve better. Returns whether it is not well followed.
+    pub(super) fn resign_if_unfit(&mut self, turn: &mut Turn<'_, T>) -> bool {
+        let is_shaken = !self.is_well_followed(turn);
+        if is_shaken && self.must_resign(turn) {
+            self.resign(turn);
+        } else if is_shaken && (self.must_make_way(turn) || self.is_in_way_of_third_copy(turn))
+            || self.is_in_way_of_other_logs(turn)
+        {
+            self.resign(turn);
+            self.lasting.election.make_way(turn.now);
+        }
+        is_shaken
+    }
+
     pub(super) fn lead(
         &mut self,
-        reviewing: bool,
-        is_shaken: bool,
+        Standing { reviewing, is_stable, is_shaken }: Standing,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         self.lasting.election.lead();
@@ -45,60 +68,98 @@ impl<T> Member<T> {
         let fit = !is_condemned && (!is_shaken || turn.is_present(self.id()) && has_quorum());
         let (mut resume, mut move_at, mut prune_at) = (None, None, None);
         if !fit {
-            let successor =
-                election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
-            self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
-            self.drop_unwanted_replies();
-            self.drop_index_if_scarce(turn);
+            self.turn_clients_away(turn);
         } else if !self.lasting.leader_transfer.is_under_way() {
-            move_at = self.reconfigure(reviewing, turn);
-            prune_at = self.prune(turn);
+            let may_move = !is_stable || self.lasting.move_at.is_some();
+            move_at = self.if_due(may_move, turn, |it, turn| it.reconfigure(reviewing, turn));
+            prune_at = self.if_due(self.may_prune(), turn, |it, turn| it.prune(turn));
             if let Some(adoption) = self.adoption.take() {
                 self.consensus.propose(&Command::Adopt(*adoption));
             }
-            let Lasting { pace, round: number, followers, retention, .. } = &mut self.lasting;
-            let (consensus, readings) = (&mut self.consensus, &mut self.readings);
-            let asking = &mut Asking { consensus, readings, number };
-            resume = self.requests.serve(asking, pace, followers, retention, turn);
+            resume = self.if_due(self.requests.has_queue(), turn, Self::serve);
         }
         self.prolong_vigil(turn);
 
         let urgency = self.lasting.pace.urgency(turn.now);
-        let Lasting { followers, leader_transfer, retention, .. } = &mut self.lasting;
+        let Lasting { followers, retention, .. } = &mut self.lasting;
         let has = (retention.has_spool(), !self.requests.is_empty());
         let retry = followers.tend(&mut self.consensus, reviewing, has, urgency, turn);
         let probe =
             is_condemned.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
         retention.settled = followers.settled(&self.consensus);
         followers.announce(&self.consensus, retention.settled, (reviewing, is_condemned), turn);
+        let may_stay = is_stable && !is_condemned && turn.placement.prefers(self.id());
+        let is_transferring = !matches!(self.lasting.leader_transfer, LeaderTransfer::None)
+            || self.handover.is_some();
+        let transfer_at = self
+            .if_due(is_transferring || !may_stay, turn, |it, turn| it.tend_transfer(urgency, turn));
+        earliest([resume, move_at, prune_at, retry, probe.flatten(), transfer_at])
+    }
+
+    fn serve(&mut self, turn: &mut Turn<'_, T>) -> Option<Moment> {
+        let Lasting { pace, round: number, followers, retention, .. } = &mut self.lasting;
+        let (consensus, readings) = (&mut self.consensus, &mut self.readings);
+        let asking = &mut Asking { consensus, readings, number };
+        self.requests.serve(asking, pace, followers, retention, turn)
+    }
+
+    #[cold]
+    fn turn_clients_away(&mut self, turn: &mut Turn<'_, T>) {
+        let successor =
+            election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
+        self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
+        self.drop_unwanted_replies();
+        self.drop_index_if_scarce(turn);
+    }
+
+    fn tend_transfer(&mut self, urgency: Urgency, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let in_flight = self.requests.is_in_flight(turn.now);
-        let leader_transfer = leader_transfer.tend(
+        let Lasting { followers, leader_transfer, is_condemned, .. } = &mut self.lasting;
+        let timer = leader_transfer.tend(
             &self.consensus,
             followers,
-            is_condemned,
+            *is_condemned,
             in_flight,
             urgency,
             turn,
         );
-        self.handover =
-            self.lasting.leader_transfer.is_under_way().then(|| turn.budget.begin_handover());
-        earliest([resume, move_at, prune_at, retry, probe.flatten(), leader_transfer])
+        self.handover = leader_transfer.is_under_way().then(|| turn.budget.begin_handover());
+        timer
     }
 
     pub(super) fn follow(
         &mut self,
         reviewing: bool,
+        is_stable: bool,
         writes: &Writes,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        let seek_at = self.seek_leader(reviewing, turn);
-        self.lasting.followers = Followers::default();
+        // Finding a floor takes a long search, and a leader that is in touch needs no seeking.
+        let must_seek =
+            self.lasting.seek_at.is_some() || reviewing || !self.consensus.follows_steadily();
+        let seek_at = if must_seek { self.seek_leader(reviewing, turn) } else { None };
+        self.lasting.followers.clear();
         (self.lasting.leader_transfer, self.handover) = (LeaderTransfer::default(), None);
         self.lasting.move_at = None;
         self.lasting.prune_at = None;
-        let election = &mut self.lasting.election;
         let is_asked = mem::take(&mut self.has_turned_away) || !self.requests.is_empty();
-        let demand = if is_asked { Demand::Waiting } else { Demand::None };
+        let is_content = is_stable
+            && self.lasting.election.is_content(&turn.placement)
+            && !self.consensus.is_campaigning();
+        let timer = self.if_due(is_asked || !is_content, turn, |it, turn| {
+            let demand = if is_asked { Demand::Waiting } else { Demand::None };
+            it.tend_election(demand, writes, turn)
+        });
+        earliest([timer, seek_at])
+    }
+
+    fn tend_election(
+        &mut self,
+        demand: Demand,
+        writes: &Writes,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Moment> {
+        let election = &mut self.lasting.election;
         let timer = election.tend(&mut self.consensus, demand, writes.are_only_barriers(), turn);
         if demand == Demand::Waiting {
             match election.redirect(&self.consensus, turn) {
@@ -110,20 +171,17 @@ impl<T> Member<T> {
         if timer.is_some() && self.lasting.election.is_hopeless(&self.consensus, turn) {
             self.drop_index_if_scarce(turn);
         }
-        earliest([timer, seek_at])
+        timer
     }
 
     /// A leader learns what a restarted member has forgotten when that node becomes willing to lead,
     /// which brings a review. One that stays unwilling must speak up, and so must any that is still
     /// behind a while later, since that one notice may be lost. It speaks to the members in the map,
     /// since its own log may know none of them. A rejection of no entry brings a notice, and no more.
+    #[inline(never)]
     fn seek_leader(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let (id, world) = (self.id(), turn.world);
         let seek_at = self.lasting.seek_at.take();
-        // Finding a floor takes a long search, and a leader that is in touch needs no seeking.
-        if seek_at.is_none() && !reviewing && self.consensus.follows_steadily() {
-            return None;
-        }
         let presence = world.presence(id)?;
         if !self.consensus.last().is_behind(world.floor(turn.group).last) {
             return None;
@@ -151,14 +209,14 @@ impl<T> Member<T> {
 
     /// Whether every member is present and has been for a while, and this leader keeps its vote. That is
     /// the usual case, and answers several questions at once.
-    pub(super) fn is_well_followed(&self, turn: &Turn<'_, T>) -> bool {
+    fn is_well_followed(&self, turn: &Turn<'_, T>) -> bool {
         let is_settled =
             |id| turn.world.presence(id).is_some_and(|it| it.willingness != Willingness::Settling);
         self.consensus.membership().members().all(is_settled) && !self.consensus.is_losing_vote()
     }
 
     /// A leader that is alive but useless would keep those who see it from voting for another.
-    pub(super) fn must_resign(&self, turn: &Turn<'_, T>) -> bool {
+    fn must_resign(&self, turn: &Turn<'_, T>) -> bool {
         let membership = self.consensus.membership();
         // A member that has restarted is present, but says nothing while it waits for one that it misses.
         let is_silent = |id| {
@@ -175,7 +233,7 @@ impl<T> Member<T> {
 
     /// Whether a voter is missing, and those at hand need snapshots that keep failing. This copy may be
     /// damaged, and they may reach the missing voter, whose copy is not.
-    pub(super) fn must_make_way(&self, turn: &Turn<'_, T>) -> bool {
+    fn must_make_way(&self, turn: &Turn<'_, T>) -> bool {
         let (id, membership) = (self.id(), self.consensus.membership());
         let is_present = |other| other == id || turn.is_present(other);
         !membership.has_quorum(|it| is_present(it) && !self.is_unsupplied(it))
@@ -185,7 +243,7 @@ impl<T> Member<T> {
 
     /// Whether a client waits, and no copy is in service but a laggard's, which this leader cannot supply.
     /// Another member may still have the entries that it lacks.
-    pub(super) fn is_in_way_of_other_logs(&self, turn: &Turn<'_, T>) -> bool {
+    fn is_in_way_of_other_logs(&self, turn: &Turn<'_, T>) -> bool {
         let (id, membership) = (self.id(), self.consensus.membership());
         let is_at_hand = |&it: &ReplicaId| it != id && membership.votes(it) && turn.is_present(it);
         let others = || membership.members().filter(is_at_hand);
@@ -206,7 +264,7 @@ impl<T> Member<T> {
 
     /// Whether this copy and another keep differing, and only that one's node reaches the voter that
     /// could tell which is right. A new leader first commits an entry, or only its own log could win.
-    pub(super) fn is_in_way_of_third_copy(&self, turn: &Turn<'_, T>) -> bool {
+    fn is_in_way_of_third_copy(&self, turn: &Turn<'_, T>) -> bool {
         let (id, membership) = (self.id(), self.consensus.membership());
         let others = || membership.members().filter(|&it| it != id && membership.votes(it));
         let is_only_cut_off = |third| {

@@ -25,7 +25,7 @@ const OWN_TRIES: u8 = 2;
 const BUSY_FOR: Duration = Duration::from_millis(50);
 
 /// The attempts to bring one laggard a snapshot.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Senders {
     /// The one that has the order, or that is to resume it.
     chosen: Option<ReplicaId>,

@@ -21,7 +21,7 @@ const MEMORY: Duration = Duration::from_secs(60);
 const MAX_DOUBLINGS: u8 = 10;
 
 /// The waits of one leader. A group that answers promptly has none.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct Stall {
     term: u64,
     doublings: u8,

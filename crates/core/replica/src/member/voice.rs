@@ -6,7 +6,7 @@
 use quillmark_model::{ReplicaId, Willingness, World};
 
 /// What has come from a follower since it was last away, or was sent a snapshot.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Voice {
     Unheard,
     /// Nothing, and a snapshot waits for it.

@@ -24,7 +24,7 @@ const SOUGHT_BYTES: usize = 128 << 10;
 const RECORD_BYTES: usize = 16 << 10;
 
 /// The growth that an entry needs to settle the next changes. With none, a prune will do.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct RoomToSettle(NonZero<u16>);
 
 impl RoomToSettle {

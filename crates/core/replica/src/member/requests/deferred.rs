@@ -24,6 +24,7 @@ pub(super) struct Deferred<T> {
 }
 
 /// The right of way of a leg that has been taken.
+#[derive(Hash)]
 pub(in crate::member) struct Privilege {
     _right: RightOfWay,
     /// Its intent reserves more than this.
