@@ -16,7 +16,6 @@ use anyhow::{Result, bail, ensure};
 use futures::future::{join_all, select_ok};
 use quillmark_client::Client;
 use quillmark_forced_recovery::{Obstacle, Recovery, Step};
-use quillmark_model::Versions;
 use quillmark_proto::{
     ChangeRequest, InspectRequest, Inspection, ListSurvivorsRequest, Survivors,
     change_request::Change,
@@ -116,8 +115,6 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
         }
     );
     let newest = newest_inspection(target, &addresses).await;
-    let inherits_nothing =
-        newest.as_ref().is_some_and(|it| it.cluster_version == u32::from(Versions::FIRST));
     if !is_map_gone && let Some(retention) = newest.and_then(|it| it.retention) {
         history::report_doubt(retention);
     }
@@ -149,13 +146,10 @@ pub(crate) async fn run(yes: bool, without_metadata: bool, target: &Target) -> R
     if is_map_gone {
         eprintln!("{WITHOUT_METADATA}");
     }
-    // Nodes may be too old to list their intents, so they are not asked if all will end by themselves.
-    let needs_no_help = inherits_nothing && lost == 0;
-    let is_settled = needs_no_help
-        || super::stranded::settle(yes, has_acted && condemned.is_empty(), target)
-            .await
-            .inspect_err(|it| eprintln!("{it:#}"))
-            .is_ok();
+    let is_settled = super::stranded::settle(yes, has_acted && condemned.is_empty(), target)
+        .await
+        .inspect_err(|it| eprintln!("{it:#}"))
+        .is_ok();
     ensure!(lost == 0, "{lost} groups have no copy left, and need a backup");
     ensure!(condemned.is_empty(), "{} groups have only a condemned copy left", condemned.len());
     ensure!(

@@ -18,10 +18,7 @@ pub(super) async fn run(target: &Target, no_wait: bool) -> Result<()> {
     let nodes = inspect_all(target, &client).await.context("the version was not raised")?;
     let from = nodes.iter().map(|node| node.cluster_version).max().unwrap_or(0);
     let to = nodes.iter().map(|node| node.newest_version).min().unwrap_or(0);
-    ensure!(
-        from > 0,
-        "no node has a cluster version; upgrading from 0.2 only takes restarting them"
-    );
+    ensure!(from > 0, "no node has a cluster version yet; run `quillmark init` first");
     if to <= from {
         let lagging = nodes.iter().filter(|node| node.newest_version <= from);
         let lagging: Vec<_> = lagging.map(|node| format!("node {}", node.id)).collect();

@@ -72,7 +72,7 @@ async fn read_and_write(name: &str) {
     assert_eq!(cluster.shell("add alice balance 1").await.succeeds().trim(), "41");
     // Version 0.2 could not read that write, and must know so.
     let identity = fs::read_to_string(cluster.nodes.data_directory(1).join("identity")).unwrap();
-    assert!(identity.starts_with("quillmark 10\n"), "{identity}");
+    assert!(identity.starts_with("quillmark 11\n"), "{identity}");
 
     // The oldest map has no checksums, which is no damage.
     for line in ["cluster pause-rebalancer", "cluster resume-rebalancer"] {

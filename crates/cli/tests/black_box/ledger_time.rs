@@ -173,10 +173,12 @@ async fn a_bad_head_counts_against_a_cut_only_in_its_own_group() {
     cluster.scrub(damaged, group).await;
     // Until then any entry would give it a new head.
     until("it is stopped", async || cluster.is_stopped(damaged, group).await).await;
-    // A node of 0.3.0 asks in this way, and would take an answer to be whole.
     let mut admin = cluster.connect(damaged).await.admin();
-    until("it is silent", async || admin.get_horizon(GetHorizonRequest::default()).await.is_err())
-        .await;
+    until("it names the bad head", async || {
+        let horizon = admin.get_horizon(GetHorizonRequest::default()).await;
+        horizon.is_ok_and(|it| it.get_ref().bad_heads == [group])
+    })
+    .await;
 
     let mut changes = cluster.connect(damaged).await.changes();
     cluster.pause(sound).await;

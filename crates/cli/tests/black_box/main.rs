@@ -12,7 +12,6 @@ mod backup_damage;
 mod backup_debits;
 mod backup_faults;
 mod backup_formats;
-mod backup_last_release;
 mod backup_locations;
 mod backup_recovery;
 mod backup_s3_faults;

@@ -189,7 +189,7 @@ async fn migrate_and_check(sample: &str, check: impl AsyncFnOnce(&Cluster)) {
     assert_holds(&cluster, sample).await;
     await_adoption(&cluster).await;
     let version = cluster.inspect(1).await.cluster_version;
-    assert_eq!(version, u32::from(Versions::FIRST));
+    assert_eq!(version, u32::from(Versions::BASE));
 
     let nodes = holders(&cluster, 7).await;
     let spare = (1..=4).find(|node| !nodes.contains(node)).unwrap();

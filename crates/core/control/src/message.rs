@@ -103,7 +103,7 @@ pub(crate) enum Body {
     /// The sender leads the metadata group, and may have a hot group for the receiver to lead.
     AskHeat,
     Heat(Heat),
-    /// This boot of a node that is no neighbour asks for the time of day. From cluster version 10 on.
+    /// This boot of a node that is no neighbour asks for the time of day.
     AskClock(BootId, u64),
     Clock(BootId, Reading),
 }

@@ -296,14 +296,6 @@ impl Clocks {
         self.verdict.is_present_overdue = self.present.is_overdue() && self.hears_others;
     }
 
-    /// Takes the clocks of the neighbours that are not linked.
-    pub(crate) fn recall<'a>(&mut self, absent: impl Iterator<Item = &'a PeerClock>) {
-        let earliest = self.verdict.steady.map(|it| it.saturating_sub(MAX_SKEW.as_micros() as i64));
-        // Any that is further behind was overruled.
-        let gone_by = absent.filter_map(|it| Some(it.bounds?.0)).filter(|&it| Some(it) >= earliest);
-        self.verdict.of_absent = gone_by.min();
-    }
-
     pub(crate) fn excuse(&mut self, excused: impl FnOnce() -> Excused) {
         self.present.roll_call.review(self.now, excused);
     }
@@ -314,10 +306,6 @@ impl Clocks {
 
     pub(crate) fn set_alone(&mut self, is_alone: bool) {
         self.present.is_alone = is_alone;
-    }
-
-    pub(crate) fn note_upgrade(&mut self) {
-        self.present.are_all_strict = true;
     }
 
     pub(crate) fn hear_of_ledger_time(&mut self, time: u64) {

@@ -459,7 +459,6 @@ fn a_late_word_of_a_probation_dates_no_write_early() {
 #[test]
 fn a_machine_that_wakes_takes_up_the_present_of_the_others_without_a_probation() {
     let mut nodes = Nodes::new(&[0, 0, 0]);
-    nodes.nodes.iter_mut().for_each(|it| it.monitor.count_further_clocks(0));
     nodes.nodes[0].is_paused = true;
     nodes.run(600 * SECOND);
     nodes.nodes[0].inbox.clear();
@@ -468,7 +467,6 @@ fn a_machine_that_wakes_takes_up_the_present_of_the_others_without_a_probation()
     assert_eq!(nodes.date_error_of(0), Some(0));
 }
 
-/// A node of 0.3.0 does not tell its present.
 #[test]
 fn a_node_without_a_present_gives_way_to_one_with_a_wrong_clock_until_that_tells_its_own() {
     let mut nodes = Nodes::new(&[0, 600, 0]);

@@ -18,14 +18,11 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// That of Quillmark 0.3.0. A cluster reaches it from any earlier one by stopping every node.
-    pub const FIRST: ClusterVersion = 9;
-
-    /// That of Quillmark 0.3.1.
-    pub const SECOND: ClusterVersion = 10;
+    /// That of Quillmark 0.4.0. A cluster reaches it from any earlier one by stopping every node.
+    pub const BASE: ClusterVersion = 11;
 
     /// Those of this build.
-    pub const BUILD: Versions = Versions { oldest: Versions::FIRST, newest: Versions::SECOND };
+    pub const BUILD: Versions = Versions::only(Versions::BASE);
 
     /// Those of a build that runs no other version.
     pub const fn only(version: ClusterVersion) -> Versions {

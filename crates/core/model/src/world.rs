@@ -15,7 +15,7 @@ pub trait World {
     /// A version that the cluster has reached. It may be used in whatever is sent or proposed, but an
     /// entry is applied by what it holds alone. A change brings no review.
     fn cluster_version(&self) -> ClusterVersion {
-        Versions::FIRST
+        Versions::BASE
     }
 
     /// What the map, as durably stored here, says about `group`.

@@ -94,7 +94,7 @@ pub enum Command {
     /// Sets an id aside for a node that has yet to join.
     Reserve(NodeId, Holder),
     /// Moves a group off this replica, whose disk has no room for it to catch up. It is refused if the
-    /// group can neither begin a move nor get on with the one that it has. It needs [`Versions::SECOND`].
+    /// group can neither begin a move nor get on with the one that it has.
     Evict(GroupId, ReplicaId),
 }
 
@@ -121,7 +121,6 @@ pub enum Change {
     NoteRecovery,
     /// Begins a restore, unless one is unfinished. It names the [`Map::restore_edits`] that its sender has seen,
     /// so that a late copy begins none, and then the backup's [`Map::resendable_until_unix_micros`].
-    /// This and the changes below need [`Versions::SECOND`].
     BeginRestore(u32, u64),
     /// Ends an unfinished restore, in the same way. The cluster inherits the backup's retention.
     EndRestore(u32, Retention),
@@ -238,8 +237,6 @@ pub enum Refused {
         crate::MAX_SPANS
     )]
     TooManySpans,
-    #[error("this needs cluster version {0}; run `quillmark cluster upgrade` first")]
-    NeedsUpgrade(ClusterVersion),
     #[error("another command has begun or ended a restore meanwhile")]
     RestoreOvertaken,
 }

@@ -159,7 +159,8 @@ impl Map {
             Map { version: delta.version, rebalancer: delta.rebalancer.clone(), ..self.clone() };
         next.validate_version()?;
         if let Some(version) = delta.cluster_version {
-            require(version > self.cluster_version(), Invalid::ClusterVersion)?;
+            // By the stored version, since a log may still hold the edit that raised 9 to 10.
+            require(version > self.cluster_version, Invalid::ClusterVersion)?;
             next.cluster_version = version;
         }
         for (node, record) in &delta.nodes {

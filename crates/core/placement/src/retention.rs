@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const USUALLY_KEPT: Duration = Duration::from_secs(24 * 60 * 60);
-/// A setting that is in doubt is stored as so much longer. No other has an odd nanosecond, and the century
-/// keeps a node of Quillmark 0.3.0, which knows no doubt, from acting on it.
+/// A setting that is in doubt is stored as so much longer. No other has an odd nanosecond.
+/// Maps of Quillmark 0.3.1 hold it in this form.
 const DOUBT: Duration = Duration::new(100 * 365 * 24 * 60 * 60, 1);
 
 /// The default is that of a new cluster.

@@ -4,11 +4,10 @@
 //! Both edits void the feed's cursors, and no cursor is made between them.
 
 use crate::{Map, Refused, Retention, draft::Draft};
-use quillmark_model::{GroupId, Versions};
+use quillmark_model::GroupId;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range};
 
-/// It is the default before [`Versions::SECOND`].
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rewrites {
     restore_edits: u32,
@@ -63,7 +62,8 @@ impl Draft<'_> {
         if edits != self.map.restore_edits() {
             return Err(Refused::RestoreOvertaken);
         }
-        self.rewrite(|it| it.restore_edits = edits.wrapping_add(1))
+        self.rewrite(|it| it.restore_edits = edits.wrapping_add(1));
+        Ok(())
     }
 
     pub(crate) fn note_acceptance(&mut self, group: GroupId, is_over: bool) -> Result<(), Refused> {
@@ -72,15 +72,12 @@ impl Draft<'_> {
         }
         self.rewrite(|Rewrites { accepting, .. }| {
             _ = if is_over { accepting.remove(&group) } else { accepting.insert(group) };
-        })
+        });
+        Ok(())
     }
 
-    fn rewrite(&mut self, edit: impl FnOnce(&mut Rewrites)) -> Result<(), Refused> {
-        if self.map.cluster_version() < Versions::SECOND {
-            return Err(Refused::NeedsUpgrade(Versions::SECOND));
-        }
+    fn rewrite(&mut self, edit: impl FnOnce(&mut Rewrites)) {
         edit(&mut self.map.rebalancer.rewrites);
         self.map.rebalancer.retention.note_recovery();
-        Ok(())
     }
 }

@@ -5,9 +5,9 @@ use quillmark_model::{ClusterVersion, NodeId, Versions};
 
 impl Map {
     /// What every node may send and store. The map of an earlier release names an earlier version, and
-    /// means the first: no node of such a release can link to this one.
+    /// means [`Versions::BASE`]: no node of such a release can link to this one.
     pub fn cluster_version(&self) -> ClusterVersion {
-        self.cluster_version.max(Versions::FIRST)
+        self.cluster_version.max(Versions::BASE)
     }
 
     /// This first map, for a cluster whose initial nodes can run nothing later than `version`.

@@ -7,7 +7,7 @@ use crate::{
 use quillmark_ledger::{Adoption, Heading, Unfinished};
 use quillmark_model::{
     Body, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, NodeId,
-    Position, ReadRound, ReplicaId, Urgency, Versions, World,
+    Position, ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
 
@@ -195,8 +195,7 @@ impl<T> Turn<'_, T> {
     /// For an entry of `count` writes, which get ledger times that nothing here has had.
     pub(crate) fn heading(&self, count: usize) -> Heading {
         let time = self.budget.clock.take(count as u64, self.steady_unix_micros);
-        let is_second = self.world.cluster_version() >= Versions::SECOND;
-        Heading { time, is_second, ..Heading::default() }
+        Heading { time, is_second: true, ..Heading::default() }
     }
 
     pub(crate) fn hold(&mut self, (request, reply): (Request, Reply), ticket: T) {

@@ -1,8 +1,7 @@
 //! The two ways in which ledger time rises beyond what some node has had: by the time of day, and at a caller's word.
 
 use crate::Io;
-use quillmark_control::{Health, MAX_SKEW};
-use quillmark_model::{FAR_AHEAD, NodeId, ReplicaId, Versions, World};
+use quillmark_model::{FAR_AHEAD, NodeId};
 use std::time::Duration;
 
 /// A ledger time that is later than any that this node has given or heard.
@@ -30,26 +29,8 @@ pub fn far_lead(io: &impl Io) -> Option<Duration> {
 }
 
 /// The nodes that may date a write before a time that this one has reached, for up to a [`LEASE`](quillmark_model::LEASE) from now.
-///
-/// `None` before cluster version 10, which brings leases.
-pub fn leaseholders(io: &impl Io) -> Option<Vec<NodeId>> {
-    let view = io.view().filter(|it| it.cluster_version() >= Versions::SECOND)?;
-    Some(view.leaseholders().collect())
-}
-
-/// Without leases: whether a `time` that this node chose so long `ago` may be given out as past, though `node` has not said that it has heard it.
-///
-/// A majority binds only later leaders. So the time of day must first carry that node past it, if it may still lead.
-pub fn may_pass_over(io: &impl Io, node: NodeId, time: u64, ago: Duration) -> bool {
-    let Some(view) = io.view().filter(|_| ago < MAX_SKEW) else { return true };
-    let replica = view.map().node(node).map(|it| ReplicaId::new(node, it.since()));
-    let may_lead = replica.is_some_and(|it| !view.is_out_of_bounds(it))
-        && view.map().spans_of(node).next().is_some();
-    // Its groups are choosing other leaders, and it may be down for long.
-    let is_absent = view.health(node) == Health::Down
-        && !view.present_nodes().any(|(other, _)| view.sees_any_boot(other, node));
-    let of_absent = view.time_of_day().absent_unix_micros(io.now()).unwrap_or(u64::MAX);
-    !may_lead || is_absent && of_absent.min(steady_unix_micros(io)) > time / 1_000
+pub fn leaseholders(io: &impl Io) -> Vec<NodeId> {
+    io.view().map(|view| view.leaseholders().collect()).unwrap_or_default()
 }
 
 fn steady_unix_micros(io: &impl Io) -> u64 {

@@ -49,7 +49,6 @@ pub fn take_turn<I: Io>(
         steady_unix_micros,
         groups,
         clock,
-        cluster_version: view.cluster_version(),
         is_stopped: &|group| is_stopped(&view, group),
         is_led: &|group| io.budget().led_groups.contains(group),
         is_withdrawn: is_withdrawn::<I>,

@@ -3,7 +3,7 @@
 use crate::{Caller, Clock, paces::Paces};
 use bytes::Bytes;
 use quillmark_ledger::{Attempt, Step, Unfinished};
-use quillmark_model::{ClusterVersion, GroupId, Moment};
+use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{Reply, Request, group_of, limits::DEADLINE_AHEAD_MICROS};
 use std::time::Duration;
 
@@ -66,7 +66,6 @@ pub struct Surroundings<'a, T> {
     pub steady_unix_micros: u64,
     /// How many the cluster has.
     pub groups: u64,
-    pub cluster_version: ClusterVersion,
     pub clock: &'a Clock,
     /// Whether most of a group's members are down, as far as this node knows.
     pub is_stopped: &'a dyn Fn(GroupId) -> bool,

@@ -2,7 +2,7 @@
 
 use crate::interface::Turn;
 use quillmark_ledger::{SCAN_BYTES, Work};
-use quillmark_model::{GroupId, Versions};
+use quillmark_model::GroupId;
 use quillmark_proto::{
     Leg, Transact,
     limits::{BATCH_BYTES, VALUE_BYTES},
@@ -41,12 +41,12 @@ impl Part {
     }
 
     /// Its share of the home's `work`, which has `all` these parts, with its [witnesses](Work::witnesses).
-    pub(crate) fn share_of<T>(&self, work: &Work, all: &[Part], turn: &Turn<'_, T>) -> Work {
+    pub(crate) fn share_of(&self, work: &Work, all: &[Part]) -> Work {
         let mut share = Work { transact: self.cut_from(&work.transact), own: u16::MAX, ..*work };
         let (legs, others) = (&work.transact.legs, all.iter().filter(|it| it.group != self.group));
         let witnesses =
             others.filter_map(|it| it.legs.iter().copied().find(|&place| legs[place].writes()));
-        if turn.outside.cluster_version >= Versions::SECOND && !witnesses.clone().eq([0]) {
+        if !witnesses.clone().eq([0]) {
             share.own = (1 << self.legs.len()) - 1;
             share.transact.legs.extend(witnesses.map(|it| Leg::new(legs[it].account.clone(), [])));
         }

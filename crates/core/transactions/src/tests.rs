@@ -40,7 +40,6 @@ fn turn_amid(
         unix_micros,
         steady_unix_micros: 0,
         groups: 1 << 20,
-        cluster_version: quillmark_model::Versions::BUILD.newest,
         clock,
         is_stopped,
         is_led: &|_| true,

@@ -143,8 +143,7 @@ async fn plan(
 /// Tells the first node that answers, and returns what that says of the cluster.
 async fn announce(reader: &Reader, repository: &Repository) -> Result<BeginBackupReply> {
     let request = BeginBackupRequest { location: repository.path_of("") };
-    let told = reader.ask_any(async |it| it.archive().begin_backup(request.clone()).await);
-    told.await?.context("no node makes backups")
+    reader.ask_any(async |it| it.archive().begin_backup(request.clone()).await).await
 }
 
 struct Saver<'a> {
@@ -232,7 +231,7 @@ impl Saver<'_> {
             tally,
         )
         .await?;
-        // Nodes of 0.3.0 count no restores.
+        // A restore under cluster version 9 was not counted, and a backup from that time may be resumed.
         let has_keys = ranges.iter().flat_map(|it| &it.extents).any(|it| it.records > 0);
         ensure!(
             !(has_keys && self.place.plan.was_empty()),

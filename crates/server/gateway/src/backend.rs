@@ -166,11 +166,6 @@ pub trait Backend: Send + Sync + 'static {
         Err(Vec::new())
     }
 
-    /// Whether such a time, which was chosen so long ago, may be given out though that node has not stored it.
-    fn may_pass_over(&self, _node: u32, _time: u64, _ago: Duration) -> bool {
-        true
-    }
-
     /// Whether a hold on history counts, once the nodes that gave these answers have taken it.
     fn confirms_hold(&self, _: &[NodeHorizon]) -> bool {
         true

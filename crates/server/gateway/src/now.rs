@@ -23,22 +23,9 @@ const GRACE: Duration = Duration::from_millis(300);
 /// A round can fail in a sound cluster, on a slow first connection or a new map. Others follow for this long.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// How often it looks whether a node that has not stored the time may be passed over.
-const POLL: Duration = Duration::from_millis(5);
 
 /// The time of a round, once no leader can date a write before it. The next round does not wait for that.
 type Past = Shared<BoxFuture<'static, Option<NowReply>>>;
-
-/// What must pass before a node that has not heard of a time can date no write before it.
-enum Wait {
-    Lease {
-        until: Instant,
-    },
-    /// Before cluster version 10 there is only its clock.
-    Clock {
-        chosen_at: Instant,
-    },
-}
 
 pub(crate) struct Timekeeper<B> {
     backend: Arc<B>,
@@ -61,8 +48,7 @@ impl<B: Backend> Timekeeper<B> {
 
     /// Has the cluster keep the changes with times beyond `after`, for a while.
     pub(crate) async fn hold(self: &Arc<Self>, after: u64) -> Result<(), Status> {
-        let request =
-            GetHorizonRequest { hold_after: Some(after), with_bad_heads: true, ..<_>::default() };
+        let request = GetHorizonRequest { hold_after: Some(after), ..<_>::default() };
         let began = Instant::now();
         let is_taken = |answers: Vec<_>| ready(self.backend.confirms_hold(&answers));
         while !is_taken(self.ask(&self.backend.members(), request.clone(), is_taken).await).await {
@@ -104,17 +90,15 @@ impl<B: Backend> Timekeeper<B> {
 
     /// The error is that of [`Backend::now`].
     async fn go_round(self: &Arc<Self>, voters_of: Vec<u64>) -> Result<Past, Vec<u64>> {
-        let (members, asking) = (
-            self.backend.members(),
-            GetHorizonRequest { voters_of, with_bad_heads: true, ..<_>::default() },
-        );
+        let (members, asking) =
+            (self.backend.members(), GetHorizonRequest { voters_of, ..<_>::default() });
         let is_enough = |answers| async { self.judge(answers).await.is_ok() };
         let answers = self.ask(&members, asking, is_enough).await;
-        let (now, chosen_at) = (self.judge(answers.clone()).await?, Instant::now());
+        let now = self.judge(answers.clone()).await?;
 
         // Every node is told, so that no leader takes the time to be ahead. It outlasts restarts once
         // as many have stored it as had to answer.
-        let telling = GetHorizonRequest { heard: now.time, with_bad_heads: true, ..<_>::default() };
+        let telling = GetHorizonRequest { heard: now.time, ..<_>::default() };
         let has_answered =
             |node: &u32| answers.iter().any(|it| it.disk.is_some_and(|it| it.node == *node));
         let (heard, silent): (Vec<_>, Vec<_>) = members.iter().copied().partition(has_answered);
@@ -126,35 +110,18 @@ impl<B: Backend> Timekeeper<B> {
         let stored = self.ask(&heard, telling, |stored| judge(stored).map(|it| it.is_ok())).await;
         let is_told = |node| stored.iter().any(|it| it.disk.is_some_and(|it| it.node == node));
         let untold = members.into_iter().filter(|&node| !is_told(node));
-        let has_leases = stored.iter().all(|it| it.has_leases);
-        let waits = join_all(untold.filter_map(|node| {
-            let wait = match has_leases {
-                true => stored
-                    .iter()
-                    .any(|it| it.leaseholders.contains(&node))
-                    .then(|| Wait::Lease { until: Instant::now() + LEASE }),
-                false => Some(Wait::Clock { chosen_at }),
-            };
-            Some(self.clone().outwait(node, now.time, wait?))
-        }));
+        let holders = untold.filter(|node| stored.iter().any(|it| it.leaseholders.contains(node)));
+        let leased_until = Instant::now() + LEASE;
+        let waits =
+            join_all(holders.map(|node| self.clone().outwait(node, now.time, leased_until)));
         if stored.len() < answers.len() {
             judge(stored).await?;
         }
         Ok(tokio::spawn(waits).map(move |it| it.ok().and(Some(now))).boxed().shared())
     }
 
-    /// Returns once `node` has heard of `time`, or may be passed over.
-    async fn outwait(self: Arc<Self>, node: u32, time: u64, wait: Wait) {
-        let passed_over = async {
-            match wait {
-                Wait::Lease { until } => sleep_until(until).await,
-                Wait::Clock { chosen_at } => {
-                    while !self.backend.may_pass_over(node, time, chosen_at.elapsed()) {
-                        sleep(POLL).await;
-                    }
-                }
-            }
-        };
+    /// Returns once `node` has heard of `time`, or its lease has ended.
+    async fn outwait(self: Arc<Self>, node: u32, time: u64, leased_until: Instant) {
         let told = async {
             let telling = GetHorizonRequest { heard: time, only_time: true, ..<_>::default() };
             while !matches!(self.call(node, telling.clone()).await, Ok(Some(_))) {
@@ -163,7 +130,7 @@ impl<B: Backend> Timekeeper<B> {
         };
         tokio::select! {
             biased;
-            () = passed_over => {}
+            () = sleep_until(leased_until) => {}
             () = told => {}
         }
     }

@@ -178,10 +178,6 @@ impl Backend for Front {
         now::conclude(&self.0, answers)
     }
 
-    fn may_pass_over(&self, node: u32, time: u64, ago: Duration) -> bool {
-        quillmark_runtime::time::may_pass_over(&*self.0, node, time, ago)
-    }
-
     fn confirms_hold(&self, answers: &[NodeHorizon]) -> bool {
         now::confirms_hold(&self.0, answers)
     }

@@ -7,7 +7,7 @@ use crate::{Node, feed::answer_peer, ledger_time, membership};
 use parking_lot::Mutex;
 use prost::Message;
 use quillmark_gateway::Question;
-use quillmark_model::{NodeId, Versions};
+use quillmark_model::NodeId;
 use quillmark_proto::{FeedMessage, ReadMembershipRequest, RelayReply, RelayRequest};
 use quillmark_transport::Bulk;
 use rustc_hash::FxHashMap;
@@ -40,9 +40,7 @@ pub(crate) async fn ask<Q: Question>(
 ) -> Option<Q::Answer> {
     let (detours, key) = (&node.calls.detours.0, (other, Q::PATH));
     detours.lock().retain(|_, it| Instant::now() < it.until);
-    let is_linked = node.view.load().as_ref().is_some_and(|view| {
-        view.map().cluster_version() >= Versions::SECOND && !node.has_lost(other)
-    });
+    let is_linked = node.view.load().is_some() && !node.has_lost(other);
     let known = detours.lock().get(&key).filter(|_| is_linked).cloned();
     let detour = match known {
         Some(detour) => detour,

@@ -35,7 +35,9 @@ use std::{
 /// The node keeps this file beside its store, and it outlasts the store.
 pub const AUDIT_LOG: &str = "audit.jsonl";
 
-const FORMAT: u32 = 10;
+const FORMAT: u32 = 11;
+/// The log has had a single lane, and its present files, since this format.
+const SINGLE_LANE_FORMAT: u32 = 10;
 /// The records of all formats from this on can still be read. But their releases cannot read this one's.
 const EARLIEST_FORMAT: u32 = 5;
 /// Of the log, in this format.
@@ -49,7 +51,9 @@ pub(crate) struct Directory {
     pub(crate) lanes: u64,
     /// Whether the log and the state store have yet to be made.
     pub(crate) is_new: bool,
-    /// Whether its identity has an earlier format.
+    /// The format that it had when it was opened.
+    pub(crate) format: u32,
+    /// Whether that is a format of version 0.2, whose log must be copied.
     pub(crate) is_earlier: bool,
     _lock: File,
 }
@@ -76,11 +80,11 @@ impl Directory {
         aside::finish(path)?;
         let identity = read_identity(&path.join(IDENTITY))?;
         let is_new = identity.is_none();
-        let is_earlier = identity.as_deref().is_some_and(is_earlier);
-        let (store, lanes) = match identity {
-            None => (begin(path, options)?, LANES),
+        let (format, store, lanes) = match identity {
+            None => (FORMAT, begin(path, options)?, LANES),
             Some(text) => identify(&text, options.node)?,
         };
+        let is_earlier = format < SINGLE_LANE_FORMAT;
         let anchored = parts(store, lanes).map(|(part, marker)| anchor_part(path, part, &marker));
         let mut anchored = anchored.collect::<Result<Vec<_>, _>>()?;
         let state = anchored.pop().expect("the state store comes last");
@@ -95,7 +99,7 @@ impl Directory {
             }
         }
         let anchors = Arc::new(Anchors { root, state, lanes: anchored });
-        Ok(Directory { anchors, store, lanes, is_new, is_earlier, _lock: lock })
+        Ok(Directory { anchors, store, lanes, is_new, format, is_earlier, _lock: lock })
     }
 
     /// Marks a new store as complete. From now on a missing part is damage.
@@ -110,14 +114,15 @@ impl Directory {
     /// Makes earlier releases refuse the store. It must come before any record is written, and
     /// after every check, so that a store which is refused here can still be opened there.
     pub(crate) fn upgrade(&self, node: NodeId) -> io::Result<()> {
-        if self.is_earlier {
-            write_draft(self.path(), node, self.store, LANES)?;
+        if self.format < FORMAT {
+            let formatted_at = (!self.is_earlier).then(|| self.formatted_at()).transpose()?;
+            write_draft(self.path(), node, self.store, formatted_at)?;
             self.complete()?;
         }
         Ok(())
     }
 
-    /// The identity is written only when the store is made, and when it gets a new format.
+    /// When the store was made, or taken over from version 0.2. Later formats keep that time on the identity file.
     pub(crate) fn formatted_at(&self) -> io::Result<SystemTime> {
         self.path().join(IDENTITY).metadata()?.modified()
     }
@@ -182,7 +187,7 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
     }
     first_start::clear_parts(path, unfinished.and_then(|text| field(&text, "store ").ok()))?;
     let store: StoreId = rand::random();
-    write_draft(path, options.node, store, LANES)?;
+    write_draft(path, options.node, store, None)?;
     sync_directory(path)?;
     for (part, marker) in parts(store, LANES) {
         let part = path.join(part);
@@ -194,16 +199,18 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
     Ok(store)
 }
 
-fn write_draft(path: &Path, node: NodeId, store: StoreId, lanes: u64) -> io::Result<()> {
+fn write_draft(
+    path: &Path,
+    node: NodeId,
+    store: StoreId,
+    formatted_at: Option<SystemTime>,
+) -> io::Result<()> {
     let mut file = File::create(path.join(NEW_IDENTITY))?;
-    let fields = format!("quillmark {FORMAT}\nnode {node}\nstore {store}\nlanes {lanes}\n");
+    let fields = format!("quillmark {FORMAT}\nnode {node}\nstore {store}\nlanes {LANES}\n");
     let checksum = crc32fast::hash(fields.as_bytes());
     file.write_all(format!("{fields}{CHECKSUM}{checksum}\n").as_bytes())?;
+    formatted_at.map(|time| file.set_modified(time)).transpose()?;
     file.sync_all()
-}
-
-fn is_earlier(identity: &str) -> bool {
-    matches!(field(identity, "quillmark "), Ok(EARLIEST_FORMAT..FORMAT))
 }
 
 /// The directories that make up a store, each with the name of its marker.
@@ -216,23 +223,23 @@ pub(crate) fn lane_marker(store: StoreId, lane: u64) -> String {
     format!("{MARKER}{store}-lane-{lane}")
 }
 
-/// The store, and how many lanes its log has.
-fn identify(text: &str, node: NodeId) -> Result<(StoreId, u64), OpenError> {
+/// The format, the store, and how many lanes its log has.
+fn identify(text: &str, node: NodeId) -> Result<(u32, StoreId, u64), OpenError> {
     // First, or a damaged digit would pass for another format or node. Older files have none.
     if let Some((fields, checksum)) = text.split_once(CHECKSUM)
         && checksum.trim_end().parse() != Ok(crc32fast::hash(fields.as_bytes()))
     {
         return Err(OpenError::damaged("its identity file fails its checksum"));
     }
-    match field(text, "quillmark ")? {
-        EARLIEST_FORMAT..=FORMAT => {}
-        found => return Err(OpenError::UnknownFormat { found }),
+    let format = field(text, "quillmark ")?;
+    if !(EARLIEST_FORMAT..=FORMAT).contains(&format) {
+        return Err(OpenError::UnknownFormat { found: format });
     }
     let owner = field(text, "node ")?;
     if owner != node {
         return Err(OpenError::OtherNode { owner });
     }
-    Ok((field(text, "store ")?, field::<NonZeroU64>(text, "lanes ")?.get()))
+    Ok((format, field(text, "store ")?, field::<NonZeroU64>(text, "lanes ")?.get()))
 }
 
 /// The marker is looked for behind the anchor, so that what is checked is what will be used.

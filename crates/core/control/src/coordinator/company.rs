@@ -3,7 +3,7 @@
 use super::ControlPlane;
 use crate::{View, message::Body};
 use quillmark_liveness::Excused;
-use quillmark_model::{Assignment, Disk, NodeId, ReplicaId, Versions, World};
+use quillmark_model::{Assignment, Disk, NodeId, ReplicaId, World};
 use quillmark_placement::{DiskState, Map};
 
 /// In a cluster with more than this many beyond a node's neighbours, that node counts a sample, to which each zone gives its share.
@@ -13,11 +13,9 @@ impl ControlPlane {
     pub(super) fn follow_neighbours(&mut self, map: &Map) {
         let neighbours = map.watched(self.disk.node);
         // The monitor judges the clocks as it takes the new neighbours. One that it loses must count as a further one by then.
-        if map.cluster_version() >= Versions::SECOND {
-            let further = self.admitted_others(map).filter(|it| !neighbours.contains(it));
-            let count = further.take(FURTHER_CLOCKS).count();
-            self.monitor.count_further_clocks(count);
-        }
+        let further = self.admitted_others(map).filter(|it| !neighbours.contains(it));
+        let count = further.take(FURTHER_CLOCKS).count();
+        self.monitor.count_further_clocks(count);
         self.monitor.follow_map(map.version(), &neighbours);
     }
 

@@ -9,7 +9,7 @@ use crate::{
     message::{Body, Note, Relayed},
     metadata::detours::way_back,
 };
-use quillmark_model::{BootId, Disk, NodeId, Versions};
+use quillmark_model::{BootId, Disk, NodeId};
 
 fn may_be_relayed(body: &Body) -> bool {
     use Body::{AskVoteFloors, MetadataRequest, Verdict, VoteFloors};
@@ -41,8 +41,7 @@ impl ControlPlane {
     pub(super) fn ask_floors_through(&mut self, via: NodeId) {
         let Some(map) = self.map_store.durable() else { return };
         for disk @ Disk { node, id } in self.recovery.missed() {
-            if map.cluster_version() >= Versions::SECOND
-                && map.node(node).is_some_and(|record| record.disk() == id)
+            if map.node(node).is_some_and(|record| record.disk() == id)
                 && node != self.disk.node
                 && self.monitor.linked_disk(node).is_none()
                 && !self.monitor.is_new(node)

@@ -8,14 +8,14 @@ use crate::{
     outbox::Storing,
 };
 use quillmark_liveness::{DiskReport, Duty, LivenessSnapshot, ReadTimes};
-use quillmark_model::{GroupId, Versions};
+use quillmark_model::GroupId;
 use quillmark_placement::{NodeState, Space};
 use std::{sync::Arc, time::Duration};
 
 impl ControlPlane {
     /// Reads count only once neighbours tell of theirs, or disks that are all as slow would all be out.
     pub(super) fn observe_disk(&mut self, mut report: DiskReport) {
-        if self.map_store.durable().is_none_or(|map| map.cluster_version() < Versions::SECOND) {
+        if self.map_store.durable().is_none() {
             report.reads = ReadTimes::default();
         }
         self.monitor.observe_disk(report);
@@ -33,7 +33,6 @@ impl ControlPlane {
         let map = self.map_store.durable();
         let destroyed = map.map(|map| self.recovery.destroyed.unrecorded(map)).unwrap_or_default();
         let sum = map.map(|map| map.sum()).unwrap_or_default();
-        let has_leases = map.is_some_and(|map| map.cluster_version() >= Versions::SECOND);
 
         // The view goes out first, so that no peer acts on a heartbeat that it does not reflect.
         let heartbeats = self.monitor.heartbeats();
@@ -51,10 +50,7 @@ impl ControlPlane {
             if let Some(probation) = self.monitor.probation() {
                 self.outbox.send(to, Body::Probation(probation));
             }
-            match has_leases {
-                true => self.outbox.send_with_time(to, Body::Heartbeat(heartbeat, sum)),
-                false => drop(self.outbox.send(to, Body::Heartbeat(heartbeat, sum))),
-            }
+            self.outbox.send_with_time(to, Body::Heartbeat(heartbeat, sum));
             if !destroyed.is_empty() {
                 self.outbox.send(to, Body::Destroyed(destroyed.clone()));
             }

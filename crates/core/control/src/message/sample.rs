@@ -45,7 +45,7 @@ fn every_command() -> Vec<Command> {
         Change::Resume(1),
         Change::Retire(1),
         Change::PauseRebalancer(true),
-        Change::Upgrade(10),
+        Change::Upgrade(12),
         Change::PreferLeaders(vec!["a".into()]),
     ];
     let others = [
@@ -64,7 +64,7 @@ fn every_command() -> Vec<Command> {
 
 fn every_request() -> Vec<MetadataRequest> {
     let others = [
-        MetadataRequest::Confirm(Versions::only(Versions::FIRST)),
+        MetadataRequest::Confirm(Versions::only(Versions::BASE)),
         MetadataRequest::Absent(Absent {
             version: 2,
             down: vec![1, 2],
@@ -78,13 +78,13 @@ fn every_request() -> Vec<MetadataRequest> {
     others.into_iter().chain(every_command().into_iter().map(MetadataRequest::Command)).collect()
 }
 
-fn first_map(version: u16) -> Map {
+fn first_map() -> Map {
     let initial = |node| InitialNode { node, location: location(node), disk: DISK.id, boot: BOOT };
-    Map::initial(ClusterId(6), 1, &[1, 2, 3, 4].map(initial)).unwrap().founded_at(version)
+    Map::initial(ClusterId(6), 1, &[1, 2, 3, 4].map(initial)).unwrap().founded_at(Versions::BASE)
 }
 
 fn notes_on_the_map() -> Vec<Body> {
-    let mut map = first_map(Versions::FIRST);
+    let mut map = first_map();
     let from = map.assignment(0).unwrap().wanted[0].node();
     let command = Command::Move { groups: vec![0], from, to: 0, move_id: Some([1; 16]) };
     let (delta, mut answers) = plan(&map, &[command], &Conditions::default());
@@ -116,7 +116,7 @@ fn every_body() -> Vec<Body> {
             location: location(1),
             disk: DISK.id,
             boot: BOOT,
-            versions: Versions::only(Versions::FIRST),
+            versions: Versions::only(Versions::BASE),
         }),
         Body::Moved(vec![(2, "n2:3".into())]),
         Body::AskRemovalAck,
@@ -138,7 +138,7 @@ fn every_body() -> Vec<Body> {
         Body::Probation(decode(&encode(&(1_u64, (2_u64, 3_u32)))).unwrap()),
         Body::AskWitness([BOOT; 2]),
         Body::Witness(DISK, [BOOT; 2]),
-        Body::RelayedReport(2, PENDING, MetadataRequest::Confirm(Versions::only(Versions::FIRST))),
+        Body::RelayedReport(2, PENDING, MetadataRequest::Confirm(Versions::only(Versions::BASE))),
         Body::Unreached,
         Body::AskSpace,
         Body::Space(space()),
@@ -159,7 +159,7 @@ fn the_wire_sample_of_every_note_is_current() {
         format!("{bytes:x}\n")
     };
     let lines: String = every_body().into_iter().map(line).collect();
-    expect_file!["../../tests/samples/notes-9.hex"].assert_eq(&lines);
+    expect_file!["../../tests/samples/notes-11.hex"].assert_eq(&lines);
 }
 
 #[test]
@@ -172,7 +172,7 @@ fn the_wire_sample_of_clocks_and_ledger_time_is_current() {
         format!("{bytes:x}\n")
     };
     let lines = [Body::AskClock(BOOT, 3), Body::Clock(BOOT, reading)].map(line).concat();
-    expect_file!["../../tests/samples/clocks-10.hex"].assert_eq(&lines);
+    expect_file!["../../tests/samples/clocks-11.hex"].assert_eq(&lines);
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn the_wire_sample_of_an_eviction_is_current() {
     let command = Command::Evict(3, quillmark_model::ReplicaId::new(1, 2));
     let bytes = encode(&Body::MetadataRequest(PENDING, MetadataRequest::Command(command)));
     assert_eq!(encode(&decode::<Body>(&bytes).unwrap()), bytes);
-    expect_file!["../../tests/samples/eviction-10.hex"].assert_eq(&format!("{bytes:x}\n"));
+    expect_file!["../../tests/samples/eviction-11.hex"].assert_eq(&format!("{bytes:x}\n"));
 }
 
 #[test]
@@ -192,7 +192,7 @@ fn the_wire_sample_of_restores_and_acceptances_is_current() {
         Change::BeginAcceptance(0),
         Change::EndAcceptance(0),
     ];
-    let mut map = first_map(Versions::SECOND);
+    let mut map = first_map();
     let mut bodies = vec![Body::Verdict(PENDING, Err(Refused::RestoreOvertaken))];
     for command in changes.map(Command::from) {
         let delta = plan(&map, std::slice::from_ref(&command), &Conditions::default()).0.unwrap();
@@ -209,5 +209,5 @@ fn the_wire_sample_of_restores_and_acceptances_is_current() {
         format!("{bytes:x}\n")
     };
     let lines: String = bodies.iter().map(line).collect();
-    expect_file!["../../tests/samples/rewrites-10.hex"].assert_eq(&lines);
+    expect_file!["../../tests/samples/rewrites-11.hex"].assert_eq(&lines);
 }

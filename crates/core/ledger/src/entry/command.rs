@@ -42,8 +42,8 @@ pub struct Heading {
     pub time: u64,
     /// Large values that a plain write replaces are then not kept. Only release 0.3.0 proposes it, when short of room.
     pub is_short: bool,
-    /// Whether it is applied by the rules of [`Versions::SECOND`](quillmark_model::Versions::SECOND).
-    /// A leader whose map is behind may propose one that is not, after one that is.
+    /// Whether it is applied by the rules that cluster version 10 brought. Every new entry is, but a log may
+    /// still hold entries of version 9, in any order with these, and they keep their old effect.
     pub is_second: bool,
 }
 

@@ -111,7 +111,6 @@ impl<'a> Load<'a> {
         Ok(())
     }
 
-    /// That needs the second cluster version.
     pub(crate) fn is_piece(&self) -> bool {
         self.piece().is_some()
     }

@@ -62,7 +62,7 @@ pub(super) struct Record {
     /// The large values that its commit would move to history. Its locks keep them as they are.
     pub(super) moved: u32,
     pub(super) prepare: Prepare,
-    /// It is stored only if it is set, which takes the second cluster version.
+    /// It is stored only if it is set.
     #[serde(skip_serializing_if = "Not::not", deserialize_with = "flag_at_end")]
     pub(super) is_retracted: bool,
 }

@@ -110,7 +110,6 @@ pub enum Step {
     /// Looks for a commit in history. Only [`Answer::Inherited`] leads to it.
     Trace(Trace),
     /// A `Look` that answers with the version that was `seen`, if its accounts have not changed since.
-    /// It needs the second cluster version.
     LookAgain {
         #[serde(with = "encoded")]
         legs: Transact,
@@ -118,7 +117,6 @@ pub enum Step {
         seen: Seen,
     },
     /// Takes back a home's vote, so that no commit is decided any more. The intent stays until an abort is.
-    /// It needs the second cluster version.
     Retract(Attempt),
 }
 

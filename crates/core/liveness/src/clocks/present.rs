@@ -75,8 +75,6 @@ pub(super) struct Present {
     disputing: usize,
     /// Whether no other clock is left.
     pub(super) is_alone: bool,
-    /// Whether a clock is borne out only once its step has passed its probation. That is not so in 0.3.0.
-    pub(super) are_all_strict: bool,
     /// The latest ledger time that this boot was told of as it began.
     ledger_unix_micros: u64,
 }
@@ -183,7 +181,7 @@ impl Present {
         let step = running.unwrap_or(Step::new(Some(new), now + STEP_PROBATION, now));
         let is_trusted = agree(old, new)
             || self.is_past(old, now) && !self.is_past(new, now)
-            || new > old && self.are_all_strict && heard.is_present_elsewhere(new);
+            || new > old && heard.is_present_elsewhere(new);
         let passed = is_trusted.then_some(new).or(step.to.filter(|_| step.until <= heard.read_at));
         self.step = passed.is_none().then_some(step);
         let trusted = *self.trusted.insert(passed.unwrap_or(old));

@@ -14,8 +14,6 @@ pub struct TimeOfDay {
     pub(super) steady: Option<i64>,
     /// The origin that it goes by, while a majority of it and all its neighbours are heard to agree with that.
     pub(super) of_majority: Option<i64>,
-    /// The earliest that a neighbour went by which is no longer linked.
-    pub(super) of_absent: Option<i64>,
     pub(super) has_present: bool,
     pub(super) is_present_overdue: bool,
     pub(super) is_doubtful: bool,
@@ -61,11 +59,6 @@ impl TimeOfDay {
     pub fn agreed_unix_micros(self, now: Moment) -> Option<u64> {
         let agreed = now.0.saturating_add_signed(self.of_majority?);
         Some(self.steady_unix_micros(now, agreed).min(agreed))
-    }
-
-    /// The earliest time that an absent neighbour goes by, if its clock is as it was last heard.
-    pub fn absent_unix_micros(self, now: Moment) -> Option<u64> {
-        Some(now.0.saturating_add_signed(self.of_absent?))
     }
 
     /// Whether this boot has yet to hear a clock that bears out its own or overrules it, though it should.

@@ -36,10 +36,9 @@ impl Monitor {
         self.clocks.set_alone(is_bereft && (self.sample.size == 0 || is_sample_silent));
     }
 
-    /// Says that the cluster has reached version 10, and that so many clocks beyond the neighbours' count.
+    /// Says that so many clocks beyond the neighbours' count.
     pub fn count_further_clocks(&mut self, count: usize) {
         self.sample.size = count;
-        self.clocks.note_upgrade();
     }
 
     /// What their nodes should now be asked with, if anything.
@@ -68,8 +67,6 @@ impl Monitor {
         self.sample.prune(&self.clocks, |node| self.peers.contains_key(&node));
         let linked = self.peers.values().filter(|peer| peer.linked().is_some());
         self.clocks.judge(linked.filter_map(Peer::clock), self.peers.len(), &self.sample);
-        let absent = self.peers.values().filter(|peer| peer.linked().is_none());
-        self.clocks.recall(absent.filter_map(Peer::clock));
         self.condition.is_clock_wrong =
             self.time_of_day().trouble().is_some_and(|it| it != ClockTrouble::Disputed);
         self.condition.lacks_present = self.clocks.is_present_overdue()

@@ -1,7 +1,6 @@
 //! What the map says of restores, acceptances and the retention of history.
 
 use crate::cluster::Cluster;
-use quillmark_model::Versions;
 use quillmark_placement::{Change, Refused, Retention};
 use std::time::Duration;
 
@@ -15,23 +14,19 @@ impl Cluster {
 
 #[test]
 fn after_a_leap_nothing_expires_until_the_setting_is_made_again() {
-    for version in [Versions::FIRST, Versions::SECOND] {
-        let mut cluster = Cluster::new(3, 4, 0);
-        cluster.map = cluster.map.founded_at(version);
-        cluster.record(Change::KeepHistory(2 * DAY + Duration::from_nanos(1))).unwrap();
-        assert!(!cluster.map.is_expiry_suspended());
-        for _ in 0..2 {
-            cluster.map = cluster.map.leap(&[], false, DAY).unwrap();
-            assert!(cluster.map.is_expiry_suspended());
-            assert_eq!(cluster.map.retention().keep_for(), 2 * DAY);
-        }
-        let stored = postcard::to_stdvec(&cluster.map.retention()).unwrap();
-        let as_0_3_0_reads_it: (u64, Option<Duration>, u32) =
-            postcard::from_bytes(&stored).unwrap();
-        assert!(as_0_3_0_reads_it.1 > Some(36_500 * DAY));
-        cluster.record(Change::KeepHistory(2 * DAY)).unwrap();
-        assert!(!cluster.map.is_expiry_suspended());
+    let mut cluster = Cluster::new(3, 4, 0);
+    cluster.record(Change::KeepHistory(2 * DAY + Duration::from_nanos(1))).unwrap();
+    assert!(!cluster.map.is_expiry_suspended());
+    for _ in 0..2 {
+        cluster.map = cluster.map.leap(&[], false, DAY).unwrap();
+        assert!(cluster.map.is_expiry_suspended());
+        assert_eq!(cluster.map.retention().keep_for(), 2 * DAY);
     }
+    let stored = postcard::to_stdvec(&cluster.map.retention()).unwrap();
+    let fields: (u64, Option<Duration>, u32) = postcard::from_bytes(&stored).unwrap();
+    assert!(fields.1 > Some(36_500 * DAY));
+    cluster.record(Change::KeepHistory(2 * DAY)).unwrap();
+    assert!(!cluster.map.is_expiry_suspended());
 }
 
 #[test]
@@ -53,13 +48,4 @@ fn a_restore_voids_cursors_and_hands_its_retention_on_and_a_late_command_begins_
     cluster.record(Change::EndRestore(3, Retention::saved(0, DAY, true))).unwrap();
     assert!(cluster.map.is_expiry_suspended());
     assert_eq!(cluster.map.retention().keep_for(), 30 * DAY);
-}
-
-#[test]
-fn a_map_of_the_first_version_records_no_restore_and_no_acceptance() {
-    let mut cluster = Cluster::new(3, 4, 0);
-    cluster.map = cluster.map.founded_at(Versions::FIRST);
-    for change in [Change::BeginRestore(0, 0), Change::BeginAcceptance(1)] {
-        assert_eq!(cluster.record(change), Err(Refused::NeedsUpgrade(Versions::SECOND)));
-    }
 }

@@ -23,7 +23,7 @@ impl<T> Member<T> {
             }
             waiting.promise = turn.budget.promise(waiting.weight(), rank.is_some()).map(Box::new);
         }
-        if room::may_admit_deleting_steps(turn) {
+        if turn.world.is_room_short() {
             waiting.inspect_legs();
         }
         // The metadata group must go on, since it may take a repair to free the memory.

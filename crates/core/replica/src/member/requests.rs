@@ -20,7 +20,7 @@ use super::{
 use crate::{Turn, Visit, consensus::Consensus};
 use deferred::Deferred;
 use quillmark_ledger::{Batch, Command, Heading};
-use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency, Versions};
+use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
 use std::{
     collections::VecDeque,
@@ -240,7 +240,6 @@ impl<T> Requests<T> {
         let leases = &turn.budget.leases;
         let covers = |at| leases.cover(consensus.membership(), turn.world.node(), at);
         if leases.are_all_held(turn.now)
-            || turn.world.cluster_version() < Versions::SECOND
             || turn.group == METADATA_GROUP
             || !self.queue.iter().any(|it| it.request.writes())
             || covers(turn.now)

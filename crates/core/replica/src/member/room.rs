@@ -12,9 +12,7 @@ use crate::{
 };
 use prost::Message;
 use quillmark_ledger::{Command, Step, Verdict};
-use quillmark_model::{
-    Entry, EntryKind, METADATA_GROUP, NodeId, Presence, ReplicaId, Versions, Willingness,
-};
+use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, Presence, ReplicaId, Willingness};
 use quillmark_proto::{Refusal, Request, account_hash};
 use std::mem;
 
@@ -24,11 +22,6 @@ const MAX_BLOCKING_BYTES: usize = 8 << 20;
 const MOVED_PER_BYTE: usize = 16;
 /// Only an oversized write makes an entry grow by more than this.
 pub(super) const MUCH_BYTES: usize = 256 << 10;
-
-/// Whether a step must be looked into, to see if it only deletes. An older node's full disk could not end it.
-pub(super) fn may_admit_deleting_steps<T>(turn: &Turn<'_, T>) -> bool {
-    turn.world.is_room_short() && turn.world.cluster_version() >= Versions::SECOND
-}
 
 /// Why a request that has just arrived may add no data.
 pub(super) fn lacking_for<T>(

@@ -2,9 +2,9 @@
 
 use quillmark_ledger::MemoryData;
 use quillmark_model::{
-    Applied, Assignment, Body, BootId, Bootstrap, ClusterVersion, Condition, CopyId, Data,
-    Envelope, GroupId, LogRecord, MapVersion, Moment, NodeId, Presence, ReplicaId, Replicas,
-    Stored, Versions, VoteFloor, Willingness, World,
+    Applied, Assignment, Body, BootId, Bootstrap, Condition, CopyId, Data, Envelope, GroupId,
+    LogRecord, MapVersion, Moment, NodeId, Presence, ReplicaId, Replicas, Stored, VoteFloor,
+    Willingness, World,
 };
 use quillmark_proto::{Op, Reply, Request};
 use quillmark_replica::{
@@ -66,7 +66,6 @@ pub(crate) struct Group {
     /// A node whose disk counts as full.
     pub(crate) full: Option<NodeId>,
     pub(crate) shortage: Shortage,
-    pub(crate) version: ClusterVersion,
     /// A node that has restarted, and may not speak yet.
     pub(crate) silent: Option<NodeId>,
     /// How long each read takes that needs the disk.
@@ -101,7 +100,6 @@ struct Surroundings<'a> {
     boots: &'a [Option<BootId>],
     full: Option<NodeId>,
     shortage: Shortage,
-    version: ClusterVersion,
     silent: Option<NodeId>,
     floor: VoteFloor,
 }
@@ -149,10 +147,6 @@ impl World for Surroundings<'_> {
         })
     }
 
-    fn cluster_version(&self) -> ClusterVersion {
-        self.version
-    }
-
     fn refuses_account(&self, _: ReplicaId, hash: u64) -> bool {
         self.shortage.refused_account == Some(hash)
     }
@@ -172,6 +166,8 @@ impl World for Surroundings<'_> {
 
 impl Node {
     fn new(limits: Limits, data: MemoryData, record: Option<LogRecord>) -> Node {
+        let budget = Budget::new(limits);
+        budget.leases.set((1..=NODES).map(|node| (node, Moment(u64::MAX))).collect());
         Node {
             replica: Replica::new(Stored {
                 applied: data.applied(GROUP),
@@ -179,7 +175,7 @@ impl Node {
                 record: record.clone(),
             }),
             applier: RefCell::default(),
-            budget: Budget::new(limits),
+            budget,
             data,
             record,
             unsynced: Vec::new(),
@@ -210,7 +206,6 @@ impl Group {
             boots: [Some(BootId(0)); _],
             full: None,
             shortage: Shortage::default(),
-            version: Versions::FIRST,
             silent: None,
             read_micros: 0,
             proofs: Vec::new(),
@@ -243,7 +238,6 @@ impl Group {
             boots,
             full: self.full,
             shortage: self.shortage,
-            version: self.version,
             silent: self.silent,
             floor,
         };
@@ -258,7 +252,6 @@ impl Group {
             boots,
             full: self.full,
             shortage: self.shortage,
-            version: self.version,
             silent: self.silent,
             floor,
         };
@@ -395,7 +388,6 @@ impl Group {
             boots,
             full: self.full,
             shortage: self.shortage,
-            version: self.version,
             silent: self.silent,
             floor: own.floor,
         };

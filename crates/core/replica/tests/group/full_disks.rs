@@ -6,7 +6,7 @@ use crate::{
     room::{pass, send},
 };
 use quillmark_ledger::{Answer, Attempt, Counted, Errand, Expiry, Head, Step, Thresholds};
-use quillmark_model::{Data, Moment, NodeId, Versions};
+use quillmark_model::{Data, NodeId};
 use quillmark_proto::{Op, Refusal, account_hash};
 use std::{mem, ops::Range};
 
@@ -15,11 +15,6 @@ fn use_up_headroom(group: &mut Group, nodes: &[NodeId]) {
         group.node(node).budget.set_disk_headroom(0);
         group.node(node).budget.set_last_disk_room([8 << 20, 16 << 20, 20 << 20]);
     }
-}
-
-fn upgrade(group: &mut Group) {
-    group.version = Versions::SECOND;
-    group.node(1).budget.leases.set([2, 3].map(|node| (node, Moment(u64::MAX))).into());
 }
 
 fn expire_all(group: &mut Group) {
@@ -106,7 +101,6 @@ fn a_follower_catches_up_with_deletes_that_move_much_of_its_headroom() {
 fn a_full_disk_takes_a_step_that_only_deletes_while_a_majority_has_headroom() {
     let refusal_of = |ops: &[Op], without_headroom| {
         let (mut group, mut step) = (written_once(), prepare(&["account"]));
-        upgrade(&mut group);
         (group.full, group.shortage.without_headroom) = (Some(3), without_headroom);
         let Step::Prepare(it, _) = &mut step else { unreachable!() };
         it.work.transact.legs[0].ops = ops.into();
@@ -194,7 +188,6 @@ fn a_follower_takes_a_commit_only_once_it_can_hold_what_that_moves() {
 #[test]
 fn full_disks_take_only_as_many_intents_as_their_reserves_can_commit() {
     let mut group = with_large_values(160);
-    upgrade(&mut group);
     (group.full, group.boots[2]) = (Some(1), None);
     assert_eq!(intend_deletes(&mut group, 0..160), None);
     assert_eq!(last_refusal(&group), Some(Refusal::deletes_too_much(1)));
@@ -208,7 +201,6 @@ fn full_disks_take_only_as_many_intents_as_their_reserves_can_commit() {
 #[test]
 fn deletes_that_have_waited_for_an_intent_settle_only_as_each_disk_has_room() {
     let mut group = with_large_values(64);
-    upgrade(&mut group);
     let commit = intend_deletes(&mut group, 100..101).unwrap();
     send(&mut group, 1, 100, (0..64).map(|key| Op::delete(key.to_string())).collect());
     pass(&mut group, 1);
@@ -224,11 +216,9 @@ fn deletes_that_have_waited_for_an_intent_settle_only_as_each_disk_has_room() {
 }
 
 #[test]
-fn a_full_disk_takes_no_intent_until_the_cluster_is_upgraded() {
+fn a_full_disk_takes_an_intent_that_only_deletes() {
     let mut group = with_large_values(1);
     group.full = Some(3);
-    assert_eq!(intend_deletes(&mut group, 0..1), None);
-    upgrade(&mut group);
     assert!(intend_deletes(&mut group, 0..1).is_some());
 }
 
@@ -245,7 +235,6 @@ fn swap_budgets([first, other]: &mut [Group; 2], node: NodeId) {
 #[test]
 fn a_backlog_that_no_follower_has_room_to_settle_does_not_hold_an_expiry_up() {
     let mut group = with_large_values(16);
-    upgrade(&mut group);
     let commit = intend_deletes(&mut group, 100..101).unwrap();
     delete(&mut group, 100, 0..16);
     use_up_headroom(&mut group, &[2, 3]);
@@ -266,7 +255,6 @@ fn a_backlog_that_no_follower_has_room_to_settle_does_not_hold_an_expiry_up() {
 fn the_groups_of_one_leader_share_what_it_may_ask_of_full_disks() {
     let mut groups = [80, 80].map(with_large_values);
     for group in &mut groups {
-        upgrade(group);
         (group.full, group.shortage.without_headroom) = (Some(2), &[3]);
     }
     let commit = intend_deletes(&mut groups[0], 0..80).unwrap();

@@ -4,7 +4,7 @@ use super::aged;
 use crate::Io;
 use bytes::{Buf, Bytes};
 use quillmark_control::{Event, MAX_SKEW, View};
-use quillmark_model::{CEILING_LEAD, FAR_AHEAD, Moment, Versions, World};
+use quillmark_model::{CEILING_LEAD, FAR_AHEAD, Moment};
 use std::{collections::BTreeMap, mem, time::Duration};
 
 const KEY: &str = "doubtful-dates";
@@ -71,7 +71,7 @@ impl Doubt {
             }
             (state, None, _) => state,
         };
-        self.store(io, view, uptime);
+        self.store(io, uptime);
         let time = match self.state {
             State::None => return,
             // Dates that are ahead are safe until the clocks pass them.
@@ -102,7 +102,7 @@ impl Doubt {
         (is_behind || has_moved && is_disputed).then_some(Duration::from_nanos(time))
     }
 
-    fn store(&mut self, io: &impl Io, view: &View, uptime: Duration) {
+    fn store(&mut self, io: &impl Io, uptime: Duration) {
         let state = match self.state {
             State::Open { origin } => State::Open { origin: origin + uptime },
             other => other,
@@ -112,7 +112,7 @@ impl Doubt {
             (State::Open { origin: old }, State::Open { origin }) => old < origin + PRECISION,
             (old, new) => old == new,
         };
-        if !is_stored && view.cluster_version() >= Versions::SECOND {
+        if !is_stored {
             let times = match state {
                 State::None => vec![],
                 State::Open { origin } => vec![origin],

@@ -82,7 +82,7 @@ impl<T> Desk<T> {
                     self.jobs.len() >= self.thrift.tasks && parts[1..].iter().all(is_shared);
                 // If the request must go to another node, it should meet no intents of its own there.
                 let is_home_first = is_repeat || !(turn.outside.is_led)(group);
-                let mut coordination = Coordination::begin((work, parts, ticket), repeat, turn);
+                let mut coordination = Coordination::begin((work, parts, ticket), repeat);
                 if !is_home_first {
                     coordination.ask_others(owner, turn);
                 }

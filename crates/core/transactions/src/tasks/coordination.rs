@@ -81,12 +81,11 @@ impl<T> Coordination<T> {
     pub(crate) fn begin(
         (work, parts, ticket): (Work, Vec<Part>, T),
         repeat: Option<Duration>,
-        turn: &Turn<'_, T>,
     ) -> Coordination<T> {
         let account_of = |part: &Part| work.transact.legs[part.legs[0]].account.clone();
         let unsent = (0..).zip(&parts).skip(1).map(|(place, part)| {
             let role = Role::Away { home: account_of(&parts[HOME]), place };
-            Prepare { work: part.share_of(&work, &parts, turn), role }
+            Prepare { work: part.share_of(&work, &parts), role }
         });
         let (unsent, deadline) = (unsent.collect(), work.deadline);
         let role = Role::Home { others: parts[1..].iter().map(account_of).collect() };

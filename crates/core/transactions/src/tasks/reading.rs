@@ -13,7 +13,7 @@ use crate::{
 };
 use prost::Message;
 use quillmark_ledger::{Attempt, Seen, Step};
-use quillmark_model::{Moment, Versions};
+use quillmark_model::Moment;
 use quillmark_proto::{
     LegResult, OpResult, Refusal, Reply, Transact, limits::RESULT_BYTES, refusal::Reason,
     reply::Outcome,
@@ -106,10 +106,8 @@ impl<T> Reading<T> {
         for (place, part) in (0..).zip(&self.parts) {
             let legs = part.cut_from(&self.transact);
             let step = match self.earlier.get(usize::from(place)) {
-                Some(&(seen, _)) if turn.outside.cluster_version >= Versions::SECOND => {
-                    Step::LookAgain { legs, reader, seen }
-                }
-                _ => Step::Look { legs, reader },
+                Some(&(seen, _)) => Step::LookAgain { legs, reader, seen },
+                None => Step::Look { legs, reader },
             };
             let token = Token { owner, part: place };
             turn.call_for(turn.timeout_by(self.deadline), part.group, &step, token);

@@ -36,7 +36,7 @@ impl Simulation {
                 call.storing.push((node, boot));
                 continue;
             }
-            let Some(holders) = self.wire(node, |io| leaseholders(io)) else { return };
+            let holders = self.wire(node, |io| leaseholders(io));
             if holders.iter().any(|it| !call.told.contains(it)) {
                 call.leased_until = now + LEASE.as_micros() as Micros;
             }

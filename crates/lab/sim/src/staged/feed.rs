@@ -1,9 +1,6 @@
 //! Watermarks that are far ahead of every clock, beside failures that could make a group forget them.
 
-use super::{
-    NOT_UPGRADED,
-    payments::{market, market_of, on, transfer},
-};
+use super::payments::{market, on, transfer};
 use crate::{
     event_queue::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -90,16 +87,7 @@ fn a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second()
 
 #[test]
 fn a_leader_that_never_heard_a_closing_learns_of_it_from_its_votes() {
-    elect_one_that_never_heard_a_closing(market(0));
-}
-
-/// No heartbeat carries ledger time then.
-#[test]
-fn it_learns_of_it_from_its_votes_before_the_upgrade_too() {
-    elect_one_that_never_heard_a_closing(market_of(NOT_UPGRADED, 0, |_| {}));
-}
-
-fn elect_one_that_never_heard_a_closing(mut simulation: Simulation) {
+    let mut simulation = market(0);
     let [leader, witness, ignorant] = simulation.close_far_ahead();
     simulation.network.filters.push(Box::new(move |from, _, packet| {
         use quillmark_model::Body::{Append, RequestVote};

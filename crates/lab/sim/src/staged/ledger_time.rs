@@ -8,8 +8,6 @@ use crate::{
 };
 use quillmark_feed::Question;
 use quillmark_model::{GroupId, NodeId};
-use quillmark_runtime::time::may_pass_over;
-use std::time::Duration;
 
 pub(super) const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 
@@ -44,17 +42,6 @@ impl Simulation {
         self.machine(2).held.reverse();
         self.end_absence(&Absence::Paused(2));
         self.demand_writes(0);
-    }
-
-    /// As before cluster version 10. Has node 1 give a time while node 2 is silent, and returns how long that took.
-    fn pass_over_the_second(&mut self) -> Duration {
-        let (time, mut ago) = (self.ask_for_time(&[1, 3]).unwrap(), Duration::ZERO);
-        while !self.wire(1, |io| may_pass_over(io, 2, time, ago)) {
-            self.run_for(10 * MILLISECOND);
-            ago += Duration::from_millis(10);
-        }
-        assert!(self.clocks(2).1 >= time / 1_000, "it would date a write before that time");
-        ago
     }
 
     /// All nodes are down for an hour, and start with clocks that are wrong by `error`. Those are then set right.
@@ -243,22 +230,6 @@ fn two_nodes_that_start_far_apart_date_no_write_until_a_clock_is_set() {
         simulation.run_for(SECOND);
         simulation.demand_writes(0);
         simulation.demand_true_time(2);
-    }
-}
-
-#[test]
-fn a_silent_node_is_passed_over_only_once_its_clock_has_passed_the_time() {
-    // By how much the asker's clock is ahead and the silent node's behind, and how long it has been silent.
-    let cases = [(0, 600, 0), (0, 600, 5), (900, 900, 0), (900, 900, 5), (0, 0, 5)];
-    for (seed, (ahead, behind, seconds)) in (0..).zip(cases) {
-        let mut simulation = Simulation::calm(seed, 3, 6);
-        simulation.machine(1).clock_error = ahead * MILLISECOND as i64;
-        simulation.machine(2).clock_error = -behind * MILLISECOND as i64;
-        simulation.run_for(3 * SECOND);
-        simulation.begin_absence(Absence::Paused(2));
-        simulation.run_for(seconds * SECOND);
-        let ago = simulation.pass_over_the_second();
-        assert!(behind > 0 || ago.as_millis() < 100, "right clocks have cost {ago:?}");
     }
 }
 

@@ -54,13 +54,11 @@ use crate::{
     simulation::Simulation,
     world::Packet,
 };
-use quillmark_model::{Body, EntryKind, Envelope, GroupId, Membership, NodeId, Versions, World};
+use quillmark_model::{Body, EntryKind, Envelope, GroupId, Membership, NodeId, World};
 use quillmark_placement::{Map, NodeRecord};
 use quillmark_replica::Limits;
 
 const SEEDS: u64 = 8;
-/// Until `cluster upgrade`, some rules stand alone that later have a second behind them.
-const NOT_UPGRADED: Versions = Versions::only(Versions::FIRST);
 
 /// Gives each seed a thread, for a test that would otherwise outlast all the rest.
 fn side_by_side<T: Send>(
@@ -86,19 +84,7 @@ impl Simulation {
         groups: u64,
         adjust: impl Fn(&mut Scenario),
     ) -> Simulation {
-        Simulation::calm_of(Versions::BUILD, seed, nodes, groups, adjust)
-    }
-
-    /// The same, with nodes that can run only the cluster versions of `build`.
-    fn calm_of(
-        build: Versions,
-        seed: u64,
-        nodes: NodeId,
-        groups: u64,
-        adjust: impl Fn(&mut Scenario),
-    ) -> Simulation {
         let mut simulation = Simulation::founded_with(seed, nodes, groups, adjust);
-        (1..=nodes).for_each(|node| simulation.machine(node).build = Some(build));
         simulation.recover_unaided();
         simulation.demand_full_service(SECOND);
         simulation

@@ -7,7 +7,7 @@ mod progress;
 mod restores;
 mod revivals;
 
-use super::{NOT_UPGRADED, SEEDS};
+use super::SEEDS;
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     payments::{Trade, whole},
@@ -18,7 +18,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_ledger::{Flaw, Step, entry_key};
-use quillmark_model::{GroupId, METADATA_GROUP, NodeId, Versions, section};
+use quillmark_model::{GroupId, METADATA_GROUP, NodeId, section};
 use quillmark_proto::{Leg, Op, Statement, group_of, op::Kind, reply::Outcome};
 
 pub(super) const GROUPS: u64 = 10;
@@ -39,13 +39,9 @@ fn market_with(seed: u64, damages: &[Damage]) -> Simulation {
 }
 
 fn market_where(seed: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
-    market_of(Versions::BUILD, seed, adjust)
-}
-
-pub(super) fn market_of(build: Versions, seed: u64, adjust: impl Fn(&mut Scenario)) -> Simulation {
     let mut trade = Trade::draw(&mut Rng::new(seed));
     (trade.accounts, trade.stretch) = ((0..GROUPS).map(account_in).collect(), 1);
-    let mut simulation = Simulation::calm_of(build, seed, 5, GROUPS, adjust);
+    let mut simulation = Simulation::calm_with(seed, 5, GROUPS, adjust);
     (simulation.scenario.trade, simulation.oracle.history.has_only_probes) = (Some(trade), true);
     simulation
 }
@@ -316,16 +312,7 @@ fn a_failed_condition_is_not_told_while_a_resend_could_still_succeed() {
 
 #[test]
 fn a_post_that_changes_nothing_does_not_store_what_a_bad_cache_gave_it() {
-    post_nothing_beside_a_bad_cache(Versions::BUILD);
-}
-
-#[test]
-fn nor_does_such_a_post_before_the_upgrade() {
-    post_nothing_beside_a_bad_cache(NOT_UPGRADED);
-}
-
-fn post_nothing_beside_a_bad_cache(build: Versions) {
-    let mut simulation = market_of(build, 0, |it| it.damages = [Damage::Store(Flaw::Cache)].into());
+    let mut simulation = market_where(0, |it| it.damages = [Damage::Store(Flaw::Cache)].into());
     let leader = simulation.nodes_of(0)[0];
     simulation.ask(on(0, Op::add("count", 1, None)));
     simulation.run_for(SECOND);

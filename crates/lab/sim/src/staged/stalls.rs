@@ -6,7 +6,7 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Packet},
 };
-use quillmark_model::{Body, NodeId, Versions};
+use quillmark_model::{Body, NodeId};
 use quillmark_placement::Change;
 use quillmark_replica::Role;
 
@@ -135,27 +135,6 @@ fn reads_that_are_slow_everywhere_put_no_node_out() {
             assert!(!(1..=3).any(is_slow), "seed {seed}");
         }
         assert_eq!(simulation.latest_term(), term, "seed {seed}");
-    }
-}
-
-#[test]
-fn slow_reads_are_neither_told_nor_judged_before_cluster_version_10() {
-    for seed in 0..SEEDS {
-        let mut simulation = Simulation::founded_with(seed, 3, 1, |_| {});
-        (1..=3).for_each(|it| simulation.machine(it).build = Some(Versions::only(Versions::FIRST)));
-        simulation.recover_unaided();
-        simulation.run_for(5 * SECOND);
-        assert_eq!(simulation.latest_map().cluster_version(), Versions::FIRST);
-        (1..=3).for_each(|node| simulation.machine(node).read_time = Some(500 * MILLISECOND));
-        for _ in 0..150 {
-            simulation.begin_write(0, simulation.nodes_of(0)[0]);
-            simulation.run_for(100 * MILLISECOND);
-            for process in (1..=3).map(|node| simulation.running(node).unwrap()) {
-                let told = process.coordinator.recent_syncs();
-                assert!(told.len() == 3 && told.values().all(|it| it.as_millis() < 90), "{told:?}");
-                assert!(!process.view.as_ref().unwrap().is_slow_to_read(), "seed {seed}");
-            }
-        }
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::Node;
 use quillmark_control::{Event, objection_to_destroying};
 use quillmark_ledger::NEAR_MICROS;
-use quillmark_model::{BootId, Disk, DiskId, Versions};
+use quillmark_model::{BootId, Disk, DiskId};
 use quillmark_placement::{
     Change, Command, CommandId, MAX_NAME_BYTES, Refused, Retention, holder_at,
 };
@@ -42,13 +42,11 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         }
         Asked::NoteRecovery(_) => once(Change::NoteRecovery),
         Asked::BeginRestore(edits) => {
-            ensure_may_restore(node).await?;
             // A later one was set while the old cluster's clocks were ahead, and hides those that matter.
             let latest = node.agreed_unix_micros().saturating_add(NEAR_MICROS);
             once(Change::BeginRestore(edits, resendable_until_unix_micros.min(latest)))
         }
         Asked::EndRestore(saved) => {
-            ensure_may_restore(node).await?;
             if saved.expired_through.max(saved.history_begins) > node.budget.clock.horizon().time {
                 return Err(Status::unavailable("that expiry is ahead of this node's ledger time"));
             }
@@ -80,16 +78,6 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         }
     };
     commit(node, command).await
-}
-
-/// A metadata group of an earlier version could not even read the command.
-async fn ensure_may_restore(node: &Node) -> Result<(), Status> {
-    if node.current_view().await?.map().cluster_version() < Versions::SECOND {
-        return Err(Status::failed_precondition(
-            Refused::NeedsUpgrade(Versions::SECOND).to_string(),
-        ));
-    }
-    Ok(())
 }
 
 /// `Changes.Expire`, for a time that has passed.

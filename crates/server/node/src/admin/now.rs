@@ -22,15 +22,13 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
     let is_loaded = node.loaded.load(SeqCst);
     let mut bad_heads = Vec::from_iter(node.state.marks().troubled_groups());
     bad_heads.retain(|&group| is_bad(group));
-    let most_bad = if request.with_bad_heads { MAX_ASKED_GROUPS } else { 0 };
     let (disk, Horizon { time, map_version, kept_after }) = transactions::horizon(node)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
     let Held { after: held_after, is_incomplete } = node.budget.holds.held(node.now());
     let leaseholders = time::leaseholders(node);
-    (is_loaded && bad_heads.len() <= most_bad).then(|| NodeHorizon {
+    (is_loaded && bad_heads.len() <= MAX_ASKED_GROUPS).then(|| NodeHorizon {
         bad_heads,
-        has_leases: leaseholders.is_some(),
-        leaseholders: leaseholders.unwrap_or_default(),
+        leaseholders,
         voters: voters(node, &request.voters_of),
         disk,
         time,

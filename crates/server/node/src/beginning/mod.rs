@@ -1,7 +1,7 @@
 //! Keeps readers from the time before history began, in a ledger that holds data of version 0.2.
 //!
 //! At its start, and after a restore, a node makes a `search` of its own disk, and then asks its `peers`.
-//! `statements`, cuts and the feed wait for that. From cluster version 10 on, it keeps a `record`.
+//! `statements`, cuts and the feed wait for that. It keeps a `record`.
 
 mod peers;
 mod record;

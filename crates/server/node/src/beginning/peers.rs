@@ -34,7 +34,7 @@ pub(super) async fn ask_all(node: &Node, recoveries: u32, then: impl FnOnce()) {
     }
 }
 
-/// Asks until `other` answers, or is gone. A node of 0.3.0 answers once it has been upgraded.
+/// Asks until `other` answers, or is gone.
 async fn hear(node: &Node, other: NodeId, recoveries: u32) {
     let began = Instant::now();
     let is_expected = || {

@@ -5,7 +5,6 @@ use bytes::Bytes;
 use prost::Message;
 use quillmark_control::Event;
 use quillmark_ledger::Beginning;
-use quillmark_model::Versions;
 use quillmark_proto::HistoryBeginning;
 use std::collections::BTreeMap;
 
@@ -46,12 +45,7 @@ pub(super) async fn keep(node: &Node, mut stored: Beginning) {
     let mut news = node.beginning.found.subscribe();
     loop {
         let found = news.borrow_and_update().map_or(stored, |it| it.beginning);
-        let may_store = node
-            .view
-            .load()
-            .as_ref()
-            .is_some_and(|it| it.map().cluster_version() >= Versions::SECOND);
-        if may_store && found.has_older_data && found != stored {
+        if found.has_older_data && found != stored {
             node.control.tell(Event::Remember(KEY, message(found, 0).encode_to_vec().into()));
             stored = found;
         }

@@ -3,7 +3,7 @@
 use super::comes_true;
 use crate::{Node, admin::changes::commit};
 use quillmark_control::Event;
-use quillmark_model::{GroupId, METADATA_GROUP, Versions};
+use quillmark_model::{GroupId, METADATA_GROUP};
 use quillmark_placement::Change;
 use std::time::Duration;
 use tonic::Status;
@@ -54,8 +54,6 @@ async fn record(node: &Node, group: GroupId, change: Change) -> Result<(), Statu
             .then_some(())
             .ok_or_else(|| Status::unavailable("no map was stored"));
     }
-    let change =
-        if map.cluster_version() < Versions::SECOND { Change::NoteRecovery } else { change };
     commit(node, change.into()).await?;
     node.current_view().await.map(drop)
 }

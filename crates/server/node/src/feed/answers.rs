@@ -26,7 +26,7 @@ pub(crate) async fn answer_peer(
 ) -> Result<FeedMessage, Status> {
     let mut question =
         decode(&message).ok_or_else(|| Status::invalid_argument("the question is malformed"))?;
-    // Only a group's leader decides what expires, by the map and the holds. Nodes of 0.3.0 still ask.
+    // Only a group's leader decides what expires, by the map and the holds.
     if matches!(question, Question::Errand { errand: Errand::Expire(_), .. }) {
         return Err(Status::failed_precondition(
             "history expires at no caller's word: see `quillmark history --help`",

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use quillmark_model::{Moment, NodeId};
 use quillmark_transport::Bulk;
 use rustc_hash::FxHashMap;
-use std::{future::pending, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 use tokio::{
     sync::Notify,
     time::{sleep, timeout},
@@ -147,20 +147,19 @@ async fn dial(
         }
         loop {
             match step_link::open(node, to).await {
-                Err(_) if main_link::carries_steps(node) => failed.notify_one(),
-                outcome => return outcome,
+                Ok(stream) => return Ok(stream),
+                Err(_) => failed.notify_one(),
             }
             sleep(REDIAL_PAUSE).await;
         }
     };
     let detour = async {
         _ = timeout(DIAL_PATIENCE, failed.notified()).await;
-        while main_link::carries_steps(node) {
+        loop {
             let frame = timeout(IDLE_TIMEOUT, outbox.next_frame()).await??;
             outbox.note_detoured();
             main_link::send(node, to, label, &frame);
         }
-        pending().await
     };
     tokio::select! {
         biased;

@@ -4,13 +4,8 @@
 
 use super::frames::Label;
 use crate::Node;
-use quillmark_model::{NodeId, Versions};
+use quillmark_model::NodeId;
 use quillmark_placement::NodeState;
-
-/// Whether every node can read steps there, and answers a step link's probes.
-pub(super) fn carries_steps(node: &Node) -> bool {
-    node.view.load().as_ref().is_some_and(|it| it.map().cluster_version() >= Versions::SECOND)
-}
 
 /// A retired node keeps its main link, but may neither send nor be sent steps.
 pub(super) fn is_member(node: &Node, peer: NodeId) -> bool {

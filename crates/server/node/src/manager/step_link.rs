@@ -3,7 +3,7 @@
 //! A step may take seconds, so silence does not show that its link has stalled. A *probe* does: it is an empty
 //! frame, which the other end returns at once.
 
-use super::{Mail, main_link, outbox::Outbox};
+use super::{Mail, outbox::Outbox};
 use crate::Node;
 use bytes::Bytes;
 use quillmark_model::NodeId;
@@ -26,13 +26,11 @@ pub(crate) enum End {
     Stalled,
 }
 
-/// Succeeds once the link has carried a probe, where the cluster has those.
+/// Succeeds once the link has carried a probe.
 pub(super) async fn open(node: &Node, to: NodeId) -> io::Result<Bulk> {
     let mut stream = node.transport.open_steps(to).await?;
-    if main_link::carries_steps(node) {
-        stream.send(Bytes::new()).await?;
-        stream.receive().await?;
-    }
+    stream.send(Bytes::new()).await?;
+    stream.receive().await?;
     Ok(stream)
 }
 
@@ -45,7 +43,7 @@ pub(super) async fn ask(node: &Node, to: NodeId, stream: Bulk, outbox: &Outbox) 
     let probing = async {
         loop {
             sleep(PROBE_INTERVAL).await;
-            match main_link::carries_steps(node).then(|| outbox.count_silence()).flatten() {
+            match outbox.count_silence() {
                 Some(SILENT_INTERVALS..) => return io::Error::from(io::ErrorKind::TimedOut),
                 Some(_) => outbox.probe(),
                 None => {}
@@ -58,9 +56,7 @@ pub(super) async fn ask(node: &Node, to: NodeId, stream: Bulk, outbox: &Outbox) 
         error = probing => error,
     };
     tracing::debug!(to, %error, "a step link ended");
-    let has_stalled = error.kind() == io::ErrorKind::TimedOut
-        && main_link::carries_steps(node)
-        && outbox.count_silence().is_some();
+    let has_stalled = error.kind() == io::ErrorKind::TimedOut && outbox.count_silence().is_some();
     if has_stalled { End::Stalled } else { End::Closed }
 }
 

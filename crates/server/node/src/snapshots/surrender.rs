@@ -6,7 +6,6 @@
 
 use super::frame;
 use crate::{Node, copies::spare};
-use quillmark_model::Versions;
 use quillmark_placement::{Command, REPLICAS};
 use quillmark_replica::SnapshotOrder;
 use quillmark_runtime::snapshots::Header;
@@ -59,7 +58,6 @@ async fn has_nowhere_to_go(node: &Node, header: &Header) -> bool {
         view.map().nodes().iter().filter(|&(&id, it)| id != header.to.node() && it.stays());
     let evict = Command::Evict(header.group, header.to);
     others.count() < REPLICAS
-        || view.map().cluster_version() < Versions::SECOND
         || node.control.command(evict).await.is_ok_and(|verdict| verdict.is_err())
 }
 

@@ -4,6 +4,7 @@ use std::{
     fs,
     os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
 };
 use tempfile::tempdir;
 
@@ -20,8 +21,8 @@ fn refuses_a_directory_that_is_not_its_to_use() {
     drop(node);
     assert!(matches!(error(Options { node: 2, ..small() }), OpenError::OtherNode { owner: 1 }));
 
-    fs::write(directory.path().join("identity"), "quillmark 11\n").unwrap();
-    assert!(matches!(error(small()), OpenError::UnknownFormat { found: 11 }));
+    fs::write(directory.path().join("identity"), "quillmark 12\n").unwrap();
+    assert!(matches!(error(small()), OpenError::UnknownFormat { found: 12 }));
 }
 
 #[test]
@@ -30,6 +31,20 @@ fn a_store_of_the_next_format_is_left_alone() {
     Node::open(&directory).append(1, 2, 10);
     set_format(&directory, format_of(&directory) + 1);
     assert_left_alone(&directory);
+}
+
+#[test]
+fn a_store_of_format_10_gets_the_new_format_and_keeps_its_log_and_its_date() {
+    let directory = tempdir().unwrap();
+    Node::open(&directory).append(1, 2, 10);
+    set_format(&directory, 10);
+    let identity = fs::File::open(directory.path().join("identity")).unwrap();
+    identity.set_modified(UNIX_EPOCH + Duration::from_secs(7)).unwrap();
+
+    let node = Node::open(&directory);
+    assert_eq!((format_of(&directory), node.recovered.groups.len()), (11, 1));
+    assert_eq!(node.store.formatted_unix_nanos(), Some(7_000_000_000));
+    assert!(!node.store.state().legacy().is_inherited());
 }
 
 /// A release refuses a directory only by its format, and would stop at a record that it does not know.
@@ -67,6 +82,7 @@ fn the_sample_of_an_identity_is_still_read() {
         include_str!("../samples/identity-8"),
         include_str!("../samples/identity-9"),
         include_str!("../samples/identity-10"),
+        include_str!("../samples/identity-11"),
     ];
     for sample in samples {
         let directory = tempdir().unwrap();

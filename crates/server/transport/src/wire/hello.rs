@@ -15,7 +15,6 @@ pub(crate) enum Purpose {
     HotLink = 2,
     Steps = 3,
     AppendLink = 4,
-    /// From cluster version 10 on.
     Feed = 5,
 }
 

@@ -46,8 +46,8 @@ pub(crate) enum Violation {
 }
 
 fn remedy(theirs: Versions, ours: Versions) -> &'static str {
-    if theirs.newest < Versions::FIRST {
-        "that is Quillmark 0.2, so stop every node of 0.2, and start it with this build"
+    if theirs.newest < Versions::BASE {
+        "that is Quillmark 0.3 or earlier, which cannot talk to this release, so stop every such node, and start it with this build"
     } else if theirs.newest < ours.oldest {
         "start that node with this build"
     } else {

@@ -31,7 +31,7 @@ fn accept_link(listener: &TcpListener) -> TcpStream {
     let (mut socket, _) = listener.accept().unwrap();
     let mut greeting = hello(0, 0);
     socket.read_exact(&mut greeting).unwrap();
-    assert_eq!(greeting, hello_speaking(9..=10, 1, 2));
+    assert_eq!(greeting, hello_speaking(11..=11, 1, 2));
     socket.write_all(&hello(2, 1)).unwrap();
     socket
 }

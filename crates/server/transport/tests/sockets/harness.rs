@@ -143,7 +143,7 @@ pub(crate) fn message(group: u64, number: u64, size: usize) -> Envelope {
 
 /// The hello that opens or accepts a link, spelled out so that a change to the format is noticed.
 pub(crate) fn hello(from: NodeId, to: NodeId) -> Vec<u8> {
-    hello_speaking(9..=9, from, to)
+    hello_speaking(11..=11, from, to)
 }
 
 pub(crate) fn hello_speaking(versions: RangeInclusive<u8>, from: NodeId, to: NodeId) -> Vec<u8> {

@@ -120,9 +120,9 @@ fn a_node_that_is_revoked_loses_its_link_whichever_end_dialed() {
 #[test]
 fn a_peer_that_also_speaks_other_versions_is_answered() {
     let node = Node::start(2, Options::default());
-    node.transport.set_versions(Versions { oldest: 9, newest: 9 });
+    node.transport.set_versions(Versions::only(11));
     let (mut socket, mut answer) = (connect(&node), hello(0, 0));
-    socket.write_all(&hello_speaking(2..=9, 1, 2)).unwrap();
+    socket.write_all(&hello_speaking(2..=11, 1, 2)).unwrap();
     socket.read_exact(&mut answer).unwrap();
     assert_eq!(answer, hello(2, 1));
 }
@@ -130,15 +130,15 @@ fn a_peer_that_also_speaks_other_versions_is_answered() {
 #[test]
 fn a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard() {
     let node = Node::start(2, Options::default());
-    node.transport.set_versions(Versions { oldest: 9, newest: 9 });
-    for versions in [4..=5, 6..=8, 10..=11] {
+    node.transport.set_versions(Versions::only(11));
+    for versions in [6..=8, 9..=10, 12..=13] {
         let mut socket = connect(&node);
         socket.write_all(&hello_speaking(versions, 1, 2)).unwrap();
         assert_eq!(last_words(socket), hello(2, 1));
     }
     eventually(|| node.count("refusals") == 3);
 
-    let lines = include_str!("../samples/link-9.hex").lines().skip(1);
+    let lines = include_str!("../samples/link-11.hex").lines().skip(1);
     let digits = lines.flat_map(|line| (0..line.len()).step_by(2).map(|at| &line[at..at + 2]));
     let frames: Vec<u8> = digits.map(|pair| u8::from_str_radix(pair, 16).unwrap()).collect();
     let speak = |versions| {
@@ -146,9 +146,9 @@ fn a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard
         socket.write_all(&[&hello_speaking(versions, 1, 2)[..], &frames].concat()).unwrap();
         socket
     };
-    [4..=5, 6..=8, 10..=11].into_iter().for_each(|versions| _ = last_words(speak(versions)));
+    [6..=8, 9..=10, 12..=13].into_iter().for_each(|versions| _ = last_words(speak(versions)));
     assert!(node.record.messages.lock().is_empty() && node.record.notes.lock().is_empty());
-    let _heard = speak(9..=9);
+    let _heard = speak(11..=11);
     node.await_messages(1);
 }
 

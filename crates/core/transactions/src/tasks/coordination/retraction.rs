@@ -6,7 +6,6 @@
 use super::{Awaited, Coordination, HOME};
 use crate::interface::Turn;
 use quillmark_ledger::{Step, Verdict};
-use quillmark_model::Versions;
 
 impl<T> Coordination<T> {
     /// Whether `verdict` must wait for that, which this then asks for.
@@ -16,9 +15,7 @@ impl<T> Coordination<T> {
         owner: u64,
         turn: &mut Turn<'_, T>,
     ) -> bool {
-        let is_due = !matches!(verdict, Verdict::Commit(_))
-            && !self.is_retracted
-            && turn.outside.cluster_version >= Versions::SECOND;
+        let is_due = !matches!(verdict, Verdict::Commit(_)) && !self.is_retracted;
         if is_due {
             self.participants[HOME].vote = None;
             self.ask(HOME, &Step::Retract(self.attempt), Awaited::Retraction, owner, turn);

@@ -49,7 +49,7 @@ fn the_wire_sample_of_a_link_is_current() {
     let received = receive(&frames.concat(), 7).unwrap().into_iter().flat_map(|it| it.messages);
     assert_eq!(received.collect::<Vec<_>>(), every_message());
 
-    let pieces = [hello.encode(Versions::only(Versions::FIRST)).to_vec()].into_iter().chain(frames);
+    let pieces = [hello.encode(Versions::only(Versions::BASE)).to_vec()].into_iter().chain(frames);
     let lines: String = pieces.map(|piece| format!("{:x}\n", Bytes::from(piece))).collect();
-    expect_file!["../../../tests/samples/link-9.hex"].assert_eq(&lines);
+    expect_file!["../../../tests/samples/link-11.hex"].assert_eq(&lines);
 }
