@@ -38,7 +38,7 @@ The page cache without read-ahead would have done as well, but RocksDB offers no
 
 The price is that only the block cache holds tables now, so a block of a new file costs one read when it is first used. The log still goes through the page cache: direct writes made no difference to its syncs.
 
-Reusing deleted tables' space, as the log does with its files, would avoid freeing anything. It needs a file system of our own under RocksDB, in C++, and was not built.
+Deleted tables were [later reused](180-table-reuse.md), as the log's files are, so that little is freed at all.
 Freeing still causes pauses of about 4 ms when several nodes on one disk do it at once.
 
 ## Wrong guesses

@@ -8,6 +8,7 @@ const SOURCES: &[&str] = &[
     "src/state/readers.cc",
     "src/state/tables/compaction/steering.cc",
     "src/state/tables/compaction/weeding.cc",
+    "src/state/tables/file_system.cc",
 ];
 
 fn main() {

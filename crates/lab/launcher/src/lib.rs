@@ -29,4 +29,4 @@ pub use error::Error;
 pub use huge_pages::avoid_huge_pages;
 pub use network::Network;
 pub use options::Options;
-pub use power::PowerSwitch;
+pub use power::{PowerSwitch, Volume};

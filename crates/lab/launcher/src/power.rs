@@ -55,13 +55,13 @@ impl PowerSwitch {
 
 /// A mounted file system. Dropping it unmounts it, and leaves its image.
 #[derive(Debug)]
-pub(crate) struct Volume {
+pub struct Volume {
     path: PathBuf,
 }
 
 impl Volume {
     /// Makes an image beside `path`, and mounts it there.
-    pub(crate) fn create(path: &Path) -> io::Result<Volume> {
+    pub fn create(path: &Path) -> io::Result<Volume> {
         fs::create_dir(path)?;
         let volume = Volume { path: path.to_owned() };
         File::create_new(volume.image())?.set_len(IMAGE_BYTES)?;
@@ -72,7 +72,7 @@ impl Volume {
     }
 
     /// Makes a file durable, so that [`Volume::recover`] can tell that such files survive.
-    pub(crate) fn place_canary(&self) -> io::Result<()> {
+    pub fn place_canary(&self) -> io::Result<()> {
         let mut file = File::create(self.path.join(SYNCED_CANARY))?;
         file.write_all(CANARY)?;
         file.sync_all()?;
@@ -80,13 +80,13 @@ impl Volume {
     }
 
     /// From now on nothing reaches the image, not even syncs that are under way.
-    pub(crate) fn cut(&self) -> io::Result<()> {
+    pub fn cut(&self) -> io::Result<()> {
         File::create_new(self.path.join(UNSYNCED_CANARY))?.write_all(CANARY)?;
         shut_down(&File::open(&self.path)?)
     }
 
     /// Mounts it again, once nothing uses it. Returns whether the cut lost what was not synced.
-    pub(crate) fn recover(&self) -> io::Result<bool> {
+    pub fn recover(&self) -> io::Result<bool> {
         umount(&self.path)?;
         self.mount()?;
         let [synced, unsynced] = [SYNCED_CANARY, UNSYNCED_CANARY].map(|name| {

@@ -23,7 +23,7 @@ const HOT_LINKS: usize = 64;
 const BULK_STREAMS: usize = 256;
 /// What a node holds open beside its tables, before it has any connection.
 const FIXED: usize = 128;
-/// Twice the tables of a full node, which are each open twice. It takes 1 MiB in the kernel.
+/// Four times the tables of a full node. It takes 1 MiB in the kernel.
 const PREPARED: usize = 1 << 17;
 
 /// The most descriptors that the process may have.
@@ -76,7 +76,7 @@ impl Descriptors {
     }
 
     /// For connections to the client port, in a cluster of so many: what the other shares leave.
-    /// Flushes and merges add some tables even once new data is refused.
+    /// Flushes and merges add some tables even once new data is refused, and readers keep replaced ones open.
     pub fn clients(self, nodes: usize) -> usize {
         let files = FIXED + self.tables() + self.0 / 32 + self.0 / 16 + self.segments();
         let peers = self.peers(nodes);
@@ -92,14 +92,6 @@ impl Descriptors {
     /// Every table stays open. With more than this many, the disk counts as full.
     pub(crate) fn tables(self) -> usize {
         self.0 / 2
-    }
-
-    /// For holding tables a second time, so that their space is freed slowly. That has a sixteenth,
-    /// and what the tables in `directory` leave of their own share. One that has been replaced is
-    /// still there, and open, for as long as a reader or a merge that began before goes on.
-    pub(crate) fn held_tables(self, directory: &Path) -> usize {
-        let left = count_tables(directory).map_or(0, |open| self.tables().saturating_sub(open));
-        self.0 / 16 + left
     }
 
     /// For the files of the spool.

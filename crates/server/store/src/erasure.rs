@@ -2,7 +2,8 @@
 //!
 //! An entry is in the log's files, spares among them, until it is overwritten, which may be never. If it was slow
 //! to be applied it is in a checkpoint too, and if a member lagged it is in the spool. All of those are shared
-//! by every group, so they are replaced whole, for many removals at a time.
+//! by every group, so they are replaced whole, for many removals at a time. So are the state store's spares, which
+//! hold the tables that the purge replaced.
 
 use crate::{
     Options, Spool, State, checkpoint::Backlog, log::Stream, signal::Signal,
@@ -64,6 +65,7 @@ impl Eraser {
             self.spooled.push_back((new.len(), self.spool.next_segment()));
             self.replace_log()?;
             cleanup.drop_old_records()?;
+            self.state.tables().erase_spares()?;
         }
         let mut count = 0;
         for &(copies, segment) in &self.spooled {

@@ -64,23 +64,19 @@ pub(crate) fn remove_slowly(path: &Path, give_up: &dyn Fn() -> bool) -> io::Resu
     }
     // Shrinking a file that has another name, in a backup say, would destroy that one too.
     if metadata.is_file() && metadata.nlink() == 1 {
-        shrink_slowly(&File::options().write(true).open(path)?, SHRINK_PAUSE, give_up)?;
+        shrink_slowly(&File::options().write(true).open(path)?, give_up)?;
     }
     if give_up() { Ok(()) } else { fs::remove_file(path) }
 }
 
 /// Empties a file a little at a time. Leaves the rest once `give_up` holds.
-pub(crate) fn shrink_slowly(
-    file: &File,
-    pause: Duration,
-    give_up: &dyn Fn() -> bool,
-) -> io::Result<()> {
+fn shrink_slowly(file: &File, give_up: &dyn Fn() -> bool) -> io::Result<()> {
     let mut left = file.metadata()?.len();
     while left > 0 && !give_up() {
         // To end within a block, the kernel would read that block and write it again.
         left = (left - 1) / REQUEST_BYTES as u64 * REQUEST_BYTES as u64;
         file.set_len(left)?;
-        thread::sleep(pause);
+        thread::sleep(SHRINK_PAUSE);
     }
     Ok(())
 }

@@ -19,6 +19,8 @@ pub struct Options {
     pub max_lingering: Duration,
     /// How long a deleted key waits for a flush, after which merges can free its space.
     pub deletion_timeout: Duration,
+    /// How long the file of a deleted table waits to be used again, while the log is quiet.
+    pub idle_spare_lifetime: Duration,
     /// How many syncs of the log may overlap.
     pub overlapping_syncs: usize,
     /// The most merges that one table of the state store may have under way.
@@ -71,6 +73,7 @@ impl Options {
             max_lingering: Duration::from_secs(3 * 24 * 3600),
             // A full node flushes about as often anyway.
             deletion_timeout: Duration::from_secs(30),
+            idle_spare_lifetime: Duration::from_secs(2),
             overlapping_syncs: 3,
             merges_per_table: 5,
             log_file_bytes: checkpoint_bytes / 8,

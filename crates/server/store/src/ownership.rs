@@ -23,6 +23,8 @@ pub(crate) const TIP: &str = "receipt";
 pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 /// How the name of a file begins until the state store has taken it in.
 pub(crate) const INCOMING: &str = "INCOMING-";
+/// How the name of a deleted table begins, while it waits to be overwritten or freed.
+pub(crate) const SPARE: &str = "SPARE-";
 /// All that a store has at the top of its directory.
 pub(crate) const CONTENTS: [&str; 5] = [SPOOL, LOG, STATE, NEW_IDENTITY, IDENTITY];
 /// How the name of the empty file begins that ties a lane or a state store to its identity.
@@ -100,7 +102,7 @@ pub(crate) fn is_earlier_log_file(name: &str) -> bool {
 
 pub(crate) fn is_state_file(name: &str) -> bool {
     matches!(name, "CURRENT" | "IDENTITY" | "LOCK" | "LOG")
-        || [MARKER, INCOMING, "MANIFEST-", "OPTIONS-", "LOG.old."]
+        || [MARKER, INCOMING, SPARE, "MANIFEST-", "OPTIONS-", "LOG.old."]
             .iter()
             .any(|start| name.starts_with(start))
         || matches!(name.split_once('.'), Some((stem, "sst" | "log" | "dbtmp")) if is_number(stem))

@@ -4,6 +4,7 @@
 //!
 //! | Free, in reserves | What stops |
 //! |---|---|
+//! | 2, and at least 2 GiB beyond the reserve | The reuse of deleted tables |
 //! | 2 | The spool, lingering copies, and all else that is kept only to save work |
 //! | 1 | Writes that add data, and snapshots for new replicas |
 //! | 1/2 | The widening of merges |

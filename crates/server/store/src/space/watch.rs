@@ -8,8 +8,9 @@ use crate::{
 use parking_lot::Mutex;
 use rustix::fs::StatVfs;
 use std::{
-    io,
-    path::PathBuf,
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -24,6 +25,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// The reserve holds half as many tables of the full size.
 const RESERVE_INODES: u64 = 512;
+/// Deleted tables are kept only while this much is really free beyond the reserve, and a reserve at least.
+const AMPLE_BYTES: u64 = 2 << 30;
 
 /// The latest [`Room`]. Asking a busy file system can block, so a thread of its own does that.
 pub(crate) struct RoomWatch {
@@ -31,6 +34,9 @@ pub(crate) struct RoomWatch {
     room: Mutex<Room>,
     /// The same as in `room`, for those who ask very often.
     free_bytes: AtomicU64,
+    /// What the state store keeps of deleted tables, and the most that it may.
+    spares_bytes: AtomicU64,
+    max_spares_bytes: AtomicU64,
     /// Whether the tables have used up their share of the descriptors.
     has_many_tables: AtomicBool,
     stop: Signal<()>,
@@ -38,16 +44,35 @@ pub(crate) struct RoomWatch {
 
 struct Disk {
     path: PathBuf,
+    has_tables: bool,
     /// A file system without a limit on inodes may say that it has none, or that none is free.
     has_had_free_inodes: AtomicBool,
 }
 
 impl RoomWatch {
-    pub(crate) fn new(disks: Vec<PathBuf>, reserve_bytes: u64) -> io::Result<RoomWatch> {
+    /// The state store's `tables` are on one of the `disks`.
+    pub(crate) fn new(
+        disks: Vec<PathBuf>,
+        tables: &Path,
+        reserve_bytes: u64,
+    ) -> io::Result<RoomWatch> {
         let room = Mutex::new(Room { reserve_bytes, ..Room::default() });
-        let (free_bytes, has_many_tables, stop) = Default::default();
-        let disks = disks.into_iter().map(Disk::new).collect();
-        let watch = RoomWatch { disks, room, free_bytes, has_many_tables, stop };
+        let (free_bytes, spares_bytes, max_spares_bytes, has_many_tables, stop) =
+            Default::default();
+        let device = |path: &Path| fs::metadata(path).map(|it| it.dev());
+        let disk = |path: PathBuf| {
+            Ok(Disk { has_tables: device(&path)? == device(tables)?, ..Disk::new(path) })
+        };
+        let disks = disks.into_iter().map(disk).collect::<io::Result<_>>()?;
+        let watch = RoomWatch {
+            disks,
+            room,
+            free_bytes,
+            spares_bytes,
+            max_spares_bytes,
+            has_many_tables,
+            stop,
+        };
         watch.look()?;
         Ok(watch)
     }
@@ -59,6 +84,19 @@ impl RoomWatch {
 
     pub(crate) fn free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn note_spares(&self, bytes: u64) {
+        self.spares_bytes.store(bytes, Relaxed);
+    }
+
+    /// How much of deleted tables the state store may keep. That counts as free.
+    pub(crate) fn max_spares_bytes(&self) -> u64 {
+        self.max_spares_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn has_room_for_spares(&self) -> bool {
+        self.max_spares_bytes() > 0
     }
 
     pub(crate) fn note_tables(&self, count: usize) {
@@ -90,7 +128,14 @@ impl RoomWatch {
         let before = *self.room.lock();
         let measure = |disk: &Disk| {
             let figures = rustix::fs::statvfs(&disk.path)?;
-            Ok((disk.usable_bytes(&figures, before.reserve_bytes), figures))
+            let mut usable = disk.usable_bytes(&figures, before.reserve_bytes);
+            if disk.has_tables {
+                let kept = self.spares_bytes.load(Relaxed);
+                let most = max_spares_bytes(usable, kept, before.reserve_bytes);
+                self.max_spares_bytes.store(most, Relaxed);
+                usable += kept.min(most);
+            }
+            Ok((usable, figures))
         };
         let all: Vec<_> = self.disks.iter().map(measure).collect::<io::Result<_>>()?;
         let (usable, figures) = all.into_iter().min_by_key(|it| it.0).expect("it has a disk");
@@ -118,9 +163,17 @@ impl RoomWatch {
     }
 }
 
+/// A step of a merge frees up to half of the reserve, and a few may end together. They take at most
+/// half of the room that is ample without them.
+fn max_spares_bytes(free_bytes: u64, kept_bytes: u64, reserve_bytes: u64) -> u64 {
+    let ample =
+        free_bytes.checked_sub(reserve_bytes.saturating_add(reserve_bytes.max(AMPLE_BYTES)));
+    ample.map_or(0, |ample| ((ample + kept_bytes) / 2).min(reserve_bytes))
+}
+
 impl Disk {
     fn new(path: PathBuf) -> Disk {
-        Disk { path, has_had_free_inodes: false.into() }
+        Disk { path, has_tables: false, has_had_free_inodes: false.into() }
     }
 
     /// The free bytes that there are inodes for, once those are few.
@@ -137,6 +190,16 @@ impl Disk {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn spares_give_way_as_the_disk_fills_and_are_gone_long_before_it_is_short() {
+        const GIB: u64 = 1 << 30;
+        let most = |free, kept| max_spares_bytes(free * GIB, kept * GIB, 4 * GIB) / GIB;
+        assert_eq!(
+            [most(100, 0), most(12, 0), most(10, 2), most(8, 2), most(7, 2)],
+            [4, 2, 2, 1, 0]
+        );
+    }
 
     #[test]
     fn inodes_count_only_where_some_have_been_free() {

@@ -14,6 +14,16 @@ impl State {
         gauge("state_file_bytes", "Size of the state store's files.", |state| {
             state.tables().database.property("rocksdb.live-sst-files-size")
         });
+        let help = "Size of deleted tables that wait to be overwritten. It counts as free space.";
+        gauge("state_spare_bytes", help, |state| state.tables().spares.bytes());
+        let help = "Bytes that flushes, merges and incoming copies wrote past the page cache.";
+        gauge("state_written_bytes_total", help, |state| {
+            state.tables().spares.counts.written.get()
+        });
+        let help = "Bytes of deleted tables that were taken to be overwritten.";
+        gauge("state_reused_bytes_total", help, |state| state.tables().reused_bytes());
+        let help = "Bytes of deleted tables that were given back to the file system in steps.";
+        gauge("state_freed_bytes_total", help, |state| state.tables().spares.counts.freed.get());
         gauge("state_buffer_bytes", "Memory held by writes that wait for a flush.", |state| {
             state.engine().buffer.bytes() as u64
         });

@@ -84,6 +84,7 @@ impl State {
     pub(crate) fn start(&self) -> Result<Vec<JoinHandle<()>>, OpenError> {
         let Inner { engine, catalogue: Catalogue { arrivals, cleanup, .. }, .. } = &*self.0;
         arrivals.begin_boot(engine.begin_boot()?);
+        engine.tables.spares.resume()?;
         let pools = engine.tables.start().chain(arrivals.start_staging());
         Ok(pools.chain(cleanup.start_cleanup()).chain([engine.start_flusher()]).collect())
     }

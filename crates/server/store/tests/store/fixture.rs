@@ -4,7 +4,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quillmark_model::*;
 use quillmark_store::{Job, Log, OpenError, Options, Recovered, Sink, State, Store, Write};
-use rand::{Rng, rngs::StdRng};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
     fs,
     ops::Range,
@@ -115,12 +115,52 @@ impl Node {
         flushed.recv_timeout(TIMEOUT).unwrap();
     }
 
+    /// Overwrites all of group 1 with the values of the next round, durably. Returns that round.
+    pub(crate) fn overwrite(&self) -> u64 {
+        let round = self.round() + 1;
+        let changes = values_of(round).into_iter().map(|(key, value)| (key, Some(value.into())));
+        self.state.write(1, &applied(round), &Vec::from_iter(changes));
+        self.flush();
+        round
+    }
+
+    /// The round that group 1 holds, which must be whole.
+    pub(crate) fn checked_round(&self) -> u64 {
+        assert!(self.contents(1, CopyId::BOOTSTRAP) == values_of(self.round()));
+        assert_eq!(self.state.tables().damaged_files(), 0);
+        self.round()
+    }
+
+    fn round(&self) -> u64 {
+        self.state.applied(1).map_or(0, |it| it.position.index)
+    }
+
     pub(crate) fn recovered_tail(&self, group: GroupId) -> &Tail {
         match &self.recovered.groups[&group].record {
             Some(LogRecord::Tail(tail)) => tail,
             other => panic!("group {group} has {other:?}"),
         }
     }
+}
+
+/// They cannot be compressed. Their size differs between rounds, so that tables outgrow some spares and fall short of others.
+pub(crate) fn values_of(round: u64) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut random = StdRng::seed_from_u64(round);
+    let bytes = random.random_range(400..600);
+    let pair =
+        |key: u32| (key.to_be_bytes().to_vec(), (0..bytes).map(|_| random.random()).collect());
+    (0..if round == 0 { 0 } else { 2_000 }).map(pair).collect()
+}
+
+/// Small tables, whose spares are never freed for their age.
+pub(crate) fn keeping_spares() -> Options {
+    Options { state_file_bytes: Some(256 << 10), idle_spare_lifetime: Duration::MAX, ..small() }
+}
+
+/// The files of deleted tables in the store at `directory`.
+pub(crate) fn spares(directory: impl AsRef<Path>) -> Vec<PathBuf> {
+    let is_spare = |it: &PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("SPARE-");
+    files(directory.as_ref().join("state"), "").into_iter().filter(is_spare).collect()
 }
 
 pub(crate) fn payload(index: u64, bytes: usize) -> Bytes {

@@ -24,5 +24,6 @@ mod recovery;
 mod salvage;
 mod snapshot_reads;
 mod snapshots;
+mod spares;
 mod unapplied;
 mod warming;

@@ -67,6 +67,13 @@ fn take_stretch<'a>(packed: &mut &'a [u8]) -> Option<(Table, &'a [u8])> {
 }
 
 impl Share<'_> {
+    /// About the size of its changes, including those that later ones replace.
+    pub(in crate::state) fn bytes(&self) -> usize {
+        let records =
+            self.records.iter().map(|it| PackedChanges::size_of(it.change.0, it.change.1));
+        records.chain(self.data.iter().map(|it| it.packed.len())).sum()
+    }
+
     /// Shows `add` the last change to each key, by ascending encoded key.
     pub(in crate::state) fn drain(self, mut add: impl FnMut(&[u8], Option<&[u8]>)) {
         let Share { table, records: mut changes, mut data } = self;

@@ -10,7 +10,7 @@ use crate::{
         engine::Engine,
         garbage::{Garbage, Origin, Progress, Reason},
         keys::Table,
-        tables::ingest::Ingestion,
+        tables::{ingest::Ingestion, spares::Writer},
     },
 };
 use itertools::Itertools;
@@ -188,8 +188,11 @@ impl Arrivals {
             for neighbours in
                 pieces.chunk_by(|one, next| next.is_first && next.copy.0 == one.copy.0 + 1)
             {
-                neighbours.iter().for_each(|piece| piece.add_to(&mut ingestion, table));
-                ingestion.cut();
+                let chunks = neighbours.iter().flat_map(|piece| piece.chunks_with(table));
+                let bytes = chunks.map(|chunk| chunk.bytes.len()).sum();
+                ingestion.add_run((Writer::Snapshot, table), bytes, |ingestion| {
+                    neighbours.iter().for_each(|piece| piece.add_to(ingestion, table));
+                });
             }
         }
         ingestion.commit();
@@ -198,11 +201,14 @@ impl Arrivals {
 }
 
 impl Piece {
+    fn chunks_with(&self, table: Table) -> impl Iterator<Item = &Chunk> {
+        self.chunks.iter().filter(move |chunk| chunk.tables.contains(&table))
+    }
+
     fn add_to(&self, ingestion: &mut Ingestion, table: Table) {
         let mut stored = table.key(self.copy.0, &[]);
         let prefix_bytes = stored.len();
-        let chunks = self.chunks.iter().filter(|chunk| chunk.tables.contains(&table));
-        let pairs = chunks.flat_map(|chunk| chunk::pairs(&chunk.bytes));
+        let pairs = self.chunks_with(table).flat_map(|chunk| chunk::pairs(&chunk.bytes));
         for (key, value) in pairs.filter(|(key, _)| Table::of(key) == table) {
             stored.truncate(prefix_bytes);
             stored.extend_from_slice(key);

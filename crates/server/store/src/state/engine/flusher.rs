@@ -8,7 +8,7 @@ use crate::{
         Key,
         buffer::Share,
         keys::{COPY_PREFIX_BYTES, Table},
-        tables::ingest::Ingestion,
+        tables::{ingest::Ingestion, spares::Writer},
     },
 };
 use quillmark_model::Cutoffs;
@@ -195,12 +195,14 @@ impl Engine {
         let mut ingestion = Ingestion::new(&self.tables, options, FLUSH);
         let mut balances =
             (share.table == Table::Numbers).then(|| self.tables.caches.balances.updates());
-        self.drain_at_pace(share, |key, value| {
-            balances.iter_mut().for_each(|balances| balances.set(key, value));
-            if key[0] == Table::History as u8 && Cutoffs::is_cutoff(&key[COPY_PREFIX_BYTES..]) {
-                self.flusher.has_cutoff.store(true, Relaxed);
-            }
-            ingestion.add(key, if key == stamp_key { Some(stamp) } else { value });
+        ingestion.add_run((Writer::Flush, share.table), share.bytes(), |ingestion| {
+            self.drain_at_pace(share, |key, value| {
+                balances.iter_mut().for_each(|balances| balances.set(key, value));
+                if key[0] == Table::History as u8 && Cutoffs::is_cutoff(&key[COPY_PREFIX_BYTES..]) {
+                    self.flusher.has_cutoff.store(true, Relaxed);
+                }
+                ingestion.add(key, if key == stamp_key { Some(stamp) } else { value });
+            });
         });
         ingestion.into_files()
     }

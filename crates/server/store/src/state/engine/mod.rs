@@ -84,6 +84,7 @@ impl Engine {
 
     pub(crate) fn note_synced(&self, index: u64) {
         self.synced.store(index, Ordering::Release);
+        self.tables.spares.note_commit(index);
     }
 
     /// Whose the group's current copy is, which, and an index that has been applied to it.

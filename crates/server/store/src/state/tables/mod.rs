@@ -1,19 +1,21 @@
 //! The sorted runs of each table: how files get in, are merged, and give back their space.
 
+mod budget;
 pub(crate) mod compaction;
+mod file_system;
 pub(crate) mod ingest;
 mod listener;
-pub(crate) mod reclaimer;
+pub(crate) mod spares;
 mod tuning;
 pub(crate) mod usage;
 
-use super::{caches::Caches, database::Database, keys::Table};
+use super::{caches::Caches, database::Database, file::File, keys::Table};
 use crate::{
     Descriptors, OpenError, Options, Room, directory::Directory, files, signal,
     space::watch::RoomWatch,
 };
 use compaction::{Compaction, filter::Filters};
-use reclaimer::Reclaimer;
+use spares::Spares;
 use std::{sync::Arc, thread::JoinHandle};
 
 /// The state store's files.
@@ -21,7 +23,7 @@ pub struct Tables {
     pub(super) caches: Caches,
     pub(super) compaction: Compaction,
     pub(super) space: Arc<RoomWatch>,
-    reclaimer: Reclaimer,
+    pub(super) spares: Arc<Spares>,
     /// For the files of incoming copies, of flushes, and of flushed history.
     pub(super) options: rocksdb::Options,
     pub(super) flush_options: rocksdb::Options,
@@ -41,18 +43,27 @@ impl Tables {
         Descriptors::claim().check_tables(directory.state())?;
         let (filters, caches) = (Filters::default(), Caches::new(sizes.cache_bytes));
         let is_direct = files::allows_direct_io(&directory.state_marker());
+        let space = RoomWatch::new(directory.disks()?, directory.state(), sizes.reserve_bytes)?;
+        let (space, pace) = (Arc::new(space), Arc::clone(&filters.pace));
+        let spares = Spares::new(directory.state(), space.clone(), pace, sizes.idle_spare_lifetime);
+        let spares = Arc::new(spares);
+        let environment = file_system::environment(spares.clone());
         let mut options = tuning::options(&caches.blocks.raw(), filters.clone(), is_direct)?;
+        let [mut flush_options, mut history_options] = [true, false].map(tuning::flush_options);
+        for options in [&mut options, &mut flush_options, &mut history_options] {
+            options.set_env(&environment);
+        }
         options.create_if_missing(directory.is_new);
         listener::stop_if_manifest_fails(&mut options);
         Ok(Tables {
             database: Arc::new(Database::open(directory, &options)?),
             caches,
             compaction: Compaction::new(filters, sizes, run_bytes),
-            space: Arc::new(RoomWatch::new(directory.disks()?, sizes.reserve_bytes)?),
-            reclaimer: Reclaimer::default(),
+            space,
+            spares,
             options,
-            flush_options: tuning::flush_options(true),
-            history_options: tuning::flush_options(false),
+            flush_options,
+            history_options,
             is_direct,
         })
     }
@@ -60,13 +71,13 @@ impl Tables {
     pub(super) fn start(self: &Arc<Self>) -> impl Iterator<Item = JoinHandle<()>> {
         let tables = Arc::clone(self);
         let sieve = signal::repeat("sieve", move || tables.update_sieve());
-        let threads = [self.start_reclaimer(), sieve, Arc::clone(&self.space).start()];
+        let threads = [self.spares.start_reclaimer(), sieve, Arc::clone(&self.space).start()];
         self.start_compaction().chain(threads)
     }
 
     pub(super) fn close(&self) {
         self.compaction.close();
-        self.reclaimer.close();
+        self.spares.close();
         self.caches.sieve.close();
         self.space.close();
     }
@@ -76,8 +87,20 @@ impl Tables {
         self.database.damaged_files()
     }
 
+    /// The size of the deleted tables that new ones have overwritten since the start.
+    pub fn reused_bytes(&self) -> u64 {
+        self.spares.counts.reused.get()
+    }
+
     pub(super) fn room(&self) -> Room {
         self.space.room()
+    }
+
+    /// Waits until no spare holds the bytes of a table that has been replaced. `None` once closed.
+    pub(crate) fn erase_spares(&self) -> Option<()> {
+        let files = || Table::ALL.map(|table| self.compaction.files(table));
+        let name = |file: &File| file.name.trim_start_matches('/').to_owned();
+        self.spares.erase(|| files().iter().flat_map(|files| files.iter().map(name)).collect())
     }
 
     /// `None` once closed.

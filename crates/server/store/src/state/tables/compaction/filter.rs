@@ -15,7 +15,7 @@ const SLICE_BYTES: usize = 128 << 10;
 /// What the filters of all compactions share.
 #[derive(Default, Clone)]
 pub(crate) struct Filters {
-    pub(super) pace: Arc<Pace>,
+    pub(in crate::state) pace: Arc<Pace>,
     unwanted: Arc<Mutex<Arc<BTreeSet<u64>>>>,
     /// The numbers of the copies that snapshots are reading, once for each.
     pub(in crate::state) pins: Arc<Mutex<Vec<u64>>>,

@@ -140,11 +140,6 @@ impl Compaction {
         self.filters.pace.debt()
     }
 
-    /// The fraction of its pace that background work is asked to keep to.
-    pub(super) fn share(&self) -> f64 {
-        self.filters.pace.share()
-    }
-
     pub(crate) fn note_flushed(&self, table: u8, bytes: usize) {
         self.filters.pace.note_flushed(table.into(), bytes, Instant::now());
     }
@@ -249,7 +244,6 @@ impl Tables {
         self.caches
             .blocks
             .observe(tables[Table::Numbers as usize].iter().map(|it| it.entries).sum());
-        self.hold_tables(tables.iter().flatten().map(|file| &file.name[..]));
         compaction.change(|shared| shared.files = tables.map(Arc::new));
     }
 

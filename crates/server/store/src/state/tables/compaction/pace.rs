@@ -4,7 +4,10 @@
 //! either: a bulk load needs ten times what a calm node does. So each merge is geared to what has been
 //! flushed lately. When a bulk load ends, the merges that it leaves slow down within seconds.
 
-use crate::{signal::Signal, state::keys::TABLES};
+use crate::{
+    signal::Signal,
+    state::{keys::TABLES, tables::budget::Budget},
+};
 use parking_lot::Mutex;
 use std::{
     cell::Cell,
@@ -57,6 +60,7 @@ pub(in crate::state) struct Pace {
     is_awaited: AtomicBool,
     pub(super) is_hurried: AtomicBool,
     pub(super) is_short: AtomicBool,
+    budget: Budget,
     pub(super) stop: Signal<()>,
 }
 
@@ -66,7 +70,7 @@ impl Pace {
         self.withheld.store(100 - ((share * 100.0) as u64).clamp(1, 100), Relaxed);
     }
 
-    pub(super) fn share(&self) -> f64 {
+    fn share(&self) -> f64 {
         (100 - self.withheld.load(Relaxed)) as f64 / 100.0
     }
 
@@ -85,10 +89,29 @@ impl Pace {
         *self.inflows[table].lock() = Some((inflow, now));
     }
 
+    /// Charges the budget of bulk work for a request.
+    pub(in crate::state) fn charge(&self, bytes: u64) {
+        self.budget.charge(bytes, self.share(), Instant::now());
+    }
+
+    /// How long it takes until that budget has room again.
+    pub(in crate::state) fn wait(&self) -> Duration {
+        self.budget.wait(Instant::now())
+    }
+
+    /// Whether nothing waits for this compaction, so that it can give way to other bulk work.
+    fn can_wait(&self, speed: Speed) -> bool {
+        let Speed::Table(table) = speed else { return false };
+        let hurries = [&self.is_short, &self.is_hurried, &self.is_awaited];
+        self.debts[table].load(Relaxed) < HARMLESS_DEBT
+            && !hurries.iter().any(|it| it.load(Relaxed))
+    }
+
     /// Sleeps for what remains of the time that `bytes`, begun at `since`, should take.
     pub(super) fn spend(&self, bytes: usize, since: Instant) {
         let time = Duration::from_secs_f64(bytes as f64 / self.rate(SPEED.get(), since));
         let rest = time.saturating_sub(since.elapsed());
+        let rest = if self.can_wait(SPEED.get()) { rest.max(self.wait()) } else { rest };
         if !rest.is_zero() {
             self.stop.pause(rest);
         }

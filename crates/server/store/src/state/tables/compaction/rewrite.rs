@@ -3,7 +3,10 @@
 use super::{File, RETRY_INTERVAL, Speed, Table, ffi, pace, steering::Steering, step};
 use crate::{
     error::{OrFatal, fatal},
-    state::tables::Tables,
+    state::tables::{
+        Tables,
+        spares::{Job, Writer},
+    },
 };
 use std::sync::Arc;
 
@@ -34,8 +37,10 @@ impl Tables {
             floor_bytes: self.room().compaction_floor_bytes(),
             has_stopped: false,
         };
-        let (outcome, has_stopped) =
-            steering.run(|| ffi::compact_files(&self.database.db, names, level, file_bytes));
+        let (table, input_bytes) = (files[0].first[0], step::bytes(files));
+        let job = Job { writer: Writer::Compaction, table, input_bytes, file_bytes };
+        let compact = || ffi::compact_files(&self.database.db, names, level, file_bytes);
+        let (outcome, has_stopped) = steering.run(|| self.spares.forecasts.during(job, compact));
         self.list_files();
         compaction.change(|shared| {
             shared.running.remove(&number);

@@ -2,12 +2,15 @@
 
 pub(crate) mod props;
 
-use super::Tables;
+use super::{
+    Tables,
+    spares::{Job, Writer},
+};
 use crate::{
     error::OrFatal,
     files::names,
     ownership::INCOMING,
-    state::{database::table_writer::TableWriter, file::BOTTOM},
+    state::{database::table_writer::TableWriter, file::BOTTOM, keys::Table},
 };
 use rocksdb::{Error, IngestExternalFileOptions, Options};
 use std::{
@@ -33,6 +36,22 @@ impl<'a> Ingestion<'a> {
         action: &'static str,
     ) -> Ingestion<'a> {
         Ingestion { tables, options, action, open: None, files: Vec::new() }
+    }
+
+    /// Has `add` add about `input_bytes` of keys and values to one table, in files of their own.
+    pub(crate) fn add_run(
+        &mut self,
+        (writer, table): (Writer, Table),
+        input_bytes: usize,
+        add: impl FnOnce(&mut Self),
+    ) {
+        let (tables, table, input_bytes) = (self.tables, table as u8, input_bytes as u64);
+        let job = Job { writer, table, input_bytes, file_bytes: tables.compaction.file_bytes };
+        self.cut();
+        tables.spares.forecasts.during(job, || {
+            add(self);
+            self.cut();
+        });
     }
 
     /// Adds a value, or a deletion. Keys must ascend.
