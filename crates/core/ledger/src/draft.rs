@@ -200,7 +200,7 @@ impl Desk<'_> {
         findings.kept_after = ledger.summary.extent.kept_after;
         let run = ledger.finish();
         // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.
-        if findings.unfinished.is_some() {
+        if findings.unfinished.is_some() || ledger.has_paid {
             link = xxh3_64_with_seed(run.packed().as_bytes(), link);
         }
         // A vote tells only that its conditions hold, as they may for two values that are each wrong.

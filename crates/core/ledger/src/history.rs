@@ -21,6 +21,7 @@ mod legibility;
 mod load;
 mod news;
 mod oldest;
+mod outbox;
 mod page;
 mod pieces;
 mod portable;
@@ -45,6 +46,8 @@ pub use load::Load;
 pub(crate) use load::Unloaded;
 pub use news::News;
 pub use oldest::UsedHead;
+pub use outbox::Collection;
+pub(crate) use outbox::OutboxLeg;
 pub use pieces::pieces_of;
 pub(crate) use recency::has_change_after;
 pub(crate) use statement::answer;
@@ -92,6 +95,8 @@ pub(crate) struct Label<'a> {
     pub(crate) accounts: u32,
     pub(crate) memo: &'a [u8],
     pub(crate) is_transaction: bool,
+    /// The [legs](OutboxLeg) that it owes to other groups. Only the first change of a payment has any.
+    pub(crate) outbox: &'a [u8],
 }
 
 /// The parts of a ledger that history works on.

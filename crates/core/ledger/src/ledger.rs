@@ -55,6 +55,8 @@ pub struct Ledger<'a> {
     pub(crate) prune_after: Option<u64>,
     pub(crate) backdate: Option<u64>,
     pub(crate) unfinished: Option<Unfinished>,
+    /// Whether the present entry has held a payment.
+    pub(crate) has_paid: bool,
     /// The largest reply that the present step may store.
     allowed_bytes: usize,
     /// What the legs that it has tried would move to history.
@@ -99,6 +101,7 @@ impl<'a> Ledger<'a> {
             prune_after,
             backdate,
             unfinished,
+            has_paid: false,
             allowed_bytes,
             moved_bytes: 0,
             grounds: Cell::new(0),
@@ -172,6 +175,7 @@ impl<'a> Ledger<'a> {
     }
 
     fn close_tally(&mut self, begins_term: bool) {
+        self.has_paid = std::mem::take(&mut self.summary.tally.has_paid);
         self.unfinished = self.summary.tally.close(begins_term);
     }
 

@@ -34,9 +34,9 @@ pub use draft::{Desk, Draft, Findings, Stack};
 pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
 pub use history::{
-    Audit, Beginning, CutReader, Errand, Excerpt, Expiry, Extent, Legibility, Load, News, NoCut,
-    Place, Remains, RoomToSettle, Stretch, Thresholds, Trace, Traced, UsedHead, pieces_of,
-    visit_commits,
+    Audit, Beginning, Collection, CutReader, Errand, Excerpt, Expiry, Extent, Legibility, Load,
+    News, NoCut, Place, Remains, RoomToSettle, Stretch, Thresholds, Trace, Traced, UsedHead,
+    pieces_of, visit_commits,
 };
 pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};
@@ -47,6 +47,7 @@ pub use preview::preview;
 pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
 pub use transactions::{
-    Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Unfinished, Verdict, Work,
-    visit_intents, visit_intents_from,
+    Answer, Attempt, CREDIT_LIMIT, Counted, Credit, Demand, Deposit, Leftover, Payee, PayerGroups,
+    Payment, Prepare, PrepareId, Role, STANDING_TERM_NANOS, Seen, StandingPrepare, Step, Terms,
+    Unfinished, Verdict, Work, visit_intents, visit_intents_from,
 };

@@ -70,6 +70,9 @@ impl Summary {
                     ((self.tally, self.settlement), from.0) =
                         postcard::take_from_bytes(from.0).ok()?;
                 }
+                if from.0.len() > SIGNATURE_BYTES {
+                    self.tally.standing_from = from.word().filter(|&it| it != 0)?;
+                }
                 from.array::<SIGNATURE_BYTES>()?;
             }
             _ => return None,
@@ -104,6 +107,9 @@ impl Summary {
             self.extent.encode(self.time, out);
             if (self.tally, self.settlement) != Default::default() {
                 out.value(&(self.tally, self.settlement));
+            }
+            if self.tally.standing_from != 0 {
+                out.word(self.tally.standing_from);
             }
         } else if self.restore_epoch != 0 {
             out.word(self.restore_epoch);

@@ -4,6 +4,7 @@
 //! before, its id, a varint, its memo and its number of keys, and for each of those the key and its value.
 //! The varint is four times its number of accounts, plus 2 for a transaction, plus 1 if a word follows with the
 //! [surplus](super::preimages::add) of its preimages. The balance's key is written as an empty one.
+//! If the varint has [`HAS_OUTBOX`] too, the memo is followed by an [outbox](super::outbox).
 //!
 //! A value begins with a varint. Its lowest bit says whether a delta comes after the value. The rest is
 //! 0 for a missing value, 1 for a long one that is left out, and otherwise 2 more than its length.
@@ -22,6 +23,9 @@ use quillmark_model::section::HISTORY;
 const MAX_SHORT_BYTES: usize = 24;
 /// A page ends once it has passed this, so that finding one change stays cheap.
 const PAGE_BYTES: usize = 4 << 10;
+
+/// It is above any number of accounts.
+const HAS_OUTBOX: u32 = 1 << 12;
 
 /// What a page says of a value.
 #[derive(Clone, Copy)]
@@ -143,11 +147,15 @@ pub(super) fn append(
     page.varint(gap);
     page.string(label.id);
     let flags = u64::from(label.is_transaction) << 1 | u64::from(surplus != 0);
-    page.varint(u64::from(label.accounts) << 2 | flags);
+    let outbox = if label.outbox.is_empty() { 0 } else { HAS_OUTBOX };
+    page.varint(u64::from(label.accounts << 2 | outbox) | flags);
     if surplus != 0 {
         page.word(surplus);
     }
     page.string(label.memo);
+    if outbox != 0 {
+        page.string(label.outbox);
+    }
     page.varint(trail.keys().len() as u64);
     for change in trail.keys() {
         page.string(if change.key == BALANCE { &[] } else { change.key });
@@ -163,8 +171,10 @@ pub(super) fn decode(last_time: u64, page: &[u8]) -> Option<Page<'_>> {
         time = time.checked_add(from.varint()?)?;
         let (id, front) = (from.string()?, from.varint32()?);
         let surplus = if front & 1 == 1 { from.word()? } else { 0 };
-        let (accounts, is_transaction) = (front >> 2, front & 2 != 0);
-        let label = Label { time, id, accounts, memo: from.string()?, is_transaction };
+        let (accounts, is_transaction) = ((front & !HAS_OUTBOX) >> 2, front & 2 != 0);
+        let memo = from.string()?;
+        let outbox = if front & HAS_OUTBOX == 0 { &[] } else { from.string()? };
+        let label = Label { time, id, accounts, memo, is_transaction, outbox };
         let keys = (0..from.varint()?).map(|_| {
             let (key, (value, delta)) = (from.string()?, read_value(from)?);
             Some((if key.is_empty() { BALANCE } else { key }, value, delta))

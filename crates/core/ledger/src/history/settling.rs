@@ -22,7 +22,7 @@ pub(crate) use backlog::room_to_settle;
 use bytes::Bytes;
 use quillmark_model::section::STANDINGS;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 /// Enough for a payment with the longest memo.
 const USUAL_CHANGE_BYTES: usize = 2 << 10;
@@ -44,8 +44,38 @@ struct Details<'a> {
     account: &'a [u8],
     accounts: u32,
     memo: &'a [u8],
-    is_transaction: bool,
+    origin: Origin<'a>,
     keys: SmallVec<[(&'a [u8], Effect<'a>); 2]>,
+}
+
+/// What kind of write has made a change.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Origin<'a> {
+    Plain,
+    Transaction,
+    /// With its outbox.
+    Payment(&'a [u8]),
+}
+
+impl<'a> Details<'a> {
+    fn new(
+        account: Account<'a>,
+        Label { id, accounts, memo, is_transaction, outbox, .. }: Label<'a>,
+        keys: SmallVec<[(&'a [u8], Effect<'a>); 2]>,
+    ) -> Details<'a> {
+        let origin = match outbox {
+            [_, ..] => Origin::Payment(outbox),
+            [] if is_transaction => Origin::Transaction,
+            [] => Origin::Plain,
+        };
+        Details { id, account: account.name, accounts, memo, origin, keys }
+    }
+
+    fn label(&self, time: u64) -> Label<'a> {
+        let Details { id, accounts, memo, origin, .. } = *self;
+        let outbox = if let Origin::Payment(outbox) = origin { outbox } else { &[] };
+        Label { time, id, accounts, memo, is_transaction: !matches!(origin, Origin::Plain), outbox }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -75,8 +105,7 @@ impl Recorder {
         is_second: bool,
         group: &mut Group<'_, '_>,
     ) {
-        let (Label { time, id, accounts, memo, is_transaction }, overlay) =
-            (label, &mut *group.overlay);
+        let (time, overlay) = (label.time, &mut *group.overlay);
         let has_backlog = group.settlement.first_unsettled.is_some();
         let keys = self.trail.keys().map(|KeyChange { key, before, after, delta }| {
             let slot = standing_of(account, key, has_backlog, overlay);
@@ -85,14 +114,41 @@ impl Recorder {
             overlay.edits.set(slot, Some(&new));
             (key, delta.map_or(Effect::Set(after), Effect::Add))
         });
-        let (keys, account) = (keys.collect(), account.name);
-        let mut details = encode(&Details { id, account, accounts, memo, is_transaction, keys });
+        let mut details = encode(&Details::new(account, label, keys.collect()));
         let bytes = if is_second { details.len() + self.trail.replaced_bytes() } else { 0 };
         let moved = bytes.saturating_sub(USUAL_CHANGE_BYTES) as u32;
         if moved > 0 {
             details.value(&moved);
         }
         self.unsettled.push(Unsettled { time, details: details.into(), moved });
+    }
+
+    /// The same for each of some `credits`, whose sum the trail has added to its one key.
+    pub(crate) fn defer_credits<'a>(
+        &mut self,
+        account: Account<'_>,
+        credits: impl ExactSizeIterator<Item = (Label<'a>, i64)>,
+        group: &mut Group<'_, '_>,
+    ) {
+        let KeyChange { key, before, .. } = self.trail.keys().next().expect("it has added");
+        let (has_backlog, overlay) =
+            (group.settlement.first_unsettled.is_some(), &mut *group.overlay);
+        let slot = standing_of(account, key, has_backlog, overlay);
+        let old = standing_in(slot, overlay).unwrap_or(Standing { waiting: 0, value: before });
+        let waiting = old.waiting.saturating_add(credits.len() as u64);
+        let new = encode(&Standing { waiting, ..old });
+        overlay.edits.set(slot, Some(&new));
+        let mut all = Vec::with_capacity(96 * credits.len());
+        let ends = Vec::from_iter(credits.map(|(label, amount)| {
+            all.value(&Details::new(account, label, smallvec![(key, Effect::Add(amount))]));
+            (label.time, all.len())
+        }));
+        let (all, mut start) = (Bytes::from(all), 0);
+        self.unsettled.extend(ends.into_iter().map(|(time, end)| Unsettled {
+            time,
+            details: all.slice(std::mem::replace(&mut start, end)..end),
+            moved: 0,
+        }));
     }
 
     /// Records the changes that are before `limit`, or the first of them, and stores the others.
@@ -114,8 +170,8 @@ impl Recorder {
     }
 
     fn settle_one(&mut self, time: u64, details: &[u8], group: &mut Group<'_, '_>) -> Option<()> {
-        let Details { id, account, accounts, memo, is_transaction, keys } =
-            postcard::from_bytes(details).ok()?;
+        let details: Details<'_> = postcard::from_bytes(details).ok()?;
+        let (label, Details { account, keys, .. }) = (details.label(time), details);
         let (account, mut digits) = (Account::new(account), itoa::Buffer::new());
         self.trail.begin(usize::MAX);
         for (key, effect) in keys {
@@ -134,7 +190,7 @@ impl Recorder {
                 (waiting > 1).then(|| encode(&Standing { waiting: waiting - 1, value: after }));
             group.overlay.edits.set(slot, left.as_deref());
         }
-        self.record(account, Label { time, id, accounts, memo, is_transaction }, group);
+        self.record(account, label, group);
         Some(())
     }
 }

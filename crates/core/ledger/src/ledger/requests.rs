@@ -197,7 +197,8 @@ impl Ledger<'_> {
             let (recorder, mut group) = self.history();
             recorder.forgo(account, time, &mut group);
         } else if ending == Ending::Changed && is_kept {
-            let label = Label { time, id, accounts: 1, memo: &[], is_transaction: false };
+            let label =
+                Label { time, id, accounts: 1, memo: &[], is_transaction: false, outbox: &[] };
             self.record(account, label, self.must_defer());
         } else if ending == Ending::Changed {
             self.end_pages();

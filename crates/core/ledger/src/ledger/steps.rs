@@ -2,7 +2,8 @@
 
 use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
-    EncodedReply, Errand, Expiry, Oversized, Stretch, Trace, Traced, Work,
+    Answer, Collection, Credit, EncodedReply, Errand, Expiry, Oversized, Payee, Stretch, Trace,
+    Traced, Work,
     draft::chain,
     entry::OpRef,
     history::{Label, has_change_after},
@@ -129,9 +130,11 @@ impl Books for Ledger<'_> {
 
     fn commit(&mut self, commit: Commit<'_>) {
         // Only after a recovery that has lost votes could it be earlier. What has settled is final.
-        let Commit { accounts, memo, ref id, .. } = commit;
+        let Commit { accounts, memo, ref id, outbox, .. } = commit;
         let time = commit.time.max(self.open_from);
-        let label = Label { time, id, accounts, memo, is_transaction: true };
+        let mut label = Label { time, id, accounts, memo, is_transaction: true, outbox };
+        // A payment has the time of its own step, as a plain write does.
+        let is_deferred = outbox.is_empty() || self.must_defer();
         self.summary.time = self.summary.time.max(label.time);
         self.summary.version += u64::from(!commit.legs.is_empty());
         for leg in commit.legs {
@@ -141,9 +144,39 @@ impl Books for Ledger<'_> {
             });
             let account = Account::new(&leg.account);
             if self.run_operations(account, ops, Some(usize::MAX)) == Ending::Changed {
-                self.record(account, label, true);
+                self.record(account, label, is_deferred);
+                label.outbox = &[];
             }
         }
+    }
+
+    fn credit(&mut self, Payee { account, key, .. }: &Payee, credits: &[Credit<'_>]) {
+        if credits.is_empty() {
+            return;
+        }
+        let delta = credits.iter().fold(0_i64, |sum, it| sum.saturating_add(it.amount));
+        let (account, add) = (Account::new(account), OpRef::Add { key, delta, floor: None });
+        self.summary.version += credits.len() as u64;
+        let ending = self.run_operations(account, [add].into_iter(), Some(usize::MAX));
+        // Its lock and its escrow leave only damage as a cause.
+        if self.demand((ending == Ending::Changed).then_some(())).is_some() {
+            let changes = credits.iter().map(|&Credit { time, id, amount, accounts, memo }| {
+                (Label { time, id, accounts, memo, is_transaction: true, outbox: &[] }, amount)
+            });
+            let (recorder, mut group) = self.history();
+            recorder.defer_credits(account, changes, &mut group);
+        }
+    }
+
+    fn raise_time(&mut self, time: u64) {
+        self.summary.time = self.summary.time.max(time);
+    }
+
+    fn collect(&mut self, collection: &Collection) -> Answer {
+        self.end_pages();
+        let (credits, next) =
+            collection.run(self.recorder.as_deref(), &self.summary, &self.overlay);
+        Answer::Credits(credits, next)
     }
 
     fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool {

@@ -1,3 +1,5 @@
+mod standing;
+
 use super::{Group, last_result, request};
 use crate::{
     Answer, Attempt, Batch, Command, Counted, Heading, Prepare, Role, Seen, Step, Trace, Traced,

@@ -1,6 +1,6 @@
 //! What the rules of transactions need from a group's ledger.
 
-use crate::{Expiry, Oversized, Stretch, Trace, Traced, Work};
+use crate::{Answer, Collection, Credit, Expiry, Oversized, Payee, Stretch, Trace, Traced, Work};
 use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.
@@ -37,6 +37,13 @@ pub(crate) trait Books: Records {
     /// Makes the changes of some legs, without their conditions, and raises the group's time to theirs.
     fn commit(&mut self, commit: Commit<'_>);
 
+    /// The same for the credits of a deposit, but that the group's time must be beyond theirs already.
+    fn credit(&mut self, payee: &Payee, credits: &[Credit<'_>]);
+
+    fn raise_time(&mut self, time: u64);
+
+    fn collect(&mut self, collection: &Collection) -> Answer;
+
     /// Whether a change with this id and time waits to settle.
     fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool;
 
@@ -63,4 +70,6 @@ pub(crate) struct Commit<'a> {
     pub(crate) memo: &'a [u8],
     /// How many accounts the write changes, in all groups.
     pub(crate) accounts: u32,
+    /// The credits that it owes under standing prepares, for its first change to keep.
+    pub(crate) outbox: &'a [u8],
 }

@@ -14,6 +14,7 @@ mod prepare;
 mod queries;
 mod records;
 mod revival;
+mod standing;
 mod step;
 
 pub(crate) use books::{Books, Commit, Records};
@@ -22,6 +23,10 @@ pub use queries::{visit_intents, visit_intents_from};
 pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub(crate) use revival::note_revival;
+pub use standing::{
+    CREDIT_LIMIT, Credit, Demand, Deposit, Payee, PayerGroups, Payment, PrepareId,
+    STANDING_TERM_NANOS, StandingPrepare, Terms,
+};
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Verdict, Work};
 
 use crate::{Errand, Oversized};
@@ -34,9 +39,22 @@ pub(crate) fn run(
     books: &mut impl Books,
 ) -> Result<Reply, Oversized> {
     let step = Step::decode(step);
-    // A cut raises the time of every group, which the manager need not hear of.
-    tally.has_news |= !matches!(&step, Some(Step::Forget(attempts)) if attempts.is_empty());
+    match &step {
+        // A cut or a sweep raises the time of every group, which the manager need not hear of.
+        Some(Step::Forget(attempts)) if attempts.is_empty() => {}
+        Some(Step::Collect(_)) => {}
+        Some(Step::Pay(_)) => tally.has_paid = true,
+        _ => tally.has_news = true,
+    }
     let answer = match step {
+        Some(Step::Pay(payment)) => return standing::payment::pay(&payment, tally, books),
+        Some(Step::Open(prepare, _)) => standing::open(&prepare, tally, books),
+        Some(Step::Deposit(deposit)) => standing::deposit(&deposit, tally, books),
+        Some(Step::Seal(id)) => standing::seal(id, tally, books),
+        Some(Step::Collect(collection)) => {
+            books.raise_time(collection.fence);
+            books.collect(&collection)
+        }
         Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),
         Some(Step::Prepare(prepare, forgotten)) => {
             decide::forget(&forgotten, tally, books);
@@ -66,6 +84,7 @@ pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Repl
         Some(Step::Search { through, from }) => {
             queries::search(through, from, tally, books).at(books.time())
         }
+        Some(Step::ListStanding) => standing::list(tally, books),
         Some(Step::Trace(trace)) => queries::trace(trace, tally, books).at(books.time()),
         Some(Step::Errand(Errand::Read(stretch))) => books.read_changes(&stretch),
         _ => malformed(),

@@ -63,7 +63,11 @@ pub(super) fn prepare(
     Ok(Answer::Vote(time).at(time))
 }
 
-fn remember_failure(work: &Work, reply: Reply, books: &mut impl Books) -> Result<Reply, Oversized> {
+pub(super) fn remember_failure(
+    work: &Work,
+    reply: Reply,
+    books: &mut impl Books,
+) -> Result<Reply, Oversized> {
     if reply.refusal().is_none() {
         books.allow(&reply)?;
         books.remember(work, &reply);
@@ -72,7 +76,11 @@ fn remember_failure(work: &Work, reply: Reply, books: &mut impl Books) -> Result
 }
 
 /// Why the legs cannot run now: a condition fails against the true value, or an intent is in the way.
-fn objection(work: &Work, claims: &[Claim<'_>], books: &mut impl Books) -> Option<Reply> {
+pub(super) fn objection(
+    work: &Work,
+    claims: &[Claim<'_>],
+    books: &mut impl Books,
+) -> Option<Reply> {
     let held = |is_outranked| Some(Refusal::held(is_outranked).into());
     let obstacles = claims.iter().filter_map(Claim::obstacle);
     if let Some(is_outranked) = obstacles.map(|lock| lock.outranks(work.rank())).max() {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `a`, an attempt | Its intent, and then at home its decision |
 //! | `l`, an account, a key | The [lock](super::locks) on that key. With no account, on a request id. With no key, the budget of large legs. |
+//! | `s`, and `s` with an id | The terms of all [standing prepares](super::standing), and each of those |
 //! | `v`, and `d` | The [cohorts](super::cohorts) of the intents, and of the decisions |
 
 use super::{Attempt, Books, Prepare, Records, cohorts::Cohorts};
@@ -36,8 +37,14 @@ pub(crate) struct Tally {
     oldest_vote: u64,
     /// No attempt that was born by this time is prepared any more.
     pub(crate) bar: u64,
+    /// No credit that a standing prepare has yet to deposit is earlier. It is 0 if there is none. The summary stores it apart.
     #[serde(skip)]
-    has_released: bool,
+    pub(crate) standing_from: u64,
+    #[serde(skip)]
+    pub(super) has_released: bool,
+    /// Whether the present entry has held a payment.
+    #[serde(skip)]
+    pub(crate) has_paid: bool,
     /// Whether the present entry has held a step.
     #[serde(skip)]
     pub(super) has_news: bool,
@@ -51,7 +58,9 @@ pub struct Unfinished {
     pub decisions: u32,
     /// What those intents may yet come to store.
     pub room: u32,
-    /// Whether the last entry has ended an intent.
+    /// The earliest time that its standing prepares keep open, or 0 if it has none.
+    pub standing_from: u64,
+    /// Whether the last entry has ended an intent, or taken a deposit.
     pub has_released: bool,
 }
 
@@ -74,13 +83,20 @@ pub(super) struct Slot {
 }
 
 impl Tally {
+    /// Standing prepares count.
     pub(crate) fn has_intents(&self) -> bool {
-        self.intents > 0
+        self.intents > 0 || self.standing_from != 0
+    }
+
+    /// Standing prepares aside.
+    pub(super) fn oldest_intent(&self) -> Option<u64> {
+        (self.intents > 0).then_some(self.oldest_vote)
     }
 
     /// No write that is still to be made here can have an earlier time, or one that the group has passed.
     pub(crate) fn oldest_vote(&self) -> Option<u64> {
-        self.has_intents().then_some(self.oldest_vote)
+        let standing = Some(self.standing_from).filter(|&it| it != 0);
+        self.oldest_intent().into_iter().chain(standing).min()
     }
 
     /// Must follow the requests of each entry. Returns what its leader should hear of, if anything.
@@ -89,6 +105,7 @@ impl Tally {
             intents: self.intents,
             decisions: self.decisions,
             room: self.room,
+            standing_from: self.standing_from,
             has_released: std::mem::take(&mut self.has_released),
         };
         let is_inherited = begins_term && unfinished != Unfinished::default();
@@ -120,7 +137,7 @@ impl Tally {
         }
         Cohorts::Intents.join(vote, work.attempt.born, self.intents == 0, books);
         self.room = self.room.saturating_add(record.room());
-        self.oldest_vote = self.oldest_vote().unwrap_or(vote);
+        self.oldest_vote = self.oldest_intent().unwrap_or(vote);
         self.intents = self.intents.saturating_add(1);
     }
 

@@ -10,14 +10,15 @@ use bytes::Bytes;
 /// The group may have voted on any earlier attempt, or barred it. A second vote would give that a second time.
 pub(crate) fn note_revival(time: u64, tally: &mut Tally, books: &mut impl Books) {
     tally.bar = tally.bar.max(time);
-    if tally.has_intents() {
+    super::standing::note_revival(time, tally, books);
+    if tally.oldest_intent().is_some() {
         Cohorts::Intents.note_revival(time, books);
     }
 }
 
 /// The time up to which the group's intents are inherited, if any may be.
 pub(super) fn revived_at(tally: &Tally, copy: &impl Records) -> Option<u64> {
-    tally.oldest_vote().filter(|&vote| vote <= tally.bar)?;
+    tally.oldest_intent().filter(|&vote| vote <= tally.bar)?;
     Cohorts::revival_in(&copy.get(&Cohorts::Intents.key())?)
 }
 

@@ -1,9 +1,10 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
-use super::{Commit, records::encode};
-use crate::{Errand, Trace, Traced};
+use super::{Commit, Demand, Deposit, Payment, PrepareId, StandingPrepare, Terms, records::encode};
+use crate::{Collection, Errand, Trace, Traced};
 use bytes::Bytes;
 use prost::Message;
+use quillmark_model::{BootId, GroupId, NodeId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, limits::ID_BYTES, op::Kind, step_class};
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +78,7 @@ pub struct Counted {
     pub vote: u64,
 }
 
-/// A request that only nodes send. All but `Run`, `Conclude` and a home's `Prepare` may arrive late, or many times.
+/// A request that only nodes send. All but `Run`, `Pay`, `Conclude` and a home's `Prepare` may arrive late, or many times.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Step {
@@ -118,6 +119,20 @@ pub enum Step {
     },
     /// Takes back a home's vote, so that no commit is decided any more. The intent stays until an abort is.
     Retract(Attempt),
+    /// Asks for a standing prepare, at this ledger time.
+    Open(Box<StandingPrepare>, u64),
+    /// A whole payment, whose other legs are credits under standing prepares.
+    Pay(Payment),
+    /// Brings such credits to their account.
+    Deposit(Deposit),
+    /// Stops the renewals of a standing prepare.
+    Seal(PrepareId),
+    /// Finds its credits in a payer's group.
+    Collect(Collection),
+    /// Reads the terms of all standing prepares.
+    ListStanding,
+    /// Asks the `neighbour` of a sealed prepare in which groups its `holder` may have paid. This never reaches the ledger.
+    ListPayers { holder: (NodeId, BootId), neighbour: BootId, terms: Terms },
 }
 
 /// A group's version and time, as a read has found them.
@@ -146,6 +161,16 @@ pub enum Answer {
     Inherited(Vec<(Leftover, Option<Vec<Trace>>)>, Option<Attempt>),
     /// What a trace has found. If that is nothing, a group that holds the intent gives its vote instead.
     Traced(Traced),
+    /// The group holds this standing prepare.
+    Standing(Terms, Demand),
+    /// The same, and it is sealed.
+    Sealed(Terms, Box<StandingPrepare>),
+    /// It holds these.
+    AllStanding(Vec<Terms>),
+    /// Some encoded credits that a collection has found, and its next step.
+    Credits(Bytes, Option<Collection>),
+    /// No other group has, or will ever have, a credit that the prepare has yet to deposit.
+    Payers(Vec<GroupId>),
 }
 
 /// An intent or a decision that should have ended by now.
@@ -178,7 +203,7 @@ impl Work {
     pub(super) fn at(&self, time: u64) -> Commit<'_> {
         let legs = self.legs().map(|(_, leg)| leg).filter(|leg| leg.writes()).collect();
         let Work { attempt: Attempt { id, .. }, accounts, .. } = *self;
-        Commit { legs, time, id, memo: &self.transact.memo, accounts }
+        Commit { legs, time, id, memo: &self.transact.memo, accounts, outbox: &[] }
     }
 
     /// Its locks, and then its values and their history.
@@ -211,6 +236,8 @@ impl Step {
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
             Step::Trace(_) | Step::LookAgain { .. } => (step_class::READS, 0),
+            Step::ListStanding | Step::ListPayers { .. } => (step_class::READS, 0),
+            Step::Open(..) => (step_class::JOINS, 0),
             Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
                 (step_class::JOINS, work.room())
             }
@@ -235,10 +262,16 @@ impl Step {
         Some(room)
     }
 
+    /// Whether `request` holds a deposit.
+    pub fn is_deposit(request: &Request) -> bool {
+        request.ends_work() && matches!(Step::of(request), Some(Step::Deposit(_)))
+    }
+
     /// The legs that it begins, if any.
     pub fn work(&self) -> Option<&Work> {
         match self {
             Step::Run(work)
+            | Step::Pay(Payment { work, .. })
             | Step::Prepare(Prepare { work, .. }, _)
             | Step::Conclude(Prepare { work, .. }, ..) => Some(work),
             _ => None,
@@ -254,6 +287,9 @@ impl Step {
             }
             Step::Resolve(_, Some(counted)) => counted.time,
             Step::Inquire(attempt) => attempt.born,
+            Step::Open(_, time) => *time,
+            Step::Deposit(deposit) => deposit.clock.max(deposit.through),
+            Step::Collect(collection) => collection.fence,
             _ => 0,
         }
     }

@@ -6,17 +6,21 @@ use crate::overlay::Span;
 impl Unsettled {
     /// Its account, and the rest but for its keys.
     fn label(&self) -> Option<(&[u8], Label<'_>)> {
-        let Details { id, account, accounts, memo, is_transaction, .. } =
-            postcard::from_bytes(&self.details).ok()?;
-        Some((account, Label { time: self.time, id, accounts, memo, is_transaction }))
+        let details: Details<'_> = postcard::from_bytes(&self.details).ok()?;
+        Some((details.account, details.label(self.time)))
     }
 }
 
 impl Recorder {
+    /// Those of the changes that the present entry has deferred.
+    pub(crate) fn unsettled_labels(&self) -> impl Iterator<Item = Label<'_>> {
+        self.unsettled.iter().filter_map(Unsettled::label).map(|(_, label)| label)
+    }
+
     /// Whether a change with this id and time waits, of this entry or an earlier one.
     pub(crate) fn holds(&self, id: &[u8], time: u64, group: &Group<'_, '_>) -> bool {
         let is_it = |label: Label<'_>| label.time == time && label.id == id;
-        let mut is_found = self.unsettled.iter().filter_map(Unsettled::label).any(|it| is_it(it.1));
+        let mut is_found = self.unsettled_labels().any(is_it);
         let [start, end] = keys_through(time);
         group.overlay.scan(Span::ascending(&start, &end), &mut |_, record| {
             let read = visit(record, |_, label| is_found |= is_it(label));

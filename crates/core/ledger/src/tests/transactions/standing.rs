@@ -1,0 +1,149 @@
+use super::{attempt, last_result, prepare};
+use crate::{
+    Answer, Collection, Command, Credit, Deposit, Head, Heading, Payee, PayerGroups, Payment,
+    PrepareId, STANDING_TERM_NANOS, StandingPrepare, Step, Terms, Work, tests::Group,
+};
+use quillmark_model::{BootId, Membership, ReplicaId};
+use quillmark_proto::{Leg, Op, Reply, Transact};
+use std::collections::BTreeSet;
+
+const ID: PrepareId = PrepareId(7);
+
+fn open() -> Step {
+    let payee = Payee::of(&Leg::new("shop", [Op::add("balance", 0, None)])).unwrap().0;
+    let (holder, payers) = ((1, BootId(1)), PayerGroups::default());
+    Step::Open(StandingPrepare { id: ID, payee, holder, neighbour: None, payers }.into(), 0)
+}
+
+fn terms_in(reply: &Reply) -> Terms {
+    match Answer::of(reply) {
+        Some(Answer::Standing(terms, _) | Answer::Sealed(terms, _)) => terms,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// A shop that holds 10, and has given a standing prepare at the time 100.
+fn shop() -> Group {
+    let mut group = Group::default();
+    group.run([Op::put("balance", "10")]);
+    group.heading.time = 100;
+    assert_eq!(terms_in(&group.step(open())).through, 99);
+    group
+}
+
+/// Each credit is of 1.
+fn deposit((after, through): (u64, u64), times: &[u64], is_last: bool) -> Step {
+    let mut credits = Vec::new();
+    for &time in times {
+        let id = &attempt(time).id;
+        Credit { time, id, amount: 1, accounts: 2, memo: b"" }.encode(&mut credits);
+    }
+    let (clock, credits) = (through, credits.into());
+    Step::Deposit(Deposit { id: ID, after, through, clock, is_last, payers: None, credits })
+}
+
+fn payment(number: u64, expiry: u64) -> Step {
+    let payer = Leg::new(format!("payer{}", number % 300), [Op::add("balance", -1, None)]);
+    let legs = vec![payer, Leg::new("far", [Op::add("balance", 1, None)])];
+    let transact = Transact { legs, memo: vec![b'm'; 200].into() };
+    let work = Work { attempt: attempt(number), deadline: 9, transact, own: 1, accounts: 2 };
+    Step::Pay(Payment { work, prepares: [ID][..].into(), expiry })
+}
+
+#[test]
+fn a_standing_prepare_needs_a_number_with_room_that_no_intent_is_about_to_replace() {
+    let large = (i64::MAX - 5).to_string();
+    for (op, is_locked) in [
+        (Op::delete("balance"), false),
+        (Op::put("balance", "text"), false),
+        (Op::put("balance", large), false),
+        (Op::put("balance", "10"), true),
+    ] {
+        let mut group = Group::default();
+        group.run([op]);
+        group.steps(is_locked.then(|| prepare(1, [Op::put("balance", "text")])));
+        assert_eq!(Answer::of(&group.step(open())), Some(Answer::Absent));
+    }
+}
+
+#[test]
+fn a_standing_prepare_holds_reads_and_uncovered_debits_until_its_last_deposit() {
+    let mut group = shop();
+    let debit = |born, amount: i64| prepare(born, [Op::add("balance", -amount, Some(0))]);
+    assert!(group.run([Op::add("balance", 0, None)]).is_held());
+    assert!(group.step(debit(1, 11)).is_held());
+    assert!(matches!(Answer::of(&group.step(debit(2, 10))), Some(Answer::Vote(_))));
+    group.step(Step::Resolve(attempt(2), None));
+    group.step(deposit((99, 300), &[200], true));
+    let reply = group.run([Op::add("balance", 0, None)]);
+    assert!(reply.time > 300);
+    assert_eq!(last_result(reply).value.unwrap(), "11");
+}
+
+#[test]
+fn deposits_may_repeat_and_overlap_but_leave_no_gap() {
+    let mut group = shop();
+    for (span, times, through) in [
+        ((99, 200), &[150, 200][..], 200),
+        ((99, 200), &[150, 200], 200),
+        ((250, 400), &[300], 200),
+        ((99, 250), &[150, 200, 250], 250),
+    ] {
+        assert_eq!(terms_in(&group.step(deposit(span, times, false))).through, through);
+        let head = Head::of(&group.head()).unwrap();
+        assert!(head.final_through == through && head.time > through);
+    }
+    group.step(deposit((250, 400), &[300], true));
+    group.step(deposit((250, 400), &[300], true));
+    assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), "14");
+}
+
+#[test]
+fn a_seal_stops_renewals_and_a_revival_allows_for_those_that_it_has_lost() {
+    let mut group = shop();
+    let renewed = terms_in(&group.step(deposit((99, 200), &[], false)));
+    assert_eq!(renewed.expiry, 201 + STANDING_TERM_NANOS);
+    group.step(Step::Seal(ID));
+    assert_eq!(terms_in(&group.step(deposit((200, 300), &[], false))).expiry, renewed.expiry);
+
+    let mut group = shop();
+    let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+    let mut heading = group.heading;
+    (heading.time, heading.is_second) = (900, true);
+    group.store(&revival.to_entry(1, Heading { ..heading }));
+    let terms = terms_in(&group.step(deposit((99, 200), &[], false)));
+    assert!(terms.is_sealed && terms.is_inherited && terms.expiry == 900 + STANDING_TERM_NANOS);
+}
+
+#[test]
+fn a_payment_owes_its_credits_once_and_has_no_effect_after_a_collection_has_passed_its_expiry() {
+    let mut group = Group::default();
+    let [first, again] = [(); 2].map(|()| group.step(payment(1, 500)));
+    assert!(Payment::has_committed(&first));
+    assert_eq!(again, Reply { version: 0, ..first });
+    group.step(Step::Collect(Collection::new(ID, 0, 500)));
+    assert_eq!(Answer::of(&group.step(payment(2, 500))), Some(Answer::Absent));
+}
+
+#[test]
+fn a_collection_finds_each_credit_in_pages_in_the_backlog_and_in_its_own_entry_while_they_settle() {
+    for settles_at in [1, 2, usize::MAX] {
+        let (mut group, mut times) = (Group::default(), Vec::new());
+        for number in 1..=2_000 {
+            group.steps((number == 1_000).then(|| prepare(9_999, [Op::add("other", 1, None)])));
+            times.push(group.step(payment(number, u64::MAX)).time);
+        }
+        let first = Step::Collect(Collection::new(ID, times[9], 0));
+        let mut replies = group.steps([payment(2_001, u64::MAX), first]);
+        times.push(replies.remove(0).time);
+        let (mut reply, mut found) = (replies.remove(0), BTreeSet::new());
+        for step in 1.. {
+            let Some(Answer::Credits(credits, next)) = Answer::of(&reply) else { panic!() };
+            found.extend(Credit::all_in(&credits).unwrap().iter().map(|it| it.time));
+            let Some(next) = next else { break };
+            group.steps((step == settles_at).then(|| Step::Resolve(attempt(9_999), None)));
+            reply = group.step(Step::Collect(next));
+        }
+        assert_eq!(Vec::from_iter(found), times[10..]);
+    }
+}

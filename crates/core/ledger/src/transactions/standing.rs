@@ -1,0 +1,233 @@
+//! Standing prepares: a busy account's vote, given in advance, for all of one node's credits to it.
+//!
+//! This is two-phase commit with escrow, in which one prepare serves many transactions. It takes a post's lock on
+//! its key, with escrow for [`CREDIT_LIMIT`], so no credit under it can fail. The payer's entry then commits a
+//! payment by itself, and its change in history is the outbox. The credits follow in *deposits*, each of
+//! which says through what time it is complete. Until then the prepare counts as an intent, so nothing later settles.
+//!
+//! No payment under a prepare is dated after its *expiry*, which each deposit renews. So anyone can end one whose node
+//! has fallen silent: *seal* it, which stops the renewals, and collect its credits from the payers' groups.
+
+mod credits;
+mod payer_groups;
+pub(super) mod payment;
+
+pub use credits::{CREDIT_LIMIT, Credit, Payee};
+pub use payer_groups::PayerGroups;
+pub use payment::Payment;
+
+use super::{
+    Answer, Attempt, Books, Records, Tally, Work, locks::Claim, prepare::objection, records::Slot,
+};
+use bytes::Bytes;
+use quillmark_model::{BootId, NodeId, section::TRANSACTIONS};
+use quillmark_proto::{Leg, Op, Reply, Transact, reply::Outcome};
+use serde::{Deserialize, Serialize};
+
+/// How much ledger time lies between a renewal and the expiry.
+pub const STANDING_TERM_NANOS: u64 = 1_000_000_000;
+/// The most that a group holds. Further nodes pay without one.
+const MOST_IN_GROUP: usize = 1 << 10;
+/// The key of all their [`Terms`]. With an id after it, it is that of a [`StandingPrepare`].
+const LIST: [u8; 2] = [TRANSACTIONS, b's'];
+/// No request's is so late, so a standing prepare outranks none.
+const DEADLINE: u64 = 1 << 62;
+
+/// Names a standing prepare among those of all groups.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PrepareId(pub u64);
+
+/// What a node asks for.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct StandingPrepare {
+    pub id: PrepareId,
+    pub payee: Payee,
+    /// The process that holds it.
+    pub holder: (NodeId, BootId),
+    /// The process that is told of each payer's group before the payment is proposed there, if any is.
+    pub neighbour: Option<(NodeId, BootId)>,
+    /// No payment under it is proposed in any other group.
+    pub payers: PayerGroups,
+}
+
+/// Where a standing prepare stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Terms {
+    pub id: PrepareId,
+    /// The group has all its credits up to this time.
+    pub through: u64,
+    /// No payment under it has a later time.
+    pub expiry: u64,
+    /// Whether neither that nor its payers' groups can change any more.
+    pub is_sealed: bool,
+    /// Whether the group held it at a revival, and so may have lost some of its payers' groups.
+    pub is_inherited: bool,
+}
+
+/// All of a prepare's credits in the span `(after, through]`. It may be repeated, and may overlap another.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Deposit {
+    pub id: PrepareId,
+    pub after: u64,
+    pub through: u64,
+    /// No payment under it that has been answered so far has a later time.
+    pub clock: u64,
+    /// Whether it has no later credits, and so ends.
+    pub is_last: bool,
+    /// Further groups for its payers. They are added unless it is sealed.
+    pub payers: Option<PayerGroups>,
+    /// Encoded [`Credit`]s, one after another.
+    pub credits: Bytes,
+}
+
+/// What the leader of a credited group asks of a prepare's holder, in its answer to a deposit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Demand {
+    /// Nothing.
+    None,
+    /// The next deposit at once, since a statement waits.
+    Hurry,
+    /// An end, since some request needs the key to itself.
+    End,
+}
+
+/// The terms of all of a group's standing prepares, as they were read.
+struct List {
+    slot: Slot,
+    all: Vec<Terms>,
+}
+
+impl List {
+    fn read(tally: &Tally, copy: &impl Records) -> List {
+        let (slot, all) = Slot::read(LIST.to_vec(), tally.standing_from != 0, copy);
+        let all = if tally.standing_from == 0 { all } else { copy.demand(all) };
+        List { slot, all: all.unwrap_or_default() }
+    }
+
+    fn place_of(&self, id: PrepareId) -> Option<usize> {
+        self.all.iter().position(|it| it.id == id)
+    }
+
+    fn write(self, tally: &mut Tally, books: &mut impl Books) {
+        self.slot.set(Some(&self.all).filter(|it| !it.is_empty()), books);
+        let open = self.all.iter().map(|it| it.through.saturating_add(1));
+        tally.standing_from = open.min().unwrap_or(0);
+    }
+}
+
+impl StandingPrepare {
+    /// One that is in the list.
+    fn read(id: PrepareId, copy: &impl Records) -> Option<(Slot, StandingPrepare)> {
+        let (slot, found) = Slot::read(key_of(id), true, copy);
+        Some((slot, copy.demand(found)?))
+    }
+
+    /// The work whose locks it holds.
+    fn work(&self) -> Work {
+        let transact = Transact { legs: vec![self.payee.leg(CREDIT_LIMIT)], ..Transact::default() };
+        Work { attempt: Attempt::default(), deadline: DEADLINE, transact, own: 1, accounts: 0 }
+    }
+}
+
+fn key_of(PrepareId(id): PrepareId) -> Vec<u8> {
+    [&LIST[..], &id.to_be_bytes()].concat()
+}
+
+/// Votes, unless a credit could fail or an intent is in the way.
+///
+/// The key must exist, since listings and scans take its presence for granted without waiting for deposits.
+pub(super) fn open(asked: &StandingPrepare, tally: &mut Tally, books: &mut impl Books) -> Answer {
+    let (mut list, work, time) = (List::read(tally, books), asked.work(), books.time());
+    if let Some(place) = list.place_of(asked.id) {
+        return Answer::Standing(list.all[place], Demand::None);
+    }
+    let claims = Claim::all(&work, false, tally, books);
+    if list.all.len() >= MOST_IN_GROUP
+        || objection(&work, &claims, books).is_some()
+        || !exists(&asked.payee, books)
+    {
+        return Answer::Absent;
+    }
+    claims.into_iter().for_each(|claim| claim.take(work.rank(), books));
+    Slot::read::<StandingPrepare>(key_of(asked.id), false, books).0.set(Some(asked), books);
+    let (through, expiry) = (time - 1, time.saturating_add(STANDING_TERM_NANOS));
+    let terms = Terms { id: asked.id, through, expiry, is_sealed: false, is_inherited: false };
+    list.all.push(terms);
+    list.write(tally, books);
+    Answer::Standing(terms, Demand::None)
+}
+
+fn exists(payee: &Payee, books: &mut impl Books) -> bool {
+    let missing = Leg::new(payee.account.clone(), [Op::expect_missing(payee.key.clone())]);
+    matches!(books.try_leg(&missing), Outcome::Aborted(_))
+}
+
+/// Makes the credits that the group lacks, unless it lacks earlier ones too. It cannot be refused.
+pub(super) fn deposit(deposit: &Deposit, tally: &mut Tally, books: &mut impl Books) -> Answer {
+    let mut list = List::read(tally, books);
+    let Some(place) = list.place_of(deposit.id) else { return Answer::Absent };
+    let Some((slot, mut prepare)) = StandingPrepare::read(deposit.id, books) else {
+        return Answer::Absent;
+    };
+    let mut terms = list.all[place];
+    if terms.through < deposit.after {
+        return Answer::Standing(terms, Demand::None);
+    }
+    // The group's time stays beyond `through`, so that it never seems idle and final while the prepare stands.
+    books.raise_time(deposit.clock.max(deposit.through).saturating_add(1));
+    let credits = books.demand(Credit::all_in(&deposit.credits)).unwrap_or_default();
+    let lacking = credits.partition_point(|it| it.time <= terms.through);
+    books.credit(&prepare.payee, &credits[lacking..]);
+    terms.through = terms.through.max(deposit.through);
+    tally.has_released = true;
+    if deposit.is_last {
+        let work = prepare.work();
+        for claim in Claim::all(&work, false, tally, books) {
+            claim.release(work.rank(), books);
+        }
+        slot.set(None::<&StandingPrepare>, books);
+        list.all.remove(place);
+        list.write(tally, books);
+        return Answer::Absent;
+    }
+    if !terms.is_sealed {
+        terms.expiry = books.time().saturating_add(STANDING_TERM_NANOS);
+        if let Some(payers) = &deposit.payers {
+            prepare.payers.add_all(payers);
+            slot.set(Some(&prepare), books);
+        }
+    }
+    list.all[place] = terms;
+    list.write(tally, books);
+    Answer::Standing(terms, Demand::None)
+}
+
+pub(super) fn seal(id: PrepareId, tally: &mut Tally, books: &mut impl Books) -> Answer {
+    let mut list = List::read(tally, books);
+    let Some(place) = list.place_of(id) else { return Answer::Absent };
+    let Some((_, prepare)) = StandingPrepare::read(id, books) else { return Answer::Absent };
+    list.all[place].is_sealed = true;
+    let terms = list.all[place];
+    list.write(tally, books);
+    Answer::Sealed(terms, Box::new(prepare))
+}
+
+pub(super) fn list(tally: &Tally, copy: &impl Records) -> Reply {
+    Answer::AllStanding(List::read(tally, copy).all).at(copy.time())
+}
+
+/// Deposits and renewals may be among the entries that are lost. None was later than the `time` of the revival.
+pub(super) fn note_revival(time: u64, tally: &mut Tally, books: &mut impl Books) {
+    if tally.standing_from == 0 {
+        return;
+    }
+    let mut list = List::read(tally, books);
+    for terms in &mut list.all {
+        terms.expiry = terms.expiry.max(time.saturating_add(STANDING_TERM_NANOS));
+        (terms.is_sealed, terms.is_inherited) = (true, true);
+    }
+    list.write(tally, books);
+}

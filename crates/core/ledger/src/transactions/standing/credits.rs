@@ -1,0 +1,81 @@
+//! The legs that a standing prepare covers, and how they travel to their account.
+
+use crate::encoding::{Reader, Writer};
+use bytes::Bytes;
+use quillmark_proto::{Add, Leg, Op, limits::ID_BYTES, op::Kind};
+use serde::{Deserialize, Serialize};
+
+/// What the credits under one standing prepare may come to.
+pub const CREDIT_LIMIT: i64 = 1 << 52;
+
+/// All of a credit's leg but its amount. A standing prepare is checked for this, and covers no other.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Payee {
+    pub account: Bytes,
+    pub key: Bytes,
+}
+
+impl Payee {
+    /// With the amount, if `leg` is a credit: one `Add` that is not negative, and has no floor.
+    pub fn of(leg: &Leg) -> Option<(Payee, i64)> {
+        // Any field that a leg gains must be kept here, or rule the leg out.
+        let Leg { account, ops } = leg;
+        match &ops[..] {
+            [Op { kind: Some(Kind::Add(Add { key, delta: amount @ 0.., floor: None })) }] => {
+                Some((Payee { account: account.clone(), key: key.clone() }, *amount))
+            }
+            _ => None,
+        }
+    }
+
+    /// The same in memory of its own, so that it does not keep a whole batch of requests alive.
+    pub fn detached(&self) -> Payee {
+        let Payee { account, key } = self;
+        Payee { account: Bytes::copy_from_slice(account), key: Bytes::copy_from_slice(key) }
+    }
+
+    /// The reverse of [`Payee::of`].
+    pub(super) fn leg(&self, amount: i64) -> Leg {
+        let Payee { account, key } = self.clone();
+        Leg { account, ops: vec![Op::add(key, amount, None)] }
+    }
+}
+
+/// One leg of a payment that has committed. They sort as changes do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs)]
+pub struct Credit<'a> {
+    pub time: u64,
+    pub id: &'a [u8; ID_BYTES],
+    pub amount: i64,
+    /// How many the payment changes.
+    pub accounts: u32,
+    pub memo: &'a [u8],
+}
+
+impl<'a> Credit<'a> {
+    /// Appends it to others.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.word(self.time);
+        out.extend_from_slice(self.id);
+        out.varint(self.amount as u64);
+        out.varint(self.accounts.into());
+        out.string(self.memo);
+    }
+
+    /// Those that were appended to `encoded`. `None` if it is malformed.
+    pub fn all_in(encoded: &'a [u8]) -> Option<Vec<Credit<'a>>> {
+        let (mut from, mut all) = (Reader(encoded), Vec::with_capacity(encoded.len() / 32));
+        while !from.0.is_empty() {
+            all.push(Credit {
+                time: from.word()?,
+                id: from.array()?,
+                amount: from.varint()?.try_into().ok()?,
+                accounts: from.varint32()?,
+                memo: from.string()?,
+            });
+        }
+        Some(all)
+    }
+}
