@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use quillmark_config::ClusterFile;
-use quillmark_tls::{Authority, Role};
+use quillmark_tls::{Authority, Revoked, Role};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -31,7 +31,7 @@ pub(crate) struct Arguments {
     /// Make an admin's certificate for one person, in CERTDIR/NAME
     #[arg(long, value_name = "NAME", group = "task")]
     operator: Option<String>,
-    /// Add this certificate to the list in CERTDIR/revoked
+    /// Add this certificate to the list in CERTDIR/revoked, and to its copy in each CERTDIR/NAME
     #[arg(long, value_name = "FILE", group = "task")]
     revoke: Option<PathBuf>,
 }
@@ -40,8 +40,14 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let Arguments { directory, nodes, cluster, application, read_only, operator, revoke } =
         arguments;
     if let Some(certificate) = revoke {
-        let list = quillmark_tls::revoke(&directory, &certificate)?;
+        let Revoked { list, folders } = quillmark_tls::revoke(&directory, &certificate)?;
         println!("Copy {} to every node's CERTDIR, and send each node SIGHUP.", list.display());
+        for folder in folders {
+            println!(
+                "The list in {} is up to date too. Give it to its holder, who must then restart.",
+                folder.display()
+            );
+        }
         return Ok(());
     }
     let holder = application.map(|it| (it, Role::Client)).or(operator.map(|it| (it, Role::Admin)));

@@ -2,9 +2,10 @@
 
 use crate::{
     Error, Holder, Role, SERVER_NAME,
-    files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_certificates, read_pem},
-    fingerprint::fingerprint,
-    role_of,
+    files::{
+        AUTHORITY, REVOKED, certificate_path, key_path, read, read_certificates, read_pem, sync,
+    },
+    revocation::copy_list,
 };
 use quillmark_model::NodeId;
 use rcgen::{
@@ -15,7 +16,7 @@ use rustls::pki_types::CertificateDer;
 use std::{
     fmt::Display,
     fs,
-    io::{self, Write},
+    io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
@@ -54,33 +55,6 @@ fn has_certificate(directory: &Path, name: impl Display) -> Result<bool, Error> 
     }
 }
 
-/// Adds the certificates at `path` to the list in `directory`, and returns where that list is.
-pub fn revoke(directory: &Path, path: &Path) -> Result<PathBuf, Error> {
-    let (_, mut certificates) = read_certificates(path)?;
-    certificates.retain(|it| role_of(std::slice::from_ref(it)).is_some());
-    if certificates.is_empty() {
-        return Err(Error::NoHolder(path.into()));
-    }
-    let list = directory.join(REVOKED);
-    let append = || {
-        // A new list at a link's missing target would lack all that was revoked before.
-        let may_create = !list.is_symlink();
-        let mut file =
-            fs::File::options().read(true).append(true).create(may_create).open(&list)?;
-        // Only the first word of a line counts, and an editor may have dropped the last newline.
-        let earlier = io::read_to_string(&file)?;
-        let gap = if earlier.is_empty() || earlier.ends_with('\n') { "" } else { "\n" };
-        let comment = path.display().to_string().replace('\n', " ");
-        let lines = Vec::from_iter(
-            certificates.iter().map(|it| format!("{} {comment}\n", fingerprint(it))),
-        );
-        file.write_all([gap, &lines.concat()].concat().as_bytes())?;
-        sync(&file, &list)
-    };
-    append().map_err(Error::file(&list))?;
-    Ok(list)
-}
-
 /// The signer of a cluster's certificates.
 pub struct Authority {
     directory: PathBuf,
@@ -96,7 +70,7 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
 
         let key = if has_certificate(directory, AUTHORITY)? {
-            KeyPair::from_pem(&read(&key_path(directory, AUTHORITY))?)?
+            read_authoritys_key(directory)?
         } else {
             fs::create_dir_all(directory).map_err(Error::file(directory))?;
             if key_path(directory, AUTHORITY).symlink_metadata().is_ok() {
@@ -144,6 +118,8 @@ impl Authority {
         {
             return Err(Error::Taken(name.into()));
         }
+        // Before the certificate, so that no folder which can be used trusts a revoked node.
+        copy_list(&self.directory, &folder)?;
         self.sign(&folder, role, names, OffsetDateTime::now_utc() + LIFETIME)?;
         Ok(folder)
     }
@@ -179,6 +155,17 @@ impl Authority {
     }
 }
 
+/// While an authority is being replaced, its certificate may be any of several in the file.
+fn read_authoritys_key(directory: &Path) -> Result<KeyPair, Error> {
+    let key = KeyPair::from_pem(&read(&key_path(directory, AUTHORITY))?)?;
+    let (_, certificates) = read_certificates(&certificate_path(directory, AUTHORITY))?;
+    let mut anchors = certificates.iter().flat_map(webpki::anchor_from_trusted_cert);
+    match anchors.any(|it| it.subject_public_key_info.ends_with(key.public_key_raw())) {
+        true => Ok(key),
+        false => Err(Error::KeyMismatch(directory.into())),
+    }
+}
+
 fn parameters(
     subject: &str,
     names: Vec<String>,
@@ -210,10 +197,4 @@ fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
         sync(&file, path)
     };
     create().map_err(Error::file(path))
-}
-
-/// Makes both the contents and the name durable.
-fn sync(file: &fs::File, path: &Path) -> io::Result<()> {
-    file.sync_all()?;
-    fs::File::open(path.with_file_name("."))?.sync_all()
 }

@@ -18,6 +18,13 @@ pub enum Error {
     WrongRole { path: PathBuf, role: Role },
     #[error("no authority in authority.crt has signed {0}")]
     Unsigned(PathBuf),
+    #[error("other nodes would refuse {path}: {source}")]
+    Unverified { path: PathBuf, source: rustls::Error },
+    #[error(
+        "{0} holds an authority.key that belongs to no certificate in its authority.crt, so nothing \
+         that it signed would be trusted; put the right pair there"
+    )]
+    KeyMismatch(PathBuf),
     #[error(
         "{0} holds no certificate of a node, an operator or an application. To stop trusting an \
          authority, remove it from authority.crt"

@@ -5,7 +5,10 @@ use rustls::pki_types::{
     CertificateDer,
     pem::{self, PemObject},
 };
-use std::path::{Path, PathBuf};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 pub(crate) const AUTHORITY: &str = "authority";
 pub(crate) const REVOKED: &str = "revoked";
@@ -20,7 +23,7 @@ pub(crate) fn key_path(directory: &Path, name: impl std::fmt::Display) -> PathBu
 
 /// The text, without what editors and `cat` leave before a BEGIN. A reader of PEM passes over one that does not start its line.
 pub(crate) fn read(path: &Path) -> Result<String, Error> {
-    let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
+    let text = fs::read_to_string(path).map_err(Error::file(path))?;
     let tidy = |line: &str| {
         let line = [line.replace('\u{feff}', "").trim(), "\n"].concat();
         match line.strip_prefix("-----END ").and_then(|it| it.split_once("-----")) {
@@ -51,4 +54,10 @@ pub(crate) fn read_certificates(
         Ok(all) => Ok((text, all)),
         Err(source) => Err(Error::Pem { path: path.to_owned(), source }),
     }
+}
+
+/// Makes both the contents and the name durable.
+pub(crate) fn sync(file: &fs::File, path: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    fs::File::open(path.with_file_name("."))?.sync_all()
 }

@@ -3,7 +3,8 @@
 use crate::{
     Error, Holder, Role, SERVER_NAME,
     expiry::expiry,
-    files::{AUTHORITY, REVOKED, certificate_path, key_path, read, read_certificates, read_pem},
+    files::{AUTHORITY, REVOKED, certificate_path, key_path, read_certificates, read_pem},
+    revocation::read_revoked,
     role_of,
     trust::Trust,
     verifier::NodeVerifier,
@@ -20,9 +21,7 @@ use rustls::{
     server::WebPkiClientVerifier,
 };
 use std::{
-    collections::HashSet,
     fmt,
-    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -190,12 +189,13 @@ impl Files {
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let of_clients =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        // A reload would then close the links to all that have certificates like this one.
-        let verdict = of_clients.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
-        if generation > 0
-            && matches!(verdict, Err(InvalidCertificate(UnknownIssuer | BadSignature)))
-        {
-            return Err(Error::Unsigned(path));
+        // After a reload with such a certificate, no other node would take this one's links.
+        match of_clients.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()) {
+            Err(InvalidCertificate(UnknownIssuer | BadSignature)) if generation > 0 => {
+                return Err(Error::Unsigned(path));
+            }
+            Err(source) if generation > 0 => return Err(Error::Unverified { path, source }),
+            _ => {}
         }
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -218,25 +218,6 @@ impl Files {
         let trust = Trust::new(authorities, of_clients, read_revoked(&directory.join(REVOKED))?);
         Ok(Files { generation, server, http_server, client, tonic, verifier, expiries, trust })
     }
-}
-
-/// Each line begins with a fingerprint. A list that cannot be read is never taken for an empty one.
-fn read_revoked(path: &Path) -> Result<HashSet<String>, Error> {
-    // A link counts as a list even if its target is missing.
-    let text = match path.symlink_metadata() {
-        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-        _ => read(path)?,
-    };
-    let words = (1..)
-        .zip(text.lines())
-        .filter_map(|(line, it)| Some((line, it.split_whitespace().next()?)));
-    let check = |(line, word): (usize, &str)| {
-        let is_fingerprint = word.len() == 64 && word.bytes().all(|byte| byte.is_ascii_hexdigit());
-        is_fingerprint
-            .then(|| word.to_lowercase())
-            .ok_or(Error::Revocation { path: path.into(), line })
-    };
-    words.map(check).collect()
 }
 
 /// Leaves out the key.

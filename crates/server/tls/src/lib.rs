@@ -16,14 +16,16 @@ mod handshakes;
 mod holder;
 mod identity;
 mod lobby;
+mod revocation;
 mod role;
 mod trust;
 mod verifier;
 
-pub use authority::{Authority, generate, revoke};
+pub use authority::{Authority, generate};
 pub use error::Error;
 pub use handshakes::shake_hands;
 pub use holder::Holder;
 pub use identity::Identity;
 pub use lobby::{Guest, Lobby};
+pub use revocation::{Revoked, revoke};
 pub use role::{Role, SERVER_NAME, role_of};

@@ -85,3 +85,57 @@ fn an_authority_that_is_commented_out_is_not_trusted() {
         assert!(admits(&node, &own, "client.crt") && !admits(&node, &other, "client.crt"));
     }
 }
+
+#[test]
+fn applications_distrust_a_revoked_node_whether_they_were_issued_before_or_after() {
+    let directory = cluster();
+    let (home, authority) = (directory.path(), Authority::open(directory.path()).unwrap());
+    let earlier = authority.issue_to("earlier", Role::Client, false).unwrap();
+    revoke(&earlier, &home.join("admin.crt")).unwrap();
+    assert_eq!(
+        revoke(home, &home.join("node-1.crt")).unwrap().folders,
+        std::slice::from_ref(&earlier)
+    );
+    let later = authority.issue_to("later", Role::Client, false).unwrap();
+    for (folder, trusts_admin) in [(earlier, false), (later, true)] {
+        let application = Identity::load(&folder, Role::Client).unwrap();
+        assert!(!admits(&application, &directory, "node-1.crt"), "{folder:?}");
+        assert_eq!(admits(&application, &directory, "admin.crt"), trusts_admin, "{folder:?}");
+    }
+}
+
+#[test]
+fn no_application_is_issued_while_the_list_cannot_be_read() {
+    let directory = cluster();
+    fs::write(directory.path().join("revoked"), "damaged").unwrap();
+    let authority = Authority::open(directory.path()).unwrap();
+    authority.issue_to("billing", Role::Client, false).unwrap_err();
+    assert!(!directory.path().join("billing/client.crt").exists());
+    fs::write(directory.path().join("revoked"), "").unwrap();
+    authority.issue_to("billing", Role::Client, false).unwrap();
+}
+
+#[test]
+fn nothing_is_signed_with_the_key_of_another_authority() {
+    let (own, other) = (cluster(), cluster());
+    fs::write(own.path().join("authority.key"), text(&other, "authority.key")).unwrap();
+    assert!(matches!(generate(own.path(), [2]), Err(Error::KeyMismatch(_))));
+    assert!(!own.path().join("node-2.crt").exists());
+
+    let both = text(&own, "authority.crt") + &text(&other, "authority.crt");
+    fs::write(own.path().join("authority.crt"), both).unwrap();
+    generate(own.path(), [2]).unwrap();
+    Identity::load(own.path(), Role::Node(2)).unwrap().reload().unwrap();
+}
+
+#[test]
+fn a_node_keeps_its_certificate_if_it_is_given_an_expired_one() {
+    let directory = cluster();
+    let node = Identity::load(directory.path(), Role::Node(1)).unwrap();
+    let before = node.expiries();
+    Authority::open(directory.path()).unwrap().issue_expired(Role::Node(1)).unwrap();
+    revoke(directory.path(), &directory.path().join("client.crt")).unwrap();
+    assert!(node.reload().unwrap_err().to_string().contains("expired"));
+    assert_eq!(node.expiries(), before);
+    assert!(!admits(&node, &directory, "client.crt"), "revocations are taken up all the same");
+}
