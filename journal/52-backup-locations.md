@@ -1,6 +1,6 @@
 # A backup's location is taken literally, closed to others, and passed on only by order
 
-**Status:** in use, in `backup/location.rs`, `bucket.rs`, `bucket/http.rs`, `local.rs` and `succession.rs`.
+**Status:** in use, in `backup/location.rs`, `bucket.rs`, `bucket/http.rs`, `local.rs` and `ownership.rs`. A series is now passed on by [numbered files](171-one-owner-for-a-series.md).
 
 ## The problem
 

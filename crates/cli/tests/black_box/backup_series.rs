@@ -4,7 +4,7 @@ use crate::backup::{export, files, populate, replace};
 use crate::backup_faults::{Running, id_in, verify};
 use crate::harness::{Cluster, GROUPS, scratch};
 use quillmark_client::Op;
-use std::{fs, path::Path};
+use std::fs;
 
 const BOOKMARK: &str = "quillmark/unfinished-restore";
 
@@ -44,15 +44,10 @@ async fn a_cluster_that_was_replaced_does_not_hide_the_backups_of_its_heir() {
     cluster.shell(&backup).await.succeeds();
     cluster = replace(cluster, 3, GROUPS).await;
     cluster.shell(&format!("restore --no-wait --take-over {}", path.display())).await.succeeds();
-    let own = cluster.shell(&backup).await.succeeds();
+    cluster.shell(&backup).await.succeeds();
 
-    // As a later heir's backup would be: the same files, with a plan that names another cluster.
-    let (first, own) = (files(path, "/000001-"), path.join(id_in(&own)));
-    for file in first.iter().filter(|it| it.ends_with("plan") || it.ends_with("manifest")) {
-        let heir = own.with_file_name("000003-00000000");
-        fs::create_dir_all(&heir).unwrap();
-        fs::copy(file, heir.join(file.file_name().unwrap())).unwrap();
-    }
+    // As a later take-over would leave it.
+    fs::write(path.join("owners/2"), "another cluster").unwrap();
     cluster.shell(&backup).await.fails_with("was not restored from them");
 }
 
@@ -61,21 +56,22 @@ async fn a_restore_that_cannot_record_its_cluster_succeeds_and_names_the_file_to
     let (cluster, directory, copy) = (Cluster::start(3).await, scratch(), scratch());
     let (path, backup) = (directory.path(), format!("backup {}", directory.path().display()));
     populate(&cluster).await;
-    let id = id_in(&cluster.shell(&backup).await.succeeds()).to_owned();
+    cluster.shell(&backup).await.succeeds();
     let (expected, cluster) = (export(&cluster).await, replace(cluster, 3, GROUPS).await);
     // Root may write anywhere, but not into a file.
-    fs::write(path.join(&id).join("heirs"), "").unwrap();
+    fs::write(path.join("owners"), "").unwrap();
     let output = cluster.shell(&format!("restore --no-wait --take-over {}", path.display())).await;
-    let name = format!("{id}/heirs/{}", cluster.client.map().cluster());
+    let (own, file) = (cluster.client.map().cluster().to_owned(), path.join("owners/1"));
+    let name = format!("write {own} into the new file {}", file.display());
     assert!(format!("{output:?}").contains(&name), "{output:?}");
     output.succeeds();
     assert_eq!(export(&cluster).await, expected);
 
-    fs::remove_file(path.join(&id).join("heirs")).unwrap();
+    fs::remove_file(path.join("owners")).unwrap();
     cluster.shell(&backup).await.fails_with(&name);
     cluster.shell(&format!("backup {}", copy.path().display())).await.succeeds();
-    fs::create_dir(path.join(&id).join("heirs")).unwrap();
-    fs::write(path.join(name), "").unwrap();
+    fs::create_dir(path.join("owners")).unwrap();
+    fs::write(file, own).unwrap();
     cluster.shell(&backup).await.succeeds();
 }
 
@@ -145,11 +141,12 @@ async fn a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it
     real.client.put("shop", "owed", "30").await.unwrap();
     real.shell(&backup).await.succeeds();
     let drill = Cluster::launch(3, |it| it.groups = 1).await;
-    drill.shell(&restore).await.succeeds();
     real.client.put("shop", "owed", "70").await.unwrap();
 
     // Each has found the series open to it, and has only its manifest left to write.
     let of_real = Running::until_sync(&mut real.command(&backup), "/manifest").await;
+    let first = &fs::read_dir(directory.path()).unwrap().map(|it| it.unwrap().file_name()).min();
+    drill.shell(&format!("{restore} --id {}", first.as_ref().unwrap().display())).await.succeeds();
     let of_drill = Running::until_sync(&mut drill.command(&backup), "/manifest").await;
     let of_real = of_real.finish().await;
     of_drill.finish().await.succeeds();
@@ -157,9 +154,8 @@ async fn a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it
 
     // The operator says which is real, and nothing that was confirmed is lost.
     let refusal = format!("{:?}", real.shell(&backup).await);
-    let file = refusal.split_once("the empty file ").unwrap().1.split(['\\', '"']).next().unwrap();
-    fs::create_dir_all(Path::new(file).parent().unwrap()).unwrap();
-    fs::write(file, "").unwrap();
+    let file = refusal.split_once("the new file ").unwrap().1.split(['\\', '"']).next().unwrap();
+    fs::write(file, real.client.map().cluster()).unwrap();
     real.shell(&backup).await.succeeds();
     drill.shell(&backup).await.fails_with("has been replaced since");
     let restored = replace(drill, 3, 1).await;
@@ -178,9 +174,7 @@ async fn not_even_an_admin_can_stop_backups_by_paying_the_account_of_restores() 
     cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
 }
 
-/// Bug 577.
 #[tokio::test]
-#[should_panic(expected = "the replaced cluster added to the series")]
 async fn a_replaced_cluster_is_refused_before_its_heirs_first_backup() {
     let (old, directory) = (Cluster::launch(3, |it| it.groups = 1).await, scratch());
     let path = directory.path().display();
@@ -190,6 +184,7 @@ async fn a_replaced_cluster_is_refused_before_its_heirs_first_backup() {
     heir.shell(&format!("restore --no-wait --take-over {path}")).await.succeeds();
     let backups = || directory.path().read_dir().unwrap().count();
     let before = backups();
-    let _outcome = old.shell(&format!("backup {path}")).await;
+    old.shell(&format!("backup {path}")).await.fails_with("has been replaced since");
     assert_eq!(backups(), before, "the replaced cluster added to the series");
+    heir.shell(&format!("backup {path}")).await.succeeds();
 }

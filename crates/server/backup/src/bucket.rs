@@ -6,8 +6,8 @@ pub(crate) use http::Intake;
 
 use anyhow::{Context, Result, bail, ensure};
 use object_store::{
-    ClientOptions, ObjectStore, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+    ClientOptions, ObjectStore,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, Checksum},
     limit::LimitStore,
     path::Path,
     prefix::PrefixStore,
@@ -85,9 +85,7 @@ pub(crate) fn open(
         );
     }
 
-    // `Intake` bounds silence instead, so that a slow link only takes longer.
-    let options = ClientOptions::new().with_timeout_disabled();
-    let mut builder = AmazonS3Builder::new().with_client_options(options);
+    let mut builder = builder(intake);
     for (name, value) in &own {
         match name.to_ascii_lowercase().parse() {
             Ok(Key::AccessKeyId | Key::SecretAccessKey | Key::Token) if has_keys => {}
@@ -102,10 +100,19 @@ pub(crate) fn open(
     if let Some(chosen) = chosen {
         builder = builder.with_config(Key::S3Endpoint, chosen);
     }
-    let retry = RetryConfig { retry_timeout: intake.retry_for, ..RetryConfig::default() };
     // Plain HTTP is used only if the endpoint says so.
-    let builder = builder.with_allow_http(true).with_retry(retry).with_http_connector(intake);
+    let builder = builder.with_allow_http(true);
     Ok(PrefixStore::new(build(builder.with_bucket_name(name))?, prefix))
+}
+
+fn builder(intake: Intake) -> AmazonS3Builder {
+    AmazonS3Builder::new()
+        // `Intake` bounds silence instead, so that a slow link only takes longer.
+        .with_client_options(ClientOptions::new().with_timeout_disabled())
+        // A bucket with Object Lock refuses a write without one. The signature needs this hash anyway.
+        .with_checksum_algorithm(Checksum::SHA256)
+        .with_retry(intake.retries())
+        .with_http_connector(intake)
 }
 
 /// A request waits for its turn before it is signed, since a signature lasts only 15 minutes.

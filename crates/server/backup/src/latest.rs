@@ -1,4 +1,5 @@
-//! Which backup of a series is the latest: of the cluster that has the last id, the one with the latest cut.
+//! Which backup of a series is the latest: of the last owner that has any, the one with the latest cut.
+//! Among backups with the same number of an owner, the cluster that has the last id counts.
 //!
 //! Ids and cuts have the same order, but for backups of version 0.3.0 that overlapped.
 
@@ -14,6 +15,7 @@ const PLANS_AT_ONCE: usize = 16;
 
 /// It may be partial or damaged. This fails if it cannot be told from the others.
 pub(crate) async fn latest<'a>(repository: &Repository, all: &'a [String]) -> Result<&'a str> {
+    let all = through_last_owners(repository, all).await?;
     let (mut latest, earlier) =
         all.split_last().with_context(|| format!("no backup at {}", repository.path_of("")))?;
     let Some((last, _)) = repository.read::<BackupPlan>(&plan_name(latest)).await? else {
@@ -39,6 +41,32 @@ pub(crate) async fn latest<'a>(repository: &Repository, all: &'a [String]) -> Re
         lowest = lowest.or(serial(id).filter(|_| plan.is_in_order));
     }
     Ok(latest)
+}
+
+/// Leaves out the backups at the end that clusters began after they had been replaced.
+async fn through_last_owners<'a>(
+    repository: &Repository,
+    all: &'a [String],
+) -> Result<&'a [String]> {
+    let Some((last_owner, _)) = repository.last_owner().await? else { return Ok(all) };
+    let read = async |(place, id): (usize, &'a String)| (place, plan_of(repository, id).await);
+    let mut plans = stream::iter(all.iter().enumerate().rev()).map(read).buffered(PLANS_AT_ONCE);
+    let (mut end, mut highest) = (all.len(), None);
+    while let Some((place, plan)) = plans.next().await {
+        // The caller says what is wrong with the last.
+        if place + 1 == all.len() && !matches!(plan, Ok(Some(_))) {
+            break;
+        }
+        let doubt = || format!("backup {} may be the latest, so name one with --id", all[place]);
+        let owner = plan.with_context(doubt)?.map(|it| it.owner);
+        if owner > highest {
+            (end, highest) = (place + 1, owner);
+        }
+        if highest >= Some(last_owner) {
+            break;
+        }
+    }
+    Ok(&all[..end])
 }
 
 /// `None` only if the backup was interrupted before it had one.

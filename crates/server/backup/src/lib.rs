@@ -14,7 +14,7 @@
 //! server -> copies -> pack -> repository
 //! save -> slice
 //! save -> series -> repository
-//! save, restore -> succession -> repository
+//! save, restore -> ownership -> repository
 //! save, restore, claim, walk -> retention
 //! bookmark <- claim <- restore <- verify <- repository
 //! ```
@@ -40,6 +40,7 @@ mod listing;
 mod local;
 mod location;
 mod names;
+mod ownership;
 mod pack;
 mod page_token;
 mod patience;
@@ -52,7 +53,6 @@ mod scan;
 mod series;
 mod server;
 mod slice;
-mod succession;
 mod tally;
 mod throttle;
 mod trial_balance;

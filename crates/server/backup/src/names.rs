@@ -48,6 +48,17 @@ pub(crate) fn heir_name(backup: &str, cluster: &str) -> String {
     format!("{backup}/heirs/{cluster}")
 }
 
+pub(crate) const OWNERS: &str = "owners";
+
+pub(crate) fn owner_name(number: u64) -> String {
+    format!("{OWNERS}/{number}")
+}
+
+/// The number of the file of this name in the folder of owners. Any other file there has none.
+pub(crate) fn owner_number(file: &str) -> Option<u64> {
+    file.parse().ok().filter(|number: &u64| *number > 0 && number.to_string() == file)
+}
+
 /// Random, so that a node that was given up on and wakes can overwrite nothing.
 pub(crate) fn new_part_name(backup: &str) -> String {
     format!("{backup}/parts/{:032x}", rand::random::<u128>())

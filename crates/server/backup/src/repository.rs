@@ -4,7 +4,9 @@ use crate::{
     bucket::{self, Intake, SHARED_SETTINGS, Settings},
     local,
     location::Location,
-    names::{is_id, manifest_name, may_follow, place_of, plan_name},
+    names::{
+        OWNERS, is_id, manifest_name, may_follow, owner_name, owner_number, place_of, plan_name,
+    },
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -140,6 +142,26 @@ impl Repository {
             }
         }
         Ok(ids)
+    }
+
+    /// The highest number in the folder of owners, and the name of the cluster that its file holds.
+    pub(crate) async fn last_owner(&self) -> Result<Option<(u64, String)>> {
+        let read = async {
+            let names = match self.is_directory() {
+                true => self.on_disk(OWNERS, local::names).await?,
+                false => {
+                    let files = self.store.list_with_delimiter(Some(&OWNERS.into())).await?.objects;
+                    files.iter().filter_map(|it| it.location.filename().map(String::from)).collect()
+                }
+            };
+            let Some(number) = names.iter().filter_map(|it| owner_number(it)).max() else {
+                return anyhow::Ok(None);
+            };
+            let text = self.store.get(&owner_name(number).into()).await?.bytes().await?;
+            let text = String::from_utf8_lossy(&text);
+            Ok(Some((number, text.trim_start_matches('\u{feff}').trim().into())))
+        };
+        read.await.with_context(|| format!("cannot read {}", self.path_of(OWNERS)))
     }
 
     /// Closes the backups in a directory to other users. Versions up to 0.2 left them open.

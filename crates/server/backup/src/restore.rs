@@ -8,7 +8,7 @@ use crate::{
     claim::{Claim, Outbid},
     clocks,
     contents::Contents,
-    succession::hand_over,
+    ownership::hand_over,
     throttle::Throttle,
 };
 use anyhow::{Context, Result, bail};
@@ -81,7 +81,8 @@ pub async fn restore(
             claim.note_loaded().await?;
         }
         // Before the bookmark goes, since until then an interrupted command is run again.
-        let warning = hand_over(backup, reader.client.map().cluster(), takes_over).await;
+        let warning =
+            hand_over(&backup.repository, reader.client.map().cluster(), takes_over).await;
         claim.finish(backup.retention).await.map(|()| warning)
     };
     match whole.await {

@@ -3,10 +3,10 @@
 use crate::{
     Reader, Repository, Tally, bookmark, cut,
     names::{index_name, manifest_name, plan_name},
+    ownership::{Candidate, ensure_may_add, ensure_not_hidden},
     repository::Stored,
     series::Place,
     slice::{self, sum_of},
-    succession::{Candidate, ensure_may_add, ensure_not_overtaken},
     walk::{Step, Walk},
 };
 use anyhow::{Context, Result, ensure};
@@ -59,15 +59,23 @@ pub async fn back_up(
     ensure!(!retention.is_restoring(), "the cluster is being restored. Finish that restore first");
     let map = reader.client.map();
     let candidate = Candidate { id: &cluster, name: map.cluster(), is_empty: was_empty };
-    ensure_may_add(repository, &candidate).await?;
+    let owner = ensure_may_add(repository, &candidate).await?;
     repository.close_to_others().await?;
     let place = &match mode {
         Mode::Resume => Place::resume(repository, &cluster).await?,
         _ => {
-            let plan = async || plan(reader, (cluster.clone(), retention), mode, was_empty).await;
+            let plan = async || {
+                let plan = plan(reader, (cluster.clone(), retention), mode, was_empty).await?;
+                Ok(BackupPlan { owner, ..plan })
+            };
             Place::begin(repository, plan).await?
         }
     };
+    ensure!(
+        place.plan.owner == owner,
+        "the series has been taken over since backup {} began. Begin a new one",
+        place.id
+    );
     tally.update(|counts| counts.slices = place.plan.slices.len() as u64);
     ensure!(
         place.plan.retention.is_some() || !place.plan.was_empty(),
@@ -83,7 +91,7 @@ pub async fn back_up(
     let finished = saver.finish(index_checksums).await;
     let BackupManifest { unproved, .. } =
         finished.with_context(|| format!("backup {} cannot be completed", place.id))?;
-    ensure_not_overtaken(repository, &place.id, &cluster).await?;
+    ensure_not_hidden(repository, &place.id, &place.plan).await?;
     Ok(Saved { id: place.id.clone(), time: place.plan.time, unproved })
 }
 

@@ -1,17 +1,28 @@
 //! The requests to a bucket: their size, their time, and which are repeated.
 
-use crate::{names::is_id, pack::PART_BYTES};
+use crate::{
+    names::{OWNERS, is_id, owner_number},
+    pack::PART_BYTES,
+};
 use futures::TryStreamExt;
 use object_store::{
-    ClientOptions,
+    ClientOptions, RetryConfig,
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
         HttpService, ReqwestConnector,
     },
 };
-use std::time::Duration;
-use tokio::time::timeout;
+use std::{
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::time::{Instant, timeout};
 
+/// For how long an address that has never answered may refuse connections.
+const FIRST_CONNECTION: Duration = Duration::from_secs(3);
 /// An upload shows no progress, so it is given the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 
@@ -24,7 +35,7 @@ pub(crate) struct Intake {
     /// A request fails once nothing has come for this long. One that gets on may take any time.
     silence: Duration,
     /// For how long a request that fails is sent again.
-    pub(super) retry_for: Duration,
+    retry_for: Duration,
 }
 
 impl Intake {
@@ -43,12 +54,17 @@ impl Intake {
         silence: Duration::from_secs(8),
         retry_for: Duration::from_secs(30),
     };
+
+    /// Only time bounds the retries. The library's usual ten would be over in three seconds.
+    pub(super) fn retries(self) -> RetryConfig {
+        RetryConfig { max_retries: usize::MAX, retry_timeout: self.retry_for, ..<_>::default() }
+    }
 }
 
 impl HttpConnector for Intake {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Bounded { client, intake: *self }))
+        Ok(HttpClient::new(Bounded::new(client, *self)))
     }
 }
 
@@ -57,6 +73,31 @@ impl HttpConnector for Intake {
 struct Bounded {
     client: HttpClient,
     intake: Intake,
+    first_call: OnceLock<Instant>,
+    has_answered: AtomicBool,
+}
+
+impl Bounded {
+    fn new(client: HttpClient, intake: Intake) -> Bounded {
+        Bounded { client, intake, first_call: OnceLock::new(), has_answered: false.into() }
+    }
+
+    /// An address that has never answered is more likely mistyped than down, so its errors soon become final.
+    async fn execute(
+        &self,
+        request: HttpRequest,
+        limit: Duration,
+    ) -> Result<HttpResponse, HttpError> {
+        let first_call = *self.first_call.get_or_init(Instant::now);
+        let answer = within(limit, self.client.execute(request)).await;
+        let had_answered = self.has_answered.fetch_or(answer.is_ok(), Relaxed);
+        answer.map_err(|error| match error.kind() {
+            HttpErrorKind::Connect if !had_answered && first_call.elapsed() > FIRST_CONNECTION => {
+                HttpError::new(HttpErrorKind::Unknown, error)
+            }
+            _ => error,
+        })
+    }
 }
 
 #[tonic::async_trait]
@@ -65,7 +106,7 @@ impl HttpService for Bounded {
         let Intake { max_bytes, quotes_pages, silence, .. } = self.intake;
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type=2"));
         let upload = request.body().content_length() as u64 / SLOWEST_UPLOAD_BYTES_PER_SECOND;
-        let answer = within(silence + Duration::from_secs(upload), self.client.execute(request));
+        let answer = self.execute(request, silence + Duration::from_secs(upload));
         let (head, body) = answer.await?.into_parts();
         let (mut chunks, mut body) = (body.bytes_stream(), Vec::new());
         let shows_page = head.status.is_success() || quotes_pages;
@@ -80,6 +121,10 @@ impl HttpService for Bounded {
         // That is how S3 ends an upload that has stalled. The library repeats no 400.
         if head.status == 400 && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout<") {
             return Err(HttpError::new_boxed(HttpErrorKind::Request, "RequestTimeout".into()));
+        }
+        // The library would repeat it like any other 5xx.
+        if head.status == 501 {
+            return Err(HttpError::new_boxed(HttpErrorKind::Unknown, "501 Not Implemented".into()));
         }
         if !shows_page {
             body.clear();
@@ -104,14 +149,18 @@ async fn within<T>(
     })
 }
 
-/// Takes all but the folders of backups out of a listing. The library would refuse the whole of it
+/// Takes all but the folders of backups and the files of owners out of a listing. The library would refuse the whole of it
 /// for one key that it does not take for a path.
 fn only_backups(listing: &str) -> String {
     let is_backup = |folder: &str| {
         let path = folder.split_once("/</Prefix>").map_or("", |it| it.0);
         path.rsplit(['/', '>']).next().is_some_and(is_id)
     };
-    retain(&retain(listing, "Contents", |_| false), "CommonPrefixes", is_backup)
+    let is_owner = |file: &str| {
+        let mut names = file.split_once("</Key>").map_or("", |it| it.0).rsplit(['/', '>']);
+        names.next().and_then(owner_number).is_some() && names.next() == Some(OWNERS)
+    };
+    retain(&retain(listing, "Contents", is_owner), "CommonPrefixes", is_backup)
 }
 
 /// `xml` without those elements of this name that are not wanted.
@@ -134,7 +183,7 @@ mod tests {
     use http_body::Frame;
     use http_body_util::StreamBody;
     use object_store::{
-        CredentialProvider, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+        CredentialProvider, ObjectStore, ObjectStoreExt, PutMode,
         aws::{AmazonS3Builder, AwsCredential},
         client::HttpResponseBody,
     };
@@ -148,16 +197,13 @@ mod tests {
 
     impl HttpConnector for Script {
         fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-            Ok(HttpClient::new(Bounded {
-                client: HttpClient::new(self.clone()),
-                intake: Intake::COMMAND,
-            }))
+            Ok(HttpClient::new(Bounded::new(HttpClient::new(self.clone()), Intake::COMMAND)))
         }
     }
 
     #[tonic::async_trait]
     impl HttpService for Script {
-        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+        async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
             let word = self.0.lock().remove(0);
             let pause = match word {
                 "reset" => return Err(HttpError::new_boxed(HttpErrorKind::Interrupted, "".into())),
@@ -167,6 +213,13 @@ mod tests {
                     *answer.status_mut() = 400.try_into().unwrap();
                     return Ok(answer);
                 }
+                "refuses" => return Err(HttpError::new_boxed(HttpErrorKind::Connect, "".into())),
+                "is throttled" => return Ok(empty(503)),
+                "lacks it" => return Ok(empty(501)),
+                "is locked" if !request.headers().contains_key("x-amz-checksum-sha256") => {
+                    return Ok(empty(400));
+                }
+                "is locked" | "answers" => Duration::ZERO,
                 "silent" => std::future::pending().await,
                 "stalls" => Duration::from_secs(3_600),
                 "trickles" => Duration::from_secs(15),
@@ -183,13 +236,48 @@ mod tests {
         }
     }
 
+    fn empty(status: u16) -> HttpResponse {
+        let mut answer = HttpResponse::new(Bytes::new().into());
+        *answer.status_mut() = status.try_into().unwrap();
+        answer
+    }
+
+    fn scripted() -> (Script, impl ObjectStore) {
+        let script = Script(Arc::default());
+        let bucket = crate::bucket::builder(Intake::COMMAND).with_http_connector(script.clone());
+        let bucket = bucket.with_endpoint("https://script.invalid").with_bucket_name("ledger");
+        (script, bucket.with_access_key_id("a").with_secret_access_key("b").build().unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_is_outlasted_but_a_wrong_address_or_a_missing_feature_is_not() {
+        for (before, fault, succeeds) in [
+            (None, "is throttled", true),
+            (Some("answers"), "refuses", true),
+            (None, "refuses", false),
+            (Some("answers"), "lacks it", false),
+        ] {
+            let ((script, bucket), name) = (scripted(), "plan".into());
+            script.0.lock().extend(before.into_iter().chain([fault; 40]).chain(["answers"]));
+            if before.is_some() {
+                bucket.put(&name, "plan".into()).await.unwrap();
+            }
+            assert_eq!(bucket.put(&name, "plan".into()).await.is_ok(), succeeds, "{fault}");
+        }
+    }
+
+    #[tokio::test]
+    async fn every_write_has_the_checksum_that_object_lock_demands() {
+        let (script, bucket) = scripted();
+        for mode in [PutMode::Create, PutMode::Overwrite] {
+            script.0.lock().push("is locked");
+            bucket.put_opts(&"plan".into(), "plan".into(), mode.into()).await.unwrap();
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn requests_that_break_off_or_stall_are_repeated_and_slow_ones_are_waited_for() {
-        let script = Script(Arc::default());
-        let retry = RetryConfig { retry_timeout: Intake::COMMAND.retry_for, ..<_>::default() };
-        let bucket = AmazonS3Builder::new().with_http_connector(script.clone()).with_retry(retry);
-        let bucket = bucket.with_endpoint("https://script.invalid").with_bucket_name("ledger");
-        let bucket = bucket.with_access_key_id("a").with_secret_access_key("b").build().unwrap();
+        let (script, bucket) = scripted();
         let (faults, name) =
             (["reset", "times out", "silent", "stalls", "trickles"], "plan".into());
 
