@@ -1,6 +1,6 @@
-# 553. Two slow disks of three excuse each other
+# 553. Two slow disks of three excused each other
 
-**Status:** open. The expected failure is `two_slow_disks_of_three_are_noticed`.
+**Status:** fixed. The tests are `two_slow_disks_of_three_are_noticed` and `so_are_three_and_no_sound_one`.
 
 **Found by:** an independent test of the fix of [bug 530](530-slow-reads-keep-the-lead.md).
 
@@ -14,8 +14,9 @@ A node compares its reads with the median of its neighbours' disks, which of two
 
 ## Fix
 
-None was tried.
+A node counts as slow to read if, for seconds on end, its oldest read has mostly waited 90 ms or more, whatever its neighbours do. `status` then names it and says degraded, and `safe-to-stop` does not count on it.
+Who leads is still decided by comparison, since it gains nothing to hand groups to a disk that is as slow.
 
-## A later attempt
+## Cost
 
-With [a patch](553-and-556.patch), a node counts as slow to read whatever its neighbours do, and the expected failure passes. The slow nodes still lead, and a cluster whose disks are all slow approves no stop. It was not merged, since it has not run on real nodes and had no independent test.
+A cluster whose disks all read so slowly approves no stop. The fix was tested on the monitor alone, and not with slow disks under real nodes.

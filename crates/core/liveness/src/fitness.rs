@@ -111,6 +111,7 @@ pub(crate) struct Condition {
     pub(crate) limp: Limp,
     lagging_since: Option<Moment>,
     slow_until: Moment,
+    reads_wait_since: Option<Moment>,
     slow_to_read_until: Moment,
     settling_until: Moment,
     /// Until when it last stood back for lack of progress, and how often that time had doubled.
@@ -128,6 +129,7 @@ impl Condition {
             limp: Limp::default(),
             lagging_since: None,
             slow_until: Moment(0),
+            reads_wait_since: None,
             slow_to_read_until: Moment(0),
             settling_until: Moment(0),
             stood_back: None,
@@ -144,8 +146,12 @@ impl Condition {
         if disk.is_store_strained {
             self.slow_until = self.slow_until.max(now + RELIEVED_FOR);
         }
-        // The strain ends with that read, and the next may be as slow.
-        if disk.reads.is_overdue {
+        // Requests miss their deadlines behind such reads, whatever the neighbours' disks do.
+        self.reads_wait_since =
+            (!disk.reads.usual.is_zero()).then(|| self.reads_wait_since.unwrap_or(now));
+        let keep_waiting = self.reads_wait_since.is_some_and(|since| now - since >= SLOW_FOR);
+        // The strain of an overdue read ends with it, and the next may be as slow.
+        if keep_waiting || disk.reads.is_overdue {
             self.slow_to_read_until = now + GOOD_FOR;
         }
         if disk.has_given_way && self.stood_back.is_none_or(|(until, _)| until <= now) {
@@ -167,7 +173,7 @@ impl Condition {
         }
     }
 
-    /// Whether its reads have lately made it slow.
+    /// Whether its reads have lately been slow. It may still lead, if most neighbours' are too.
     pub(crate) fn is_slow_to_read(&self, now: Moment) -> bool {
         now < self.slow_to_read_until
     }

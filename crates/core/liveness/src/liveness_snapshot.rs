@@ -68,7 +68,7 @@ impl LivenessSnapshot {
         self.symptom
     }
 
-    /// Whether this node's disk reads far more slowly than its neighbours', or than any working disk.
+    /// Whether this node's disk has lately kept reads waiting, whether or not it leads.
     pub fn is_slow_to_read(&self) -> bool {
         self.is_slow_to_read
     }

@@ -35,7 +35,11 @@ fn one_slow_disk_of_three_is_noticed() {
 }
 
 #[test]
-#[should_panic(expected = "they excuse each other")]
 fn two_slow_disks_of_three_are_noticed() {
     assert_eq!(verdicts(&[1, 2]), [true, true, false], "they excuse each other");
+}
+
+#[test]
+fn so_are_three_and_no_sound_one() {
+    assert_eq!([verdicts(&[1, 2, 3]), verdicts(&[])], [[true; 3], [false; 3]]);
 }
