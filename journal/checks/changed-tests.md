@@ -2001,6 +2001,21 @@ The simulator demanded that a write be dated after every time that `Now` had giv
 It now goes by when the replica first took that request from its mailbox. That excuses more, but only writes that were sent before `Now` replied, which the old check also let have an earlier date if they were proposed at once.
 The expected failure of bug 382 still trips it.
 
+## The oracle of legs, and attempts that end by another's commit
+
+After `cluster recover`, an aborted attempt may be resolved by the commit of another at the same request. The oracle excused its missing legs only if that other was a later attempt ([bug 559](../bugs/559-a-leg-is-lost-in-a-disaster.md)).
+It now excuses them only if the other's commit was logged first. A second reader accepted that, for these reasons:
+
+- A trace can find only a commit that some group has applied, and ledger time rises along that path. So the real commit is the first.
+- Of the attempts with one commit, the first is now never excused. Before, a later stand-in could excuse the real one, so this is stricter there.
+- The other conditions are unchanged: the group did not commit that attempt itself, and every group that did was revived. A leg that is made twice still fails.
+- If two commits were logged with one time, neither is excused. That could raise a false alarm, but hides nothing.
+
+## Owners of a series of backups
+
+Three tests in `backup_series.rs` staged a take-over by the files of the earlier rule ([bug 577](../bugs/577-replaced-cluster-takes-the-series-back.md)). They now use `owners/N`, and demand the same refusals.
+In `a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it`, the real cluster's backup must now begin before the drill takes over, since it is refused at once afterwards.
+
 ## Ties of very many legs
 
 The expected failure `so_can_very_many_small_ones` demanded that no page be too large for one request. [The tests of bug 485](../bugs/485-page-of-ties-cannot-be-restored.md) replace it, and demand that such a page is restored whole.
