@@ -36,8 +36,8 @@ A node that forwards is a client too, and does the same.
 ## What is left
 
 - Both the client and the node that refuses must be of this release.
-- Behind any proxy that ends HTTP/2, a write that is refused until its deadline ends as unknown, even if that proxy never repeats. Nor can it take a fresh id after the clocks have run ahead ([bug 502](bugs/502-no-fresh-id-behind-a-proxy.md)).
+- Behind any proxy that ends HTTP/2, a write that is refused until its deadline ends as unknown, even if that proxy never repeats. Nor can it take a fresh id after the clocks have run ahead, so later writes ask for theirs first ([bug 502](bugs/502-no-fresh-id-behind-a-proxy.md)).
 - A proxy that copied its client's settings, or passed on one of the two trailers and not the other, would defeat it. None is known.
-- A write without an id can still [run twice](bugs/495-write-without-an-id-runs-twice.md).
+- A write without an id could still run twice, until [the mark became the condition for taking one](170-writes-without-an-id.md).
 
 **A wrong guess.** Entry 107 says that the Rust client waits for a stream's headers before it sends. It did not, so a proxy could repeat its first requests too.

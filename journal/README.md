@@ -143,6 +143,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 148. [The seeds that 0.3.0 left failing](148-four-seeds.md).
 149. [One interval, and leases](149-one-interval.md).
 180. [Table reuse](180-table-reuse.md). New tables overwrite the files of deleted ones, and all bulk work shares one budget.
+171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
+170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.
 153. [Searching for the metadata group's leader by lot](153-searches-by-lot.md).
 152. [Proxies that repeat calls](152-repeating-proxies.md). A client marks its HTTP/2 settings, and without the mark a refusal leaves a write in doubt.
 151. [An abort is proved before it is logged](151-aborts-are-proved.md).

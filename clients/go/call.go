@@ -39,6 +39,8 @@ type call struct {
 	cluster *cluster
 	request *wire.Request
 	writes  bool
+	// If this is a request for an id, the write that is to have it. That has not been sent.
+	postponed *wire.Request
 	// A copy that left after this would only put the outcome in doubt.
 	lastChance time.Time
 	patience   time.Duration
@@ -81,16 +83,32 @@ func (c *Client) send(ctx context.Context, account string, ops ...Op) (*wire.Rep
 	}
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
-	it := call{
-		cluster:    c.cluster,
-		request:    request,
-		writes:     writes,
-		lastChance: end.Add(-2 * grace),
-		patience:   shorter(maxPatience, longer(minPatience, allowed/3)),
-		open:       map[*node]bool{},
-		outcomes:   make(chan outcome, len(c.cluster.nodes)),
-		pause:      firstPause,
+	newCall := func(request *wire.Request) *call {
+		return &call{
+			cluster:    c.cluster,
+			request:    request,
+			lastChance: end.Add(-2 * grace),
+			patience:   shorter(maxPatience, longer(minPatience, allowed/3)),
+			open:       map[*node]bool{},
+			outcomes:   make(chan outcome, len(c.cluster.nodes)),
+			pause:      firstPause,
+		}
 	}
+	if writes && c.cluster.offers.areExpected() {
+		question, err := requestForID(request)
+		if err != nil {
+			return nil, because(ErrNotRun, err.Error())
+		}
+		asking := newCall(question)
+		asking.postponed = request
+		if reply, err := asking.run(ctx, c.closed); err != nil {
+			return nil, err
+		} else if reply != nil {
+			c.cluster.offers.noteNone()
+		}
+	}
+	it := newCall(request)
+	it.writes = writes
 	reply, err := it.run(ctx, c.closed)
 	if aborted := reply.GetAborted(); aborted != nil {
 		return nil, &AbortedError{Reason: aborted.Reason, Leg: int(aborted.Leg), Op: int(aborted.Op), Current: valueOf(aborted.Current)}
@@ -130,6 +148,10 @@ func (c *call) run(ctx context.Context, closed <-chan struct{}) (*wire.Reply, er
 			wait = 0
 		} else if it.refused == nil {
 			return it.reply, nil
+		} else if c.postponed != nil && it.refused.freshID != nil {
+			c.closeCopy(it)
+			c.postponed.RequestId = it.refused.freshID
+			return nil, nil
 		} else if err := c.noteRefusal(it); err != nil {
 			return nil, err
 		} else {
@@ -194,6 +216,7 @@ func (c *call) noteRefusal(it outcome) error {
 func (c *call) closeCopy(it outcome) {
 	delete(c.open, it.node)
 	c.awaited = nil
+	c.cluster.offers.note(it.refused)
 	c.wasLost = c.wasLost || it.refused.isIndirect || it.refused.reason == wire.Refusal_OUTCOME_UNKNOWN
 }
 

@@ -22,9 +22,10 @@ const (
 
 // cluster is the nodes that a client was given, and says which of them to ask next.
 type cluster struct {
-	name  string
-	nodes []*node
-	turn  atomic.Uint64
+	name   string
+	nodes  []*node
+	turn   atomic.Uint64
+	offers offers
 }
 
 func findCluster(ctx context.Context, addresses []string, settings *tls.Config) (*cluster, error) {

@@ -1,6 +1,6 @@
-# 495. Behind a proxy that repeats calls, a write without an id runs twice
+# 495. Behind a proxy that repeats calls, a write without an id ran twice
 
-**Status:** open, since no fix is possible. The expected failure is [repeating_proxy.py](../../known-issues/plain/repeating_proxy.py).
+**Status:** fixed. The tests are `a_proxy_runs_no_write_twice_unless_the_nodes_allow_writes_without_an_id` and `a_write_without_an_id_is_taken_only_from_a_connection_that_is_marked_as_direct`.
 
 **Found by:** a test of plain gRPC callers behind HAProxy 2.6. The four clients always give ids.
 
@@ -12,10 +12,10 @@ About 1% of such writes ran twice, though their caller never retried.
 
 The proxy repeats the call, or tells gRPC that it was not read.
 
-## Why no fix is possible
+## Fix
 
-Take two runs. In one, a caller adds 1 once, and the proxy repeats the call. In the other, the caller adds 1 twice. The nodes can get the same bytes at the same times in both, and must add 1 in the first and 2 in the second.
+A node refuses such a write as `INVALID`, unless its connection is marked as direct or the node has `--allow-writes-without-id`. [The design](../170-writes-without-an-id.md) has the other options.
 
-That leaves refusing such writes wherever a proxy may be. A node knows that none is only by [the mark](../152-repeating-proxies.md), which no plain caller of 0.3.0 gives. So it would refuse them all, though the API allows them.
+## Cost
 
-Sending the headers first, and waiting for a ping's answer before the write runs, would stop the proxies that pass headers on at once. It was not built: it adds a round trip to each such write, and does nothing about the others.
+A plain gRPC caller that sends no ids must add them, add the mark, or be allowed by that flag.

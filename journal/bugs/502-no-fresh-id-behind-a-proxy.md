@@ -1,6 +1,6 @@
-# 502. Behind a proxy that speaks HTTP/2, no client takes a fresh id
+# 502. Behind a proxy that speaks HTTP/2, no client took a fresh id
 
-**Status:** open. The expected failure is [fresh_id_behind_a_proxy.py](../../known-issues/plain/fresh_id_behind_a_proxy.py). It gets its refusal from a restore, which takes seconds, and stands in for the proxy by leaving out the mark. A fix needs a test with clocks too.
+**Status:** fixed. The tests are `writes_behind_a_proxy_run_after_a_restore_that_did_not_wait` and `after_an_indirect_offer_writes_get_their_ids_by_requests_that_cannot_write`.
 
 **Found by:** an independent test of the fixes, before they were released. It came with the fix of [bug 435](435-a-proxy-that-repeats-calls.md), and is not in 0.3.0.
 
@@ -13,18 +13,28 @@ The same refusal follows `restore --no-wait`, for up to a minute. Nothing is los
 
 A client takes [a fresh id](../105-fresh-ids.md) only if no copy under the old one can have run. [Behind a proxy](../152-repeating-proxies.md) it cannot know that.
 
-## Options
+## Fix
 
-None was built. They were judged by argument.
+The refused write stays in doubt. But from then on the client sends a request ahead of each write, with the write's account and deadline and an id of its own. It expects one key to be both missing and present, and then deletes it.
+So it counts as a write, yet aborts however often a proxy repeats it. If it is offered a fresh id, the write gets that before its first copy leaves. No write ever has two ids, and nodes are unchanged.
+
+The client stops once such a request is offered nothing, if the last offer is over a minute old.
+
+## Cost
+
+The writes that a client has sent before its first such refusal end as unknown, which is all that is known of them. So a program that makes a client for each write gains nothing.
+
+Until it stops, each write takes another round trip and commit. A client that has had no such refusal checks one field for each write.
+
+## Other options
+
+They were judged by argument.
 
 | Option | Verdict |
 |---|---|
 | Take the id all the same, as 0.3.0 does | The write runs twice if a hidden copy ran just before the group forgot its deadline. That is worse. |
 | The group says that it has refused this deadline for longer than any call lasts | It does not store when it forgot, and its only time is that of the clocks that jumped. |
 | The leader measures that by its monotonic clock | It seems sound. But it takes an earlier copy of each group's forgotten deadlines, and writes still fail for the first minute, and again after a restart. It does nothing for a restore. |
-| After such a refusal, the client gets the id of its next write by a request that cannot write | It seems sound, and is the one to try. It changes all four clients, and must stay safe beside nodes of 0.3.0. |
+| The next write takes the id that the refusal offered | It may go to another group, and only every second write would have one. |
 | An option that says that the proxy never repeats | It leaves the default broken. A proxy that passes TCP on already has that effect. |
-
-## A later attempt
-
-With [a patch](502.patch) for 8e59f5f6, the four clients get a write's fresh id beforehand behind a proxy. It was not merged, since it had no independent test.
+| Ask for an id before every write | It adds a round trip and a commit to each quiet one. |

@@ -471,14 +471,14 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 487 | [An account that was hot only by its legs was missing from `status`](487-hot-payee-is-not-named.md) | fixed | `an_account_that_is_hot_only_by_its_legs_is_named_with_those_of_all_nodes` | `HotSpot` has one more field |
 | 488 | [A revived group undid a committed leg, since its successor's vote had been counted](488-revived-vote-is-not-the-counted-one.md) | fixed | `an_inherited_vote_stands_in_for_the_one_that_was_counted_unless_it_came_after_the_commit` | None |
 | 489 | [`recover` succeeded, and left a group without a majority](489-recover-passes-over-a-called-off-move.md) | fixed | `a_laggard_that_knows_the_voters_from_before_a_move_cannot_tell_of_the_return_to_them` | Two more fields in a reply to the command |
-| 495 | [Behind a proxy that repeats calls, a write without an id runs twice](495-write-without-an-id-runs-twice.md) | open, since no fix is possible |  |  |
+| 495 | [Behind a proxy that repeats calls, a write without an id ran twice](495-write-without-an-id-runs-twice.md) | fixed | `a_proxy_runs_no_write_twice_unless_the_nodes_allow_writes_without_an_id` | Plain gRPC callers must send ids or the mark |
 | 496 | [An authority that was commented out with dashes was still trusted](496-authority-commented-out-with-dashes.md) | fixed | `no_client_trusts_an_authority_that_is_commented_out` | None |
 | 497 | [The audit log needed leave to be read, and dropped lines while its disk stalled](497-audit-log-loses-lines.md) | fixed | `the_audit_log_need_not_be_readable` | In a file that cannot be read, half a line still spoils the next |
 | 498 | [A Python process whose event loop had lagged never recovered](498-lagging-python-loop.md) | fixed on asyncio's own loop | `a_loop_that_has_lagged_gets_many_answers_in_a_turn` | One `poll` for each event |
 | 499 | [A new Python client in a forked child made its parent's calls fail](499-new-client-in-a-forked-child.md) | fixed | `a_parent_is_not_given_the_answers_to_its_forked_childs_calls` | Channels that other code has made are not seen |
 | 500 | [A retired node's certificate can read the map until it is revoked](500-retired-node-reads-the-map.md) | open | `nor_does_it_learn_of_a_node_that_joins_later` |  |
 | 501 | [Two small ones in Python: the feed was slow to find a forwarded port, and an endless timeout could not connect](501-python-feed-through-a-port.md) | fixed | `the_feed_soon_finds_the_one_port_that_is_forwarded` | If such a seed is the node that the feed has just left, it is tried again second, and not last |
-| 502 | [Behind a proxy that speaks HTTP/2, no client takes a fresh id](502-no-fresh-id-behind-a-proxy.md) | open |  |  |
+| 502 | [Behind a proxy that speaks HTTP/2, no client took a fresh id](502-no-fresh-id-behind-a-proxy.md) | fixed | `writes_behind_a_proxy_run_after_a_restore_that_did_not_wait` | A client's first such write ends as unknown, and later ones take another commit for a minute |
 | 503 | [Go and TypeScript passed over an authority that began on a key's last line](503-authority-after-a-key.md) | fixed | `no_authority_in_a_file_is_passed_over` | None |
 | 504 | [An authority that was commented out with dashes was trusted if it began on an END's line](504-dashes-between-end-and-begin.md) | fixed | `an_authority_that_is_commented_out_is_not_trusted` | None |
 | 505 | [A returning zone's searches swamped the metadata group's leader](505-searches-swamp-the-metadata-leader.md) | fixed, but not run again on a thousand real nodes | `a_silent_metadata_leader_is_not_sought_by_every_node_at_once` | A node whose link to the leader is truly cut begins its search later: on average after 2 s among 100 nodes, and 20 s among 1,000 |
@@ -514,13 +514,13 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 550 | [A resent write ran twice after a second restore](550-resent-after-two-restores.md) | fixed | `nor_does_it_if_the_restored_cluster_is_backed_up_and_restored_in_turn` | A backup in the two minutes after a restore may list every group |
 | 551 | [A backup of a nearly empty cluster failed, and blamed a restore](551-nearly-empty-cluster-blames-a-restore.md) | fixed | `a_cluster_whose_only_key_comes_and_goes_is_backed_up` | The groups of an empty cluster are read twice, where it was listed twice |
 | 552 | [`safe-to-stop` counted on a node whose reads took just over 3 s](552-very-slow-reads-count-for-a-stop.md) | fixed | `a_disk_stays_slow_to_read_however_long_each_read_takes` | After one such read, a node counts for no stop for 20 s |
-| 553 | [Two slow disks of three excuse each other](553-two-slow-disks-excuse-each-other.md) | open | `two_slow_disks_of_three_are_noticed` |  |
+| 553 | [Two slow disks of three excused each other](553-two-slow-disks-excuse-each-other.md) | fixed | `two_slow_disks_of_three_are_noticed` | If all disks read slowly, no stop is approved |
 | 554 | [A short jump of the clocks can move a new node up to a minute ahead](554-a-short-jump-after-a-staggered-start.md) | open | `a_short_jump_moves_no_present_within_what_the_first_clocks_left_open` |  |
 | 555 | [Two jumps of the clocks under 5 s apart count as one](555-a-brief-return-of-the-clocks-is-missed.md) | open | `two_short_jumps_are_not_one_to_a_node_that_missed_a_few_seconds_between_them` |  |
 | 556 | [If one node goes just as a fenced one with a wrong clock returns, writes can be dated by wrong clocks](556-an-excuse-passes-within-one-turn.md) | open | `nor_does_it_pass_if_both_happen_at_once` |  |
 | 557 | [At round trips of over 2 s, `status` can say that serving groups have no quorum](557-no-quorum-behind-slow-links.md) | open | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` |  |
 | 558 | [While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early](558-seeds-with-wrong-clocks.md) | open | `the_open_seed_in_which_two_nodes_see_only_each_other_holds` |  |
-| 559 | [Amid the loss of several disks and `cluster recover`, a payment can lose a leg that its group held](559-a-leg-is-lost-in-a-disaster.md) | open | `the_open_seed_in_which_a_disaster_costs_a_leg_holds` |  |
+| 559 | [The oracle took an aborted attempt for a committed one, and reported a lost leg](559-a-leg-is-lost-in-a-disaster.md) | the oracle's mistake, and fixed | `the_seed_in_which_an_aborted_attempt_ends_by_an_earlier_ones_commit_holds` | None |
 | 570 | [A program that takes nearly all free space at once stops the node](570-disk-filled-at-once.md) | open | `disk_filled_at_once.py` |  |
 | 571 | [With every disk of a group full, a transaction that deletes megabytes may not commit](571-large-deletes-on-full-disks.md) | open | None |  |
 | 572 | [Under overload, a payment may end as `OUTCOME_UNKNOWN` in place of `BUSY`](572-overload-leaves-payments-in-doubt.md) | open | None |  |
@@ -532,3 +532,9 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 653 | [A healthy second cluster silenced the alerts for an outage](653-second-cluster-hides-an-outage.md) | fixed | `alerts.test.yml` | The three alerts for a whole cluster have more labels |
 | 654 | [Unless a node ran as root, the log's threads had bulk priority](654-log-threads-at-bulk-priority.md) | fixed | `the_logs_threads_need_no_privilege_for_their_priority` | None |
 | 655 | [Under a CPU limit, heavy work kept all its threads, and nothing named the throttling](655-cpu-limit-goes-unmentioned.md) | fixed | `the_lowest_quota_and_its_throttling_are_found_in_either_version_of_control_groups` | Under a limit, hot groups have fewer threads |
+| 577 | [Until the first backup after `restore --take-over`, the replaced cluster could take the series back](577-replaced-cluster-takes-the-series-back.md) | fixed | `a_replaced_cluster_is_refused_before_its_heirs_first_backup` | The file that an operator may make by hand has changed |
+| 630 | [`certs` left the list of revoked certificates out of an application's folder](630-application-lacks-the-revoked-list.md) | fixed | `applications_distrust_a_revoked_node_whether_they_were_issued_before_or_after` | None |
+| 631 | [`certs` signed with a key that was not its authority's](631-key-of-another-authority.md) | fixed | `nothing_is_signed_with_the_key_of_another_authority` | None |
+| 632 | [SIGHUP took up a node's own expired certificate](632-reload-takes-an-expired-certificate.md) | fixed | `a_node_keeps_its_certificate_if_it_is_given_an_expired_one` | None |
+| 633 | [A backup gave up after 3 s of errors from S3](633-s3-retries-end-in-seconds.md) | fixed | `an_outage_is_outlasted_but_a_wrong_address_or_a_missing_feature_is_not` | A bucket that keeps failing holds a backup for ten minutes |
+| 634 | [A backup failed in a bucket with Object Lock](634-bucket-with-object-lock.md) | fixed | `every_write_has_the_checksum_that_object_lock_demands` | None |

@@ -17,6 +17,7 @@ from .attempt import Attempt, Call, Ration
 from .calls import Calls
 from .discovery import Discovery
 from .feed import Batch, Feed
+from .fresh_ids import Offers, request_for_id
 from .history import Time
 from .links import Links
 from .node import M, Node, has_inherited_grpc
@@ -61,6 +62,7 @@ class AsyncClient(Calls):
         self._loop: asyncio.AbstractEventLoop | None = None  # That of its links and tasks.
         self._links = Links(addresses, credentials)
         self._ration = Ration()
+        self._offers = Offers()
         self._refresh: asyncio.Task[None] | None = None
         self._lookout: asyncio.Task[None] | None = None
 
@@ -109,10 +111,21 @@ class AsyncClient(Calls):
             raise errors.Invalid("a request may take 256 KiB at most")
 
         call = Call(timeout)
+        if is_write and self._offers.are_expected():
+            await self._ask_for_id(request, timeout)
         try:
             return await self._see_through(request, call, is_write, timeout)
         finally:
             self._ration.give_back(call)
+
+    async def _ask_for_id(self, write: wire.Request, timeout: float) -> None:
+        call = Call(timeout, asks_for_id=True)
+        try:
+            reply = await self._see_through(request_for_id(write), call, False, timeout)
+        except errors.Aborted:
+            self._offers.note_none()
+        else:
+            write.request_id = reply.refusal.fresh_id or write.request_id
 
     def _enter(self) -> None:
         """Links and tasks work only on their own loop. Once that is closed, new ones are made."""
@@ -156,6 +169,9 @@ class AsyncClient(Calls):
             refusal = reply.refusal if reply else wire.Refusal()
             if call.answer:
                 break
+            self._offers.note(refusal)
+            if reply and refusal.fresh_id and call.asks_for_id:
+                return reply
             is_unknown = refusal.reason == refusal.OUTCOME_UNKNOWN or not reply and was_sent
             may_have_run |= is_write and (is_unknown or refusal.indirect)
             is_lost = not reply or refusal.reason == refusal.NOT_LEADER

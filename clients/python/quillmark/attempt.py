@@ -22,7 +22,8 @@ OPINIONS = 3
 class Call:
     """What the copies of one request share. The answer to any of them is the answer to all."""
 
-    def __init__(self, timeout: float = math.inf):
+    def __init__(self, timeout: float = math.inf, asks_for_id: bool = False):
+        self.asks_for_id = asks_for_id  # The offer of a fresh id is then its answer.
         self.end = time.monotonic() + timeout
         # A copy that left its queue after this would only put the outcome in doubt.
         self.last_chance = self.end - min(timeout / 4, ATTEMPT_SECONDS)

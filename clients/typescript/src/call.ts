@@ -4,6 +4,7 @@ import { randomUUID } from "node:crypto";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import type { Cluster } from "./cluster.js";
 import * as errors from "./errors.js";
+import { requestForId } from "./fresh-ids.js";
 import { ReplySchema, type Request, RequestSchema } from "./generated/quillmark_pb.js";
 import type { Node, Refusal } from "./node.js";
 import { aborted, buffer, type Done, writes } from "./requests.js";
@@ -43,6 +44,8 @@ export class Call {
   #pauseMs = FIRST_PAUSE_MS;
   #wasLost = false;
   #isOver = false;
+  /** Whether the copies are those of a request for the write's id. The write has then not been sent. */
+  #isAskingForId: boolean;
   /** The one that best explains why there is no answer. */
   #refusal?: Refusal;
 
@@ -65,6 +68,8 @@ export class Call {
     this.#bytes = encode(request);
     if (this.#bytes.length > MAX_BYTES)
       throw new errors.Invalid("a request may take 256 KiB at most");
+    this.#isAskingForId = this.#isWrite && cluster.offers.areExpected();
+    if (this.#isAskingForId) this.#bytes = encode(requestForId(request));
   }
 
   /** Sends a copy, and sees to it that more follow until the call has ended. */
@@ -78,12 +83,14 @@ export class Call {
       this.#sendLater();
       return;
     }
+    const asksForId = this.#isAskingForId;
     const cancel = node.call("Ledger/Execute", this.#cluster.name, this.#bytes, (outcome) => {
-      if (this.#isOver) return;
+      if (this.#isOver || asksForId !== this.#isAskingForId) return;
       this.#open.delete(node);
       const read = "reason" in outcome ? outcome : readReply(outcome);
-      if (read instanceof Error || "results" in read) this.#end(read);
-      else this.#refused(node, read);
+      if (!(read instanceof Error || "results" in read)) this.#refused(node, read);
+      else if (asksForId) this.#stopAskingForId();
+      else this.#end(read);
     });
     this.#open.set(node, cancel);
     const sentAt = performance.now();
@@ -93,6 +100,19 @@ export class Call {
   /** The client has been closed. */
   abandon(): void {
     this.#fail(errors.Closed, "the client is closed");
+  }
+
+  /** Goes on to the write, under the id that was offered, or else under its own. */
+  #stopAskingForId(freshId?: Buffer): void {
+    if (!freshId) this.#cluster.offers.noteNone();
+    this.#isAskingForId = false;
+    this.#wasLost = false;
+    this.#refusal = undefined;
+    clearTimeout(this.#timer);
+    for (const cancel of this.#open.values()) cancel();
+    this.#open.clear();
+    this.#bytes = encode({ ...this.#request, requestId: freshId ?? this.#request.requestId });
+    this.send();
   }
 
   #check(node: Node, sentAt: number): void {
@@ -115,6 +135,11 @@ export class Call {
   /** A refusal speaks only for one copy. */
   #refused(node: Node, refusal: Refusal): void {
     const { reason, message, freshId, isIndirect = false } = refusal;
+    this.#cluster.offers.note(refusal);
+    if (this.#isAskingForId && freshId) {
+      this.#stopAskingForId(freshId);
+      return;
+    }
     this.#wasLost ||= isIndirect || reason === "OUTCOME_UNKNOWN";
     if (reason === "OUTCOME_UNKNOWN" || reason === "NOT_LEADER" || reason === "OTHER_CLUSTER") {
       node.shunnedUntil = performance.now() + SHUN_MS;
@@ -172,7 +197,7 @@ export class Call {
   }
 
   #mayHaveRun(): boolean {
-    return this.#isWrite && (this.#wasLost || this.#open.size > 0);
+    return this.#isWrite && !this.#isAskingForId && (this.#wasLost || this.#open.size > 0);
   }
 
   #fail(kind: typeof errors.QuillmarkError, why: string): void {

@@ -3,6 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { NotRun, OtherCluster } from "./errors.js";
+import { Offers } from "./fresh-ids.js";
 import { ClusterMapSchema, GetMapRequestSchema } from "./generated/quillmark_pb.js";
 import type { Node } from "./node.js";
 import { buffer } from "./requests.js";
@@ -15,6 +16,7 @@ const GREETING = toBinary(GetMapRequestSchema, create(GetMapRequestSchema, { max
 export class Cluster {
   readonly name: string;
   readonly nodes: readonly Node[];
+  readonly offers = new Offers();
   #turn: number;
 
   private constructor(name: string, nodes: readonly Node[]) {

@@ -77,6 +77,12 @@ pub(crate) struct Flags {
     /// Allow plain, unauthenticated connections on addresses other than loopback
     #[arg(long, conflicts_with = "tls")]
     insecure: bool,
+    // Gains plain gRPC callers that send no request ids; there is nothing to measure. Off because a
+    // proxy that repeats calls runs such a write twice. Turn it on only if no proxy ends their HTTP/2,
+    // and they cannot be changed: journal/170-writes-without-an-id.md.
+    /// Take writes that have no request id from any caller. A proxy that repeats calls can run them twice
+    #[arg(long, env = "QUILLMARK_ALLOW_WRITES_WITHOUT_ID")]
+    allow_writes_without_id: bool,
     // Gains a log that programs can parse; nothing was measured. Off because people read plain
     // lines more easily. Turn it on where a collector takes the log. No journal entry covers it.
     /// Write the log as lines of JSON
@@ -149,6 +155,7 @@ fn serve(arguments: Arguments) -> Result<()> {
         adopts_late: flags.inject_late_adoption,
         tls: flags.tls,
         insecure: flags.insecure,
+        allows_writes_without_id: flags.allow_writes_without_id,
         sync_delay: flags.inject_fsync_delay,
         delete_delay: flags.inject_delete_delay,
         state_file_bytes: flags.inject_file_size,

@@ -1,6 +1,9 @@
 //! One request, from its submission to its answer.
 
-use crate::wire::{self, Tagged};
+use crate::{
+    fresh_ids,
+    wire::{self, Tagged},
+};
 use bytes::Bytes;
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use std::time::Duration;
@@ -47,6 +50,8 @@ pub(crate) struct Flight {
 
 pub(crate) struct Call {
     untagged: Bytes,
+    /// The write itself, while `untagged` is the request for its id.
+    postponed: Option<Bytes>,
     /// The caller's own, for the answer.
     tag: u64,
     writes: bool,
@@ -92,6 +97,7 @@ impl Call {
             tag: request.tag,
             writes: request.writes(),
             untagged: wire::encode_untagged(request),
+            postponed: None,
             has_chosen_id,
             callback,
             permit,
@@ -151,6 +157,28 @@ impl Call {
         may
     }
 
+    /// Puts a request for its id ahead of a write that has not been sent.
+    pub(crate) fn ask_for_id(&mut self) {
+        if self.has_chosen_id {
+            let request = fresh_ids::request_for_id(self.untagged.clone());
+            self.postponed = Some(std::mem::replace(&mut self.untagged, request));
+        }
+    }
+
+    pub(crate) fn is_asking_for_id(&self) -> bool {
+        self.postponed.is_some()
+    }
+
+    /// Goes on to the write, under the id that the `answer` to that request offers, or else under its own.
+    pub(crate) fn stop_asking_for_id(&mut self, answer: &Reply) {
+        self.untagged = self.postponed.take().expect("it is asking");
+        (self.copies, self.copies_in_doubt, self.hops) = (0, 0, 0);
+        (self.flight, self.is_held) = (None, false);
+        if let Some(refusal) = answer.refusal() {
+            self.take_fresh_id(refusal);
+        }
+    }
+
     pub(crate) fn note_overdue(&mut self, is_forgotten: bool) {
         self.was_overdue = true;
         self.times_forgotten += u8::from(is_forgotten);
@@ -169,7 +197,7 @@ impl Call {
     }
 
     pub(crate) fn may_have_written(&self) -> bool {
-        self.copies_in_doubt > 0 && self.writes
+        self.copies_in_doubt > 0 && self.writes && !self.is_asking_for_id()
     }
 
     /// The pause while waiting for a failover, which takes hundreds of milliseconds.

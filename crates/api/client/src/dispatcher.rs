@@ -4,6 +4,7 @@ use crate::{
     Options,
     answer::OTHER_CLUSTER,
     call::{Call, Flight, Tag},
+    fresh_ids::Offers,
     hints::Hints,
     link::{Closure, Event},
     links::{Links, TICK_INTERVAL},
@@ -34,6 +35,7 @@ pub(crate) struct Dispatcher {
     links: Links,
     map: SharedMap,
     windows: Windows,
+    offers: Offers,
     options: Arc<Options>,
 }
 
@@ -49,6 +51,7 @@ impl Dispatcher {
             links,
             map,
             windows: Windows::default(),
+            offers: Offers::default(),
             options,
         }
     }
@@ -63,11 +66,14 @@ impl Dispatcher {
         resume.into_iter().chain(self.next_tick).min()
     }
 
-    pub(crate) fn handle_call(&mut self, call: Call, now: Instant) {
+    pub(crate) fn handle_call(&mut self, mut call: Call, now: Instant) {
         self.last_id += 1;
         self.next_tick.get_or_insert(now + TICK_INTERVAL);
         if now >= call.deadline {
             return call.refuse(Refusal::new(Reason::Expired, "expired before it was sent"));
+        }
+        if self.offers.are_expected() {
+            call.ask_for_id();
         }
         self.send(self.last_id, call, Route::Leader, now);
     }
@@ -109,6 +115,18 @@ impl Dispatcher {
         let Some(mut call) = self.calls.remove(&id) else { return };
         if let Some(flight) = call.flight.filter(|_| call.awaits(copy)) {
             self.links.answered(flight);
+        }
+        match reply.refusal() {
+            Some(refusal) => self.offers.note(refusal, now),
+            None if call.is_asking_for_id() => self.offers.note_none(now),
+            None => {}
+        }
+        if call.is_asking_for_id() && reply.refusal().is_none_or(|it| !it.fresh_id.is_empty()) {
+            self.return_credit(&mut call);
+            call.stop_asking_for_id(&reply);
+            // As a new call, so that no late reply to that request passes for the write's.
+            self.last_id += 1;
+            return self.send(self.last_id, call, Route::Leader, now);
         }
         let Some(Outcome::Refusal(refusal)) = reply.outcome else {
             // A stand-in goes on leading for a while after the group's first node has returned.

@@ -31,6 +31,7 @@ mod client;
 mod dispatcher;
 mod driver;
 mod feed;
+mod fresh_ids;
 mod hints;
 mod init;
 mod link;

@@ -71,6 +71,13 @@ pub enum Invalid {
     RequestId,
     #[error("a request id needs an explicit deadline")]
     IdWithoutDeadline,
+    #[error(
+        "a write needs a request id, since a proxy could repeat it. Set `request_id` to 16 random \
+         bytes, and set `deadline_unix_micros`. If no proxy ends its HTTP/2, the caller may instead \
+         mark its connection as direct, as `Refusal.indirect` describes, or the nodes may be started \
+         with --allow-writes-without-id"
+    )]
+    IndirectWithoutId,
     #[error("a deadline must be at most 60 s ahead; if it was, the caller's clock is ahead")]
     DeadlineTooFar,
     #[error("operation {0}: a Transact or a Statement must be its request's only operation")]

@@ -49,7 +49,9 @@ impl Refusal {
     pub fn holds_for_every_copy(&self) -> bool {
         match self.reason() {
             Reason::Invalid => {
-                !self.is_of_unknown_kind() && self.message != Invalid::DeadlineTooFar.to_string()
+                let depend_on_the_node = [Invalid::DeadlineTooFar, Invalid::IndirectWithoutId];
+                !self.is_of_unknown_kind()
+                    && depend_on_the_node.iter().all(|it| self.message != it.to_string())
             }
             reason => reason == Reason::Denied,
         }

@@ -21,6 +21,8 @@ api, services = grpc.protos_and_services("quillmark.proto")
 
 SEED, ACCOUNT, GROUP = sys.argv[1], sys.argv[2].encode(), int(sys.argv[3])
 TIMEOUT = 30
+# Marks a connection as direct, so that its writes need no ids.
+DIRECT = [("grpc.absolute_max_metadata_size", 71_011)]
 
 
 def request(*ops, **fields):
@@ -49,7 +51,7 @@ class OutsideClient(unittest.TestCase):
         self.map = services.ClusterStub(self.seed).GetMap(api.GetMapRequest(), timeout=TIMEOUT)
         self.members = next(s.nodes for s in self.map.spans if s.start <= GROUP < s.end)
         self.channels = {
-            node.id: self.closing(grpc.insecure_channel(node.client_address))
+            node.id: self.closing(grpc.insecure_channel(node.client_address, DIRECT))
             for node in self.map.nodes
         }
 
@@ -116,6 +118,15 @@ class OutsideClient(unittest.TestCase):
                 trailers = dict(caught.exception.trailing_metadata())
                 self.assertEqual(caught.exception.code(), code)
                 self.assertEqual(trailers["quillmark-refusal"], reason)
+
+    def test_a_write_needs_an_id_unless_its_connection_is_marked(self):
+        unmarked, write = services.LedgerStub(self.seed), request(add(b"unmarked", 1))
+        with self.assertRaises(grpc.RpcError) as caught:
+            unmarked.Execute(write, timeout=TIMEOUT)
+        self.assertEqual(caught.exception.code(), grpc.StatusCode.INVALID_ARGUMENT)
+        self.assertIn("--allow-writes-without-id", caught.exception.details())
+        write.request_id, write.deadline_unix_micros = uuid.uuid4().bytes, micros_from_now(TIMEOUT)
+        self.assertEqual(unmarked.Execute(write, timeout=TIMEOUT).done.results[0].value, b"1")
 
     def test_malformed_bytes_get_an_error(self):
         execute = self.seed.unary_unary("/quillmark.v1.Ledger/Execute")

@@ -10,6 +10,8 @@ use tokio::runtime::Handle;
 pub struct Options {
     /// The node's own identity. Without one the port is plain, and every caller is an admin.
     pub tls: Option<Identity>,
+    /// Whether it takes a write without a request id from a connection that a proxy may have made.
+    pub allows_writes_without_id: bool,
     /// How much work it lets in.
     pub credits: Credits,
     /// The memory for open calls: their requests, and what HTTP/2 holds of their replies.
@@ -44,6 +46,9 @@ impl Default for Options {
             // because it needs certificates. Turn it on beyond loopback, as `--tls` does:
             // journal/27-peer-links.md.
             tls: None,
+            // Gains callers that send no ids. Off because a proxy can run such a write twice. Turn
+            // it on as `--allow-writes-without-id` does: journal/170-writes-without-an-id.md.
+            allows_writes_without_id: false,
             credits: Credits::default(),
             call_bytes: 1 << 30,
             unsent_bytes: 256 << 20,

@@ -39,6 +39,8 @@ pub struct Settings {
     pub tls: Option<PathBuf>,
     /// Whether plain connections are allowed off loopback.
     pub insecure: bool,
+    /// Whether a write without a request id is taken from a connection that is not marked as direct.
+    pub allows_writes_without_id: bool,
     /// Added to every sync of the log.
     pub sync_delay: Duration,
     /// Added to the deletion of each removed replica.

@@ -112,6 +112,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
             connections: usual.connections.min(descriptors.clients(nodes)),
             kept_connections: usual.kept_connections + 2 * nodes,
             tls: node.identity.clone(),
+            allows_writes_without_id: node.settings.allows_writes_without_id,
             runtimes,
             poller: Some(poller),
             ..usual

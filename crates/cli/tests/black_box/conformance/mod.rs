@@ -4,6 +4,7 @@ mod calls;
 mod connecting;
 mod driver;
 mod faults;
+mod fresh_ids;
 mod outages;
 mod proxies;
 mod retries;

@@ -12,7 +12,9 @@ use futures::future::join_all;
 use http_body_util::{BodyExt, Full};
 use prost::Message;
 use quillmark_client::Op;
-use quillmark_proto::{ClusterMap, DIRECT_MARK, Refusal, refusal::Reason, unix_micros};
+use quillmark_proto::{
+    ClusterMap, DIRECT_MARK, Refusal, ledger_client::LedgerClient, refusal::Reason, unix_micros,
+};
 use serde_json::json;
 use std::{convert::Infallible, time::Duration};
 use tokio::{io::AsyncReadExt, net::TcpListener, sync::watch};
@@ -27,14 +29,14 @@ use tower::{ServiceExt, service_fn};
 /// For a call that is meant to run out of time.
 const BRIEF: Duration = Duration::from_secs(12);
 
-async fn pass_on(call: Request<Body>, node: &str) -> Response<Body> {
+pub(super) async fn pass_on(call: Request<Body>, node: &str) -> Response<Body> {
     let channel = Endpoint::from_shared(format!("http://{node}")).unwrap().connect_lazy();
     channel.oneshot(call).await.unwrap_or_else(|_| Status::unavailable("it is down").into_http())
 }
 
 /// Gives the calls of `method` to `handle`, and all others to `node`. In its map every node has the
 /// address `shown`, or else the proxy's own, which is returned.
-fn proxy<F: Future<Output = Response<Body>> + Send + 'static>(
+pub(super) fn proxy<F: Future<Output = Response<Body>> + Send + 'static>(
     (node, shown): (String, Option<String>),
     method: &'static str,
     handle: impl Fn(Request<Body>) -> F + Clone + Send + Sync + 'static,
@@ -142,6 +144,61 @@ async fn no_write_goes_on_a_stream_that_a_proxy_may_still_repeat() {
         assert_eq!(cluster.client.get(account.clone(), it.to_string()).await, Ok(None), "{it}");
     }))
     .await;
+}
+
+/// The reply to a write that a proxy has sent to two nodes, and what its key then holds.
+async fn repeat_a_write(
+    cluster: &Cluster,
+    write: quillmark_proto::Request,
+) -> (Result<(), Status>, Option<Bytes>) {
+    let nodes = [1, 2].map(|node| cluster.address(node));
+    let repeat = move |call: Request<Body>| {
+        let [first, second] = nodes.clone();
+        async move {
+            let (head, body) = call.into_parts();
+            let copy =
+                Request::from_parts(head, Full::new(body.collect().await.unwrap().to_bytes()));
+            _ = pass_on(copy.clone().map(Body::new), &first).await.collect().await;
+            pass_on(copy.map(Body::new), &second).await
+        }
+    };
+    let address = proxy((cluster.address(1), None), "Execute", repeat);
+    // The caller's own mark ends at the proxy.
+    let channel = quillmark_proto::endpoint(&address, None, TIMEOUT).unwrap().connect_lazy();
+    let (account, mut call) = (write.account.clone(), tonic::Request::new(write));
+    call.set_timeout(TIMEOUT);
+    let outcome = LedgerClient::new(channel).execute(call).await.map(drop);
+    (outcome, cluster.client.get(account, "count").await.unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proxy_runs_no_write_twice_unless_the_nodes_allow_writes_without_an_id() {
+    let bare = quillmark_proto::Request {
+        account: "alice".into(),
+        ops: vec![Op::add("count", 1, None)],
+        ..<_>::default()
+    };
+    let allow = "--allow-writes-without-id".to_owned();
+    let (strict, lenient) = tokio::join!(
+        Cluster::launch(3, |it| it.groups = 1),
+        Cluster::launch(3, |it| {
+            it.groups = 1;
+            it.node_arguments.push(allow);
+        }),
+    );
+    let (outcome, count) = repeat_a_write(&strict, bare.clone()).await;
+    let refusal = Refusal::from(outcome.unwrap_err());
+    assert_eq!((refusal.reason(), count), (Reason::Invalid, None));
+    assert!(refusal.message.contains("`request_id`"), "{refusal:?}");
+
+    let with_id = quillmark_proto::Request {
+        request_id: vec![7; 16].into(),
+        deadline_unix_micros: unix_micros() + 50_000_000,
+        ..bare.clone()
+    };
+    let (outcome, count) = repeat_a_write(&strict, with_id).await;
+    assert_eq!((outcome.map_err(Refusal::from), count), (Ok(()), Some("1".into())));
+    assert_eq!(repeat_a_write(&lenient, bare).await.1, Some("2".into()));
 }
 
 #[tokio::test]

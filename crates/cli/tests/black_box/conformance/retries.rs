@@ -58,7 +58,11 @@ async fn play(
     .await
 }
 
-async fn connected_to_three(driver: Driver, cluster: &FakeCluster, timeout: Duration) -> Driver {
+pub(super) async fn connected_to_three(
+    driver: Driver,
+    cluster: &FakeCluster,
+    timeout: Duration,
+) -> Driver {
     cluster.map.lock().nodes.truncate(3);
     let addresses: Vec<_> =
         cluster.map.lock().nodes.iter().map(|it| it.client_address.clone()).collect();
@@ -213,4 +217,14 @@ async fn addresses_of_two_clusters_are_refused() {
             async || connect().await.is_err_and(|it| it.message.contains("different clusters"));
         until(&format!("{it} refuses them"), refuses).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn busy_does_not_speak_for_a_later_copy_that_may_have_run() {
+    let scripts: [Script; 3] = [
+        |n, _| first(n, refuse(Reason::Busy), Act::BreakStream),
+        |n, _| first(n, refuse(Reason::Busy), Act::Ignore),
+        |n, _| first(n, refuse(Reason::Busy), refuse(Reason::OutcomeUnknown)),
+    ];
+    join_all(scripts.map(|script| write(2 * BRIEF, "OutcomeUnknown", script))).await;
 }

@@ -26,6 +26,8 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn at(address: &str) -> Result<Node> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))?
+            // Some of its writes have no id, and no proxy repeats them.
+            .http2_max_header_list_size(quillmark_proto::DIRECT_MARK)
             .connect_timeout(CONNECT_LIMIT)
             .http2_keep_alive_interval(CONNECT_LIMIT)
             .keep_alive_timeout(SILENCE_LIMIT);

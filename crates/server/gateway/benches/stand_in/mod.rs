@@ -22,7 +22,7 @@ pub(crate) fn serve(
         listener,
         node,
         Arc::default(),
-        options,
+        Options { allows_writes_without_id: true, ..options },
         future::pending(),
     ));
     address

@@ -72,6 +72,7 @@ mod tests {
             (Refusal::not_leader(0), false),
             (Refusal::new(Reason::Expired, ""), false),
             (invalid(Invalid::DeadlineTooFar), false),
+            (invalid(Invalid::IndirectWithoutId), false),
             (invalid(Invalid::UnknownOperation(3)), false),
             (invalid(Invalid::Key(3)), true),
             (Refusal::new(Reason::Denied, ""), true),

@@ -55,8 +55,8 @@ pub(crate) async fn run<B: Backend>(
     // Without a timeout, the default runs from the arrival too.
     let deadline = deadline.or_default(caller.arrived_unix_micros);
     let (began, now) = (Instant::now(), ingress::Now::of(&*ledger.backend));
-    let request =
-        ingress::check(&outline, caller, deadline, now).map_err(|why| ledger.shared.refuse(why))?;
+    let request = ingress::check(&outline, caller, deadline, now, ledger.allows_writes_without_id)
+        .map_err(|why| ledger.shared.refuse(why))?;
 
     let allowed = Duration::from_micros(request.deadline_unix_micros - now.unix_micros);
     if call.extensions().get::<Waited>().is_some_and(|waited| waited.is_too_long(allowed)) {

@@ -45,6 +45,7 @@ pub(crate) fn check(
     caller: &Caller,
     call: CallDeadline,
     now: Now,
+    allows_writes_without_id: bool,
 ) -> Result<Request, Refusal> {
     let mut request = outline.decode().map_err(invalid)?;
     limits::check(&request, now.unix_micros).map_err(|why| match why {
@@ -75,6 +76,14 @@ pub(crate) fn check(
     }
     if !caller.may_write() && request.writes() {
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
+    }
+    // Nothing would tell a proxy's second copy from a second write.
+    if request.request_id.is_empty()
+        && outline.writes
+        && !allows_writes_without_id
+        && !caller.roll_call.is_direct()
+    {
+        return Err(invalid(limits::Invalid::IndirectWithoutId));
     }
     request.deadline_unix_micros = call.resolve(request.deadline_unix_micros, now.unix_micros);
     if request.deadline_unix_micros <= now.unix_micros {

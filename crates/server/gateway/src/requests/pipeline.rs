@@ -235,7 +235,13 @@ impl<B: Backend> Reader<B> {
         }
         for class in classes.into_iter().filter(|class| !class.is_empty()) {
             let valid = class.into_iter().filter_map(|(grant, request)| {
-                match ingress::check(request, &self.caller, self.deadline, now) {
+                match ingress::check(
+                    request,
+                    &self.caller,
+                    self.deadline,
+                    now,
+                    self.ledger.allows_writes_without_id,
+                ) {
                     Ok(request) => Some((grant, request)),
                     Err(refusal) => {
                         self.ledger.shared.admission.lock().release(grant, None);

@@ -16,6 +16,7 @@ pub(crate) struct LedgerService<B> {
     pub(super) calls: Arc<NodeCalls<B>>,
     pub(crate) pipelines: Arc<Pool>,
     pub(super) search_room: SearchRoom,
+    pub(super) allows_writes_without_id: bool,
     pub(crate) closing: CancellationToken,
 }
 
@@ -35,6 +36,7 @@ impl<B: Backend> LedgerService<B> {
             calls,
             pipelines: Pool::new(options.pipelines as u64),
             search_room: SearchRoom::new(options.credits.node_bytes),
+            allows_writes_without_id: options.allows_writes_without_id,
             closing,
         }
     }

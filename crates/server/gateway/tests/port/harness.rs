@@ -169,7 +169,12 @@ impl Port {
         Port::with(Options::default()).await
     }
 
+    /// It takes writes without ids from any connection, since most tests send those.
     pub(crate) async fn with(options: Options) -> Port {
+        Port::with_exactly(Options { allows_writes_without_id: true, ..options }).await
+    }
+
+    pub(crate) async fn with_exactly(options: Options) -> Port {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let (sender, submitted) = mpsc::unbounded_channel();

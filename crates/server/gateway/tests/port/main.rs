@@ -11,6 +11,7 @@ mod floods;
 mod framing;
 mod greed;
 mod harness;
+mod ids;
 mod lists;
 mod operators;
 mod pipeline;
