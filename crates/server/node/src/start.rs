@@ -202,7 +202,7 @@ fn assemble(
         replicas: Mailboxes::new(Config {
             expected_groups,
             reserved_workers: QUIET_WORKERS - links.len(),
-            poller_batch: 96,
+            lane_batch: 96,
             min_batch: 32,
             max_batch: 64,
             ..Config::default()
@@ -256,7 +256,7 @@ fn pollers(settings: &Settings) -> usize {
 /// The first of them are the pollers, each of which runs the tasks of one of `links`.
 fn start_workers(node: &Arc<Node>, links: Vec<Runtime>) -> io::Result<Pool> {
     let ringing = node.clone();
-    let (pool, pollers) = Pool::start_with_pollers(
+    let (pool, pollers) = Pool::start_with_lanes(
         &node.replicas,
         "worker",
         (node.settings.workers, links.len()),

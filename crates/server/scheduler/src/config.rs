@@ -17,8 +17,8 @@ pub struct Config {
     pub min_batch: usize,
     /// The most quiet groups in a batch. A hot group is always a batch of its own.
     pub max_batch: usize,
-    /// How many quiet groups are left to a [`Poller`](crate::Poller), if the pool has one.
-    pub poller_batch: usize,
+    /// How many quiet groups may wait for one [`Lane`](crate::Lane). More go to other lanes, and then to other workers.
+    pub lane_batch: usize,
     /// How many groups with deferred mail it takes at a time.
     pub deferred_batch: usize,
     /// After this, deferred mail is treated as prompt.
@@ -50,7 +50,7 @@ impl Default for Config {
             mailbox_cost: 4 << 20,
             min_batch: 16,
             max_batch: 32,
-            poller_batch: 12,
+            lane_batch: 12,
             deferred_batch: 4,
             max_deferral: Duration::from_millis(10),
             // Gains quiet turns where the cores run out: a p99 of 32 and 29 ms against 61 and 33,

@@ -2,34 +2,40 @@
 
 use crate::{
     Haste,
+    lane_queue::SlotIds,
     mailbox::Mailbox,
     ready::Class,
-    seat::Keys,
-    shared::{Queued, Ready, Shared},
+    shared::{GROUPS_AT_ONCE, Ready, ReadyGroups, Shared},
+    slot::SlotId,
+    time::Time,
 };
 use smallvec::SmallVec;
-use std::time::{Duration, Instant};
-
-/// A long delivery gives the workers something to start on this often.
-const GROUPS_AT_ONCE: usize = 32;
 
 /// Mail for several groups, from one thread. It is in their mailboxes at once, but a worker may not
 /// be told until this is dropped. Telling one for each message would wake it for next to nothing.
-pub struct Delivery<'a, S, M> {
+pub struct Delivery<'a, S, M: Send> {
     shared: &'a Shared<S, M>,
-    pub(crate) began: Instant,
-    ready: SmallVec<[Queued<S, M>; 4]>,
-    deferred: Keys,
+    pub(crate) began: Time,
+    ready: ReadyGroups,
+    /// The groups to be listed for a lane's spare time, each with its lane.
+    deferred: SmallVec<[(u8, SlotId); GROUPS_AT_ONCE]>,
     /// The groups to be listed for the end of each period.
-    unhurried: SmallVec<[u64; 4]>,
-    lazy: SmallVec<[u64; 16]>,
-    idle: SmallVec<[u64; 16]>,
+    unhurried: SlotIds,
+    lazy: SlotIds,
+    idle: SlotIds,
 }
 
-impl<'a, S, M> Delivery<'a, S, M> {
+impl<'a, S, M: Send> Delivery<'a, S, M> {
     pub(crate) fn new(shared: &'a Shared<S, M>) -> Delivery<'a, S, M> {
-        let (ready, deferred, unhurried, lazy, idle) = Default::default();
-        Delivery { shared, began: Instant::now(), ready, deferred, unhurried, lazy, idle }
+        Delivery {
+            shared,
+            began: shared.clock.now(),
+            ready: SmallVec::new(),
+            deferred: SmallVec::new(),
+            unhurried: SmallVec::new(),
+            lazy: SmallVec::new(),
+            idle: SmallVec::new(),
+        }
     }
 
     /// Delivers a message however full the mailbox is. The caller must bound their number.
@@ -44,67 +50,71 @@ impl<'a, S, M> Delivery<'a, S, M> {
     }
 
     fn add(&mut self, key: u64, mail: (M, u32, Haste), max_cost: u64) -> Result<(), M> {
-        let (message, cost, haste) = mail;
-        let (mut result, mut listing) = (Ok(()), None);
-        let may_defer = self.shared.nearest_seat().is_some();
-        self.update(key, |mailbox, now| {
+        let ((message, cost, haste), shared, now) = (mail, self.shared, self.began);
+        let id = shared.groups.find_or_add(key);
+        let head = &shared.groups.slot(id).head;
+        let (class, listing) = head.change(|mailbox| {
             if mailbox.cost() > max_cost {
-                result = Err(message);
-                return None;
+                return Err(message);
             }
-            match if haste == Haste::Answer { mailbox.count_answer() } else { Some(haste) } {
-                Some(Haste::Prompt) => return mailbox.push(message, cost, now),
-                Some(Haste::Deferred) if !may_defer || mailbox.is_hot(now) => {
-                    return mailbox.push(message, cost, now);
+            if mailbox.may_move() {
+                head.home.move_to(shared.lane_for(key));
+            }
+            mailbox.hold(message, cost, || shared.buffers.take());
+            Ok(match if haste == Haste::Answer { mailbox.count_answer() } else { Some(haste) } {
+                Some(Haste::Prompt) => (mailbox.hurry(now), None),
+                Some(Haste::Deferred) if shared.lanes().is_empty() || mailbox.is_hot(now) => {
+                    (mailbox.hurry(now), None)
                 }
-                Some(haste) => listing = mailbox.defer(message, cost, haste).then_some(haste),
-                None => mailbox.hold(message, cost),
-            }
-            None
-        });
+                Some(haste) => (None, mailbox.defer(haste).then_some(haste)),
+                None => (None, None),
+            })
+        })?;
+        self.note_ready(id, class, head.home.lane());
         match listing {
-            Some(Haste::Deferred) => self.deferred.push(key),
-            Some(Haste::Unhurried) => self.unhurried.push(key),
-            Some(Haste::Lazy) => self.lazy.push(key),
-            Some(_) => self.idle.push(key),
+            Some(Haste::Deferred) => self.deferred.push((head.home.lane(), id)),
+            Some(Haste::Unhurried) => self.unhurried.push(id),
+            Some(Haste::Lazy) => self.lazy.push(id),
+            Some(_) => self.idle.push(id),
             None => {}
         }
-        result
+        Ok(())
     }
 
     pub(crate) fn update(
         &mut self,
-        key: u64,
-        change: impl FnOnce(&mut Mailbox<M>, Instant) -> Option<Class>,
+        id: SlotId,
+        change: impl FnOnce(&mut Mailbox<M>, Time) -> Option<Class>,
     ) {
-        let group = self.shared.find_or_add(key);
-        let became_ready = change(&mut group.mailbox.lock(), self.began);
-        if let Some(class) = became_ready {
-            self.ready.push((Ready::new(group, class, self.began), class));
-        }
+        let head = &self.shared.groups.slot(id).head;
+        let class = head.change(|mailbox| change(mailbox, self.began));
+        self.note_ready(id, class, head.home.lane());
+    }
+
+    fn note_ready(&mut self, id: SlotId, class: Option<Class>, lane: u8) {
+        let Some(class) = class else { return };
+        self.ready.push(Ready { id, class, lane, since: self.began });
         if self.ready.len() >= GROUPS_AT_ONCE {
-            self.shared.queue(self.ready.drain(..));
+            self.shared.queue(&mut self.ready);
         }
     }
 }
 
-impl<S, M> Drop for Delivery<'_, S, M> {
+impl<S, M: Send> Drop for Delivery<'_, S, M> {
     fn drop(&mut self) {
-        let Shared { config, origin, timers, .. } = self.shared;
-        if !self.ready.is_empty() {
-            self.shared.queue(self.ready.drain(..));
+        let Shared { config, timers, .. } = self.shared;
+        self.shared.queue(&mut self.ready);
+        for together in self.deferred.chunk_by(|one, other| one.0 == other.0) {
+            let lane = &self.shared.lanes()[usize::from(together[0].0)];
+            lane.defer(together.iter().map(|&(_, id)| id), self.began);
         }
-        if let Some(seat) = self.shared.nearest_seat().filter(|_| !self.deferred.is_empty()) {
-            seat.defer(&self.deferred, self.began);
-        }
-        for (keys, period) in [
-            (&self.unhurried[..], config.unhurried_period),
-            (&self.lazy[..], config.lazy_period),
-            (&self.idle[..], config.idle_period),
+        for (ids, period) in [
+            (&self.unhurried, config.unhurried_period),
+            (&self.lazy, config.lazy_period),
+            (&self.idle, config.idle_period),
         ] {
-            if !keys.is_empty() {
-                let into_period = (self.began - *origin).as_nanos() % period.as_nanos();
-                timers.list(self.began + period - Duration::from_nanos(into_period as u64), keys);
+            if !ids.is_empty() {
+                timers.list(self.began.round_down(period) + period, ids);
             }
         }
     }

@@ -15,14 +15,8 @@ pub(crate) type Wakeup = Arc<Condvar>;
 
 pub(crate) struct Dispatcher<T> {
     shared: Mutex<Shared<T>>,
-    poller: OnceLock<PollerSeat>,
-}
-
-/// What the queue knows of a pool's first poller.
-pub(crate) struct PollerSeat {
-    pub(crate) ring: Box<dyn Fn() + Send + Sync>,
-    /// Whether it is the only worker, and so must run every kind of group.
-    pub(crate) is_alone: bool,
+    /// Calls the first lane, in a pool that has no other workers to take from this queue.
+    ring_lane: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 struct Shared<T> {
@@ -45,11 +39,11 @@ impl<T> Dispatcher<T> {
     pub(crate) fn new(config: Config) -> Dispatcher<T> {
         let (ready, (reserved, general)) = (ReadyQueue::new(config), Default::default());
         let shared = Mutex::new(Shared { ready, reserved, general, stopped: false });
-        Dispatcher { shared, poller: OnceLock::new() }
+        Dispatcher { shared, ring_lane: OnceLock::new() }
     }
 
-    pub(crate) fn seat_poller(&self, poller: PollerSeat) {
-        assert!(self.poller.set(poller).is_ok(), "a router has one pool in its life");
+    pub(crate) fn leave_to_lane(&self, ring: impl Fn() + Send + Sync + 'static) {
+        assert!(self.ring_lane.set(Box::new(ring)).is_ok(), "a router has one pool in its life");
     }
 
     pub(crate) fn push(&self, groups: impl IntoIterator<Item = (T, Class)>) {
@@ -87,18 +81,15 @@ impl<T> Dispatcher<T> {
         }
     }
 
-    pub(crate) fn has_work_for_poller(&self) -> bool {
-        self.poller.get().is_some_and(|poller| poller.has_work(&self.shared.lock().ready))
+    pub(crate) fn has_work_for_lane(&self) -> bool {
+        self.ring_lane.get().is_some() && self.shared.lock().ready.workers_wanted() > 0
     }
 
-    /// Takes the poller's next batch, which may be empty.
-    pub(crate) fn take_for_poller(&self, batch: &mut Vec<T>) {
-        let mut shared = self.shared.lock();
-        match self.poller.get() {
-            Some(poller) if poller.is_alone => shared.ready.take_some_of_each(batch),
-            _ => shared.ready.take_for_poller(batch),
+    /// Adds to the first lane's batch, if this queue is left to it.
+    pub(crate) fn take_for_lane(&self, batch: &mut Vec<T>) {
+        if self.ring_lane.get().is_some() {
+            self.shared.lock().ready.take_some_of_each(batch);
         }
-        self.wake_if_wanted(shared);
     }
 
     pub(crate) fn stop(&self) {
@@ -111,18 +102,15 @@ impl<T> Dispatcher<T> {
         }
     }
 
-    /// Wakes at most one worker of each duty, besides the poller. That one wakes the next if there
-    /// is still reason to.
+    /// Wakes at most one worker of each duty. That one wakes the next if there is still reason to.
     fn wake_if_wanted(&self, mut shared: MutexGuard<'_, Shared<T>>) {
-        let poller = self.poller.get();
-        let for_quiet = shared.ready.wanted_for_quiet(poller.is_some());
+        let for_quiet = shared.ready.wanted_for_quiet();
         let overflow = if shared.reserved.count() == 0 { for_quiet } else { 0 };
         let for_general = shared.ready.wanted_for_others() + overflow;
         let wakeups = [shared.reserved.rouse(for_quiet), shared.general.rouse(for_general)];
-        let poller = poller.filter(|poller| poller.has_work(&shared.ready));
         drop(shared); // A system call is slow, and everyone needs this lock.
-        if let Some(poller) = poller {
-            (poller.ring)();
+        if let Some(ring) = self.ring_lane.get() {
+            ring();
         }
         for wakeup in wakeups.into_iter().flatten() {
             wakeup.notify_one();
@@ -155,11 +143,5 @@ impl Sleepers {
     /// One that the caller must notify, unless `wanted` are on their way already.
     fn rouse(&mut self, wanted: usize) -> Option<Wakeup> {
         self.asleep.pop_if(|_| self.waking < wanted).inspect(|_| self.waking += 1)
-    }
-}
-
-impl PollerSeat {
-    fn has_work<T>(&self, ready: &ReadyQueue<T>) -> bool {
-        ready.has_quiet() || self.is_alone && ready.workers_wanted(false) > 0
     }
 }

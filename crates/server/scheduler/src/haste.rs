@@ -6,8 +6,8 @@
 pub enum Haste {
     /// At once.
     Prompt,
-    /// When a [`Poller`](crate::Poller) has time, and within
-    /// [`Config::max_deferral`](crate::Config::max_deferral). At once if there is no poller, or the group is hot.
+    /// When a [`Lane`](crate::Lane) has time, and within
+    /// [`Config::max_deferral`](crate::Config::max_deferral). At once if there is no lane, or the group is hot.
     Deferred,
     /// Within [`Config::unhurried_period`](crate::Config::unhurried_period).
     Unhurried,

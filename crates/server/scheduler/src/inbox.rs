@@ -1,20 +1,17 @@
 //! A group's mail, as one turn sees it.
 
-use crate::{
-    Config,
-    mailbox::{Mailbox, Spent},
-    sync::Mutex,
-};
+use crate::{Config, buffers::Buffer, mailbox::Spent};
 use std::time::Duration;
 
 /// What a turn, and each message in it, adds to a group's recent use however few bytes it holds.
 const OVERHEAD: u64 = 128;
 
 /// Yields a group's messages in order, until there are none or the turn's budget is spent.
-/// Whatever is left unread earns the group another turn.
+/// Whatever is left unread, or comes during the turn, earns the group another turn.
 pub struct Inbox<'a, M> {
-    mailbox: &'a Mutex<Mailbox<M>>,
+    mail: Option<Buffer<M>>,
     config: &'a Config,
+    mail_cost: u64,
     messages: u32,
     cost: u64,
     hot: bool,
@@ -24,12 +21,12 @@ pub struct Inbox<'a, M> {
 
 impl<'a, M> Inbox<'a, M> {
     pub(crate) fn new(
-        mailbox: &'a Mutex<Mailbox<M>>,
+        mail: Option<Buffer<M>>,
         config: &'a Config,
         hot: bool,
         waited: Duration,
     ) -> Inbox<'a, M> {
-        Inbox { mailbox, config, messages: 0, cost: 0, hot, waited, answers_needed: 1 }
+        Inbox { mail, config, mail_cost: 0, messages: 0, cost: 0, hot, waited, answers_needed: 1 }
     }
 
     /// Adds cost that was found during the turn, such as the bytes that a read returned.
@@ -53,13 +50,19 @@ impl<'a, M> Inbox<'a, M> {
         self.waited
     }
 
-    pub(crate) fn spent(&self) -> Spent {
-        Spent {
+    /// Returns what the turn used, and the buffer with what it left unread.
+    pub(crate) fn close(self) -> (Spent, Option<Buffer<M>>) {
+        let spent = Spent {
             cost: self.cost + OVERHEAD * (u64::from(self.messages) + 1),
-            whole_budget: self.messages >= self.config.turn_messages
-                || self.cost >= self.config.turn_cost,
+            mail_cost: self.mail_cost,
+            whole_budget: self.is_spent(),
             answers_needed: self.answers_needed,
-        }
+        };
+        (spent, self.mail)
+    }
+
+    fn is_spent(&self) -> bool {
+        self.messages >= self.config.turn_messages || self.cost >= self.config.turn_cost
     }
 }
 
@@ -67,10 +70,11 @@ impl<M> Iterator for Inbox<'_, M> {
     type Item = M;
 
     fn next(&mut self) -> Option<M> {
-        if self.messages > 0 && self.spent().whole_budget {
+        if self.messages > 0 && self.is_spent() {
             return None;
         }
-        let (message, cost) = self.mailbox.lock().pop()?;
+        let (message, cost) = self.mail.as_mut()?.pop_front()?;
+        self.mail_cost += u64::from(cost);
         self.messages += 1;
         self.charge(cost);
         Some(message)

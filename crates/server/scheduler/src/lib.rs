@@ -7,9 +7,10 @@
 //! - Groups that have used little lately go first. Hot ones share the rest evenly, and are
 //!   guaranteed a part.
 //! - A group with mail left goes back to the shared queue. It never stays with its worker.
-//! - One worker may be a [`Poller`], which also does the I/O, and runs quiet groups with no hand-off.
+//! - Some workers may be [`Lane`]s, which also do the I/O, and run quiet groups with no hand-off.
 //! - A group with no mail and no timer costs no time, and an idle pool never wakes.
 
+mod buffers;
 mod busy_time;
 mod config;
 mod delivery;
@@ -17,17 +18,19 @@ mod dispatcher;
 mod duty;
 mod haste;
 mod inbox;
+mod lane;
+mod lane_queue;
 mod mailbox;
 #[cfg(test)]
 mod model_check;
-mod poller;
 mod pool;
 mod ready;
 mod router;
-mod seat;
 mod shared;
+mod slot;
 mod sync;
 mod table;
+mod time;
 mod timers;
 mod usage;
 mod worker;
@@ -38,7 +41,7 @@ pub use delivery::Delivery;
 pub use duty::Duty;
 pub use haste::Haste;
 pub use inbox::Inbox;
-pub use poller::Poller;
+pub use lane::{Lane, current_lane};
 pub use pool::Pool;
 pub use router::Router;
 pub use table::prefetch;

@@ -11,8 +11,7 @@
 //! Every method that returns a [`Class`] has made the group ready, and its caller must queue it.
 //! That happens once per turn, which is why no two workers ever hold the same group.
 
-use crate::{Haste, ready::Class, usage::Usage};
-use std::{collections::VecDeque, time::Instant};
+use crate::{Haste, buffers::Buffer, ready::Class, time::Time, timers::check_time, usage::Usage};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -25,17 +24,22 @@ enum Phase {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Spent {
     pub(crate) cost: u64,
+    /// The cost that the mail which it read was sent with.
+    pub(crate) mail_cost: u64,
     pub(crate) whole_budget: bool,
     pub(crate) answers_needed: u8,
 }
 
 pub(crate) struct Mailbox<M> {
     phase: Phase,
-    mail: VecDeque<(M, u32)>,
+    /// Never empty. A turn takes it all, and gives back what it leaves unread.
+    mail: Option<Buffer<M>>,
     cost: u64,
     usage: Usage,
     last_turn_cost: u32,
-    timer: Option<Instant>,
+    timer: Option<Time>,
+    /// When the wheel will next look at the timer.
+    check: Option<Time>,
     /// The shortest period for which it has been listed since its last turn.
     listed: Option<Haste>,
     /// How many more answers would be worth a turn.
@@ -46,29 +50,29 @@ impl<M> Mailbox<M> {
     pub(crate) fn new() -> Mailbox<M> {
         Mailbox {
             phase: Phase::Idle,
-            mail: VecDeque::new(),
+            mail: None,
             cost: 0,
             usage: Usage::default(),
             last_turn_cost: 0,
             timer: None,
+            check: None,
             listed: None,
             answers_needed: 1,
         }
     }
 
-    /// The cost of the unread mail.
+    /// The cost of the unread mail, and of what a turn under way has read.
     pub(crate) fn cost(&self) -> u64 {
         self.cost
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.phase == Phase::Idle && self.mail.is_empty()
+        self.phase == Phase::Idle && self.mail.is_none()
     }
 
-    #[must_use]
-    pub(crate) fn push(&mut self, message: M, cost: u32, now: Instant) -> Option<Class> {
-        self.hold(message, cost);
-        self.leave_idle(now)
+    /// Whether the group has no turn due and waits for nothing, so that it may change its lane.
+    pub(crate) fn may_move(&self) -> bool {
+        self.phase == Phase::Idle && self.timer.is_none()
     }
 
     /// Counts an answer that is about to be added, and says how soon it must be read.
@@ -84,21 +88,20 @@ impl<M> Mailbox<M> {
         }
     }
 
-    pub(crate) fn is_hot(&self, now: Instant) -> bool {
+    pub(crate) fn is_hot(&self, now: Time) -> bool {
         self.usage.is_heavy(now)
     }
 
-    /// Adds mail that is no reason for a turn.
-    pub(crate) fn hold(&mut self, message: M, cost: u32) {
-        self.mail.push_back((message, cost));
+    /// Adds mail, which by itself is no reason for a turn.
+    pub(crate) fn hold(&mut self, message: M, cost: u32, empty: impl FnOnce() -> Buffer<M>) {
+        self.mail.get_or_insert_with(empty).push_back((message, cost));
         self.cost += u64::from(cost);
     }
 
-    /// Adds mail that can wait for the end of a period, or until other mail comes. Returns whether
+    /// Lets the mail wait for the end of a period, or until other mail comes. Returns whether
     /// the group must be listed for that. One that is not idle will find the mail by itself.
     #[must_use]
-    pub(crate) fn defer(&mut self, message: M, cost: u32, haste: Haste) -> bool {
-        self.hold(message, cost);
+    pub(crate) fn defer(&mut self, haste: Haste) -> bool {
         let is_unlisted = self.phase == Phase::Idle && self.listed.is_none_or(|it| it > haste);
         if is_unlisted {
             self.listed = Some(haste);
@@ -108,63 +111,77 @@ impl<M> Mailbox<M> {
 
     /// Ends a period for which the group was listed. Its mail may have been read since.
     #[must_use]
-    pub(crate) fn end_period(&mut self, now: Instant) -> Option<Class> {
+    pub(crate) fn end_period(&mut self, now: Time) -> Option<Class> {
         self.hurry(now).map(|class| if class == Class::Quiet { Class::Unhurried } else { class })
     }
 
     /// Treats any mail that it has as prompt.
     #[must_use]
-    pub(crate) fn hurry(&mut self, now: Instant) -> Option<Class> {
-        if self.mail.is_empty() { None } else { self.leave_idle(now) }
-    }
-
-    pub(crate) fn pop(&mut self) -> Option<(M, u32)> {
-        self.mail.pop_front().inspect(|&(_, cost)| self.cost -= u64::from(cost))
+    pub(crate) fn hurry(&mut self, now: Time) -> Option<Class> {
+        if self.mail.is_none() { None } else { self.leave_idle(now) }
     }
 
     /// Asks for a turn that begins after this call.
     #[must_use]
-    pub(crate) fn wake(&mut self, now: Instant) -> Option<Class> {
+    pub(crate) fn wake(&mut self, now: Time) -> Option<Class> {
         if let Phase::Running { woken } = &mut self.phase {
             *woken = true;
         }
         self.leave_idle(now)
     }
 
-    /// Returns the timer that `timer` replaces.
-    pub(crate) fn replace_timer(&mut self, timer: Option<Instant>) -> Option<Instant> {
-        std::mem::replace(&mut self.timer, timer)
+    /// Replaces the timer. Returns a time at which the caller must have it checked, if it needs one.
+    #[must_use]
+    pub(crate) fn set_timer(&mut self, timer: Option<Time>, now: Time) -> Option<Time> {
+        self.timer = timer;
+        let due = timer.filter(|&due| self.check.is_none_or(|check| check > due))?;
+        Some(*self.check.insert(check_time(due, now)))
     }
 
+    /// Makes the check that was planned for `at`. Returns the time of the next, if it needs one.
+    ///
     /// A group that is not idle needs no extra turn: if the one under way still wants this timer,
     /// it will set it again.
     #[must_use]
-    pub(crate) fn fire(&mut self, due: Instant, now: Instant) -> Option<Class> {
-        self.timer.take_if(|timer| *timer == due)?;
-        self.leave_idle(now)
+    pub(crate) fn check_timer(&mut self, at: Time, now: Time) -> (Option<Class>, Option<Time>) {
+        if self.check.take_if(|check| *check == at).is_none() {
+            return (None, None);
+        }
+        match self.timer.take_if(|due| *due <= now) {
+            Some(_) => (self.leave_idle(now), None),
+            None => (None, self.set_timer(self.timer, now)),
+        }
     }
 
-    pub(crate) fn begin_turn(&mut self) {
+    /// Returns all of the mail.
+    pub(crate) fn begin_turn(&mut self) -> Option<Buffer<M>> {
         assert_eq!(self.phase, Phase::Ready, "a group was queued twice");
         (self.phase, self.listed) = (Phase::Running { woken: false }, None);
+        self.mail.take()
+    }
+
+    /// Puts the mail that a turn has left unread before any that has come since.
+    pub(crate) fn put_back(&mut self, mut unread: Buffer<M>) {
+        self.mail.take().into_iter().for_each(|mut later| unread.append(&mut later));
+        self.mail = Some(unread);
     }
 
     /// Ends a turn. Senders do not queue a running group, so this must look for their mail.
     #[must_use]
-    pub(crate) fn release(&mut self, spent: Spent, now: Instant) -> Option<Class> {
+    pub(crate) fn release(&mut self, spent: Spent, now: Time) -> Option<Class> {
         let Phase::Running { woken } = self.phase else { panic!("released a group twice") };
         (self.phase, self.answers_needed) = (Phase::Idle, spent.answers_needed);
+        self.cost -= spent.mail_cost;
         self.usage.spend(spent.cost, now);
         self.last_turn_cost = u32::try_from(spent.cost).unwrap_or(u32::MAX);
-        if self.mail.is_empty() {
-            self.mail = VecDeque::new();
+        if self.mail.is_none() {
             return if woken { self.leave_idle(now) } else { None };
         }
         let class = self.leave_idle(now);
         if spent.whole_budget { Some(self.hot()) } else { class }
     }
 
-    fn leave_idle(&mut self, now: Instant) -> Option<Class> {
+    fn leave_idle(&mut self, now: Time) -> Option<Class> {
         (self.phase == Phase::Idle).then(|| {
             self.phase = Phase::Ready;
             if self.is_hot(now) { self.hot() } else { Class::Quiet }
@@ -181,61 +198,88 @@ mod tests {
     use super::*;
     use std::time::Duration;
 
-    const LITTLE: Spent = Spent { cost: 1, whole_budget: false, answers_needed: 1 };
+    const LITTLE: Spent = Spent { cost: 1, mail_cost: 0, whole_budget: false, answers_needed: 1 };
+    const NOW: Time = Time::START;
 
     #[test]
     fn an_idle_mailbox_is_small_and_holds_no_buffer() {
-        let (mut mailbox, now) = (Mailbox::new(), Instant::now());
-        assert_eq!(mailbox.push([0u8; 200], 1, now), Some(Class::Quiet));
-        mailbox.begin_turn();
-        mailbox.pop();
-        assert_eq!(mailbox.release(LITTLE, now), None);
-        assert_eq!(mailbox.mail.capacity(), 0);
-        assert!(size_of_val(&mailbox) <= 80);
+        let mut mailbox = Mailbox::new();
+        mailbox.hold([0u8; 200], 1, Box::default);
+        assert_eq!(mailbox.hurry(NOW), Some(Class::Quiet));
+        assert!(mailbox.begin_turn().is_some());
+        assert_eq!(mailbox.release(Spent { mail_cost: 1, ..LITTLE }, NOW), None);
+        assert!(mailbox.mail.is_none() && mailbox.cost() == 0);
+        assert!(size_of_val(&mailbox) <= 56);
+    }
+
+    #[test]
+    fn unread_mail_keeps_its_place_and_its_cost() {
+        let mut mailbox = Mailbox::new();
+        (1..=2).for_each(|number| mailbox.hold(number, 10, Box::default));
+        assert!(mailbox.hurry(NOW).is_some());
+        let mut mail = mailbox.begin_turn().unwrap();
+        assert_eq!(mail.pop_front(), Some((1, 10)));
+        mailbox.hold(3, 10, Box::default);
+        assert_eq!(mailbox.cost(), 30);
+        mailbox.put_back(mail);
+        assert!(mailbox.release(Spent { mail_cost: 10, ..LITTLE }, NOW).is_some());
+        assert_eq!(mailbox.cost(), 20);
+        assert_eq!(*mailbox.begin_turn().unwrap(), [(2, 10), (3, 10)]);
     }
 
     #[test]
     fn deferred_mail_is_listed_once_for_each_period_and_needs_no_turn_if_it_was_read() {
-        let (mut mailbox, now) = (Mailbox::new(), Instant::now());
+        let mut mailbox = Mailbox::new();
+        mailbox.hold((), 1, Box::default);
         let listed = [Haste::Lazy, Haste::Lazy, Haste::Unhurried, Haste::Lazy];
-        assert_eq!(listed.map(|haste| mailbox.defer((), 1, haste)), [true, false, true, false]);
-        assert_eq!(mailbox.end_period(now), Some(Class::Unhurried));
+        assert_eq!(listed.map(|haste| mailbox.defer(haste)), [true, false, true, false]);
+        assert_eq!(mailbox.end_period(NOW), Some(Class::Unhurried));
         mailbox.begin_turn();
-        while mailbox.pop().is_some() {}
-        assert_eq!(mailbox.release(LITTLE, now), None);
-        assert_eq!(mailbox.end_period(now), None);
-        assert!(mailbox.defer((), 1, Haste::Lazy));
+        assert_eq!(mailbox.release(LITTLE, NOW), None);
+        assert_eq!(mailbox.end_period(NOW), None);
+        assert!(mailbox.defer(Haste::Lazy));
     }
 
     #[test]
     fn answers_wait_until_there_are_enough_but_only_while_a_timer_is_set() {
-        let (prompt, now) = (Some(Haste::Prompt), Instant::now());
+        let prompt = Some(Haste::Prompt);
         for (answers_needed, timer, expected) in [
-            (2, Some(now), [None, prompt, prompt]),
+            (2, Some(NOW), [None, prompt, prompt]),
             (2, None, [prompt; 3]),
-            (1, Some(now), [prompt; 3]),
+            (1, Some(NOW), [prompt; 3]),
             (0, None, [Some(Haste::Deferred); 3]),
         ] {
             let mut mailbox = Mailbox::<()>::new();
-            assert!(mailbox.wake(now).is_some());
+            assert!(mailbox.wake(NOW).is_some());
             mailbox.begin_turn();
-            mailbox.replace_timer(timer);
-            assert_eq!(mailbox.release(Spent { answers_needed, ..LITTLE }, now), None);
+            _ = mailbox.set_timer(timer, NOW);
+            assert_eq!(mailbox.release(Spent { answers_needed, ..LITTLE }, NOW), None);
             assert_eq!([(); 3].map(|()| mailbox.count_answer()), expected);
         }
     }
 
     #[test]
     fn a_timer_that_was_replaced_or_rings_during_a_turn_causes_no_turn() {
-        let (mut mailbox, now) = (Mailbox::<()>::new(), Instant::now());
-        let later = now + Duration::from_secs(1);
-        mailbox.replace_timer(Some(later));
-        assert_eq!(mailbox.fire(now, now), None);
+        let (mut mailbox, later) = (Mailbox::<()>::new(), NOW + Duration::from_millis(1));
+        assert_eq!(mailbox.set_timer(Some(NOW), NOW), Some(NOW));
+        assert_eq!(mailbox.set_timer(Some(later), NOW), None, "the first check serves it too");
+        assert_eq!(mailbox.check_timer(NOW, NOW), (None, Some(later)));
 
-        assert!(mailbox.wake(now).is_some());
+        assert!(mailbox.wake(NOW).is_some());
         mailbox.begin_turn();
-        assert_eq!(mailbox.fire(later, later), None);
-        assert_eq!(mailbox.replace_timer(None), None, "the same time must be set anew");
+        assert_eq!(mailbox.check_timer(later, later), (None, None));
+        assert_eq!(mailbox.set_timer(Some(later), later), Some(later), "it must be set anew");
+        assert_eq!(mailbox.set_timer(None, later), None);
         assert_eq!(mailbox.release(LITTLE, later), None);
+        assert_eq!(mailbox.check_timer(later, later), (None, None));
+    }
+
+    #[test]
+    fn a_sooner_timer_gets_its_own_check_and_the_old_check_then_does_nothing() {
+        let mut mailbox = Mailbox::<()>::new();
+        let old = mailbox.set_timer(Some(NOW + Duration::from_secs(1)), NOW).unwrap();
+        assert_eq!(mailbox.set_timer(Some(NOW), NOW), Some(NOW));
+        assert_eq!(mailbox.check_timer(old, old), (None, None));
+        assert_eq!(mailbox.check_timer(NOW, old), (Some(Class::Quiet), None));
     }
 }

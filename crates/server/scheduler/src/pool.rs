@@ -1,7 +1,6 @@
 //! The threads.
 
-use crate::BusyTime;
-use crate::{Duty, Handler, Poller, Router, dispatcher::PollerSeat, seat::Seat, worker::Worker};
+use crate::{BusyTime, Duty, Handler, Lane, Router, lane_queue::LaneQueue, worker::Worker};
 use std::{
     ops::Range,
     thread::{self, JoinHandle},
@@ -28,30 +27,32 @@ impl Pool {
         Pool::start_threads(router, name, 0..workers, handler)
     }
 
-    /// The same, but the first `pollers` of them are left to the caller to run. `ring` is called with one's
+    /// The same, but the first `lanes` of them are left to the caller to run. `ring` is called with one's
     /// number, from any thread, whenever groups are ready for it.
-    pub fn start_with_pollers<H: Handler>(
+    pub fn start_with_lanes<H: Handler>(
         router: &Router<H::State, H::Message>,
         name: &str,
-        (workers, pollers): (usize, usize),
+        (workers, lanes): (usize, usize),
         mut handler: impl FnMut(usize) -> H,
         ring: impl Fn(usize) + Clone + Send + Sync + 'static,
-    ) -> (Pool, Vec<Poller<H>>) {
-        assert!((1..=workers).contains(&pollers), "{pollers} pollers among {workers} workers");
+    ) -> (Pool, Vec<Lane<H>>) {
+        assert!(
+            (1..=workers.min(u8::MAX.into())).contains(&lanes),
+            "{lanes} lanes among {workers} workers"
+        );
         let ring = |index| {
             let ring = ring.clone();
             move || ring(index)
         };
-        router
-            .0
-            .dispatcher
-            .seat_poller(PollerSeat { ring: Box::new(ring(0)), is_alone: workers == pollers });
-        router.0.seat_pollers((0..pollers).map(|index| Seat::new(ring(index))).collect());
-        let pool = Pool::start_threads(router, name, pollers..workers, &mut handler);
-        let poller =
-            |index| Poller::new(index, Worker::new(router.clone(), handler(index)), pool.busy());
-        let pollers = (0..pollers).map(poller).collect();
-        (pool, pollers)
+        if workers == lanes {
+            router.0.dispatcher.leave_to_lane(ring(0));
+        }
+        router.0.set_lanes((0..lanes).map(|index| LaneQueue::new(ring(index))).collect());
+        let pool = Pool::start_threads(router, name, lanes..workers, &mut handler);
+        let lane =
+            |index| Lane::new(index, Worker::new(router.clone(), handler(index)), pool.busy());
+        let lanes = (0..lanes).map(lane).collect();
+        (pool, lanes)
     }
 
     fn start_threads<H: Handler>(

@@ -88,29 +88,19 @@ impl<T> ReadyQueue<T> {
         batch.extend(self.unhurried.drain(..UNHURRIED_BATCH.min(self.unhurried.len())));
     }
 
-    /// Adds to `batch` the quiet groups that a poller runs itself.
-    pub(crate) fn take_for_poller(&mut self, batch: &mut Vec<T>) {
-        batch.extend(self.quiet.drain(..self.config.poller_batch.min(self.quiet.len())));
-    }
-
-    /// The same for a poller that has no other workers. It also gets a turn's worth of each other kind.
+    /// Adds to `batch` a turn's worth of each kind, for a lane that has no other workers.
     pub(crate) fn take_some_of_each(&mut self, batch: &mut Vec<T>) {
-        self.take_for_poller(batch);
+        self.take_quiet(0, batch);
         (0..2).for_each(|_| self.take_others(batch));
     }
 
-    pub(crate) fn has_quiet(&self) -> bool {
-        !self.quiet.is_empty()
+    /// How many workers it would be worth waking for what is queued.
+    pub(crate) fn workers_wanted(&self) -> usize {
+        self.wanted_for_quiet() + self.wanted_for_others()
     }
 
-    /// How many workers it would be worth waking for what is queued, apart from a poller.
-    pub(crate) fn workers_wanted(&self, has_poller: bool) -> usize {
-        self.wanted_for_quiet(has_poller) + self.wanted_for_others()
-    }
-
-    pub(crate) fn wanted_for_quiet(&self, has_poller: bool) -> usize {
-        let for_poller = if has_poller { self.config.poller_batch } else { 0 };
-        self.quiet.len().saturating_sub(for_poller).div_ceil(self.config.min_batch)
+    pub(crate) fn wanted_for_quiet(&self) -> usize {
+        self.quiet.len().div_ceil(self.config.min_batch)
     }
 
     pub(crate) fn wanted_for_others(&self) -> usize {
@@ -154,7 +144,7 @@ mod tests {
     #[test]
     fn hot_groups_spread_over_the_workers() {
         let mut simulation = Simulation::new(8, 5);
-        assert_eq!(simulation.queue.workers_wanted(true), 5);
+        assert_eq!(simulation.queue.workers_wanted(), 5);
         for step in 0..1_000 {
             assert!(simulation.step().len() <= 1, "one worker holds several hot groups");
             let busy = simulation.batches.iter().filter(|batch| !batch.is_empty()).count();
@@ -198,19 +188,6 @@ mod tests {
             queue.push(group, Class::Hot { last_turn_cost: costs[group] });
             assert!(spent[0].abs_diff(spent[1]) <= 1_000);
         }
-    }
-
-    #[test]
-    fn a_poller_gets_only_quiet_groups_and_help_with_more_than_a_batch() {
-        let (config, mut batch) = (Config::default(), Vec::new());
-        let mut queue = ReadyQueue::new(config);
-        (0..config.poller_batch).for_each(|_| queue.push(QUIET_GROUP, Class::Quiet));
-        assert_eq!(queue.workers_wanted(true), 0);
-        queue.push(QUIET_GROUP, Class::Quiet);
-        queue.push(0, HOT);
-        assert_eq!(queue.workers_wanted(true), 2);
-        (0..3).for_each(|_| queue.take_for_poller(&mut batch));
-        assert_eq!(batch, vec![QUIET_GROUP; config.poller_batch + 1]);
     }
 
     #[test]

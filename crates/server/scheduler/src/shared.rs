@@ -1,109 +1,98 @@
-//! What senders and workers share: the groups, the ready queue and the timers.
+//! What senders and workers share: the groups, the queues and the timers.
 
 use crate::{
     Config,
+    buffers::Buffers,
+    current_lane,
     dispatcher::Dispatcher,
-    mailbox::Mailbox,
+    lane_queue::LaneQueue,
     ready::Class,
-    seat::{NEAREST_POLLER, Seat},
-    sync::Mutex,
-    table::Table,
+    slot::SlotId,
+    table::{Table, spread},
+    time::{Clock, Time},
     timers::Timers,
 };
 use smallvec::SmallVec;
-use std::{
-    sync::{Arc, OnceLock},
-    time::Instant,
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-pub(crate) struct Group<S, M> {
-    pub(crate) key: u64,
-    /// Never held during a turn, so a sender never waits for one.
-    pub(crate) mailbox: Mutex<Mailbox<M>>,
-    pub(crate) state: Mutex<Option<S>>,
-}
+/// A long delivery gives the workers something to start on this often.
+pub(crate) const GROUPS_AT_ONCE: usize = 32;
 
 /// A group on its way to a worker.
-pub(crate) struct Ready<S, M> {
-    pub(crate) group: Arc<Group<S, M>>,
-    pub(crate) since: Instant,
-    pub(crate) hot: bool,
+#[derive(Clone, Copy)]
+pub(crate) struct Ready {
+    pub(crate) id: SlotId,
+    pub(crate) class: Class,
+    /// The lane that it belongs to.
+    pub(crate) lane: u8,
+    pub(crate) since: Time,
 }
 
-/// With the queue that it joins.
-pub(crate) type Queued<S, M> = (Ready<S, M>, Class);
+pub(crate) type ReadyGroups = SmallVec<[Ready; GROUPS_AT_ONCE]>;
 
-impl<S, M> Ready<S, M> {
-    pub(crate) fn new(group: Arc<Group<S, M>>, class: Class, since: Instant) -> Ready<S, M> {
-        Ready { group, since, hot: class != Class::Quiet }
-    }
-}
-
-pub(crate) struct Shared<S, M> {
+pub(crate) struct Shared<S, M: Send> {
     pub(crate) config: Config,
-    pub(crate) dispatcher: Dispatcher<Ready<S, M>>,
+    pub(crate) dispatcher: Dispatcher<Ready>,
     pub(crate) timers: Timers,
-    pub(crate) origin: Instant,
-    seats: OnceLock<Vec<Seat<Ready<S, M>>>>,
-    groups: Table<Group<S, M>>,
+    pub(crate) clock: Clock,
+    pub(crate) groups: Table<S, M>,
+    pub(crate) buffers: Buffers<M>,
+    /// How many of the first lanes share the mail of threads that are not lanes.
+    pub(crate) open_lanes: AtomicUsize,
+    lanes: OnceLock<Vec<LaneQueue>>,
 }
 
-impl<S, M> Shared<S, M> {
+impl<S, M: Send> Shared<S, M> {
     pub(crate) fn new(config: Config) -> Shared<S, M> {
         Shared {
             config,
             dispatcher: Dispatcher::new(config),
             timers: Timers::default(),
-            origin: Instant::now(),
-            seats: OnceLock::new(),
+            clock: Clock::start(),
             groups: Table::new(config.expected_groups),
+            buffers: Buffers::new(),
+            open_lanes: 1.into(),
+            lanes: OnceLock::new(),
         }
     }
 
-    pub(crate) fn seat_pollers(&self, seats: Vec<Seat<Ready<S, M>>>) {
-        self.seats.get_or_init(|| seats);
+    pub(crate) fn set_lanes(&self, lanes: Vec<LaneQueue>) {
+        assert!(self.lanes.set(lanes).is_ok(), "a router has one pool in its life");
     }
 
-    /// One for each poller.
-    pub(crate) fn seats(&self) -> &[Seat<Ready<S, M>>] {
-        self.seats.get().map_or(&[], Vec::as_slice)
+    pub(crate) fn lanes(&self) -> &[LaneQueue] {
+        self.lanes.get().map_or(&[], Vec::as_slice)
     }
 
-    /// That of the poller which gets what this thread delivers, if there is one.
-    pub(crate) fn nearest_seat(&self) -> Option<&Seat<Ready<S, M>>> {
-        self.seats().get(NEAREST_POLLER.get())
+    /// The lane that gets a group which is free to move, when this thread sends it mail.
+    pub(crate) fn lane_for(&self, key: u64) -> u8 {
+        let lanes = self.lanes().len();
+        let any_open = || spread(key, self.open_lanes.load(Relaxed).min(lanes));
+        current_lane().filter(|&own| own < lanes).unwrap_or_else(any_open) as u8
     }
 
-    /// Queues groups that this thread has made ready.
-    pub(crate) fn queue(&self, mut groups: impl Iterator<Item = Queued<S, M>>) {
-        let Some(seat) = self.nearest_seat().filter(|_| NEAREST_POLLER.get() > 0) else {
-            return self.dispatcher.push(groups);
-        };
-        let mut others = SmallVec::<[_; 4]>::new();
-        let quiet = groups.by_ref().filter_map(|queued| match queued {
-            (ready, Class::Quiet) => Some(ready),
-            other => {
-                others.push(other);
-                None
+    /// Queues groups that have been made ready, and leaves `groups` empty.
+    pub(crate) fn queue(&self, groups: &mut ReadyGroups) {
+        self.offer_to_lanes(groups);
+        if !groups.is_empty() {
+            self.dispatcher.push(groups.drain(..).map(|ready| (ready, ready.class)));
+        }
+    }
+
+    /// Each quiet group goes to its own lane, or else to the next that has room. The rest are left in `groups`.
+    pub(crate) fn offer_to_lanes(&self, groups: &mut ReadyGroups) {
+        let lanes = self.lanes();
+        for distance in 0..lanes.len() {
+            for (home, lane) in lanes.iter().cycle().skip(distance).take(lanes.len()).enumerate() {
+                if groups.is_empty() {
+                    return;
+                }
+                let wanted = |it: &Ready| it.class == Class::Quiet && usize::from(it.lane) == home;
+                lane.keep(groups, wanted, self.config.lane_batch);
             }
-        });
-        seat.keep(quiet, self.config.poller_batch);
-        others.extend(groups);
-        if !others.is_empty() {
-            self.dispatcher.push(others);
         }
-    }
-
-    pub(crate) fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
-        self.groups.prefetch(keys);
-    }
-
-    pub(crate) fn find(&self, key: u64) -> Option<Arc<Group<S, M>>> {
-        self.groups.find(key)
-    }
-
-    pub(crate) fn find_or_add(&self, key: u64) -> Arc<Group<S, M>> {
-        let new = || Group { key, mailbox: Mutex::new(Mailbox::new()), state: Mutex::new(None) };
-        self.groups.find_or_add(key, new)
     }
 }

@@ -2,17 +2,20 @@
 
 use crate::{
     Duty, Inbox, Router,
+    buffers::Buffer,
     dispatcher::Wakeup,
-    mailbox::Spent,
+    mailbox::{Mailbox, Spent},
     ready::Class,
-    shared::{Group, Queued, Ready},
-    table::prefetch,
+    shared::{Ready, ReadyGroups},
+    slot::SlotId,
+    table::prefetch_lines,
+    time::Time,
 };
-use std::{
-    mem,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use smallvec::SmallVec;
+use std::time::{Duration, Instant};
+
+/// So many groups' memory is fetched together, and is still in the nearest cache at their turns.
+const FETCHED_TOGETHER: usize = 16;
 
 /// What groups do with their turns. Each worker has its own.
 pub trait Handler: Send + 'static {
@@ -27,8 +30,11 @@ pub trait Handler: Send + 'static {
     /// Makes a group's state, just before its first turn.
     fn create(&mut self, key: u64) -> Self::State;
 
-    /// Runs before a batch's first turn, with its groups' keys.
-    fn begin_batch(&mut self, _: impl Iterator<Item = u64> + Clone) {}
+    /// Runs before a batch's first turn.
+    fn begin_batch(&mut self) {}
+
+    /// Runs before the turns of a few groups, with their keys: to fetch what they need from elsewhere.
+    fn expect(&mut self, _: impl Iterator<Item = u64> + Clone) {}
 
     /// Runs next, for each of their states: to fetch what lies behind one pointer, and then behind two.
     fn prefetch(&self, _key: u64, _: &Self::State, _pointers: usize) {}
@@ -48,24 +54,28 @@ pub trait Handler: Send + 'static {
 }
 
 /// A group that has had its turn, and is held until its batch ends.
-struct Served<S, M> {
-    group: Arc<Group<S, M>>,
+struct Served<M> {
+    id: SlotId,
     spent: Spent,
-    timer: Option<Instant>,
+    unread: Option<Buffer<M>>,
+    timer: Option<Time>,
 }
 
 pub(crate) struct Worker<H: Handler> {
     pub(crate) router: Router<H::State, H::Message>,
     handler: H,
-    pub(crate) batch: Vec<Ready<H::State, H::Message>>,
-    served: Vec<Served<H::State, H::Message>>,
+    pub(crate) batch: Vec<Ready>,
+    served: Vec<Served<H::Message>>,
+    /// The checks that the timers of the last batch need.
+    checks: Vec<(Time, SlotId)>,
     /// The groups of the last batch that need another turn.
-    unfinished: Vec<Queued<H::State, H::Message>>,
+    unfinished: ReadyGroups,
 }
 
 impl<H: Handler> Worker<H> {
     pub(crate) fn new(router: Router<H::State, H::Message>, handler: H) -> Worker<H> {
-        Worker { router, handler, batch: Vec::new(), served: Vec::new(), unfinished: Vec::new() }
+        let (batch, served, checks, unfinished) = Default::default();
+        Worker { router, handler, batch, served, checks, unfinished }
     }
 
     /// Works until the pool stops, telling `worked` how long each batch took.
@@ -73,11 +83,9 @@ impl<H: Handler> Worker<H> {
         self.handler.start(duty);
         let wakeup = Wakeup::default();
         loop {
-            self.router.0.dispatcher.exchange(
-                (duty, &wakeup),
-                self.unfinished.drain(..),
-                &mut self.batch,
-            );
+            self.router.0.offer_to_lanes(&mut self.unfinished);
+            let unfinished = self.unfinished.drain(..).map(|ready| (ready, ready.class));
+            self.router.0.dispatcher.exchange((duty, &wakeup), unfinished, &mut self.batch);
             if self.batch.is_empty() {
                 return;
             }
@@ -85,61 +93,80 @@ impl<H: Handler> Worker<H> {
         }
     }
 
-    /// Runs the batch that a poller has taken, which may be empty.
+    /// Runs the batch that a lane has taken, which may be empty.
     pub(crate) fn run_taken(&mut self, worked: impl Fn(Duration)) {
         if !self.batch.is_empty() {
             worked(self.run_batch());
-        }
-        if !self.unfinished.is_empty() {
-            self.router.0.dispatcher.push(self.unfinished.drain(..));
+            self.router.0.queue(&mut self.unfinished);
         }
     }
 
     /// Returns how long it took.
     fn run_batch(&mut self) -> Duration {
-        let began = Instant::now();
-        let (mut batch, mut served) = (mem::take(&mut self.batch), mem::take(&mut self.served));
-        batch.iter().for_each(|ready| prefetch(&*ready.group));
-        self.handler.begin_batch(batch.iter().map(|ready| ready.group.key));
-        for pointers in [1, 2] {
-            for Ready { group, .. } in &batch {
-                let state = group.state.lock();
-                state.iter().for_each(|state| self.handler.prefetch(group.key, state, pointers));
-            }
-        }
-        served.extend(batch.drain(..).map(|ready| self.serve(ready, began)));
+        let began = self.router.0.clock.now();
+        self.handler.begin_batch();
+        self.serve(began);
         self.handler.end_batch();
-        let ended = Instant::now();
-        for served in served.drain(..) {
-            if let Some(class) = self.release(&served, ended) {
-                self.unfinished.push((Ready::new(served.group, class, ended), class));
-            }
-        }
-        (self.batch, self.served) = (batch, served);
+        let ended = self.router.0.clock.now();
+        self.release(ended);
         ended - began
     }
 
-    fn serve(
-        &mut self,
-        ready: Ready<H::State, H::Message>,
-        began: Instant,
-    ) -> Served<H::State, H::Message> {
-        let Ready { group, since, hot } = ready;
-        group.mailbox.lock().begin_turn();
-        let mut inbox = Inbox::new(&group.mailbox, &self.router.0.config, hot, began - since);
-        let timer = {
-            let mut state = group.state.lock();
-            let state = state.get_or_insert_with(|| self.handler.create(group.key));
-            self.handler.turn(group.key, state, &mut inbox)
-        };
-        Served { spent: inbox.spent(), timer, group }
+    /// Gives each group of the batch its turn.
+    fn serve(&mut self, began: Time) {
+        let Worker { router: Router(shared), handler, batch, served, .. } = self;
+        for groups in batch.chunks(FETCHED_TOGETHER) {
+            let slots = groups.iter().map(|ready| shared.groups.slot(ready.id));
+            slots.clone().for_each(prefetch_lines);
+            handler.expect(slots.clone().map(|slot| slot.key()));
+            let mut states = SmallVec::<[_; FETCHED_TOGETHER]>::new();
+            states.extend(slots.map(|slot| (slot, slot.state.lock())));
+            for pointers in [1, 2] {
+                for (slot, state) in &states {
+                    state.iter().for_each(|state| handler.prefetch(slot.key(), state, pointers));
+                }
+            }
+            for (&Ready { id, class, since, .. }, (slot, mut state)) in groups.iter().zip(states) {
+                let mail = slot.head.change(Mailbox::begin_turn);
+                let mut inbox =
+                    Inbox::new(mail, &shared.config, class != Class::Quiet, began - since);
+                let state = state.get_or_insert_with(|| handler.create(slot.key()));
+                let timer = handler.turn(slot.key(), state, &mut inbox);
+                let (spent, mut unread) = inbox.close();
+                if let Some(empty) = unread.take_if(|mail| mail.is_empty()) {
+                    shared.buffers.give(empty);
+                }
+                served.push(Served {
+                    id,
+                    spent,
+                    unread,
+                    timer: timer.map(|it| shared.clock.time(it)),
+                });
+            }
+        }
+        batch.clear();
     }
 
-    fn release(&self, served: &Served<H::State, H::Message>, now: Instant) -> Option<Class> {
-        // The timer changes under the mailbox's lock, so the next owner's change comes after it.
-        let mut mailbox = served.group.mailbox.lock();
-        let old = mailbox.replace_timer(served.timer);
-        self.router.0.timers.replace(served.group.key, old, served.timer);
-        mailbox.release(served.spent, now)
+    /// Lets the groups of the batch go.
+    fn release(&mut self, now: Time) {
+        let Worker { router: Router(shared), served, checks, unfinished, .. } = self;
+        for Served { id, spent, unread, timer } in served.drain(..) {
+            let head = &shared.groups.slot(id).head;
+            let (check, class) = head.change(|mailbox| {
+                unread.into_iter().for_each(|unread| mailbox.put_back(unread));
+                (mailbox.set_timer(timer, now), mailbox.release(spent, now))
+            });
+            checks.extend(check.map(|time| (time, id)));
+            unfinished.extend(class.map(|class| Ready {
+                id,
+                class,
+                lane: head.home.lane(),
+                since: now,
+            }));
+        }
+        if !checks.is_empty() {
+            shared.timers.check(checks);
+            checks.clear();
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The scheduler on real threads.
 
-use quillmark_scheduler::{Config, Handler, Haste, Inbox, Poller, Pool, Router};
+use quillmark_scheduler::{Config, Handler, Haste, Inbox, Lane, Pool, Router};
 use std::{
     sync::{Arc, Barrier, Mutex, mpsc},
     thread,
@@ -148,7 +148,7 @@ fn mail_that_can_wait_is_read_without_any_other() {
 }
 
 #[test]
-fn a_poller_is_rung_for_quiet_groups_and_leaves_the_rest_to_other_workers() {
+fn a_lane_is_rung_for_quiet_groups_and_leaves_the_rest_to_other_workers() {
     for workers in [1, 2] {
         let router = Router::new(Config { turn_messages: 1, ..Config::default() });
         let ((ring, rung), (report, turns)) = (mpsc::channel(), mpsc::channel());
@@ -158,22 +158,19 @@ fn a_poller_is_rung_for_quiet_groups_and_leaves_the_rest_to_other_workers() {
             None
         };
         let (handler, ring) = (|_| Turns(turn.clone()), move |_| ring.send(()).unwrap());
-        let (_pool, mut pollers) =
-            Pool::start_with_pollers(&router, "test", (workers, 1), handler, ring);
-        let poller = &mut pollers[0];
-        // Another worker that has yet to fall asleep may take a quiet group too.
-        while {
-            router.send(0, 0, 1);
-            take(&rung, 1);
-            poller.run_batch();
-            take(&turns, 1) != [(Some(0), true)]
-        } {}
+        let (_pool, mut lanes) =
+            Pool::start_with_lanes(&router, "test", (workers, 1), handler, ring);
+        let lane = &mut lanes[0];
+        router.send(0, 0, 1);
+        take(&rung, 1);
+        lane.run_batch();
+        assert_eq!(take(&turns, 1), [(Some(0), true)]);
 
         let mut delivery = router.delivery();
         (1..=2).for_each(|number| delivery.send(1, number, 1, Haste::Prompt));
         drop(delivery);
-        while poller.has_work() {
-            poller.run_batch();
+        while lane.has_work() {
+            lane.run_batch();
         }
         assert_eq!(take(&turns, 2)[1], (Some(2), workers == 1));
     }
@@ -205,7 +202,7 @@ fn a_reserved_worker_stays_free_for_quiet_groups_however_many_are_hot() {
     assert_eq!(take(&turns, 1), [0]);
 }
 
-/// A turn could get it first, and may then wait for the disk while the poller or the log waits for that turn.
+/// A turn could get it first, and may then wait for the disk while the lane or the log waits for that turn.
 #[test]
 fn a_borrower_does_not_wait_for_a_state_that_is_in_use() {
     let router = Router::new(Config::default());
@@ -226,43 +223,83 @@ fn a_borrower_does_not_wait_for_a_state_that_is_in_use() {
     }
 }
 
-/// Two pollers and no other worker. Each turn reports its group and how much mail that had.
-fn start_pollers(
+/// Two lanes and no other worker. Each turn reports its group and how much mail that had.
+fn start_lanes(
     router: &Router<u64, u64>,
     report: mpsc::Sender<(u64, usize)>,
-) -> (Pool, Vec<Poller<impl Handler + use<>>>) {
+) -> (Pool, Vec<Lane<impl Handler + use<>>>) {
     let turn = move |key: u64, _: &mut u64, inbox: &mut Inbox<'_, u64>| {
         report.send((key, inbox.count())).unwrap();
         None
     };
-    Pool::start_with_pollers(router, "test", (2, 2), |_| Turns(turn.clone()), |_| ())
+    Pool::start_with_lanes(router, "test", (2, 2), |_| Turns(turn.clone()), |_| ())
 }
 
 #[test]
-fn a_second_poller_keeps_a_batch_of_what_it_delivers_and_shares_the_rest() {
+fn a_second_lane_keeps_a_batch_of_what_it_delivers_and_shares_the_rest() {
     let (router, (report, turns)) =
-        (Router::new(Config { poller_batch: 2, ..Config::default() }), mpsc::channel());
-    let (_pool, mut pollers) = start_pollers(&router, report);
+        (Router::new(Config { lane_batch: 2, ..Config::default() }), mpsc::channel());
+    let (_pool, mut lanes) = start_lanes(&router, report);
     router.send(0, 0, 1);
-    pollers[1].adopt_thread();
+    lanes[1].adopt_thread();
     (1..=3).for_each(|key| router.send(key, 0, 1));
-    for (poller, keys) in [(1, [1, 2]), (0, [0, 3])] {
-        pollers[poller].run_batch();
+    for (lane, keys) in [(1, [1, 2]), (0, [0, 3])] {
+        lanes[lane].run_batch();
         assert_eq!(Vec::from_iter(turns.try_iter()), keys.map(|key| (key, 1)));
-        assert!(!pollers[poller].has_work());
+        assert!(!lanes[lane].has_work());
     }
 }
 
 #[test]
-fn what_a_second_poller_delivers_to_a_pool_without_pollers_is_read_at_once() {
+fn a_group_stays_with_its_lane_while_it_has_a_timer_or_a_pin() {
+    let router = Router::new(Config::default());
+    let wait_if_told = |_: u64, _: &mut u64, inbox: &mut Inbox<'_, u64>| {
+        (inbox.last() == Some(1)).then(|| Instant::now() + Duration::from_secs(3600))
+    };
+    let (_pool, mut lanes) =
+        Pool::start_with_lanes(&router, "test", (2, 2), |_| Turns(wait_if_told), |_| ());
+    let mut lane_that_runs = |message, sender: usize| {
+        lanes[sender].adopt_thread();
+        router.send(7, message, 1);
+        let lane = lanes.iter().position(Lane::has_work).unwrap();
+        lanes[lane].run_batch();
+        assert_eq!(router.lane_of(7), lane);
+        lane
+    };
+    assert_eq!([(1, 1), (0, 0), (0, 0)].map(|it| lane_that_runs(it.0, it.1)), [1, 1, 0]);
+    assert_eq!([router.pin(7), router.pin(7)], [0, 0]);
+    for expected in [0, 1] {
+        assert_eq!(lane_that_runs(0, 1), 0);
+        router.unpin(7);
+        assert_eq!(lane_that_runs(0, 1), expected);
+    }
+}
+
+#[test]
+fn mail_from_other_threads_is_spread_over_the_lanes_that_are_open() {
+    let (router, (report, turns)) =
+        (Router::new(Config { lane_batch: 100, ..Config::default() }), mpsc::channel());
+    let (_pool, mut lanes) = start_lanes(&router, report);
+    for (open, expected) in [(1, [100, 0]), (2, [50, 50]), (1, [100, 0])] {
+        router.set_open_lanes(open);
+        (0..100).for_each(|key| router.send(key, 0, 1));
+        for (lane, expected) in lanes.iter_mut().zip(expected) {
+            lane.run_batch();
+            assert!(turns.try_iter().count().abs_diff(expected) <= 1);
+        }
+    }
+}
+
+#[test]
+fn what_a_second_lane_delivers_to_a_pool_without_lanes_is_read_at_once() {
     let (polled, other) = (Router::new(Config::default()), Router::new(Config::default()));
     let (report, turns) = mpsc::channel();
-    let (_polled, pollers) = start_pollers(&polled, report.clone());
+    let (_polled, lanes) = start_lanes(&polled, report.clone());
     let _other = start(&other, 1, move |key, _, inbox| {
         report.send((key, inbox.count())).unwrap();
         None
     });
-    pollers[1].adopt_thread();
+    lanes[1].adopt_thread();
     for haste in [Haste::Prompt, Haste::Deferred] {
         other.delivery().send(7, 0, 1, haste);
         assert_eq!(take(&turns, 1), [(7, 1)]);
@@ -274,15 +311,15 @@ fn deferred_mail_waits_for_spare_time_or_prompt_mail_or_its_limit() {
     for (max_deferral, in_batch) in [(Duration::from_secs(60), 1), (Duration::ZERO, 2)] {
         let (router, (report, turns)) =
             (Router::new(Config { max_deferral, ..Config::default() }), mpsc::channel());
-        let (_pool, mut pollers) = start_pollers(&router, report);
+        let (_pool, mut lanes) = start_lanes(&router, report);
         (1..=2).for_each(|key| router.delivery().send(key, 0, 1, Haste::Deferred));
-        assert!(pollers[0].has_work() && !pollers[1].has_work());
+        assert!(lanes[0].has_work() && !lanes[1].has_work());
         router.send(2, 0, 1);
         let expected = [(2, 2), (1, 1)];
-        pollers[0].run_batch();
+        lanes[0].run_batch();
         assert_eq!(Vec::from_iter(turns.try_iter()), expected[..in_batch]);
-        pollers[0].run_deferred();
+        lanes[0].run_deferred();
         assert_eq!(Vec::from_iter(turns.try_iter()), expected[in_batch..]);
-        assert!(!pollers[0].has_work());
+        assert!(!lanes[0].has_work());
     }
 }

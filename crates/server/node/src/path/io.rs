@@ -15,6 +15,7 @@ use quillmark_runtime::{Handling, Io, Job, Mail, Write};
 use quillmark_scheduler::{Haste, Router};
 use quillmark_store as store;
 use quillmark_transactions::Event as Managed;
+use smallvec::SmallVec;
 use std::{ops::Deref, sync::Arc};
 
 /// About as many lines of memory as a processor can fetch at once.
@@ -154,9 +155,9 @@ impl Io for Node {
 }
 
 /// Returns how much was shed.
-fn deliver<S, M>(router: &Router<S, M>, mail: impl IntoIterator<Item = Mail<M>>) -> u64 {
+fn deliver<S, M: Send>(router: &Router<S, M>, mail: impl IntoIterator<Item = Mail<M>>) -> u64 {
     let (mut delivery, mut shed) = (router.delivery(), 0);
-    let (mut mail, mut chunk) = (mail.into_iter().fuse(), Vec::new());
+    let (mut mail, mut chunk) = (mail.into_iter().fuse(), SmallVec::<[_; PREFETCHED_MAIL]>::new());
     loop {
         chunk.extend(mail.by_ref().take(PREFETCHED_MAIL));
         if chunk.is_empty() {

@@ -7,7 +7,7 @@
 use super::{Worker, beat::Beat, cores::Escape, wakeup::flushing_own_output};
 use crate::Node;
 use quillmark_priority::Priority;
-use quillmark_scheduler::Poller;
+use quillmark_scheduler::Lane;
 use std::{
     thread,
     time::{Duration, Instant},
@@ -22,7 +22,7 @@ const LEAST_FOLLOWERS_BEAT: Duration = Duration::from_micros(200);
 const WAIT_PER_OVERRUN: u32 = 12;
 
 /// Must be the main future of the runtime that its sockets run on, which has no other thread.
-pub(crate) async fn run(node: &Node, mut poller: Poller<Worker>) -> ! {
+pub(crate) async fn run(node: &Node, mut poller: Lane<Worker>) -> ! {
     Priority::Prompt.adopt();
     let index = poller.adopt_thread();
     let mut beat = Beat::at_least(if index == 0 { Duration::ZERO } else { LEAST_FOLLOWERS_BEAT });
@@ -54,7 +54,7 @@ pub(crate) async fn read_sockets() {
 }
 
 /// Fills the rest of a beat with turns that no client waits for. So they lengthen short rounds, and not long ones.
-fn run_deferred(node: &Node, poller: &mut Poller<Worker>, end_of_beat: Instant) {
+fn run_deferred(node: &Node, poller: &mut Lane<Worker>, end_of_beat: Instant) {
     while let Some(since) = poller.deferred_since()
         && let now = Instant::now()
         && now < end_of_beat + (now - since) / WAIT_PER_OVERRUN

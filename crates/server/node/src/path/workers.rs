@@ -47,9 +47,9 @@ impl Handler for Worker {
         )
     }
 
-    fn begin_batch(&mut self, groups: impl Iterator<Item = GroupId> + Clone) {
+    fn expect(&mut self, groups: impl Iterator<Item = GroupId> + Clone) {
         self.node.state.prefetch(groups.clone());
-        self.node.appliers.prefetch(groups);
+        self.node.appliers.prefetch_states(groups);
     }
 
     fn prefetch(&self, group: GroupId, replica: &Replica<Waiter>, pointers: usize) {
