@@ -86,6 +86,7 @@ mod python_use;
 mod read_errors;
 mod recovery;
 mod relays;
+mod released_program;
 mod removal;
 mod restore_faults;
 mod resumption;

@@ -61,7 +61,6 @@ async fn the_time_before_an_upgrade_is_too_old_also_after_a_restart_and_a_restor
     assert_begins_by(&cluster, upgraded).await;
     let backup = scratch();
     cluster.shell(&format!("backup {}", backup.path().display())).await.succeeds();
-    // At cluster version 9 nothing is stored, so this is as if version 0.3.0 had made the upgrade.
     cluster.restart_all().await;
     assert_begins_by(&cluster, first - 1).await;
 
@@ -71,6 +70,14 @@ async fn the_time_before_an_upgrade_is_too_old_also_after_a_restart_and_a_restor
     assert_begins_by(&cluster, upgraded).await;
     cluster.restart_all().await;
     assert_begins_by(&cluster, upgraded).await;
+}
+
+/// At cluster version 9 nothing was stored of when history began, so this release must find that out again.
+#[tokio::test]
+async fn the_time_before_an_upgrade_that_version_0_3_made_is_too_old() {
+    const FIRST_WRITE: u64 = 1_799_560_925_102_643_000;
+    let cluster = start_on_sample("disks-0.3.1-from-0.2", &[]).await;
+    assert_begins_by(&cluster, FIRST_WRITE - 1).await;
 }
 
 /// Afterwards every copy has come as a snapshot, and no node remembers what another told it.

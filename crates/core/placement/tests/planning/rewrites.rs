@@ -30,6 +30,16 @@ fn after_a_leap_nothing_expires_until_the_setting_is_made_again() {
 }
 
 #[test]
+fn a_map_of_version_9_counts_as_11_and_still_takes_the_stored_edit_that_raised_it_to_10() {
+    let mut map = Cluster::new(3, 4, 0).map.founded_at(9);
+    assert_eq!(map.cluster_version(), 11);
+    // Version 2 of the map. It edits no node, placement, run, metadata, flag or command, and has no sum.
+    let stored = [2, 0, 0, 0, 0, 0, 0, 0, 1, 10, 0];
+    map.apply(&postcard::from_bytes(&stored).unwrap()).unwrap();
+    assert_eq!((map.version(), map.cluster_version()), (2, 11));
+}
+
+#[test]
 fn a_restore_voids_cursors_and_hands_its_retention_on_and_a_late_command_begins_no_other() {
     let (mut cluster, saved) = (Cluster::new(3, 4, 0), Retention::saved(7, 30 * DAY, false));
     (0..2).for_each(|_| cluster.record(Change::BeginRestore(0, 0)).unwrap());
