@@ -146,6 +146,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
 170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.
 153. [Searching for the metadata group's leader by lot](153-searches-by-lot.md).
+160. [Thin link-time optimisation](160-build-time.md).
 152. [Proxies that repeat calls](152-repeating-proxies.md). A client marks its HTTP/2 settings, and without the mark a refusal leaves a write in doubt.
 151. [An abort is proved before it is logged](151-aborts-are-proved.md).
 150. [Room to finish what was let in](150-room-to-finish.md).
@@ -193,6 +194,7 @@ How the promises were checked, and what each check found.
 Measurements and hunts for a cause.
 
 - [Results on one machine](investigations/results-on-one-machine.md) and [on many](investigations/results-on-many-machines.md). What earlier builds measured. The raw runs are in [data/](data).
+- [Where the time goes in 0.3.1](investigations/baseline-0.3.1.md). The storm, payments and floods, as the baseline for 0.4.
 - [The cost of the fixes of 0.3.1](investigations/cost-of-the-fixes.md). The storm and payments, against 0.3.0.
 - [Three failures](investigations/three-failures.md). Naive designs that drain, delete and tick, run against ours.
 - [Against etcd](investigations/against-etcd.md). The same load on etcd, and what makes that fair.
