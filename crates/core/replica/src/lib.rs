@@ -30,6 +30,7 @@ pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading,
 pub use bookings::Bookings;
 pub use budget::{Budget, Limits};
 pub use consensus::{Path, is_loadable, memory_of};
+pub use member::Spares;
 pub use placement::Placement;
 pub use redirect::redirect;
 pub use replica::{Replica, Visit};

@@ -1,6 +1,6 @@
 //! Works out, from the disk and the bootstrap record, what a group was when this node stopped.
 
-use crate::{Task, Turn, consensus::Dormant, member::Parked};
+use crate::{Task, Turn, consensus::Consensus, member::Member};
 use bytes::Bytes;
 use quillmark_model::{
     Applied, Bootstrap, CopyId, HardState, LogRecord, Membership, Moment, Position, ReplicaId,
@@ -9,13 +9,13 @@ use quillmark_model::{
 use std::time::Duration;
 
 #[expect(clippy::large_enum_variant, reason = "it is matched at once, and never kept")]
-pub(crate) enum Recovered {
+pub(crate) enum Recovered<T> {
     Nothing,
     Tombstone(ReplicaId),
-    Member(Parked),
+    Member(Member<T>),
 }
 
-pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
+pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T> {
     stored.applied.iter().for_each(|head| turn.budget.clock.hear_head(head));
     stored.record.iter().for_each(|record| turn.budget.clock.hear_record(record));
     let mut tail = match stored.record {
@@ -80,7 +80,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
         }
     };
     let salvaged = quillmark_ledger::salvage_receipt(&applied);
-    let mut consensus = Dormant::new(applied, hard_state, entries);
+    let mut consensus = Consensus::new(applied, hard_state, entries);
 
     // Nobody can campaign for the bootstrap term, so its leader is known. It may lead only in the
     // boot that bootstrapped: after a crash it could have forgotten entries that it had already sent.
@@ -94,7 +94,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered {
         consensus.lead_bootstrap_term();
     }
     let other_first_leader = first_leader.filter(|&(leader, _)| leader != consensus.id());
-    let mut parked = Parked::new(consensus, other_first_leader);
+    let mut parked = Member::new(consensus, other_first_leader);
     parked.keep_salvaged(salvaged);
     if is_condemned {
         parked.condemn(turn);

@@ -2,8 +2,8 @@
 
 use crate::{
     Input, Role, Snapshot, Status, Turn,
-    consensus::Dormant,
-    member::{Member, Parked},
+    consensus::Consensus,
+    member::Member,
     recovery::{Recovered, next_reminder, recover},
     redirect,
     writes::Writes,
@@ -31,14 +31,29 @@ pub struct Replica<T> {
     vouched: bool,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly every occupant is parked")]
+#[expect(clippy::large_enum_variant, reason = "nearly every occupant is a member")]
 enum Occupant<T> {
     /// The disk has not been looked at yet.
     Unread(Box<Stored>),
     /// With when to report again that the replica which belongs here is lost.
     Vacant(Option<Moment>),
-    Parked(Parked),
-    Awake(Box<Member<T>>),
+    Member(Member<T>),
+}
+
+impl<T> Occupant<T> {
+    fn member(&self) -> Option<&Member<T>> {
+        match self {
+            Occupant::Member(member) => Some(member),
+            _ => None,
+        }
+    }
+
+    fn awake(&mut self) -> Option<&mut Member<T>> {
+        match self {
+            Occupant::Member(member) if member.is_awake() => Some(member),
+            _ => None,
+        }
+    }
 }
 
 impl<T> Replica<T> {
@@ -52,11 +67,10 @@ impl<T> Replica<T> {
     /// A first turn without inputs only loads the replica, and starts no election.
     pub fn turn(
         &mut self,
-        inputs: impl Iterator<Item = Input<T>>,
+        inputs: impl ExactSizeIterator<Item = Input<T>>,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        let mut inputs = inputs.peekable();
-        let only_loading = matches!(self.occupant, Occupant::Unread(_)) && inputs.peek().is_none();
+        let only_loading = matches!(self.occupant, Occupant::Unread(_)) && inputs.len() == 0;
         self.read_disk(turn);
         self.obey_map(turn);
         if only_loading {
@@ -64,7 +78,7 @@ impl<T> Replica<T> {
         }
         self.wake(turn);
         let mut was_steady = true;
-        if let Occupant::Awake(member) = &mut self.occupant {
+        if let Some(member) = self.occupant.awake() {
             was_steady = member.consensus.is_steady();
             member.consensus.take_path(turn.path);
         }
@@ -72,19 +86,16 @@ impl<T> Replica<T> {
         for input in inputs {
             self.handle(input, turn);
         }
-        let Occupant::Awake(member) = &mut self.occupant else {
-            return self.remind(turn);
-        };
+        let Some(member) = self.occupant.awake() else { return self.remind(turn) };
         let timer = member.advance(&mut self.writes, turn);
         turn.effects.rebuilds += u64::from(was_steady && !member.consensus.is_steady());
-        let opinion = member.opinion();
-        turn.effects.messages[earlier_messages..].iter_mut().for_each(|it| it.0.opinion = opinion);
-        if self.writes.is_idle()
-            && member.is_idle()
-            && let Occupant::Awake(member) =
-                mem::replace(&mut self.occupant, Occupant::Vacant(None))
-        {
-            self.occupant = Occupant::Parked(member.park());
+        if turn.effects.messages.len() > earlier_messages {
+            let (sent, opinion) =
+                (&mut turn.effects.messages[earlier_messages..], member.opinion());
+            sent.iter_mut().for_each(|it| it.0.opinion = opinion);
+        }
+        if self.writes.is_idle() && member.is_idle() {
+            member.park(&mut turn.effects.spares);
         }
         timer
     }
@@ -92,28 +103,20 @@ impl<T> Replica<T> {
     /// How many acknowledgements, its own disk's among them, must come before a turn could answer a
     /// client. It is 0 if no client waits, and 1 whenever there is any doubt.
     pub fn answers_needed(&self) -> u8 {
-        match &self.occupant {
-            Occupant::Awake(member) => member.answers_needed(),
-            Occupant::Parked(parked) => parked.answers_needed(),
-            _ => 1,
-        }
+        self.occupant.member().map_or(1, Member::answers_needed)
     }
 
     /// Shows `visit` the memory that its next turn will read behind so many `pointers`, one or two.
     pub fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
-        match &self.occupant {
-            Occupant::Awake(member) if pointers == 1 => visit.visit(&**member),
-            Occupant::Awake(member) => member.visit_memory(visit),
-            _ => {}
-        }
+        self.occupant.member().inspect(|member| member.visit_memory(pointers, visit));
     }
 
     /// Looks without waking. Callers outside the node are told only what is [`shown`](Self::shown).
+    #[inline]
     pub fn status(&self) -> Status {
         let empty = |role| Status { id: None, role, term: 0, applied: 0 };
         match &self.occupant {
-            Occupant::Awake(member) => member.status(),
-            Occupant::Parked(parked) => parked.status(),
+            Occupant::Member(member) => member.status(),
             _ if self.tombstone.is_some() => empty(Role::Removed),
             _ => empty(Role::Absent),
         }
@@ -142,8 +145,7 @@ impl<T> Replica<T> {
             Occupant::Vacant(_) => Condition::Joining,
             _ if self.status().id != world.own_replica(group) => Condition::Joining,
             _ if !self.vouched && !world.vouched(group) => Condition::Recovering,
-            Occupant::Parked(parked) => parked.condition(group, world, stopping, now),
-            Occupant::Awake(member) => member.condition(group, world, stopping, now),
+            Occupant::Member(member) => member.condition(group, world, stopping, now),
         }
     }
 
@@ -151,8 +153,7 @@ impl<T> Replica<T> {
     /// only after the first turn.
     pub fn summary(&self) -> Option<LogSummary> {
         match &self.occupant {
-            Occupant::Awake(member) => Some(member.summary()),
-            Occupant::Parked(parked) => Some(parked.summary()),
+            Occupant::Member(member) => Some(member.summary()),
             Occupant::Vacant(_) => None,
             Occupant::Unread(_) => panic!("a replica was measured before it was loaded"),
         }
@@ -160,11 +161,7 @@ impl<T> Replica<T> {
 
     /// The rest of its log from `index` on, committed or not, unless that entry is no longer in memory.
     pub fn entries_from(&self, index: u64) -> Vec<Entry> {
-        Vec::from_iter((index..).map_while(|index| match &self.occupant {
-            Occupant::Awake(member) => member.consensus.entry(index),
-            Occupant::Parked(parked) => parked.entry(index),
-            _ => None,
-        }))
+        Vec::from_iter((index..).map_while(|index| self.occupant.member()?.consensus.entry(index)))
     }
 
     /// Whether an earlier turn found that the occupant has forgotten nothing.
@@ -173,10 +170,17 @@ impl<T> Replica<T> {
     }
 
     fn read_disk(&mut self, turn: &mut Turn<'_, T>) {
-        let Occupant::Unread(stored) = &mut self.occupant else { return };
-        self.occupant = match recover(mem::take(stored), turn) {
+        if let Occupant::Unread(stored) = &mut self.occupant {
+            let stored = mem::take(&mut **stored);
+            self.load(stored, turn);
+        }
+    }
+
+    #[cold]
+    fn load(&mut self, stored: Stored, turn: &mut Turn<'_, T>) {
+        self.occupant = match recover(stored, turn) {
             Recovered::Nothing => Occupant::Vacant(None),
-            Recovered::Member(parked) => Occupant::Parked(parked),
+            Recovered::Member(parked) => Occupant::Member(parked),
             Recovered::Tombstone(replica) => {
                 self.tombstone = Some(replica);
                 Occupant::Vacant(None)
@@ -187,11 +191,7 @@ impl<T> Replica<T> {
     /// Removes the occupant if the map no longer has it. This comes before every input, so a
     /// removed replica handles none.
     fn obey_map(&mut self, turn: &mut Turn<'_, T>) {
-        let id = match &self.occupant {
-            Occupant::Awake(member) => member.id(),
-            Occupant::Parked(parked) => parked.id(),
-            _ => return,
-        };
+        let Some(id) = self.occupant.member().map(Member::id) else { return };
         if turn.placement.own != Some(id) && turn.world.proves_dropped(turn.group, id) {
             self.remove(id, turn);
         }
@@ -199,60 +199,39 @@ impl<T> Replica<T> {
 
     #[cold]
     fn remove(&mut self, id: ReplicaId, turn: &mut Turn<'_, T>) {
-        match mem::replace(&mut self.occupant, Occupant::Vacant(None)) {
-            Occupant::Awake(member) => member.retire(turn),
-            Occupant::Parked(parked) => Box::new(parked.wake()).retire(turn),
-            _ => {}
+        if let Occupant::Member(member) = mem::replace(&mut self.occupant, Occupant::Vacant(None)) {
+            member.retire(turn);
         }
         (self.tombstone, self.vouched) = (Some(id), false);
         self.writes.start(LogRecord::Tombstone(id), Vec::new(), Urgency::Hot, turn);
     }
 
-    fn wake(&mut self, turn: &Turn<'_, T>) {
-        let Occupant::Parked(parked) = &mut self.occupant else { return };
+    fn wake(&mut self, turn: &mut Turn<'_, T>) {
+        let Occupant::Member(parked) = &mut self.occupant else { return };
         if !self.vouched && turn.world.vouched(turn.group) {
             parked.abstain_through(turn.world.floor(turn.group).term);
             self.vouched = true;
         }
-        if self.vouched
-            && let Occupant::Parked(parked) =
-                mem::replace(&mut self.occupant, Occupant::Vacant(None))
-        {
-            self.occupant = Occupant::Awake(Box::new(parked.wake()));
+        if self.vouched {
+            parked.wake(&mut turn.effects.spares);
         }
     }
 
+    /// Takes the inputs of every write, and keeps the code for all others out of their way.
+    #[inline]
     fn handle(&mut self, input: Input<T>, turn: &mut Turn<'_, T>) {
-        if matches!(input, Input::Enforce(_))
-            && self.status().id.is_some_and(|id| turn.placement.own != Some(id))
-        {
-            // It was spared by a damaged map. The barrier comes again once that has been replaced.
-            return;
-        }
-        match (input, &mut self.occupant) {
-            (Input::Persisted, occupant) => {
+        match (input, self.occupant.awake()) {
+            (Input::Persisted, member) => {
                 if let Some((replica, last)) = self.writes.finish(turn)
-                    && let Occupant::Awake(member) = occupant
-                    && member.id() == replica
+                    && let Some(member) = member.filter(|it| it.id() == replica)
                 {
                     member.persisted(last);
                 }
             }
-            (Input::Enforce(version), _) => self.writes.enforce(version, turn),
-
-            (Input::Request(request, ticket), Occupant::Awake(member)) => {
+            (Input::Request(request, ticket), Some(member)) => {
                 member.enqueue(*request, None, ticket, turn)
             }
-            (Input::Drafted(drafted), Occupant::Awake(member)) => member.take_draft(*drafted, turn),
-            (Input::Readout(readout), Occupant::Awake(member)) => {
-                member.take_readout(*readout, turn)
-            }
-            (Input::Adopt(adoption), Occupant::Awake(member)) => member.adoption = Some(adoption),
-            (Input::Spooled(envelope, bytes), _) => {
-                turn.budget.finish_arriving(bytes as usize);
-                self.handle(Input::Message(envelope), turn);
-            }
-            (Input::Message(envelope), Occupant::Awake(member)) if envelope.to == member.id() => {
+            (Input::Message(envelope), Some(member)) if envelope.to == member.id() => {
                 // A candidate asks for votes only once its own is durable, and must not win sooner.
                 let is_vote =
                     matches!(envelope.body, Body::Vote { pre_vote: false, granted: true, .. });
@@ -260,36 +239,48 @@ impl<T> Replica<T> {
                     member.receive(envelope, turn);
                 }
             }
-            (Input::Snapshot(snapshot), Occupant::Awake(member)) => {
-                member.restore(*snapshot, &mut self.writes, turn)
-            }
-            (Input::Review, Occupant::Awake(member)) => member.review(),
-            (Input::SnapshotEnded(to, how), Occupant::Awake(member)) => {
-                member.snapshot_ended(to, how, turn)
-            }
-            (Input::EntriesEnded(to, delivery), Occupant::Awake(member)) => {
-                member.entries_ended(to, delivery, turn)
-            }
-            (Input::Vouched(round), Occupant::Awake(member)) => member.vouched(round),
+            (input, _) => self.handle_other(input, turn),
+        }
+    }
 
-            (Input::Revive(revival), Occupant::Awake(member)) => member.revive(revival, turn),
+    #[inline(never)]
+    fn handle_other(&mut self, input: Input<T>, turn: &mut Turn<'_, T>) {
+        let id = self.status().id;
+        match (input, self.occupant.awake()) {
+            // It was spared by a damaged map. The barrier comes again once that has been replaced.
+            (Input::Enforce(_), _) if id.is_some() && turn.placement.own != id => {}
+            (Input::Enforce(version), _) => self.writes.enforce(version, turn),
+            (Input::Spooled(envelope, bytes), _) => {
+                turn.budget.finish_arriving(bytes as usize);
+                self.handle(Input::Message(envelope), turn);
+            }
             // It is about the copy that is being replaced, since nobody has seen the new one.
             (Input::Condemn(_), _) if self.writes.is_restoring() => {}
-            (Input::Condemn(id), Occupant::Awake(member)) if id == member.id() => {
-                member.condemn(turn)
+            (Input::Condemn(condemned), _) => match &mut self.occupant {
+                Occupant::Member(member) if member.id() == condemned => member.condemn(turn),
+                _ => {}
+            },
+
+            (Input::Drafted(drafted), Some(member)) => member.take_draft(*drafted, turn),
+            (Input::Readout(readout), Some(member)) => member.take_readout(*readout, turn),
+            (Input::Adopt(adoption), Some(member)) => member.take_adoption(adoption),
+            (Input::Snapshot(snapshot), Some(member)) => {
+                member.restore(*snapshot, &mut self.writes, turn)
             }
-            (Input::Condemn(id), Occupant::Parked(parked)) if id == parked.id() => {
-                parked.condemn(turn)
-            }
-            (Input::Resume(id), Occupant::Awake(member)) if id == member.id() => {
-                member.resume(turn)
-            }
+            (Input::Review, Some(member)) => member.review(),
+            (Input::SnapshotEnded(to, how), Some(member)) => member.snapshot_ended(to, how, turn),
+            (Input::EntriesEnded(to, how), Some(member)) => member.entries_ended(to, how, turn),
+            (Input::Vouched(round), Some(member)) => member.vouched(round),
+            (Input::Revive(revival), Some(member)) => member.revive(revival, turn),
+            (Input::Resume(id), Some(member)) if id == member.id() => member.resume(turn),
 
             (Input::Request(_, ticket), _) => {
                 turn.refuse(ticket, redirect(turn.world, turn.group, 0))
             }
-            (Input::Message(envelope), occupant) => {
-                if let Occupant::Parked(silent) = occupant {
+            (Input::Message(envelope), _) => {
+                if let Occupant::Member(silent) = &mut self.occupant
+                    && !silent.is_awake()
+                {
                     silent.overhear(&envelope, turn);
                 }
                 self.answer_for_nobody(&envelope, turn)
@@ -298,7 +289,7 @@ impl<T> Replica<T> {
             (Input::Review, _) => self.report_empty(turn),
             (Input::Drafted(_) | Input::Readout(_) | Input::Adopt(_) | Input::Resume(_), _) => {}
             (Input::SnapshotEnded(..) | Input::EntriesEnded(..), _) => {}
-            (Input::Vouched(_) | Input::Revive(_) | Input::Condemn(_), _) => {}
+            (Input::Vouched(_) | Input::Revive(_) | Input::Persisted, _) => {}
         }
     }
 
@@ -346,6 +337,7 @@ impl<T> Replica<T> {
     }
 
     /// Repeats that report when it is due, however many turns come between, and returns when it next is.
+    #[cold]
     fn remind(&mut self, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let Occupant::Vacant(planned) = self.occupant else { return None };
         if planned.is_some_and(|at| at <= turn.now) {
@@ -366,12 +358,12 @@ impl<T> Replica<T> {
             return turn.discard(&snapshot);
         }
         let hard_state = HardState { term: snapshot.least_term(), ..HardState::default() };
-        let consensus = Dormant::new(snapshot.applied.clone(), hard_state, Vec::new());
-        let mut parked = Parked::new(consensus, None);
+        let consensus = Consensus::new(snapshot.applied.clone(), hard_state, []);
+        let mut member = Member::new(consensus, None);
         // The disk may have forgotten that it had this replica before.
-        parked.abstain_through(turn.world.floor(turn.group).term);
-        let mut member = Box::new(parked.wake());
+        member.abstain_through(turn.world.floor(turn.group).term);
+        member.wake(&mut turn.effects.spares);
         member.adopt(snapshot, &mut self.writes, turn);
-        (self.occupant, self.vouched) = (Occupant::Awake(member), true);
+        (self.occupant, self.vouched) = (Occupant::Member(member), true);
     }
 }

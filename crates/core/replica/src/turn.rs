@@ -1,8 +1,8 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Path, Placement, Readout, Snapshot, SpoolTask,
-    Task, redirect::redirect_to,
+    Applier, Budget, Context, Delivery, Drafted, Path, Placement, Readout, Snapshot, Spares,
+    SpoolTask, Task, redirect::redirect_to,
 };
 use quillmark_ledger::{Adoption, Heading, Unfinished};
 use quillmark_model::{
@@ -108,6 +108,8 @@ pub struct Effects<T> {
     pub rewinds: u64,
     /// Replicas that left the steady path, so that the Raft library's state was rebuilt.
     pub rebuilds: u64,
+    /// No effect. The caller keeps it from one turn to the next, whichever replica's that is.
+    pub spares: Spares<T>,
 }
 
 impl<T> Default for Effects<T> {
@@ -130,6 +132,7 @@ impl<T> Default for Effects<T> {
             handovers: 0,
             rewinds: 0,
             rebuilds: 0,
+            spares: Spares::default(),
         }
     }
 }

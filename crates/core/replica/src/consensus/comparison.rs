@@ -14,15 +14,15 @@ pub(super) fn compare(steady: &Steady, handed: u64, event: &Event) {
     let mut raft = library::rebuild(steady.clone(), handed);
     library::handle(&mut raft, event.clone());
     raft.commit_apply(handed.min(raft.raft_log.persisted));
-    let sent = raft.msgs.drain(..).filter_map(|message| wire::from_raft(message, 0, 0));
-    let messages = sent.map(|it| (it.to, it.term, it.body)).collect();
+    let sent = raft.msgs.drain(..).filter_map(wire::from_raft);
+    let messages = sent.collect();
     let rounds = raft.read_states.iter().map(|state| wire::round_of_context(&state.request_ctx));
     let mut expected = Output { messages, confirmed: rounds.collect() };
 
     let (mut after, mut output) = (steady.clone(), Output::default());
     after.handle(event.clone(), &mut output);
     for Output { messages, .. } in [&mut expected, &mut output] {
-        messages.sort_by_key(|&(to, ..)| to);
+        messages.sort_by_key(|it| it.to);
     }
     assert_eq!(output, expected, "the steady path and the library differ over {event:?}");
     let rebuilt = library::rebuild(after, handed);

@@ -5,7 +5,7 @@ use quillmark_model::{Entry, HardState, Position, ReplicaId};
 use raft::StateRole;
 use std::mem;
 
-#[expect(clippy::large_enum_variant, reason = "nearly every member that is awake is steady")]
+#[expect(clippy::large_enum_variant, reason = "nearly every member is steady")]
 pub(super) enum Engine {
     Steady(Steady),
     Library(Machine),

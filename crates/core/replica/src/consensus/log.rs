@@ -1,6 +1,7 @@
 //! The entries that a replica still needs, in memory. The log on disk is read only at start-up.
 
 use super::{
+    MAX_LENT_ITEMS,
     membership::{conf_state, decode_membership},
     wire::to_raft_entry,
 };
@@ -136,8 +137,21 @@ impl Log {
         eraftpb::HardState { term, vote, commit, ..Default::default() }
     }
 
-    pub(super) fn shrink(&mut self) {
-        if self.entries.len() * 2 < self.entries.capacity() {
+    /// Takes the memory of `spare`, which is empty, unless it has some already.
+    #[inline]
+    pub(super) fn borrow_buffer(&mut self, spare: &mut VecDeque<Entry>) {
+        if self.entries.capacity() == 0 {
+            mem::swap(&mut self.entries, spare);
+        }
+    }
+
+    /// Keeps little more memory than its entries need.
+    #[inline]
+    pub(super) fn return_buffer(&mut self, spare: &mut VecDeque<Entry>) {
+        let is_wanted = spare.capacity() == 0 && self.entries.capacity() <= MAX_LENT_ITEMS;
+        if self.entries.is_empty() && is_wanted {
+            mem::swap(&mut self.entries, spare);
+        } else if self.entries.len() * 2 < self.entries.capacity() {
             self.entries.shrink_to_fit();
         }
     }

@@ -3,36 +3,33 @@
 //! It is never ticked. Everything a tick would do is asked for explicitly, by the parts of a member.
 
 mod comparison;
-mod dormant;
 mod engine;
 mod leading;
 mod library;
 mod log;
 mod membership;
+mod parking;
 mod revival;
 mod spares;
 mod steady;
 mod wire;
 
-pub(crate) use dormant::Dormant;
 pub use log::memory_of;
 pub use membership::is_loadable;
+pub(crate) use parking::{Buffers, MAX_LENT_ITEMS};
 
 use crate::{Role, Status, Visit, budget::LogBytes};
 use engine::{Engine, Marks};
 use membership::decode_membership;
 use quillmark_model::{
-    Body, Entry, EntryKind, Envelope, Excerpt, GroupId, HardState, LogSummary, Membership,
-    Position, Receipt, ReplicaId, Tail,
+    Body, Entry, EntryKind, Envelope, Excerpt, HardState, LogSummary, Membership, Position,
+    Receipt, ReplicaId, Tail,
 };
 use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
-use std::{
-    hash::{Hash, Hasher},
-    iter,
-};
+use std::hash::{Hash, Hasher};
 use steady::{Event, Output};
 
 /// How many entries a leader may apply that its followers hold durably and it does not yet.
@@ -258,11 +255,11 @@ impl Consensus {
     }
 
     pub(crate) fn status(&self) -> Status {
-        let role = match self.engine.role() {
-            StateRole::Leader => Role::Leader,
-            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
-            StateRole::Follower if self.membership().votes(self.id()) => Role::Follower,
-            StateRole::Follower => Role::Learner,
+        let role = match self.is_leader() {
+            true => Role::Leader,
+            false if self.is_campaigning() => Role::Candidate,
+            false if self.membership().votes(self.id()) => Role::Follower,
+            false => Role::Learner,
         };
         Status { id: Some(self.id()), role, term: self.term(), applied: self.handed() }
     }
@@ -415,24 +412,18 @@ impl Consensus {
         !self.output.messages.is_empty() || !self.is_steady()
     }
 
-    pub(crate) fn take_messages(
-        &mut self,
-        group: GroupId,
-        settled: u64,
-    ) -> impl Iterator<Item = Envelope> {
-        let id = self.id();
-        let steady = self.output.messages.drain(..).map(move |(to, term, mut body)| {
-            if let Body::Append { settled: told, .. } = &mut body {
-                *told = settled;
-            }
-            Envelope::new(group, id, to, term, body)
-        });
-        let mut library = match &mut self.engine {
-            Engine::Steady(_) => None,
-            Engine::Library(raft) => Some(raft.msgs.drain(..)),
-        };
-        steady.chain(iter::from_fn(move || {
-            library.as_mut()?.find_map(|message| wire::from_raft(message, group, settled))
-        }))
+    /// What it has to send, but for each message's group and opinion, and for what appends say is settled.
+    #[inline]
+    pub(crate) fn messages(&mut self) -> &mut Vec<Envelope> {
+        if !self.is_steady() {
+            self.take_library_messages();
+        }
+        &mut self.output.messages
+    }
+
+    #[cold]
+    fn take_library_messages(&mut self) {
+        let sent = self.engine.library(self.handed).msgs.drain(..);
+        self.output.messages.extend(sent.filter_map(wire::from_raft));
     }
 }

@@ -24,8 +24,8 @@ pub(super) enum Event {
 /// What comes of events.
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Output {
-    /// Each with its receiver and its term.
-    pub(super) messages: SmallVec<[(ReplicaId, u64, Body); 2]>,
+    /// They lack their group, their opinion and, if they are appends, what is settled.
+    pub(super) messages: Vec<Envelope>,
     pub(super) confirmed: Rounds,
 }
 
@@ -42,7 +42,8 @@ pub(super) struct Steady {
     pub(super) persisted: u64,
     /// Whom it has followed since it woke.
     pub(super) leader: Option<ReplicaId>,
-    /// Empty unless leading.
+    /// Empty unless leading. It lives in memory only: a leader that crashed may have forgotten
+    /// entries that it had sent, and must not reuse their indexes.
     pub(super) followers: Followers,
     /// The rounds of reads that no follower has answered, oldest first.
     pub(super) unconfirmed: Rounds,
@@ -60,6 +61,13 @@ pub(super) struct Follower {
 }
 
 impl Steady {
+    /// One whose whole log is durable.
+    pub(super) fn new(id: ReplicaId, log: Log, followers: Followers) -> Steady {
+        let (committed, persisted) = (log.hard_state.commit, log.last());
+        let (unwritten, leader, unconfirmed) = Default::default();
+        Steady { id, log, unwritten, committed, persisted, leader, followers, unconfirmed }
+    }
+
     #[inline]
     pub(super) fn is_leader(&self) -> bool {
         !self.followers.is_empty()
@@ -109,12 +117,13 @@ impl Steady {
     }
 
     pub(super) fn handle(&mut self, event: Event, output: &mut Output) {
-        let term = self.term();
+        let (id, term) = (self.id, self.term());
+        let to = |follower: &Follower, body| Envelope::new(0, id, follower.id, term, body);
         match event {
             Event::Message(Envelope { from, body, .. }) => self.receive(from, body, output),
             Event::Propose(entry) => {
                 for follower in self.followers.iter().filter(|it| !it.is_suspended) {
-                    output.messages.push((follower.id, term, self.append(Some(entry.clone()))));
+                    output.messages.push(to(follower, self.append(Some(entry.clone()))));
                 }
                 self.unwritten.reserve_exact(1);
                 self.unwritten.push(entry);
@@ -132,15 +141,15 @@ impl Steady {
             }
             Event::Confirm(round) => {
                 self.unconfirmed.push(round);
-                let ask = |follower: &Follower| (follower.id, term, Body::ReadIndex { round });
+                let ask = |follower| to(follower, Body::ReadIndex { round });
                 output.messages.extend(self.followers.iter().map(ask));
             }
         }
     }
 
     fn receive(&mut self, from: ReplicaId, body: Body, output: &mut Output) {
-        let term = self.term();
-        let mut answer = |body| output.messages.push((from, term, body));
+        let (id, term) = (self.id, self.term());
+        let mut answer = |body| output.messages.push(Envelope::new(0, id, from, term, body));
         match body {
             Body::Append { entries, commit, .. } => {
                 match self.unwritten.is_empty() {

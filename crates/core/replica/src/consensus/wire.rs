@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quillmark_ledger::Command;
-use quillmark_model::{Body, Entry, EntryKind, Envelope, GroupId, Position, ReplicaId};
+use quillmark_model::{Body, Entry, EntryKind, Envelope, Position, ReplicaId};
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 
 /// Far beyond any real term or index, and far enough from overflow.
@@ -113,13 +113,13 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
 }
 
 /// Our form of a message, if it is one worth sending.
-pub(super) fn from_raft(message: Message, group: GroupId, settled: u64) -> Option<Envelope> {
+pub(super) fn from_raft(message: Message) -> Option<Envelope> {
     let position = Position { index: message.index, term: message.log_term };
     let commit = Position { index: message.commit, term: message.commit_term };
     let body = match message.msg_type {
         MessageType::MsgAppend => {
             let entries = message.entries.iter().map(from_raft_entry).collect();
-            Body::Append { previous: position, entries, commit: commit.index, settled }
+            Body::Append { previous: position, entries, commit: commit.index, settled: 0 }
         }
         MessageType::MsgAppendResponse if message.reject => Body::AppendRejected {
             index: message.index,
@@ -148,5 +148,5 @@ pub(super) fn from_raft(message: Message, group: GroupId, settled: u64) -> Optio
         }
         other => unreachable!("{other:?} is never asked of the library"),
     };
-    Some(Envelope::new(group, ReplicaId(message.from), ReplicaId(message.to), message.term, body))
+    Some(Envelope::new(0, ReplicaId(message.from), ReplicaId(message.to), message.term, body))
 }

@@ -3,23 +3,20 @@
 //! Of the three that a write brings, the second commits it and the third settles it. A draft that the leader
 //! awaits from its applier counts as another. This decides only how soon mail is read, and so does not bear on safety.
 
-use super::{Member, Parked};
-
-impl Parked {
-    /// No client waits for it, but a move may.
-    pub(crate) fn answers_needed(&self) -> u8 {
-        u8::from(!self.consensus.membership().sealed)
-    }
-}
+use super::Member;
 
 impl<T> Member<T> {
     pub(crate) fn answers_needed(&self) -> u8 {
+        if !self.is_awake() {
+            // No client waits for it, but a move may.
+            return u8::from(!self.consensus.membership().sealed);
+        }
         if !self.only_replicates() || self.consensus.agreed() < self.consensus.handed() {
             return 1;
         }
         let (consensus, voters) = (&self.consensus, &self.consensus.membership().voters);
         if consensus.handed() == consensus.last_index() {
-            return u8::from(self.requests.has_proposals());
+            return u8::from(self.work.requests.has_proposals());
         }
         let holders = voters.iter().filter(|&&id| consensus.matched(id) > consensus.handed());
         let acknowledgements = (voters.len() / 2 + 1).saturating_sub(holders.count());
@@ -32,7 +29,7 @@ impl<T> Member<T> {
         let has_been_sent_all =
             |id| id == self.id() || consensus.presumed_matched(id) == consensus.last_index();
         consensus.is_leader()
-            && self.requests.has_only_proposals()
+            && self.work.requests.has_only_proposals()
             && membership.sealed
             && !self.lasting.leader_transfer.is_under_way()
             && membership.members().all(has_been_sent_all)

@@ -1,16 +1,8 @@
 //! How a member is doing, judged from its last turn and the present world and time. It wakes nothing.
 
-use super::{Lasting, Member, Parked};
-use crate::{Role, Status};
-use quillmark_model::{Condition, GroupId, Membership, Moment, NodeId, Position, ReplicaId, World};
-
-/// What an awake member and a parked one have in common.
-struct Glance<'a> {
-    status: Status,
-    membership: &'a Membership,
-    last: Position,
-    lasting: &'a Lasting,
-}
+use super::Member;
+use crate::Role;
+use quillmark_model::{Condition, GroupId, Moment, NodeId, ReplicaId, World};
 
 impl<T> Member<T> {
     pub(crate) fn condition(
@@ -21,39 +13,11 @@ impl<T> Member<T> {
         now: Moment,
     ) -> Condition {
         let Member { consensus, lasting, .. } = self;
-        let (membership, last) = (consensus.membership(), consensus.last());
-        Glance { status: consensus.status(), membership, last, lasting }
-            .judge(group, world, stopping, now)
-    }
-}
-
-impl Parked {
-    pub(crate) fn condition(
-        &self,
-        group: GroupId,
-        world: &dyn World,
-        stopping: &[NodeId],
-        now: Moment,
-    ) -> Condition {
-        let Parked { consensus, lasting } = self;
         // One that has yet to wake after a restart will go by this as soon as it does.
-        let committed = consensus.has_unapplied().then(|| consensus.summary().committed);
+        let has_unapplied = !self.is_awake() && consensus.handed() < consensus.committed();
+        let committed = has_unapplied.then(|| consensus.summary().committed);
         let membership = committed.as_ref().unwrap_or(consensus.membership());
-        let last = consensus.last();
-        Glance { status: consensus.status(), membership, last, lasting }
-            .judge(group, world, stopping, now)
-    }
-}
-
-impl Glance<'_> {
-    fn judge(
-        &self,
-        group: GroupId,
-        world: &dyn World,
-        stopping: &[NodeId],
-        now: Moment,
-    ) -> Condition {
-        let Glance { status, membership, last, lasting } = self;
+        let (status, last) = (consensus.status(), consensus.last());
         let is_present = |id| world.presence(id).is_some();
         if status.role == Role::Learner {
             return Condition::Joining;

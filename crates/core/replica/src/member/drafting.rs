@@ -43,7 +43,7 @@ impl<T> Member<T> {
         }
         self.if_due(self.ordered() < self.consensus.last_index(), turn, Self::order_drafts);
         // Before the copy is stored beyond them.
-        self.if_due(self.readings.are_waiting(), turn, Self::order_readings);
+        self.if_due(self.work.readings.are_waiting(), turn, Self::order_readings);
         self.if_due(self.consensus.agreed() < self.consensus.handed(), turn, Self::store_agreed);
         let Some(agreement) = &self.lasting.agreement else { return };
         let may_doubt = agreement.may_be_doubted() || self.consensus.membership().has_sole_voter();
@@ -83,7 +83,7 @@ impl<T> Member<T> {
         let Some(agreement) = self.lasting.agreement.as_mut().filter(|_| is_current) else {
             return;
         };
-        self.owes_receipt |= drafted.beside == Beside::Nothing
+        self.work.owes_receipt |= drafted.beside == Beside::Nothing
             && drafted.findings.receipt.is_some()
             && !agreement.is_settled_elsewhere(drafted.index);
         let reply_bytes = drafted.answers.bytes;
@@ -114,7 +114,7 @@ impl<T> Member<T> {
             return None;
         }
         // The others learn that they differ only from this copy's receipt, which it has just made again.
-        let has_redrafted = self.owes_receipt && agreement.redraft.is_some();
+        let has_redrafted = self.work.owes_receipt && agreement.redraft.is_some();
         let is_due = has_redrafted || earlier.is_some_and(|it| it.at <= turn.now);
         for &other in others.iter().filter(|_| is_due) {
             for body in [consensus.notice(other, self.lasting.retention.settled), Body::AskReceipt]
@@ -157,7 +157,7 @@ impl<T> Member<T> {
             let is_careful = self.agreement().careful_through > self.consensus.agreed();
             self.agreement().push(Slot { position, bytes, is_careful, drafted: None });
             let (generation, is_awaited) =
-                (self.lasting.generation, self.requests.awaits(position));
+                (self.lasting.generation, self.work.requests.awaits(position));
             let beside = match self.consensus.is_fresh(index) && !is_careful {
                 true if self.consensus.is_leader() => Beside::Replication,
                 true => Beside::Sync,
@@ -209,10 +209,10 @@ impl<T> Member<T> {
     }
 
     fn answer(&mut self, position: Position, answers: Vec<Answer>, turn: &mut Turn<'_, T>) {
-        if let Some(privilege) = self.requests.take_privilege(position, &answers) {
+        if let Some(privilege) = self.work.requests.take_privilege(position, &answers) {
             self.lasting.retention.keep(privilege);
         }
-        for (ticket, answer) in self.requests.finish(position).into_iter().zip(answers) {
+        for (ticket, answer) in self.work.requests.finish(position).into_iter().zip(answers) {
             match (ticket, answer) {
                 (None, _) => {}
                 (Some(ticket), Answer::Reply(reply)) => turn.effects.replies.push((ticket, reply)),

@@ -3,7 +3,7 @@
 use super::laggard::{Laggard, Situation};
 use crate::{Budget, Turn, Visit, consensus::Consensus};
 use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Replicas, Urgency};
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 #[derive(Default, Hash)]
 pub(super) struct Followers {
@@ -17,10 +17,26 @@ impl Followers {
     /// For a member that does not lead.
     #[inline]
     pub(super) fn clear(&mut self) {
-        if self.laggards.capacity() > 0 {
-            self.laggards = Vec::new();
+        if !self.laggards.is_empty() {
+            self.laggards.clear();
         }
         self.announced = (0, 0);
+    }
+
+    /// Takes the memory of `spare`, which has no laggards, unless it has some already.
+    #[inline]
+    pub(super) fn borrow_buffer(&mut self, spare: &mut Followers) {
+        if self.laggards.capacity() == 0 {
+            mem::swap(&mut self.laggards, &mut spare.laggards);
+        }
+    }
+
+    /// Gives up its memory, unless it has laggards.
+    #[inline]
+    pub(super) fn return_buffer(&mut self, spare: &mut Followers) {
+        if self.laggards.is_empty() && self.laggards.capacity() > 0 {
+            spare.laggards = mem::take(&mut self.laggards);
+        }
     }
 
     /// Whether an acknowledgement is likely to arrive at any moment.
@@ -125,7 +141,6 @@ impl Followers {
             }
         }
         if self.laggards.is_empty() {
-            self.laggards = Vec::new();
             return None;
         }
         // Catching up can wait while the group commits without it, and its log grows slowly.

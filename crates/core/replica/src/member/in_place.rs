@@ -16,7 +16,7 @@ impl<T> Member<T> {
         work: impl FnMut(&mut Applier, Context<'_>) -> Option<R>,
         turn: &Turn<'_, T>,
     ) -> Option<R> {
-        self.spent += cost;
-        (cost <= MAX_COST && self.spent <= MAX_TURN_COST).then(|| turn.in_place(work))?
+        self.work.spent += cost;
+        (cost <= MAX_COST && self.work.spent <= MAX_TURN_COST).then(|| turn.in_place(work))?
     }
 }

@@ -35,7 +35,7 @@ impl<T> Member<T> {
                     && self.lasting.pace.is_overbooked(&waiting.request, turn))
         {
             // It may take this member's election to free that memory, so the client counts as waiting.
-            self.has_turned_away = !self.consensus.is_leader();
+            self.work.has_turned_away = !self.consensus.is_leader();
             self.suspect_stall(turn.now);
             return turn.refuse(waiting.ticket, Refusal::busy(100_000));
         }
@@ -48,8 +48,8 @@ impl<T> Member<T> {
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }
         match rank.filter(|_| self.lacks_memory_for(&waiting, turn)) {
-            Some(rank) => self.requests.defer(waiting, rank, turn),
-            None => self.requests.enqueue(waiting),
+            Some(rank) => self.work.requests.defer(waiting, rank, turn),
+            None => self.work.requests.enqueue(waiting),
         }
     }
 
@@ -74,7 +74,7 @@ impl<T> Member<T> {
         // Its group has just committed its first try, so it will hold that value for only a round trip.
         let is_brief = || {
             waiting.moves_one_value()
-                && self.requests.is_empty()
+                && self.work.requests.is_empty()
                 && !turn.budget.is_behind_with_applying()
         };
         is_short && !is_brief()
@@ -84,7 +84,7 @@ impl<T> Member<T> {
     /// Whether a request is small, and all that this group asks of the node's memory. The entries that
     /// fill it may belong to groups without a majority, which must not stop those that have one.
     fn is_modest(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> bool {
-        self.requests.is_empty()
+        self.work.requests.is_empty()
             && (self.lasting.retention.budgeted_bytes.pending == 0 || !waiting.request.writes())
             && waiting.is_small()
             && !turn.budget.is_behind_with_applying()

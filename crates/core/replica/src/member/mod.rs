@@ -1,4 +1,4 @@
-//! A replica that is awake. Each concern owns its own state; this file sets the order they run in.
+//! A replica that has a log and a copy. Each concern owns its own state; this file sets the order they run in.
 
 mod agreement;
 mod answers;
@@ -31,12 +31,12 @@ mod stall;
 mod standstill;
 mod voice;
 mod waiting;
+mod work;
+
+pub use work::Spares;
 
 use crate::{
-    Delivery, Revival, Status, Turn, Visit,
-    apply::PREPAID_REPLY_BYTES,
-    budget::Handover,
-    consensus::{Consensus, Dormant},
+    Delivery, Revival, Status, Turn, Visit, apply::PREPAID_REPLY_BYTES, consensus::Consensus,
     writes::Writes,
 };
 use agreement::Agreement;
@@ -47,52 +47,21 @@ use leader_transfer::LeaderTransfer;
 use pace::Pace;
 use quillmark_ledger::{Adoption, RoomToSettle};
 use quillmark_model::{
-    Body, BootId, Ending, Envelope, LogRecord, LogSummary, MapVersion, Moment, Position, ReadRound,
-    Receipt, ReplicaId, Urgency,
+    Body, BootId, Ending, Envelope, LogRecord, LogSummary, Moment, Position, ReadRound, Receipt,
+    ReplicaId, Urgency,
 };
-use readings::Readings;
-use requests::Requests;
 use retention::Retention;
 use roles::Standing;
 use rounds::{Asking, Outvoted};
 use stall::Stall;
-use std::{
-    hash::{Hash, Hasher},
-    mem,
-};
+use std::mem;
+use work::{Loan, Work};
 
+/// Between writes it is *parked*: it stays where it is, without its [`work`]. Only a member that is awake takes inputs.
 pub(crate) struct Member<T> {
     pub(crate) consensus: Consensus,
     lasting: Lasting,
-    requests: Requests<T>,
-    readings: Readings,
-    /// The cost of its applier's work in this turn.
-    spent: usize,
-    /// Whether it has a receipt that its leader may need, and has not been sent.
-    owes_receipt: bool,
-    /// To be proposed. If this is lost, whoever asked for it asks again.
-    pub(crate) adoption: Option<Box<Adoption>>,
-    /// Whether the world has changed since the last turn.
-    reviewing: bool,
-    handover: Option<Handover>,
-    /// Whether a client has been refused for lack of memory since this member last acted as a follower.
-    has_turned_away: bool,
-    /// The time for a prune that a draft has asked for. If this is lost, the next write asks again.
-    backdate: Option<std::num::NonZero<u64>>,
-    /// How many entries have yet to be stored, up to the last that it has proposed for a backlog to settle.
-    until_settled: u8,
-    /// The move that has been reported as done since waking.
-    reported: Option<MapVersion>,
-}
-
-/// It covers all that a concern can change, for [`Member::if_due`].
-impl<T> Hash for Member<T> {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        let Member { consensus, lasting, requests, readings, spent, owes_receipt, .. } = self;
-        (consensus, lasting, requests, readings, spent, owes_receipt).hash(state);
-        (self.adoption.is_some(), self.handover.is_some(), self.reviewing).hash(state);
-        (self.has_turned_away, self.backdate, self.until_settled, self.reported).hash(state);
-    }
+    work: Loan<T>,
 }
 
 /// The parts that survive parking.
@@ -128,65 +97,42 @@ struct Lasting {
     is_condemned: bool,
 }
 
-/// A replica that is asleep. Waking takes microseconds and no messages.
-pub(crate) struct Parked {
-    consensus: Dormant,
-    lasting: Lasting,
-}
-
-impl Parked {
-    pub(crate) fn new(consensus: Dormant, leader: Option<(ReplicaId, BootId)>) -> Parked {
-        Parked {
-            consensus,
-            lasting: Lasting { election: Election::new(leader), ..Lasting::default() },
-        }
+impl<T> Member<T> {
+    /// One that is parked.
+    pub(crate) fn new(consensus: Consensus, leader: Option<(ReplicaId, BootId)>) -> Member<T> {
+        let lasting = Lasting { election: Election::new(leader), ..Lasting::default() };
+        Member { consensus, lasting, work: Loan::NONE }
     }
 
-    pub(crate) fn id(&self) -> ReplicaId {
-        self.consensus.id()
-    }
-
-    pub(crate) fn status(&self) -> Status {
-        self.consensus.status()
-    }
-
-    pub(crate) fn summary(&self) -> LogSummary {
-        self.consensus.summary()
-    }
-
-    pub(crate) fn entry(&self, index: u64) -> Option<quillmark_model::Entry> {
-        self.consensus.entry(index)
-    }
-
-    /// Moves on to `term` if it is behind, and casts no vote in that term.
+    /// Has one that is parked move on to `term` if it is behind, and cast no vote in that term.
     pub(crate) fn abstain_through(&mut self, term: u64) {
-        if self.consensus.status().term < term {
+        if self.consensus.term() < term {
             self.lasting.election = Election::default();
         }
         self.consensus.abstain_through(term);
     }
 
-    pub(crate) fn wake<T>(self) -> Member<T> {
-        let Parked { consensus, lasting } = self;
-        Member {
-            consensus: consensus.wake(),
-            lasting,
-            requests: Requests::default(),
-            readings: Readings::default(),
-            spent: 0,
-            owes_receipt: false,
-            adoption: None,
-            reviewing: false,
-            handover: None,
-            has_turned_away: false,
-            backdate: None,
-            until_settled: 0,
-            reported: None,
+    pub(crate) fn is_awake(&self) -> bool {
+        self.work.get().is_some()
+    }
+
+    /// It takes no messages.
+    #[inline]
+    pub(crate) fn wake(&mut self, spares: &mut Spares<T>) {
+        if !self.is_awake() {
+            self.work = spares.lend();
+            self.consensus.wake(&mut self.work.buffers);
+            self.lasting.followers.borrow_buffer(&mut self.work.spare_followers);
         }
     }
-}
 
-impl<T> Member<T> {
+    #[inline(never)]
+    pub(crate) fn park(&mut self, spares: &mut Spares<T>) {
+        self.consensus.park(&mut self.work.buffers);
+        self.lasting.followers.return_buffer(&mut self.work.spare_followers);
+        spares.take_back(&mut self.work);
+    }
+
     pub(crate) fn id(&self) -> ReplicaId {
         self.consensus.id()
     }
@@ -206,8 +152,8 @@ impl<T> Member<T> {
         // A parked leader is known by its followers, so one that has none stays awake.
         let is_alone =
             self.consensus.is_leader() && self.consensus.membership().members().count() == 1;
-        self.requests.is_empty()
-            && !self.readings.is_running()
+        self.work.requests.is_empty()
+            && !self.work.readings.is_running()
             && self.drafted() == self.ordered()
             && !is_alone
             && !self.consensus.is_campaigning()
@@ -216,20 +162,29 @@ impl<T> Member<T> {
             && !expects_commit
     }
 
-    pub(crate) fn visit_memory(&self, visit: &impl Visit) {
-        self.lasting.agreement.iter().for_each(|agreement| visit.visit(&**agreement));
-        self.lasting.followers.visit_memory(visit);
-        self.requests.visit_memory(visit);
-        self.consensus.visit_memory(visit);
+    /// See [`Replica::visit_memory`](crate::Replica::visit_memory).
+    pub(crate) fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
+        match self.work.get() {
+            Some(work) if pointers == 1 => {
+                visit.visit(work);
+                self.lasting.agreement.iter().for_each(|agreement| visit.visit(&**agreement));
+                self.lasting.followers.visit_memory(visit);
+                self.consensus.visit_memory(visit);
+            }
+            Some(work) => work.requests.visit_memory(visit),
+            None => {}
+        }
     }
 
-    pub(crate) fn park(self) -> Parked {
-        Parked { consensus: self.consensus.park(), lasting: self.lasting }
-    }
-
-    pub(crate) fn retire(mut self: Box<Self>, turn: &mut Turn<'_, T>) {
-        self.requests.abandon(0, turn);
+    pub(crate) fn retire(mut self, turn: &mut Turn<'_, T>) {
+        if self.is_awake() {
+            self.work.requests.abandon(0, turn);
+        }
         self.lasting.retention.retire(turn);
+    }
+
+    pub(crate) fn take_adoption(&mut self, adoption: Box<Adoption>) {
+        self.work.adoption = Some(adoption);
     }
 
     pub(crate) fn persisted(&mut self, last: Position) {
@@ -239,7 +194,7 @@ impl<T> Member<T> {
     pub(crate) fn revive(&mut self, revival: Revival, turn: &mut Turn<'_, T>) {
         if self.consensus.revive(revival, turn.heading(1)) {
             // What it proposed as leader is now committed, but on this disk alone.
-            self.requests.abandon_in_flight(0, turn);
+            self.work.requests.abandon_in_flight(0, turn);
             self.lasting.election = Election::default();
             // The lost members may have used its new term, and so that entry's position.
             let agreement = self.lasting.agreement.iter_mut();
@@ -248,11 +203,11 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn vouched(&mut self, round: ReadRound) {
-        self.requests.rounds.vouched(round);
+        self.work.requests.rounds.vouched(round);
     }
 
     pub(crate) fn review(&mut self) {
-        self.reviewing = true;
+        self.work.reviewing = true;
     }
 
     pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, how: Ending, turn: &mut Turn<'_, T>) {
@@ -289,7 +244,7 @@ impl<T> Member<T> {
         writes: &mut Writes,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        self.spent = 0;
+        self.work.spent = 0;
         let is_restoring = writes.is_restoring();
         if !is_restoring {
             let has_committed = self.consensus.handed() < self.consensus.committed();
@@ -299,15 +254,16 @@ impl<T> Member<T> {
         self.if_due(self.lasting.delegations.is_some(), turn, |it, turn| {
             it.tend_delegations(is_restoring, turn)
         });
-        if self.requests.expire(&mut self.consensus, turn) {
+        if self.work.requests.expire(&mut self.consensus, turn) {
             self.suspect_stall(turn.now);
             self.drop_unwanted_replies();
         }
         if self.consensus.is_leader() {
-            let has_reads = !self.requests.rounds.is_empty() || self.consensus.may_have_confirmed();
+            let has_reads =
+                !self.work.requests.rounds.is_empty() || self.consensus.may_have_confirmed();
             self.if_due(has_reads, turn, Self::tend_rounds);
         }
-        let reviewing = mem::take(&mut self.reviewing);
+        let reviewing = mem::take(&mut self.work.reviewing);
         if self.consensus.is_leader() || self.consensus.is_candidate() {
             self.lasting.election.stand();
         }
@@ -332,18 +288,18 @@ impl<T> Member<T> {
         let ask_at = self.if_due(self.may_lack_receipts(), turn, Self::ask_for_receipts);
         let has_output = self.consensus.has_unwritten()
             || self.consensus.may_have_messages()
-            || self.owes_receipt;
+            || self.work.owes_receipt;
         self.if_due(has_output, turn, |it, turn| it.flush(writes, turn));
         self.trim(turn);
         let snapshot_at = self
             .if_due(self.lasting.is_condemned, turn, |it, turn| it.ask_for_snapshot(writes, turn));
-        earliest([timer, at_once, ask_at, look_at, self.requests.timer(), snapshot_at])
+        earliest([timer, at_once, ask_at, look_at, self.work.requests.timer(), snapshot_at])
     }
 
     fn tend_rounds(&mut self, turn: &mut Turn<'_, T>) {
-        let (consensus, readings) = (&mut self.consensus, &mut self.readings);
+        let (consensus, Work { requests, readings, .. }) = (&mut self.consensus, &mut *self.work);
         let asking = &mut Asking { consensus, readings, number: &mut self.lasting.round };
-        match self.requests.rounds.tend(asking, turn) {
+        match requests.rounds.tend(asking, turn) {
             Ok(..=PREPAID_REPLY_BYTES) => {}
             Ok(reply_bytes) => self.lasting.pace.spend(reply_bytes, turn),
             Err(Outvoted) => self.condemn(turn),
@@ -358,7 +314,7 @@ impl<T> Member<T> {
         while may_hand(&self.consensus)
             && let Some((index, entry)) = self.consensus.hand_next()
         {
-            self.requests.note_committed(Position { index, term: entry.term }, turn.now);
+            self.work.requests.note_committed(Position { index, term: entry.term }, turn.now);
             turn.effects.committed.iter_mut().for_each(|it| it.push((index, entry.clone())));
         }
     }
@@ -375,15 +331,19 @@ impl<T> Member<T> {
         let may_race = may_race && !self.consensus.membership().has_sole_voter();
         let wait = !may_race && (unwritten || !writes.is_idle());
         let (mut held, opinion) = (Vec::new(), self.opinion());
-        for envelope in self.consensus.take_messages(turn.group, self.lasting.retention.settled) {
-            self.owes_receipt &= !matches!(envelope.body, Body::AppendAccepted { .. });
+        for mut envelope in self.consensus.messages().drain(..) {
+            envelope.group = turn.group;
+            if let Body::Append { settled, .. } = &mut envelope.body {
+                *settled = self.lasting.retention.settled;
+            }
+            self.work.owes_receipt &= !matches!(envelope.body, Body::AppendAccepted { .. });
             match envelope.body {
                 Body::Append { .. } if !turn.is_present(envelope.to) => {}
                 _ if wait => held.push(Envelope { opinion, ..envelope }),
                 _ => turn.effects.messages.push((envelope, urgency)),
             }
         }
-        if mem::take(&mut self.owes_receipt)
+        if mem::take(&mut self.work.owes_receipt)
             && let Some(leader) = self.lasting.election.live_leader(turn.world)
         {
             turn.send(self.id(), leader, self.consensus.term(), Body::Receipt, urgency);

@@ -50,7 +50,7 @@ pub(super) fn entry_time<T>(pace: &Pace, turn: &Turn<'_, T>) -> u64 {
 impl<T> Member<T> {
     /// Notes a write in flight, or a term that has just begun.
     pub(super) fn prolong_vigil(&mut self, turn: &Turn<'_, T>) {
-        if self.requests.has_proposals() || !self.consensus.has_committed_in_term() {
+        if self.work.requests.has_proposals() || !self.consensus.has_committed_in_term() {
             self.lasting.vigil_until = turn.now + VIGIL;
             // The applier plans nothing for deadlines that are far from the entry's time.
             if turn.steady_unix_micros < turn.unix_micros && self.consensus.is_leader() {
@@ -62,8 +62,8 @@ impl<T> Member<T> {
     /// Takes in what an entry that is now stored means for the next prune.
     pub(super) fn plan_prune(&mut self, findings: Findings, turn: &Turn<'_, T>) {
         self.lasting.owed_settling = findings.owed_settling;
-        self.until_settled = self.until_settled.saturating_sub(1);
-        self.backdate = findings.backdate.and_then(NonZero::new).or(self.backdate);
+        self.work.until_settled = self.work.until_settled.saturating_sub(1);
+        self.work.backdate = findings.backdate.and_then(NonZero::new).or(self.work.backdate);
         self.lasting.is_prune_planned &= !findings.is_prune;
         let Some(after_unix_micros) = findings.prune_after else { return };
         if mem::replace(&mut self.lasting.is_prune_planned, true) {
@@ -78,14 +78,14 @@ impl<T> Member<T> {
     }
 
     pub(super) fn may_prune(&self) -> bool {
-        self.backdate.is_some()
+        self.work.backdate.is_some()
             || self.lasting.owed_settling.is_some()
             || self.lasting.prune_at.is_some()
     }
 
     /// Proposes a prune if one is due, and otherwise returns when to wake for it.
     pub(super) fn prune(&mut self, turn: &Turn<'_, T>) -> Option<Moment> {
-        if let Some(time) = self.backdate.take() {
+        if let Some(time) = self.work.backdate.take() {
             self.consensus.propose(&Command::Prune(time.get()));
         }
         let owed = self.lasting.owed_settling.map(RoomToSettle::bytes).map(|bytes| {
@@ -109,7 +109,7 @@ impl<T> Member<T> {
     /// Proposes one entry at a time that may settle so much. Returns when to look for room again, if there is none.
     #[cold]
     fn settle_with_room(&mut self, bytes: u32, turn: &Turn<'_, T>) -> Option<Moment> {
-        if self.until_settled > 0 && self.consensus.agreed() < self.consensus.last_index() {
+        if self.work.until_settled > 0 && self.consensus.agreed() < self.consensus.last_index() {
             return None;
         }
         if !room::take_for_settling(bytes, &self.consensus, &mut self.lasting.retention, turn) {
@@ -118,7 +118,7 @@ impl<T> Member<T> {
         let mut batch = Batch::with_capacity(entry_time(&self.lasting.pace, turn), 1);
         batch.push(Errand::Pass.into_request(), bytes);
         let index = self.consensus.propose_at(&Command::Writes(batch), turn.heading(1));
-        self.until_settled = (index - self.consensus.agreed()).try_into().unwrap_or(u8::MAX);
+        self.work.until_settled = (index - self.consensus.agreed()).try_into().unwrap_or(u8::MAX);
         None
     }
 }

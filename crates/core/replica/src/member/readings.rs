@@ -26,6 +26,14 @@ impl Hash for Readings {
 }
 
 impl Readings {
+    /// Makes one that has nothing running equal to a new one.
+    #[inline]
+    pub(super) fn reset(&mut self) {
+        if self.are_waiting() {
+            self.waiting.clear();
+        }
+    }
+
     #[inline]
     pub(super) fn are_waiting(&self) -> bool {
         !self.waiting.is_empty()
@@ -62,15 +70,15 @@ impl<T> Member<T> {
         // No other copy checks a sole voter's reads, so they must not rest on a draft that it has made only once.
         let is_alone = self.consensus.membership().has_sole_voter() && self.consensus.is_leader();
         let last = if is_alone { self.consensus.agreed() } else { self.ordered() };
-        for reading in mem::take(&mut self.readings.waiting) {
+        for reading in mem::take(&mut self.work.readings.waiting) {
             let position = reading.position;
             if self.lasting.is_condemned || position.index < self.consensus.agreed() {
                 self.pass_on(Readout::without_result(reading.question), turn);
             } else if position.index <= last && self.consensus.holds(position) {
-                self.readings.running.push(reading.question);
+                self.work.readings.running.push(reading.question);
                 self.run(reading, turn);
             } else {
-                self.readings.push(reading);
+                self.work.readings.push(reading);
             }
         }
     }
@@ -89,7 +97,7 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn take_readout(&mut self, readout: Readout, turn: &mut Turn<'_, T>) {
-        let running = &mut self.readings.running;
+        let running = &mut self.work.readings.running;
         if let Some(place) = running.iter().position(|&it| it == readout.question) {
             running.remove(place);
             self.lasting.stall.iter_mut().for_each(|it| it.has_own_readout = true);
@@ -103,6 +111,6 @@ impl<T> Member<T> {
             let body = Body::ReadChecksums { number, checksums: readout.checksums };
             return turn.send(self.id(), leader, term, body, self.lasting.pace.urgency(turn.now));
         }
-        self.requests.rounds.note_own(readout);
+        self.work.requests.rounds.note_own(readout);
     }
 }

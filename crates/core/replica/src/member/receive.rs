@@ -1,8 +1,8 @@
 //! What a member does with messages and snapshots from the others.
 
-use super::{Member, Parked, agreement::Source, room};
+use super::{Member, agreement::Source, room};
 use crate::{
-    Reading, Snapshot, SnapshotOrder, Task, Turn, apply::Question, consensus::Dormant,
+    Reading, Snapshot, SnapshotOrder, Task, Turn, apply::Question, consensus::Consensus,
     writes::Writes,
 };
 use quillmark_ledger::Command;
@@ -10,10 +10,10 @@ use quillmark_model::{
     Body, Envelope, LogRecord, METADATA_GROUP, Position, ReplicaId, Tail, Urgency,
 };
 
-impl Parked {
+impl<T> Member<T> {
     /// A replica that may not speak yet still notes who leads its term, if it has all that this leader counts
     /// on: an idle leader seldom says so. That is a belief about whom to wait for, and promises nothing.
-    pub(crate) fn overhear<T>(&mut self, envelope: &Envelope, turn: &Turn<'_, T>) {
+    pub(crate) fn overhear(&mut self, envelope: &Envelope, turn: &Turn<'_, T>) {
         if matches!(envelope.body, Body::Notice { held, .. } if held == self.consensus.last())
             && (envelope.to, envelope.term) == (self.id(), self.status().term)
             && !turn.world.shuts_out(turn.group, envelope.from)
@@ -21,9 +21,7 @@ impl Parked {
             self.lasting.election.follow(envelope.from, turn.world);
         }
     }
-}
 
-impl<T> Member<T> {
     pub(crate) fn receive(&mut self, mut envelope: Envelope, turn: &mut Turn<'_, T>) {
         // A leader that was removed must still be able to say that it leads no more.
         let is_disclaimer = matches!(envelope.body, Body::NotLeading);
@@ -52,6 +50,7 @@ impl<T> Member<T> {
                     (Question { leader: from, term, number }, requests.clone());
                 self.lasting.pace.note(envelope.cost(), turn.now);
                 return self
+                    .work
                     .readings
                     .admit(Reading { question, position, is_careful, requests }, turn);
             }
@@ -60,7 +59,7 @@ impl<T> Member<T> {
                 if let Some(stall) = &mut self.lasting.stall {
                     stall.has_other_readout |= !checksums.is_empty();
                 }
-                return self.requests.rounds.note_other(question, from, checksums.clone());
+                return self.work.requests.rounds.note_other(question, from, checksums.clone());
             }
             &Body::SendSnapshot { to, least, is_urgent } if term == self.consensus.term() => {
                 let order = SnapshotOrder::new(&self.consensus, from, to, is_urgent);
@@ -277,9 +276,9 @@ impl<T> Member<T> {
         self.lasting.forget_drafts();
         // As after a restart, the next transaction says what the new copy needs.
         self.lasting.retention.reserve(0, false, turn);
-        self.requests.abandon(snapshot.leader.node(), turn);
+        self.work.requests.abandon(snapshot.leader.node(), turn);
         self.consensus =
-            Dormant::new(snapshot.applied.clone(), self.consensus.hard_state(), kept).wake();
+            Consensus::new(snapshot.applied.clone(), self.consensus.hard_state(), kept);
         self.adopt(snapshot, writes, turn);
     }
 

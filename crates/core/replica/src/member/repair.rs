@@ -4,7 +4,7 @@
 //! its leader that it has none, which brings a snapshot. It gives up its copy only for a snapshot that
 //! has come as far, and keeps the entries beyond that, so it forgets nothing. To Raft, all this is no more than lost messages.
 
-use super::{Lasting, Member, Parked};
+use super::{Lasting, Member};
 use crate::{Task, Turn, writes::Writes};
 use quillmark_model::{Body, Envelope, Moment, Position, Receipt, Urgency};
 use std::{mem, time::Duration};
@@ -12,34 +12,26 @@ use std::{mem, time::Duration};
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Lasting {
-    fn condemn<T>(&mut self, turn: &mut Turn<'_, T>) {
-        if !mem::replace(&mut self.is_condemned, true) {
-            self.forget_drafts();
-            turn.hand_to_applier(Task::Condemn);
-        }
-    }
-
     /// For when the applier is about to lose them.
     pub(super) fn forget_drafts(&mut self) {
         (self.agreement, self.generation) = (None, self.generation.wrapping_add(1));
     }
 }
 
-impl Parked {
+impl<T> Member<T> {
     /// Its leader may have stored less, and can send no snapshot that has come as far until it hears this
     /// copy's receipt. A wrong guess matches no draft, and so does no harm.
     pub(crate) fn keep_salvaged(&mut self, receipts: Option<[Receipt; 2]>) {
         self.lasting.salvaged = receipts.map(Box::new);
     }
 
-    pub(crate) fn condemn<T>(&mut self, turn: &mut Turn<'_, T>) {
-        self.lasting.condemn(turn);
-    }
-}
-
-impl<T> Member<T> {
+    /// It may be parked.
+    #[cold]
     pub(crate) fn condemn(&mut self, turn: &mut Turn<'_, T>) {
-        self.lasting.condemn(turn);
+        if !mem::replace(&mut self.lasting.is_condemned, true) {
+            self.lasting.forget_drafts();
+            turn.hand_to_applier(Task::Condemn);
+        }
     }
 
     /// Puts its copy back in service, as a restart would. If that is still unfit, the applier says so.

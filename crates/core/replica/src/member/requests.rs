@@ -17,7 +17,10 @@ use super::{
     rounds::{Asking, Rounds},
     waiting::Waiting,
 };
-use crate::{Turn, Visit, consensus::Consensus};
+use crate::{
+    Turn, Visit,
+    consensus::{Consensus, MAX_LENT_ITEMS},
+};
 use deferred::Deferred;
 use quillmark_ledger::{Batch, Command, Heading};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency};
@@ -93,6 +96,30 @@ impl<T> Hash for Requests<T> {
 }
 
 impl<T> Requests<T> {
+    /// Makes an empty one equal to a new one, but for a little capacity.
+    pub(super) fn reset(&mut self) {
+        let Requests {
+            queue,
+            deferred,
+            poll_at,
+            proposals,
+            rounds: _,
+            earliest_deadline,
+            inspect_at,
+            bulk_at,
+        } = self;
+        (*poll_at, *earliest_deadline, *inspect_at, *bulk_at) =
+            (Moment::default(), u64::MAX, None, None);
+        if queue.capacity().max(proposals.capacity()).max(deferred.capacity()) > MAX_LENT_ITEMS {
+            self.free();
+        }
+    }
+
+    #[cold]
+    fn free(&mut self) {
+        *self = Requests::default();
+    }
+
     pub(super) fn has_queue(&self) -> bool {
         !self.queue.is_empty()
     }
@@ -125,10 +152,6 @@ impl<T> Requests<T> {
 
     pub(super) fn enqueue(&mut self, waiting: Waiting<T>) {
         self.earliest_deadline = self.earliest_deadline.min(waiting.request.deadline_unix_micros);
-        if self.queue.is_empty() {
-            // A quiet group gets no second request before it parks.
-            self.queue.reserve_exact(1);
-        }
         self.queue.push_back(waiting);
     }
 

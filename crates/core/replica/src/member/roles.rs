@@ -6,6 +6,7 @@ use super::{
     leader_transfer::LeaderTransfer,
     reconfigure::{self, Readiness},
     rounds::Asking,
+    work::Work,
 };
 use crate::{Turn, budget::BackgroundTask, recovery::next_reminder, writes::Writes};
 use quillmark_ledger::Command;
@@ -73,16 +74,16 @@ impl<T> Member<T> {
             let may_move = !is_stable || self.lasting.move_at.is_some();
             move_at = self.if_due(may_move, turn, |it, turn| it.reconfigure(reviewing, turn));
             prune_at = self.if_due(self.may_prune(), turn, |it, turn| it.prune(turn));
-            if let Some(adoption) = self.adoption.take() {
+            if let Some(adoption) = self.work.adoption.take() {
                 self.consensus.propose(&Command::Adopt(*adoption));
             }
-            resume = self.if_due(self.requests.has_queue(), turn, Self::serve);
+            resume = self.if_due(self.work.requests.has_queue(), turn, Self::serve);
         }
         self.prolong_vigil(turn);
 
         let urgency = self.lasting.pace.urgency(turn.now);
         let Lasting { followers, retention, .. } = &mut self.lasting;
-        let has = (retention.has_spool(), !self.requests.is_empty());
+        let has = (retention.has_spool(), !self.work.requests.is_empty());
         let retry = followers.tend(&mut self.consensus, reviewing, has, urgency, turn);
         let probe =
             is_condemned.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
@@ -90,7 +91,7 @@ impl<T> Member<T> {
         followers.announce(&self.consensus, retention.settled, (reviewing, is_condemned), turn);
         let may_stay = is_stable && !is_condemned && turn.placement.prefers(self.id());
         let is_transferring = !matches!(self.lasting.leader_transfer, LeaderTransfer::None)
-            || self.handover.is_some();
+            || self.work.handover.is_some();
         let transfer_at = self
             .if_due(is_transferring || !may_stay, turn, |it, turn| it.tend_transfer(urgency, turn));
         earliest([resume, move_at, prune_at, retry, probe.flatten(), transfer_at])
@@ -98,22 +99,22 @@ impl<T> Member<T> {
 
     fn serve(&mut self, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let Lasting { pace, round: number, followers, retention, .. } = &mut self.lasting;
-        let (consensus, readings) = (&mut self.consensus, &mut self.readings);
+        let (consensus, Work { requests, readings, .. }) = (&mut self.consensus, &mut *self.work);
         let asking = &mut Asking { consensus, readings, number };
-        self.requests.serve(asking, pace, followers, retention, turn)
+        requests.serve(asking, pace, followers, retention, turn)
     }
 
     #[cold]
     fn turn_clients_away(&mut self, turn: &mut Turn<'_, T>) {
         let successor =
             election::first_candidate(&self.consensus, turn).filter(|&id| id != self.id());
-        self.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
+        self.work.requests.abandon(successor.map_or(0, ReplicaId::node), turn);
         self.drop_unwanted_replies();
         self.drop_index_if_scarce(turn);
     }
 
     fn tend_transfer(&mut self, urgency: Urgency, turn: &mut Turn<'_, T>) -> Option<Moment> {
-        let in_flight = self.requests.is_in_flight(turn.now);
+        let in_flight = self.work.requests.is_in_flight(turn.now);
         let Lasting { followers, leader_transfer, is_condemned, .. } = &mut self.lasting;
         let timer = leader_transfer.tend(
             &self.consensus,
@@ -123,7 +124,7 @@ impl<T> Member<T> {
             urgency,
             turn,
         );
-        self.handover = leader_transfer.is_under_way().then(|| turn.budget.begin_handover());
+        self.work.handover = leader_transfer.is_under_way().then(|| turn.budget.begin_handover());
         timer
     }
 
@@ -139,10 +140,10 @@ impl<T> Member<T> {
             self.lasting.seek_at.is_some() || reviewing || !self.consensus.follows_steadily();
         let seek_at = if must_seek { self.seek_leader(reviewing, turn) } else { None };
         self.lasting.followers.clear();
-        (self.lasting.leader_transfer, self.handover) = (LeaderTransfer::default(), None);
+        (self.lasting.leader_transfer, self.work.handover) = (LeaderTransfer::default(), None);
         self.lasting.move_at = None;
         self.lasting.prune_at = None;
-        let is_asked = mem::take(&mut self.has_turned_away) || !self.requests.is_empty();
+        let is_asked = mem::take(&mut self.work.has_turned_away) || !self.work.requests.is_empty();
         let is_content = is_stable
             && self.lasting.election.is_content(&turn.placement)
             && !self.consensus.is_campaigning();
@@ -163,8 +164,8 @@ impl<T> Member<T> {
         let timer = election.tend(&mut self.consensus, demand, writes.are_only_barriers(), turn);
         if demand == Demand::Waiting {
             match election.redirect(&self.consensus, turn) {
-                Some(leader) => self.requests.abandon(leader, turn),
-                None => self.requests.abandon_in_flight(0, turn),
+                Some(leader) => self.work.requests.abandon(leader, turn),
+                None => self.work.requests.abandon_in_flight(0, turn),
             }
             self.drop_unwanted_replies();
         }
@@ -220,7 +221,7 @@ impl<T> Member<T> {
         let membership = self.consensus.membership();
         // A member that has restarted is present, but says nothing while it waits for one that it misses.
         let is_silent = |id| {
-            (self.requests.rounds.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
+            (self.work.requests.rounds.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
                 && turn.world.presence(id).is_some_and(|it| it.willingness == Willingness::Settling)
         };
         let live = |id| id == self.id() || turn.is_present(id) && !is_silent(id);
@@ -249,7 +250,7 @@ impl<T> Member<T> {
         let others = || membership.members().filter(is_at_hand);
         let has_nothing = |other| self.consensus.presumed_matched(other) == 0;
         self.lasting.is_condemned
-            && !self.requests.is_empty()
+            && !self.work.requests.is_empty()
             && others().any(has_nothing)
             && others().any(|it| self.is_unsupplied(it))
             && others().all(|it| has_nothing(it) || self.is_unsupplied(it))
@@ -304,7 +305,7 @@ impl<T> Member<T> {
             }
         }
         if current.sealed && current.epoch == epoch {
-            if self.reported.replace(epoch) != Some(epoch) || reviewing {
+            if self.work.reported.replace(epoch) != Some(epoch) || reviewing {
                 turn.effects.sealed.push((turn.group, epoch));
             }
         } else if self.consensus.may_reconfigure() {

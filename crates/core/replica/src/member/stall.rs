@@ -113,8 +113,8 @@ impl<T> Member<T> {
             stall.entries_waited += (turn.now - stall.waited_at).min(LONGEST_STEP);
         }
 
-        let has_reads = !self.requests.rounds.is_empty() || self.readings.is_running();
-        let unconfirmed = self.requests.rounds.first_unconfirmed();
+        let has_reads = !self.work.requests.rounds.is_empty() || self.work.readings.is_running();
+        let unconfirmed = self.work.requests.rounds.first_unconfirmed();
         let earlier = mem::replace(&mut stall.unconfirmed, unconfirmed);
         let is_heard = unconfirmed.is_none() || unconfirmed != earlier;
         if is_heard && stall.has_own_readout && stall.has_other_readout {
@@ -184,11 +184,11 @@ impl<T> Member<T> {
     fn is_left_to_handover(&self, turn: &Turn<'_, T>) -> bool {
         turn.budget.strain() != Strain::None
             && self.consensus.handed() == self.consensus.last_index()
-            && self.requests.rounds.first_unconfirmed().is_none()
+            && self.work.requests.rounds.first_unconfirmed().is_none()
     }
 
     fn obstacle(&self) -> &'static str {
-        if self.drafted() < self.ordered() || self.readings.is_running() {
+        if self.drafted() < self.ordered() || self.work.readings.is_running() {
             "its state store gave no result"
         } else if self.consensus.committed() < self.consensus.last_index() {
             "no follower acknowledged its entries, so check the network and its MTU"

@@ -8,7 +8,7 @@ impl<T> Member<T> {
     #[cold]
     pub(super) fn drop_unwanted_replies(&mut self) {
         if let Some(agreement) = &mut self.lasting.agreement {
-            agreement.drop_replies(|position| self.requests.has_clients_for(position));
+            agreement.drop_replies(|position| self.work.requests.has_clients_for(position));
         }
     }
 

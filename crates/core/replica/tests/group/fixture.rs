@@ -406,7 +406,7 @@ impl Group {
             with_idle_applier: &|run| run(&mut own.applier.borrow_mut(), &own.data),
             effects: &mut effects,
         };
-        own.timer = own.replica.turn(inputs.into_iter(), &mut turn);
+        own.timer = own.replica.turn(Vec::from_iter(inputs).into_iter(), &mut turn);
 
         own.unsynced.extend(effects.writes);
         self.in_flight.extend(effects.messages.into_iter().map(|(envelope, _)| envelope));

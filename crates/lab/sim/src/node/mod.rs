@@ -82,6 +82,7 @@ impl Simulation {
             budget.holds.note_gap(Moment(0));
         }
         machine.process = Some(Process {
+            spares: <_>::default(),
             boot,
             started_at: self.event_queue.now(),
             paused_until: 0,

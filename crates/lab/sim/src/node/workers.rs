@@ -62,6 +62,7 @@ impl Simulation {
         self.check_ledger_time(node);
         let most_inputs = self.rng.pick(&[1, 3, usize::MAX, usize::MAX]);
         let mut effects = Box::new(Effects { committed: Some(Vec::new()), ..Effects::default() });
+        mem::swap(&mut effects.spares, &mut self.process(node).spares);
         let seat = self.seat(node, group);
         let mut inputs: Vec<_> =
             seat.mailbox.drain(..most_inputs.min(seat.mailbox.len())).collect();
@@ -76,6 +77,7 @@ impl Simulation {
             .wire(node, |io| wiring::take_turn(io, group, &mut replica, &mut inputs, &mut effects));
         assert!(replica.answers_needed() <= 1 || timer.is_some(), "an answer could wait for ever");
         let process = self.process(node);
+        mem::swap(&mut effects.spares, &mut process.spares);
         let timer = timer.map(|at| process.started_at + at.0);
         let status = replica.status();
         let seat = self.seat(node, group);

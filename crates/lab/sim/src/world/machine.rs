@@ -50,6 +50,8 @@ pub(crate) struct Machine {
 }
 
 pub(crate) struct Process {
+    /// All its replicas share one pool, as those of one worker do.
+    pub(crate) spares: quillmark_replica::Spares<super::Waiter>,
     pub(crate) boot: BootId,
     pub(crate) started_at: Micros,
     pub(crate) paused_until: Micros,

@@ -1,0 +1,144 @@
+//! What a member needs only while it is awake. It borrows that from its worker's pool.
+
+use super::{followers::Followers, readings::Readings, requests::Requests};
+use crate::{budget::Handover, consensus::Buffers};
+use quillmark_ledger::Adoption;
+use quillmark_model::MapVersion;
+use std::{
+    hash::{Hash, Hasher},
+    num::NonZero,
+    ops::{Deref, DerefMut},
+};
+
+/// More than a worker has awake in the calm. Each takes about 3 KiB with its vectors.
+const MAX_SPARES: usize = 256;
+
+pub(super) struct Work<T> {
+    pub(super) requests: Requests<T>,
+    pub(super) readings: Readings,
+    /// The cost of its applier's work in this turn.
+    pub(super) spent: usize,
+    /// Whether it has a receipt that its leader may need, and has not been sent.
+    pub(super) owes_receipt: bool,
+    /// To be proposed. If this is lost, whoever asked for it asks again.
+    pub(super) adoption: Option<Box<Adoption>>,
+    /// Whether the world has changed since the last turn.
+    pub(super) reviewing: bool,
+    pub(super) handover: Option<Handover>,
+    /// Whether a client has been refused for lack of memory since this member last acted as a follower.
+    pub(super) has_turned_away: bool,
+    /// The time for a prune that a draft has asked for. If this is lost, the next write asks again.
+    pub(super) backdate: Option<NonZero<u64>>,
+    /// How many entries have yet to be stored, up to the last that it has proposed for a backlog to settle.
+    pub(super) until_settled: u8,
+    /// The move that has been reported as done since waking.
+    pub(super) reported: Option<MapVersion>,
+    pub(super) buffers: Buffers,
+    /// Only its memory is used.
+    pub(super) spare_followers: Followers,
+}
+
+/// The pool of one worker. Its replicas borrow from it as they wake, so that a write allocates little.
+pub struct Spares<T>(Vec<Loan<T>>);
+
+/// A member's [`Work`], which it lacks while it is parked.
+pub(super) struct Loan<T>(Option<Box<Work<T>>>);
+
+impl<T> Default for Spares<T> {
+    fn default() -> Self {
+        Spares(Vec::new())
+    }
+}
+
+impl<T> Spares<T> {
+    #[inline]
+    pub(super) fn lend(&mut self) -> Loan<T> {
+        self.0.pop().unwrap_or_else(Work::allocate)
+    }
+
+    #[inline]
+    pub(super) fn take_back(&mut self, loan: &mut Loan<T>) {
+        loan.reset();
+        let spare = Loan(loan.0.take());
+        if self.0.len() < MAX_SPARES {
+            self.0.push(spare);
+        }
+    }
+}
+
+impl<T> Work<T> {
+    #[cold]
+    fn allocate() -> Loan<T> {
+        Loan(Some(Box::new(Work {
+            requests: Requests::default(),
+            readings: Readings::default(),
+            spent: 0,
+            owes_receipt: false,
+            adoption: None,
+            reviewing: false,
+            handover: None,
+            has_turned_away: false,
+            backdate: None,
+            until_settled: 0,
+            reported: None,
+            buffers: Buffers::default(),
+            spare_followers: Followers::default(),
+        })))
+    }
+
+    /// Makes it equal to a new one, but for the capacity of its vectors.
+    #[inline]
+    fn reset(&mut self) {
+        let Work {
+            requests,
+            readings,
+            spent,
+            owes_receipt,
+            adoption,
+            reviewing,
+            handover,
+            has_turned_away,
+            backdate,
+            until_settled,
+            reported,
+            buffers: _,
+            spare_followers: _,
+        } = self;
+        requests.reset();
+        readings.reset();
+        (*spent, *owes_receipt, *reviewing, *has_turned_away, *until_settled) = Default::default();
+        (*adoption, *handover, *backdate, *reported) = Default::default();
+    }
+}
+
+impl<T> Hash for Loan<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.requests, &self.readings, self.spent, self.owes_receipt).hash(state);
+        (self.adoption.is_some(), self.handover.is_some(), self.reviewing).hash(state);
+        (self.has_turned_away, self.backdate, self.until_settled, self.reported).hash(state);
+    }
+}
+
+impl<T> Loan<T> {
+    pub(super) const NONE: Loan<T> = Loan(None);
+
+    pub(super) fn get(&self) -> Option<&Work<T>> {
+        self.0.as_deref()
+    }
+}
+
+impl<T> Deref for Loan<T> {
+    type Target = Work<T>;
+
+    #[inline]
+    fn deref(&self) -> &Work<T> {
+        self.0.as_deref().expect("the member is awake")
+    }
+}
+
+impl<T> DerefMut for Loan<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut Work<T> {
+        self.0.as_deref_mut().expect("the member is awake")
+    }
+}
