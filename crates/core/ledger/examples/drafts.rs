@@ -9,8 +9,8 @@
 
 use bytes::Bytes;
 use quillmark_ledger::{
-    Attempt, Batch, Cache, Command, Counted, Draft, Heading, MemoryData, Prepare, Role, Stack,
-    Step, Work,
+    Attempt, Batch, Cache, Command, Counted, Draft, Heading, Lease, MemoryData, Prepare, Role,
+    Stack, Step, Work,
 };
 use quillmark_model::{
     Applied, CopyId, Data, Membership, PackedChanges, Position, ReplicaId,
@@ -121,11 +121,11 @@ fn resolve(vote: u64) -> Step {
 }
 
 /// Only these are read again.
-fn store(draft: Draft, data: &MemoryData) -> Applied {
+fn store(draft: Lease<Draft>, data: &MemoryData) -> Applied {
     let mut kept = Vec::new();
     for (key, value) in draft.changes().filter(|(key, _)| matches!(key[0], NUMBERS..HISTORY)) {
         PackedChanges::push(&mut kept, key, value);
     }
     data.write_packed(0, &draft.applied, PackedChanges::new(&kept));
-    draft.applied
+    draft.applied.clone()
 }

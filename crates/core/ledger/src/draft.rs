@@ -5,14 +5,19 @@ use crate::{
     entry::{Body, Opened, Writes},
     format,
     head::{self, BadHead},
+    lease::{Lease, Reusable, Shelf},
     ledger::{ENTRY, Respond},
     overlay::{Overlay, Run},
 };
 use bytes::Bytes;
 use prost::Message;
-use quillmark_model::{Applied, Data, Entry, GroupId, PackedChanges, Position, Receipt, ReplicaId};
+use quillmark_model::{
+    Applied, CopyId, Data, Entry, GroupId, Membership, PackedChanges, Position, Receipt, ReplicaId,
+    Replicas,
+};
 use quillmark_proto::Request;
 use smallvec::SmallVec;
+use std::thread::LocalKey;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The result of one entry, which is not stored yet.
@@ -28,6 +33,31 @@ impl Draft {
     /// What must be stored with that head.
     pub fn changes(&self) -> PackedChanges<'_> {
         self.run.packed()
+    }
+}
+
+/// One of no entry, which is only there to be filled in.
+impl Default for Draft {
+    fn default() -> Draft {
+        let (replica, copy, position) = (ReplicaId(0), CopyId(0), Position::default());
+        let membership = Membership::bootstrap(Replicas::new());
+        let applied = Applied { replica, copy, position, membership, summary: Bytes::new() };
+        Draft { applied, news: None, run: Run::default() }
+    }
+}
+
+impl Reusable for Draft {
+    const MAX_SPARES: usize = 256;
+    const MAX_BYTES: usize = 2 << 10;
+
+    fn shelf() -> &'static LocalKey<Shelf<Self>> {
+        thread_local!(static SHELF: Shelf<Draft> = const { Shelf::empty() });
+        &SHELF
+    }
+
+    fn clear(&mut self) -> usize {
+        (self.applied.summary, self.news) = (Bytes::new(), None);
+        self.run.clear()
     }
 }
 
@@ -67,7 +97,7 @@ pub struct Stack<'a> {
     /// Its head in the store.
     pub stored: &'a Applied,
     /// Of the entries that follow, in order.
-    pub drafts: &'a [Draft],
+    pub drafts: &'a [Lease<Draft>],
     /// Whether to read past the store's caches and filters.
     pub is_careful: bool,
 }
@@ -133,16 +163,19 @@ impl Desk<'_> {
         index: u64,
         entry: &Entry,
         mut answer: impl FnMut(&Write<'_>, Result<EncodedReply<'_>, Oversized>),
-    ) -> Option<(Draft, Findings)> {
-        self.draft_in_place(Position { index, term: entry.term }, entry, &mut answer)
+    ) -> Option<(Lease<Draft>, Findings)> {
+        let (position, mut findings) = (Position { index, term: entry.term }, Findings::default());
+        Some((self.draft_into(position, entry, &mut findings, &mut answer)?, findings))
     }
 
-    fn draft_in_place(
+    /// The same, for a caller that moves nothing large. `findings` must be new, and the desk is then used up.
+    pub fn draft_into(
         &mut self,
         position: Position,
         entry: &Entry,
+        findings: &mut Findings,
         answer: Respond<'_>,
-    ) -> Option<(Draft, Findings)> {
+    ) -> Option<Lease<Draft>> {
         let (ledger, head, receipt) = (&mut self.ledger, self.head, self.receipt);
         assert_eq!(position.index, head.position.index + 1, "a copy skipped an entry");
         let Opened { body, checksum, heading } = ledger.overlay.demand(ENTRY, Opened::of(entry))?;
@@ -154,7 +187,7 @@ impl Desk<'_> {
         }
         let previous = receipt.map_or(0, |it| it.hash);
         let mut link = xxh3_64_with_seed(&checksum.unwrap_or(0).to_le_bytes(), previous);
-        let (mut findings, mut membership) = (Findings::default(), &head.membership);
+        let mut membership = &head.membership;
         let (mut format, mut converted) = (format::SIGNED_VERSION, Vec::new());
         let writes = match &body {
             Body::Writes(writes) => Some(*writes),
@@ -198,7 +231,9 @@ impl Desk<'_> {
         (findings.prune_after, findings.backdate) = (ledger.prune_after, ledger.backdate);
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
         findings.kept_after = ledger.summary.extent.kept_after;
-        let run = ledger.finish();
+        let mut draft = Lease::<Draft>::default();
+        let Draft { applied, news, run } = &mut *draft;
+        ledger.finish(run);
         // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.
         if findings.unfinished.is_some() || ledger.has_paid {
             link = xxh3_64_with_seed(run.packed().as_bytes(), link);
@@ -211,9 +246,10 @@ impl Desk<'_> {
             // An empty summary is left so, since nothing in it can then be damaged before it is signed.
             ledger.encoded.clear();
         }
-        let (membership, summary) = (membership.clone(), Bytes::copy_from_slice(&ledger.encoded));
-        let applied = Applied { position, membership, summary, ..*head };
-        Some((Draft { applied, news: ledger.news(), run }, findings))
+        (applied.replica, applied.copy, applied.position) = (head.replica, head.copy, position);
+        applied.membership.clone_from(membership);
+        (applied.summary, *news) = (Bytes::copy_from_slice(&ledger.encoded), ledger.news());
+        Some(draft)
     }
 }
 

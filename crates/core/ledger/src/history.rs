@@ -210,7 +210,7 @@ impl Group<'_, '_> {
 
 impl Reusable for Recorder {
     fn shelf() -> &'static LocalKey<Shelf<Self>> {
-        thread_local!(static SHELF: Shelf<Recorder> = const { Shelf::new(None) });
+        thread_local!(static SHELF: Shelf<Recorder> = const { Shelf::empty() });
         &SHELF
     }
 

@@ -1,7 +1,8 @@
-//! Buffers that each thread keeps from one draft to the next, so that working one out allocates nothing.
+//! Buffers and records that each thread keeps for reuse, so that a write allocates next to nothing.
 
 use std::{
     cell::Cell,
+    hash::{Hash, Hasher},
     ops::{Deref, DerefMut},
     thread::LocalKey,
 };
@@ -9,51 +10,102 @@ use std::{
 /// An entry of a hot group needs less. What a larger one has grown is given back.
 pub(crate) const MAX_KEPT_BYTES: usize = 512 << 10;
 
-/// Where a thread keeps its spare.
-pub(crate) type Shelf<T> = Cell<Option<Box<T>>>;
+/// Where a thread keeps its spares: a free list.
+pub struct Shelf<T>(Cell<Option<Box<Spare<T>>>>);
 
-pub(crate) trait Reusable: Default + 'static {
+#[derive(Default)]
+struct Spare<T> {
+    value: T,
+    next: Option<Box<Spare<T>>>,
+    /// How many follow it.
+    depth: usize,
+}
+
+/// What can be [leased](Lease).
+pub trait Reusable: Default + 'static {
+    /// How many spares a thread keeps. One is enough for what is used only within a draft.
+    const MAX_SPARES: usize = 1;
+    /// One that holds more memory than this is freed.
+    const MAX_BYTES: usize = MAX_KEPT_BYTES;
+
+    /// Where this thread keeps them.
     fn shelf() -> &'static LocalKey<Shelf<Self>>;
 
-    /// Makes it equal to a new one, and returns roughly the memory that it holds.
+    /// Makes it as good as a new one, and returns roughly the memory that it holds.
     fn clear(&mut self) -> usize;
 }
 
-/// An empty `T`, which returns to its thread's shelf.
-pub(crate) struct Lease<T: Reusable>(Option<Box<T>>);
+/// An empty `T` on the heap, which goes to the shelf of the thread that drops it.
+pub struct Lease<T: Reusable>(Option<Box<Spare<T>>>);
+
+impl<T> Shelf<T> {
+    /// One that holds nothing.
+    pub const fn empty() -> Shelf<T> {
+        Shelf(Cell::new(None))
+    }
+}
 
 impl<T: Reusable> Default for Lease<T> {
+    #[inline]
     fn default() -> Self {
-        Lease(Some(T::shelf().take().unwrap_or_default()))
+        #[cold]
+        fn allocate<T: Default>() -> Box<Spare<T>> {
+            Box::default()
+        }
+        let spare = T::shelf().with(|Shelf(first)| {
+            let mut spare = first.take()?;
+            first.set(spare.next.take());
+            Some(spare)
+        });
+        Lease(Some(spare.unwrap_or_else(allocate)))
     }
 }
 
 impl<T: Reusable> Drop for Lease<T> {
     fn drop(&mut self) {
-        T::shelf().set(self.0.take_if(|it| it.clear() <= MAX_KEPT_BYTES));
+        let Some(mut spare) = self.0.take_if(|it| it.value.clear() <= T::MAX_BYTES) else { return };
+        // A thread that is ending has no shelf.
+        _ = T::shelf().try_with(|Shelf(first)| {
+            let next = first.take();
+            spare.depth = next.as_ref().map_or(0, |it| it.depth + 1);
+            if spare.depth >= T::MAX_SPARES {
+                return first.set(next);
+            }
+            spare.next = next;
+            first.set(Some(spare));
+        });
     }
 }
 
 impl<T: Reusable> Deref for Lease<T> {
     type Target = T;
 
+    #[inline]
     fn deref(&self) -> &T {
-        self.0.as_ref().expect("it is held until it is dropped")
+        &self.0.as_ref().expect("it is held until it is dropped").value
     }
 }
 
 impl<T: Reusable> DerefMut for Lease<T> {
+    #[inline]
     fn deref_mut(&mut self) -> &mut T {
-        self.0.as_mut().expect("it is held until it is dropped")
+        &mut self.0.as_mut().expect("it is held until it is dropped").value
+    }
+}
+
+impl<T: Reusable + Hash> Hash for Lease<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (**self).hash(state);
     }
 }
 
 impl Reusable for Vec<u8> {
     fn shelf() -> &'static LocalKey<Shelf<Self>> {
-        thread_local!(static SHELF: Shelf<Vec<u8>> = const { Shelf::new(None) });
+        thread_local!(static SHELF: Shelf<Vec<u8>> = const { Shelf::empty() });
         &SHELF
     }
 
+    #[inline]
     fn clear(&mut self) -> usize {
         self.truncate(0);
         self.capacity()

@@ -126,17 +126,17 @@ impl<'a> Ledger<'a> {
 
     /// The new summary and the changes, which must be stored together.
     pub fn close(mut self) -> (Bytes, Vec<Change>) {
-        let run = self.finish();
+        let mut run = Run::default();
+        self.finish(&mut run);
         let changes = run.packed().map(|(key, it)| (key.to_vec(), it.map(Bytes::copy_from_slice)));
         (Bytes::copy_from_slice(&self.encoded), changes.collect())
     }
 
-    /// Returns the changes, and leaves the summary in `encoded`.
-    pub(crate) fn finish(&mut self) -> Run {
-        let run = self.overlay.edits.finish(&mut self.summary.sums);
+    /// Leaves the changes in `run`, which was empty, and the summary in `encoded`.
+    pub(crate) fn finish(&mut self, run: &mut Run) {
+        self.overlay.edits.finish(&mut self.summary.sums, run);
         self.encoded.clear();
         self.summary.encode(self.format, &mut self.encoded);
-        run
     }
 
     /// Runs an entry of this `format`. If that ends in a miss, the cache is as good as it was.

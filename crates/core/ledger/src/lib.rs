@@ -39,6 +39,7 @@ pub use history::{
     pieces_of, visit_commits,
 };
 pub use keys::{account_of, entry_key};
+pub use lease::{Lease, Reusable, Shelf};
 pub use ledger::{Cache, Ledger};
 pub use memory::{Flaw, MemoryData};
 pub use operations::SCAN_BYTES;

@@ -248,7 +248,7 @@ impl Outcomes {
 
 impl Reusable for Lists {
     fn shelf() -> &'static LocalKey<Shelf<Self>> {
-        thread_local!(static SHELF: Shelf<Lists> = const { Shelf::new(None) });
+        thread_local!(static SHELF: Shelf<Lists> = const { Shelf::empty() });
         &SHELF
     }
 

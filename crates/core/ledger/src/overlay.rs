@@ -31,7 +31,7 @@ struct Below<'a> {
     data: &'a dyn Data,
     group: GroupId,
     copy: CopyId,
-    drafts: &'a [Draft],
+    drafts: &'a [Lease<Draft>],
     is_careful: bool,
     may_wait: bool,
     is_aside: bool,
@@ -47,7 +47,7 @@ impl<'a> Overlay<'a> {
     pub(crate) fn new(
         data: &'a dyn Data,
         (group, copy): (GroupId, CopyId),
-        drafts: &'a [Draft],
+        drafts: &'a [Lease<Draft>],
         is_careful: bool,
     ) -> Overlay<'a> {
         let (may_wait, (has_missed, prompt_bytes, scanned)) = (true, Default::default());
@@ -172,7 +172,7 @@ impl Below<'_> {
     }
 
     /// Scans a span of what is stored, as amended by `drafts`.
-    fn scan(&self, drafts: &[Draft], memo: Option<&Memo>, span: Span<'_>, visit: Visit<'_>) {
+    fn scan(&self, drafts: &[Lease<Draft>], memo: Option<&Memo>, span: Span<'_>, visit: Visit<'_>) {
         for (place, draft) in drafts.iter().enumerate().rev() {
             let within = draft.run.within(span);
             if within.len() > 0 {

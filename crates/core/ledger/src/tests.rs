@@ -47,7 +47,7 @@ impl Group {
         });
         if let Some((draft, findings)) = drafted.filter(|_| !data.is_unreadable(0)) {
             data.write_packed(0, &draft.applied, draft.changes());
-            (self.summary, self.findings) = (draft.applied.summary, findings);
+            (self.summary, self.findings) = (draft.applied.summary.clone(), findings);
         }
         replies
     }

@@ -62,9 +62,26 @@ impl Clone for Membership {
             ..*self
         }
     }
+
+    #[inline]
+    fn clone_from(&mut self, source: &Membership) {
+        let is_plain = |it: &Membership| it.outgoing.is_empty() && it.learners.is_empty();
+        let are_plain = is_plain(self) && is_plain(source);
+        match (self.voters.as_mut_slice(), source.voters.as_slice()) {
+            ([a, b, c], &[one, two, three]) if are_plain => (*a, *b, *c) = (one, two, three),
+            _ => return self.clone_unusual(source),
+        }
+        (self.epoch, self.sealed, self.newest_voter) =
+            (source.epoch, source.sealed, source.newest_voter);
+    }
 }
 
 impl Membership {
+    #[cold]
+    fn clone_unusual(&mut self, source: &Membership) {
+        *self = source.clone();
+    }
+
     /// The membership that a group is bootstrapped with.
     pub fn bootstrap(voters: Replicas) -> Membership {
         Membership {

@@ -12,8 +12,10 @@ pub use task::{Beside, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 
 use crate::{Budget, SnapshotOrder, Visit};
 use evaluate::Reach;
-use quillmark_ledger::{Cache, Draft, Stack, receipt_of};
+use quillmark_ledger::{Cache, Draft, Lease, Stack, receipt_of};
 use quillmark_model::{Applied, Data, Envelope, GroupId, Opinion, ReplicaId};
+use smallvec::SmallVec;
+use std::mem;
 
 /// A task that stores more than this leaves the last of the store's buffer to those that do not.
 const MAX_SMALL_WRITE_BYTES: usize = 2 << 10;
@@ -26,7 +28,7 @@ pub struct Applier {
     /// The stored head. It is read from the store when first needed.
     stored: Option<Applied>,
     /// Of the entries that follow it.
-    drafts: Vec<Draft>,
+    drafts: SmallVec<[Lease<Draft>; 2]>,
     /// As of the last draft.
     cache: Cache,
     /// The last entry that was to be stored. Only a condemned copy falls short of it, and keeps those drafts.
@@ -67,7 +69,7 @@ impl Applier {
     /// Shows `visit` the memory beyond its own that its next draft or reading will read first.
     pub fn visit_memory(&self, visit: &impl Visit) {
         self.stored.iter().for_each(|head| visit.visit(&head.summary[..]));
-        visit.visit(&self.drafts[..self.drafts.len().min(1)]);
+        self.drafts.first().inspect(|&draft| visit.visit(&**draft));
     }
 
     /// The receipt of the last draft, or of the stored copy, if that is `replica`'s and in service.
@@ -99,7 +101,7 @@ impl Applier {
                 if self.is_in_service(context, emit)
                     && let Some((draft, drafted)) = result
                 {
-                    self.keep(draft);
+                    self.drafts.push(draft);
                     emit(Outcome::Drafted(drafted));
                 }
             }
@@ -157,9 +159,17 @@ impl Applier {
         }
     }
 
-    fn keep(&mut self, draft: Draft) {
-        self.drafts.reserve_exact(usize::from(self.drafts.is_empty()));
-        self.drafts.push(draft);
+    /// Takes the first draft's head for the stored one, and drops the rest of that draft.
+    fn pass_first_draft(&mut self) {
+        let stored = self.stored.as_mut().expect("the head has been loaded");
+        let Applied { position, membership, summary, .. } = &mut self.drafts[0].applied;
+        stored.position = *position;
+        stored.membership.clone_from(membership);
+        mem::swap(&mut stored.summary, summary);
+        self.drafts.remove(0);
+        if self.drafts.is_empty() && self.drafts.spilled() {
+            self.drafts = SmallVec::new();
+        }
     }
 
     /// Loads the head if need be, and tells the replica when its copy is first found to be condemned.
@@ -177,7 +187,7 @@ impl Applier {
     /// Stores the drafts that are agreed on, and passes on the orders that waited for them.
     fn store(&mut self, context: Context<'_>, emit: &mut dyn FnMut(Outcome)) {
         while self.is_in_service(context, emit) {
-            let stored = self.stored.as_mut().expect("it has just been loaded");
+            let stored = self.stored.as_ref().expect("it has just been loaded");
             let Some(next) = self.drafts.first_mut().filter(|it| index_of(it) <= self.agreed)
             else {
                 let is_named = |to| stored.membership.members().any(|member| member == to);
@@ -193,10 +203,7 @@ impl Applier {
                     continue;
                 }
             }
-            *stored = self.drafts.remove(0).applied;
-        }
-        if self.drafts.is_empty() {
-            self.drafts = Vec::new();
+            self.pass_first_draft();
         }
         self.early_orders.shrink_to_fit();
     }
@@ -233,7 +240,7 @@ fn index_of(draft: &Draft) -> u64 {
 fn stack<'a>(
     Context { group, data, .. }: Context<'a>,
     stored: &'a Option<Applied>,
-    drafts: &'a [Draft],
+    drafts: &'a [Lease<Draft>],
 ) -> Stack<'a> {
     let stored = stored.as_ref().expect("the head has been loaded");
     Stack { data, group, stored, drafts, is_careful: false }

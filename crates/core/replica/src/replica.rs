@@ -261,7 +261,7 @@ impl<T> Replica<T> {
                 _ => {}
             },
 
-            (Input::Drafted(drafted), Some(member)) => member.take_draft(*drafted, turn),
+            (Input::Drafted(drafted), Some(member)) => member.take_draft(drafted, turn),
             (Input::Readout(readout), Some(member)) => member.take_readout(*readout, turn),
             (Input::Adopt(adoption), Some(member)) => member.take_adoption(adoption),
             (Input::Snapshot(snapshot), Some(member)) => {

@@ -4,7 +4,7 @@ use crate::{
     Applier, Budget, Context, Delivery, Drafted, Path, Placement, Readout, Snapshot, Spares,
     SpoolTask, Task, redirect::redirect_to,
 };
-use quillmark_ledger::{Adoption, Heading, Unfinished};
+use quillmark_ledger::{Adoption, Heading, Lease, Unfinished};
 use quillmark_model::{
     Body, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, NodeId,
     Position, ReadRound, ReplicaId, Urgency, World,
@@ -16,7 +16,7 @@ pub enum Input<T> {
     /// A valid client request with an explicit deadline.
     Request(Box<Request>, T),
     /// What came of an entry on this copy.
-    Drafted(Box<Drafted>),
+    Drafted(Lease<Drafted>),
     /// What came of some reads.
     Readout(Box<Readout>),
     /// To be proposed, if this replica leads.

@@ -28,7 +28,7 @@ pub fn apply(
                     Beside::Replication => Handling::Answer,
                     Beside::Nothing => Handling::Prompt,
                 };
-                io.post([Mail { handling, ..Mail::signal(group, Input::Drafted(drafted.into())) }]);
+                io.post([Mail { handling, ..Mail::signal(group, Input::Drafted(drafted)) }]);
             }
             Outcome::Tell(envelope, urgency) => send(io, [(envelope, urgency)]),
             Outcome::Readout(it) => _ = io.post([Mail::signal(group, Input::Readout(it.into()))]),

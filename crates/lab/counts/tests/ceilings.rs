@@ -12,8 +12,8 @@ const CEILINGS: [(&str, f64); 9] = [
     ("messages", 6.0),
     ("log writes", 3.0),
     ("store reads", 6.0),
-    ("allocations", 41.0),
-    ("bytes allocated", 13_000.0),
+    ("allocations", 13.5),
+    ("bytes allocated", 2_900.0),
 ];
 /// A count that falls below this part of its ceiling needs a lower one.
 const LEAST_SHARE: f64 = 0.8;

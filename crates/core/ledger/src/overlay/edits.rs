@@ -7,8 +7,8 @@ use crate::{
     sums::{hash_key, weigh},
 };
 use hashbrown::HashTable;
-use quillmark_model::ChangeRef;
-use std::{ops::Range, thread::LocalKey};
+use quillmark_model::{ChangeRef, PackedChanges};
+use std::{cmp::Ordering, ops::Range, thread::LocalKey};
 
 /// Beyond this, the values that were read are dropped, and read again if need be.
 const MAX_READ_BYTES: usize = 128 << 10;
@@ -34,7 +34,8 @@ pub(crate) struct Edits {
     table: HashTable<u32>,
     /// What each change replaced.
     undo: Vec<(Slot, Value, Option<u64>)>,
-    changed: Vec<Slot>,
+    /// Each with the first bytes of its key, which nearly always decide their order.
+    changed: Vec<(u64, Slot)>,
 }
 
 struct Key {
@@ -178,26 +179,33 @@ impl Edits {
         within
     }
 
-    /// Packs the changes, and adds what they make of the sums to `sums`.
-    pub(crate) fn finish(&mut self, sums: &mut Sums) -> Run {
-        let mut changed = std::mem::take(&mut self.changed);
-        for (slot, key) in self.keys.iter().enumerate().map(|(at, key)| (Slot(at), key)) {
-            match (key.old_weight, key.value) {
-                (None, _) | (Some(0), Value::Missing) => {}
-                (Some(old), _) => {
-                    sums.add_weight(self.key(slot), self.weight(slot).wrapping_sub(old));
-                    changed.push(slot);
-                }
+    /// Packs the changes into `run`, and adds what they make of the sums to `sums`.
+    pub(crate) fn finish(&mut self, sums: &mut Sums, run: &mut Run) {
+        let (mut changed, mut size) = (std::mem::take(&mut self.changed), 0);
+        for (at, it) in self.keys.iter().enumerate() {
+            let Some(old_weight) = it.old_weight else { continue };
+            let (key, value) = (&self.own[it.bytes.clone()], self.bytes_at(it.value));
+            if old_weight != 0 || value.is_some() {
+                let weight = value.map_or(0, |value| weigh(it.hash, value));
+                sums.add_weight(key, weight.wrapping_sub(old_weight));
+                size += PackedChanges::size_of(key, value);
+                changed.push((front_of(key), Slot(at)));
             }
         }
-        changed.sort_unstable_by_key(|&slot| self.key(slot));
-        let run = Run::of(
-            changed.iter().map(|&slot| (self.key(slot), self.value(slot))),
-            changed.iter().map(|slot| self.keys[slot.0].hash),
-        );
+        changed.sort_unstable_by(|one, other| {
+            one.0.cmp(&other.0).then_with(|| self.compare_keys(one.1, other.1))
+        });
+        run.prepare(size, changed.iter().map(|(_, slot)| self.keys[slot.0].hash));
+        for &(_, slot) in &changed {
+            run.push(self.key(slot), self.value(slot));
+        }
         changed.clear();
         self.changed = changed;
-        run
+    }
+
+    #[inline(never)]
+    fn compare_keys(&self, one: Slot, other: Slot) -> Ordering {
+        self.key(one).cmp(self.key(other))
     }
 
     #[inline]
@@ -206,9 +214,16 @@ impl Edits {
     }
 }
 
+/// A number that sorts as the first eight bytes of `key` do.
+#[inline]
+fn front_of(key: &[u8]) -> u64 {
+    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+}
+
 impl Reusable for Edits {
     fn shelf() -> &'static LocalKey<Shelf<Self>> {
-        thread_local!(static SHELF: Shelf<Edits> = const { Shelf::new(None) });
+        thread_local!(static SHELF: Shelf<Edits> = const { Shelf::empty() });
         &SHELF
     }
 

@@ -1,17 +1,17 @@
 //! Spares the search of a large draft for a key that it has not changed.
 
 /// So few changes are searched as quickly.
-const MIN_CHANGES: usize = 8;
+pub(super) const MIN_CHANGES: usize = 8;
 const KEYS_PER_WORD: usize = 4;
 
 /// A Bloom filter in which each key has three bits of one word. An empty one may contain anything.
+#[derive(Default)]
 pub(super) struct Filter(Box<[u64]>);
 
 impl Filter {
+    /// There must be at least [`MIN_CHANGES`].
+    #[inline(never)]
     pub(super) fn of(hashes: impl ExactSizeIterator<Item = u64>) -> Filter {
-        if hashes.len() < MIN_CHANGES {
-            return Filter(Box::default());
-        }
         let mut filter = Filter(vec![0; hashes.len() / KEYS_PER_WORD].into());
         for hash in hashes {
             let (place, bits) = filter.locate(hash);

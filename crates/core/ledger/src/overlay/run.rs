@@ -1,30 +1,44 @@
 //! The changes of a draft, packed as a store takes them.
 
-use super::{Span, filter::Filter};
+use super::{
+    Span,
+    filter::{Filter, MIN_CHANGES},
+};
 use quillmark_model::{ChangeRef, PackedChanges};
-use smallvec::SmallVec;
 
 /// Changes that ascend by key, and can be searched.
+#[derive(Default)]
 pub(crate) struct Run {
     bytes: Vec<u8>,
-    starts: SmallVec<[u32; 4]>,
+    starts: Vec<u32>,
     filter: Filter,
 }
 
 impl Run {
-    /// `hashes` are those of the keys.
-    pub(super) fn of<'a>(
-        changes: impl Iterator<Item = ChangeRef<'a>> + Clone,
-        hashes: impl ExactSizeIterator<Item = u64>,
-    ) -> Run {
-        let size = changes.clone().map(|(key, value)| PackedChanges::size_of(key, value)).sum();
-        let (mut bytes, mut starts) =
-            (Vec::with_capacity(size), SmallVec::with_capacity(hashes.len()));
-        for (key, value) in changes {
-            starts.push(u32::try_from(bytes.len()).expect("no draft is that large"));
-            PackedChanges::push(&mut bytes, key, value);
+    /// Makes room in an empty one for changes with these `hashes` of keys, which take `size` when packed.
+    #[inline]
+    pub(super) fn prepare(&mut self, size: usize, hashes: impl ExactSizeIterator<Item = u64>) {
+        assert!(u32::try_from(size).is_ok(), "no draft is that large");
+        self.bytes.reserve_exact(size);
+        self.starts.reserve_exact(hashes.len());
+        if hashes.len() >= MIN_CHANGES {
+            self.filter = Filter::of(hashes);
         }
-        Run { bytes, starts, filter: Filter::of(hashes) }
+    }
+
+    /// Adds the next of them.
+    #[inline]
+    pub(super) fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.starts.push(self.bytes.len() as u32);
+        PackedChanges::push(&mut self.bytes, key, value);
+    }
+
+    /// Returns roughly the memory that it holds.
+    pub(crate) fn clear(&mut self) -> usize {
+        self.bytes.clear();
+        self.starts.clear();
+        self.filter = Filter::default();
+        self.bytes.capacity()
     }
 
     pub(crate) fn packed(&self) -> PackedChanges<'_> {

@@ -8,7 +8,7 @@ use quillmark_model::{Entry, Receipt};
 /// A copy that holds its drafts until it is told to store them.
 struct Copy {
     data: MemoryData,
-    drafts: Vec<Draft>,
+    drafts: Vec<crate::Lease<Draft>>,
     cache: Cache,
 }
 

@@ -94,7 +94,9 @@ proptest! {
         }
         let [plain, tried] = [plain, tried].map(|mut overlay| {
             let mut sums = Default::default();
-            (overlay.edits.finish(&mut sums).packed().as_bytes().to_vec(), sums)
+            let mut run = crate::overlay::Run::default();
+            overlay.edits.finish(&mut sums, &mut run);
+            (run.packed().as_bytes().to_vec(), sums)
         });
         prop_assert!(plain == tried);
     }
@@ -120,7 +122,7 @@ proptest! {
             if stays_in_memory {
                 desk.stay_in_memory();
             }
-            desk.draft(stored.position.index + 1, &entry, |_, _| {}).map(|it| it.0.applied.summary)
+            desk.draft(stored.position.index + 1, &entry, |_, _| {}).map(|it| it.0.applied.summary.clone())
         });
         prop_assume!(without.is_some());
         prop_assert_eq!(with, without);

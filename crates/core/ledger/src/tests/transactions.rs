@@ -44,7 +44,7 @@ impl Group {
         let desk = stack.open(&mut self.cache);
         let (draft, _) = desk.draft(stored.position.index + 1, entry, |_, _| {}).unwrap();
         data.write_packed(0, &draft.applied, draft.changes());
-        self.summary = draft.applied.summary;
+        self.summary = draft.applied.summary.clone();
     }
 
     fn step(&mut self, step: Step) -> Reply {

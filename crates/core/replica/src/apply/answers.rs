@@ -31,6 +31,19 @@ pub(crate) enum Answer {
 }
 
 impl Answers {
+    /// Returns roughly the memory that it holds.
+    #[inline]
+    pub(super) fn clear(&mut self) -> usize {
+        if !self.each.is_empty() {
+            self.each.clear();
+        }
+        if !self.large_replies.is_empty() {
+            self.large_replies = Vec::new();
+        }
+        self.bytes = 0;
+        self.each.capacity() * size_of::<Answer>()
+    }
+
     /// Adds the next write's result.
     pub(super) fn push_write(
         &mut self,

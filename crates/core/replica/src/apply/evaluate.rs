@@ -1,9 +1,10 @@
 //! Works out an entry, or some reads, on a copy and its drafts.
 
-use super::{Answer, Answers, Beside, DraftOrder, Drafted, Reading, Readout};
+use super::{Answer, Beside, DraftOrder, Drafted, Reading, Readout};
 use crate::{Budget, budget::Holder};
 use prost::Message;
-use quillmark_ledger::{Cache, Draft, Stack};
+use quillmark_ledger::{Cache, Draft, Lease, Stack};
+use quillmark_model::Position;
 use quillmark_proto::RequestBatch;
 
 /// A reading ends once its replies pass this, and the leader asks for the rest when it has told those.
@@ -24,7 +25,7 @@ pub(super) fn draft(
     order: &DraftOrder,
     reach: Reach,
     budget: &Budget,
-) -> Option<(Draft, Drafted)> {
+) -> Option<(Lease<Draft>, Lease<Drafted>)> {
     let &DraftOrder { index, ref entry, generation, is_careful, is_awaited, beside } = order;
     let mut desk = Stack { is_careful: is_careful || stack.is_careful, ..stack }.open(cache);
     if reach == Reach::Memory {
@@ -33,14 +34,16 @@ pub(super) fn draft(
     if (is_awaited || beside == Beside::Replication) && budget.bulletin.wants_news() {
         desk.gather_news();
     }
-    let mut answers = Answers::default();
-    let (draft, findings) = desk.draft(index, entry, |write, result| {
+    let mut drafted = Lease::<Drafted>::default();
+    let (it, position) = (&mut *drafted, Position { index, term: entry.term });
+    let draft = desk.draft_into(position, entry, &mut it.findings, &mut |write, result| {
         if is_awaited {
-            answers.push_write(write, result, budget);
+            it.answers.push_write(write, result, budget);
         }
     })?;
-    let replica = draft.applied.replica;
-    Some((draft, Drafted { replica, index, generation, beside, findings, answers }))
+    (it.replica, it.index, it.generation, it.beside) =
+        (draft.applied.replica, index, generation, beside);
+    Some((draft, drafted))
 }
 
 /// On the leader, each read's deadline is judged by `unix_micros` just before it would run. A follower

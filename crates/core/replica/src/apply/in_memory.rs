@@ -6,6 +6,7 @@ use super::{
     Applier, Context, DraftOrder, Drafted, MAX_SMALL_WRITE_BYTES, Reach, Reading, Readout,
     evaluate, index_of, publish, stack,
 };
+use quillmark_ledger::Lease;
 
 impl Applier {
     /// Works `reading` out, if that takes no waiting and the copy is in service.
@@ -21,13 +22,17 @@ impl Applier {
     }
 
     /// Does what [`Task::Draft`](super::Task::Draft) does. `None` if it has done nothing.
-    pub fn draft_in_memory(&mut self, context: Context<'_>, order: &DraftOrder) -> Option<Drafted> {
+    pub fn draft_in_memory(
+        &mut self,
+        context: Context<'_>,
+        order: &DraftOrder,
+    ) -> Option<Lease<Drafted>> {
         let stack = self.is_ready(context).then(|| stack(context, &self.stored, &self.drafts))?;
         let cached_bytes = self.cache.bytes();
         let result = evaluate::draft(stack, &mut self.cache, order, Reach::Memory, context.budget);
         self.account(cached_bytes, context.budget);
         let (draft, drafted) = result.filter(|_| self.is_ready(context))?;
-        self.keep(draft);
+        self.drafts.push(draft);
         Some(drafted)
     }
 
@@ -44,10 +49,7 @@ impl Applier {
             if !is_written || !self.is_ready(context) {
                 return false;
             }
-            self.stored = Some(self.drafts.remove(0).applied);
-        }
-        if self.drafts.is_empty() {
-            self.drafts = Vec::new();
+            self.pass_first_draft();
         }
         context.budget.finish_applying(bytes);
         true

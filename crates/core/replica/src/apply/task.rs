@@ -3,8 +3,9 @@
 use super::Answers;
 use crate::{SnapshotOrder, consensus::memory_of};
 use bytes::Bytes;
-use quillmark_ledger::Findings;
+use quillmark_ledger::{Findings, Lease, Reusable, Shelf};
 use quillmark_model::{Applied, Entry, Envelope, MapVersion, Position, ReplicaId, Urgency};
+use std::thread::LocalKey;
 
 /// Work for an [`Applier`](super::Applier). A group's tasks must run in order.
 pub enum Task {
@@ -56,7 +57,7 @@ impl Task {
 /// What comes of a task.
 pub enum Outcome {
     /// To be returned to the replica as [`Input::Drafted`](crate::Input::Drafted).
-    Drafted(Drafted),
+    Drafted(Lease<Drafted>),
     /// To be returned as [`Input::Readout`](crate::Input::Readout).
     Readout(Readout),
     /// This replica's copy cannot be read. To be returned as [`Input::Condemn`](crate::Input::Condemn).
@@ -73,8 +74,8 @@ impl Outcome {
     /// The size of the replies that it took to work out.
     pub fn reply_bytes(&self) -> usize {
         match self {
-            Outcome::Drafted(Drafted { answers, .. })
-            | Outcome::Readout(Readout { answers, .. }) => answers.bytes,
+            Outcome::Drafted(drafted) => drafted.answers.bytes,
+            Outcome::Readout(readout) => readout.answers.bytes,
             _ => 0,
         }
     }
@@ -112,6 +113,30 @@ pub struct Drafted {
     pub beside: Beside,
     pub(crate) findings: Findings,
     pub(crate) answers: Answers,
+}
+
+/// One of no entry, which is only there to be filled in.
+impl Default for Drafted {
+    fn default() -> Drafted {
+        let (index, generation, findings, answers) = Default::default();
+        let (replica, beside) = (ReplicaId(0), Beside::Nothing);
+        Drafted { replica, index, generation, beside, findings, answers }
+    }
+}
+
+impl Reusable for Drafted {
+    const MAX_SPARES: usize = 256;
+    const MAX_BYTES: usize = 1 << 10;
+
+    fn shelf() -> &'static LocalKey<Shelf<Self>> {
+        thread_local!(static SHELF: Shelf<Drafted> = const { Shelf::empty() });
+        &SHELF
+    }
+
+    fn clear(&mut self) -> usize {
+        self.findings = Findings::default();
+        self.answers.clear()
+    }
 }
 
 /// Names one try at a round of reads.

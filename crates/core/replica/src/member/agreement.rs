@@ -1,16 +1,21 @@
 //! Which of a member's drafts a second copy has worked out too, and which are contradicted.
 
 use crate::Drafted;
+use quillmark_ledger::{Lease, Reusable, Shelf};
 use quillmark_model::{Moment, Opinion, Position, Receipt, ReplicaId};
-use smallvec::SmallVec;
-use std::hash::{Hash, Hasher};
+use std::{
+    hash::{Hash, Hasher},
+    thread::LocalKey,
+};
 
 /// The entries that have gone to the applier and are not stored yet, and what other copies made of them.
 #[derive(Default, Hash)]
 pub(super) struct Agreement {
-    slots: SmallVec<[Slot; 1]>,
+    slots: Vec<Slot>,
+    /// How many of the first of those have come back.
+    returned: usize,
     /// Of entries that are not stored yet.
-    opinions: SmallVec<[(Source, Opinion); 2]>,
+    opinions: Vec<(Source, Opinion)>,
     /// The receipt of the last draft that is being made again.
     pub(super) superseded: Option<Receipt>,
     /// Drafts are careful until this entry is stored.
@@ -26,7 +31,7 @@ pub(super) struct Slot {
     /// The memory of its entry.
     pub(super) bytes: usize,
     pub(super) is_careful: bool,
-    pub(super) drafted: Option<Drafted>,
+    pub(super) drafted: Option<Lease<Drafted>>,
 }
 
 /// Who has given an opinion.
@@ -52,6 +57,25 @@ pub(super) struct Contradiction {
 pub(super) struct Retry {
     pub(super) at: Moment,
     pub(super) count: u8,
+}
+
+impl Reusable for Agreement {
+    const MAX_SPARES: usize = 256;
+    const MAX_BYTES: usize = 1 << 10;
+
+    fn shelf() -> &'static LocalKey<Shelf<Self>> {
+        thread_local!(static SHELF: Shelf<Agreement> = const { Shelf::empty() });
+        &SHELF
+    }
+
+    fn clear(&mut self) -> usize {
+        let Agreement { slots, returned, opinions, superseded, careful_through, redraft, ask } =
+            self;
+        slots.clear();
+        opinions.clear();
+        (*returned, *superseded, *careful_through, *redraft, *ask) = Default::default();
+        slots.capacity() * size_of::<Slot>() + opinions.capacity() * size_of::<(Source, Opinion)>()
+    }
 }
 
 impl Hash for Slot {
@@ -96,23 +120,28 @@ impl Agreement {
     /// How many of them it has yet to draft.
     #[inline]
     pub(super) fn outstanding(&self) -> usize {
-        self.slots.len() - self.returned().len()
+        self.slots.len() - self.returned
     }
 
     /// The receipt of the last draft.
+    #[inline]
     pub(super) fn latest(&self) -> Option<Receipt> {
         self.returned().iter().rev().find_map(Slot::receipt)
     }
 
     /// What to tell the others. A leader asks for their receipts just as it drafts again, and they would
     /// never learn that they differ if it had none to show then.
+    #[inline]
     pub(super) fn told(&self) -> Option<Receipt> {
-        let receipts = self.superseded.into_iter().chain(self.latest());
-        receipts.max_by_key(|it| it.position.index).filter(|_| !self.tells_stored())
+        let latest = self.latest();
+        let is_later =
+            |it: &Receipt| latest.is_none_or(|own| own.position.index < it.position.index);
+        self.superseded.filter(is_later).or(latest).filter(|_| !self.tells_stored())
     }
 
     /// A member that stays contradicted tells of no draft after every other try, but of what it has stored.
     /// Only that can outvote a copy which has stored less.
+    #[inline]
     fn tells_stored(&self) -> bool {
         self.redraft.is_some_and(|it| it.count % 2 == 1) && self.contradiction().is_some()
     }
@@ -130,17 +159,23 @@ impl Agreement {
     }
 
     /// Whether two other copies are known to have agreed on the entry at `index`.
+    #[inline]
     pub(super) fn is_settled_elsewhere(&self, index: u64) -> bool {
         self.opinions.iter().any(|(_, it)| it.is_agreed && it.receipt.position.index >= index)
     }
 
+    #[inline]
     pub(super) fn push(&mut self, slot: Slot) {
         self.slots.push(slot);
     }
 
-    pub(super) fn fill(&mut self, drafted: Drafted) {
+    #[inline]
+    pub(super) fn fill(&mut self, drafted: Lease<Drafted>) {
         if let Some(slot) = self.slots.iter_mut().find(|it| it.position.index == drafted.index) {
             slot.drafted = Some(drafted);
+        }
+        while self.slots.get(self.returned).is_some_and(|slot| slot.drafted.is_some()) {
+            self.returned += 1;
         }
     }
 
@@ -152,7 +187,7 @@ impl Agreement {
 
     /// Forgets the drafts, and keeps the opinions.
     pub(super) fn start_over(&mut self) {
-        self.slots = SmallVec::new();
+        (self.slots, self.returned) = (Vec::new(), 0);
     }
 
     /// Forgets what others made of the entries after `index`, which are lost with them.
@@ -173,6 +208,7 @@ impl Agreement {
 
     /// The last draft that another copy has had too, which covers all before it. Entries of the
     /// older formats have no receipts, and are taken as they come.
+    #[inline]
     pub(super) fn matched(&self) -> u64 {
         let is_shared = |receipt| self.opinions.iter().any(|(_, it)| it.receipt == receipt);
         let mut drafts = self.returned().iter().rev().filter_map(|slot| slot.drafted.as_ref());
@@ -194,20 +230,27 @@ impl Agreement {
         contradictions.max_by_key(|it| (it.is_outvoted, it.index))
     }
 
-    /// Takes out the drafts up to `index`, which are to be stored.
-    pub(super) fn take_through(&mut self, index: u64) -> SmallVec<[Slot; 1]> {
+    /// Forgets what only the drafts up to `index` needed, since they are to be stored.
+    #[inline]
+    pub(super) fn settle_through(&mut self, index: u64) {
         self.opinions.retain(|(_, it)| it.receipt.position.index > index);
         self.ask = None;
         self.superseded.take_if(|it| it.position.index <= index);
         self.redraft.take_if(|_| index >= self.careful_through);
-        let count = self.slots.iter().take_while(|slot| slot.position.index <= index).count();
-        self.slots.drain(..count).collect()
+    }
+
+    /// Takes out the first draft, unless it is after `index`.
+    #[inline]
+    pub(super) fn take_first(&mut self, index: u64) -> Option<Slot> {
+        self.slots.first().filter(|slot| slot.position.index <= index)?;
+        self.returned -= 1;
+        Some(self.slots.remove(0))
     }
 
     /// Those that have come back, up to the first that has not.
     #[inline]
     fn returned(&self) -> &[Slot] {
-        &self.slots[..self.slots.iter().take_while(|slot| slot.drafted.is_some()).count()]
+        &self.slots[..self.returned]
     }
 
     fn slot(&self, index: u64) -> Option<&Slot> {

@@ -14,10 +14,10 @@ use crate::{
     apply::{Answer, PREPAID_REPLY_BYTES},
     consensus::memory_of,
 };
-use quillmark_ledger::Command;
+use quillmark_ledger::{Command, Lease};
 use quillmark_model::{Body, Moment, Opinion, Position, Replicas, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 /// How many entries may wait at the applier. It reads through all its drafts, so they must stay few.
 const OUTSTANDING: usize = 32;
@@ -77,7 +77,7 @@ impl<T> Member<T> {
         }
     }
 
-    pub(crate) fn take_draft(&mut self, drafted: Drafted, turn: &Turn<'_, T>) {
+    pub(crate) fn take_draft(&mut self, drafted: Lease<Drafted>, turn: &Turn<'_, T>) {
         let is_current =
             (drafted.replica, drafted.generation) == (self.id(), self.lasting.generation);
         let Some(agreement) = self.lasting.agreement.as_mut().filter(|_| is_current) else {
@@ -186,17 +186,20 @@ impl<T> Member<T> {
             return;
         }
         let (mut bytes, mut receipt) = (0, None);
-        for slot in agreement.take_through(index) {
-            let drafted = slot.drafted.expect("only a draft that has come back is matched");
+        agreement.settle_through(index);
+        while let Some(slot) = self.agreement().take_first(index) {
+            let mut drafted = slot.drafted.expect("only a draft that has come back is matched");
             (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
-            self.plan_prune(drafted.findings, turn);
+            self.plan_prune(&drafted.findings, turn);
             turn.budget.clock.hear_of_loss(drafted.findings.kept_after);
             if let Some(left) = drafted.findings.unfinished {
                 bytes += self.lasting.retention.reserve(left.room, left.intents > 0, turn);
                 let news = (turn.group, left, drafted.findings.time);
                 turn.effects.unfinished.extend(self.consensus.is_leader().then_some(news));
             }
-            self.answer(slot.position, drafted.answers.each, turn);
+            if self.work.requests.has_proposals() {
+                self.answer(slot.position, &mut drafted.answers.each, turn);
+            }
         }
         self.consensus.agree(index, receipt);
         turn.budget.begin_applying(bytes);
@@ -208,12 +211,14 @@ impl<T> Member<T> {
         }
     }
 
-    fn answer(&mut self, position: Position, answers: Vec<Answer>, turn: &mut Turn<'_, T>) {
-        if let Some(privilege) = self.work.requests.take_privilege(position, &answers) {
+    #[inline(never)]
+    fn answer(&mut self, position: Position, answers: &mut [Answer], turn: &mut Turn<'_, T>) {
+        if let Some(privilege) = self.work.requests.take_privilege(position, answers) {
             self.lasting.retention.keep(privilege);
         }
-        for (ticket, answer) in self.work.requests.finish(position).into_iter().zip(answers) {
-            match (ticket, answer) {
+        let Some(mut clients) = self.work.requests.finish(position) else { return };
+        for (client, answer) in clients.iter_mut().zip(answers) {
+            match (client.ticket.take(), mem::take(answer)) {
                 (None, _) => {}
                 (Some(ticket), Answer::Reply(reply)) => turn.effects.replies.push((ticket, reply)),
                 (Some(ticket), Answer::Oversized(request, by)) => {

@@ -45,7 +45,7 @@ use election::Election;
 use followers::Followers;
 use leader_transfer::LeaderTransfer;
 use pace::Pace;
-use quillmark_ledger::{Adoption, RoomToSettle};
+use quillmark_ledger::{Adoption, Lease, RoomToSettle};
 use quillmark_model::{
     Body, BootId, Ending, Envelope, LogRecord, LogSummary, Moment, Position, ReadRound, Receipt,
     ReplicaId, Urgency,
@@ -88,7 +88,7 @@ struct Lasting {
     /// The last round of reads, or try at one.
     round: u64,
     retention: Retention,
-    agreement: Option<Box<Agreement>>,
+    agreement: Option<Lease<Agreement>>,
     /// Rises whenever drafts are discarded.
     generation: u32,
     /// Two guesses at the receipt of a head that was bad at the start. They are offered in turn.

@@ -60,7 +60,7 @@ impl<T> Member<T> {
     }
 
     /// Takes in what an entry that is now stored means for the next prune.
-    pub(super) fn plan_prune(&mut self, findings: Findings, turn: &Turn<'_, T>) {
+    pub(super) fn plan_prune(&mut self, findings: &Findings, turn: &Turn<'_, T>) {
         self.lasting.owed_settling = findings.owed_settling;
         self.work.until_settled = self.work.until_settled.saturating_sub(1);
         self.work.backdate = findings.backdate.and_then(NonZero::new).or(self.work.backdate);

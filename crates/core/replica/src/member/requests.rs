@@ -25,6 +25,7 @@ use deferred::Deferred;
 use quillmark_ledger::{Batch, Command, Heading};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
+use smallvec::SmallVec;
 use std::{
     collections::VecDeque,
     hash::{Hash, Hasher},
@@ -61,13 +62,23 @@ pub(super) struct Requests<T> {
     inspect_at: Option<Moment>,
     /// The slot that has been booked for the large write at the head of the queue.
     bulk_at: Option<Moment>,
+    /// The writes that are about to be proposed. Between turns it is only kept for its memory.
+    taken: Vec<Waiting<T>>,
 }
+
+/// Whoever waits for one request of an entry.
+pub(super) struct Client<T> {
+    /// It is gone once the client has been refused.
+    pub(super) ticket: Option<T>,
+    deadline: u64,
+}
+
+type Clients<T> = SmallVec<[Client<T>; 1]>;
 
 struct Proposal<T> {
     position: Position,
     committed_at: Option<Moment>,
-    deadlines: Vec<u64>,
-    tickets: Vec<Option<T>>,
+    clients: Clients<T>,
     /// With its place among the requests.
     privilege: Option<(usize, Box<Privilege>)>,
 }
@@ -83,6 +94,7 @@ impl<T> Default for Requests<T> {
             earliest_deadline: u64::MAX,
             inspect_at: None,
             bulk_at: None,
+            taken: Vec::new(),
         }
     }
 }
@@ -107,6 +119,7 @@ impl<T> Requests<T> {
             earliest_deadline,
             inspect_at,
             bulk_at,
+            taken: _,
         } = self;
         (*poll_at, *earliest_deadline, *inspect_at, *bulk_at) =
             (Moment::default(), u64::MAX, None, None);
@@ -201,7 +214,8 @@ impl<T> Requests<T> {
         }
         let may_read = consensus.has_committed_in_term();
         let full_voter = room::full_voter(consensus, turn);
-        let (mut writes, mut reads, mut bytes, mut weight) = (Vec::new(), Vec::new(), 0, 0);
+        let (mut writes, mut reads, mut bytes, mut weight) =
+            (mem::take(&mut self.taken), Vec::new(), 0, 0);
         // So the number in flight does not cap a group whose pace allows more.
         let quantum = QUANTUM_BYTES * if uncommitted >= IN_FLIGHT / 2 { 2 } else { 1 };
         let lacks_leases = |it: &Waiting<T>| Some(it.arrived_by) > leased && it.request.writes();
@@ -240,9 +254,10 @@ impl<T> Requests<T> {
         let spared = if is_hot { legs.map(|it| it.cost).sum() } else { 0 };
         if !writes.is_empty() {
             let times = (entry_time(pace, turn), turn.heading(writes.len()));
-            self.propose(writes, consensus, times);
+            self.propose(&mut writes, consensus, times);
             followers.charge(weight, turn.now);
         }
+        self.taken = writes;
         if !reads.is_empty() {
             self.rounds.begin(reads, (is_revived, pace.urgency(turn.now)), asking, turn);
         }
@@ -320,27 +335,25 @@ impl<T> Requests<T> {
 
     fn propose(
         &mut self,
-        writes: Vec<Waiting<T>>,
+        writes: &mut Vec<Waiting<T>>,
         consensus: &mut Consensus,
         (unix_micros, heading): (u64, Heading),
     ) {
-        let deadlines = writes.iter().map(|it| it.request.deadline_unix_micros).collect();
         let mut batch = Batch::with_capacity(unix_micros, writes.len());
-        let mut tickets = Vec::with_capacity(writes.len());
+        let mut clients = Clients::with_capacity(writes.len());
         let mut privilege = None;
-        for Waiting { request, allowance, ticket, privilege: own, .. } in writes {
+        for Waiting { request, allowance, ticket, privilege: own, .. } in writes.drain(..) {
             if let Some(own) = own {
-                privilege = Some((tickets.len(), own));
+                privilege = Some((clients.len(), own));
             }
+            clients.push(Client { ticket: Some(ticket), deadline: request.deadline_unix_micros });
             batch.push(request, allowance);
-            tickets.push(Some(ticket));
         }
         let index = consensus.propose_at(&Command::Writes(batch), heading);
         self.proposals.push_back(Proposal {
             position: Position { index, term: consensus.term() },
             committed_at: None,
-            deadlines,
-            tickets,
+            clients,
             privilege,
         });
     }
@@ -352,7 +365,7 @@ impl<T> Requests<T> {
 
     /// The same, but false once all of them have been refused.
     pub(super) fn has_clients_for(&self, position: Position) -> bool {
-        let is_wanted = |it: &Proposal<T>| it.tickets.iter().any(Option::is_some);
+        let is_wanted = |it: &Proposal<T>| it.clients.iter().any(|it| it.ticket.is_some());
         self.proposals.iter().any(|it| it.position == position && is_wanted(it))
     }
 
@@ -363,9 +376,8 @@ impl<T> Requests<T> {
     }
 
     /// Whoever still waits for each request of an entry that is now agreed on.
-    pub(super) fn finish(&mut self, position: Position) -> Vec<Option<T>> {
-        let proposal = self.proposals.pop_front_if(|proposal| proposal.position == position);
-        proposal.map_or_else(Vec::new, |proposal| proposal.tickets)
+    pub(super) fn finish(&mut self, position: Position) -> Option<Clients<T>> {
+        self.proposals.pop_front_if(|it| it.position == position).map(|it| it.clients)
     }
 
     /// Answers whatever is past its deadline, and repeats the questions that may have been lost. Returns
@@ -409,14 +421,15 @@ impl<T> Requests<T> {
                 None => "not committed by its deadline",
                 Some(_) => "no second copy had worked out the same by its deadline",
             };
-            for (ticket, &deadline) in proposal.tickets.iter_mut().zip(&proposal.deadlines) {
-                if let Some(ticket) = ticket.take_if(|_| overdue(deadline)) {
+            for Client { ticket, deadline } in &mut proposal.clients {
+                if let Some(ticket) = ticket.take_if(|_| overdue(*deadline)) {
                     turn.refuse(ticket, Refusal::new(Reason::OutcomeUnknown, why));
                 }
             }
         }
-        self.proposals
-            .retain(|it| it.committed_at.is_none() || it.tickets.iter().any(Option::is_some));
+        self.proposals.retain(|it| {
+            it.committed_at.is_none() || it.clients.iter().any(|it| it.ticket.is_some())
+        });
         self.earliest_deadline = earliest;
     }
 
@@ -434,7 +447,7 @@ impl<T> Requests<T> {
     #[cold]
     pub(super) fn abandon_in_flight(&mut self, leader: NodeId, turn: &mut Turn<'_, T>) {
         let unknown = |why| Refusal { leader, ..Refusal::new(Reason::OutcomeUnknown, why) };
-        for ticket in self.proposals.drain(..).flat_map(|proposal| proposal.tickets).flatten() {
+        for ticket in self.proposals.drain(..).flat_map(|it| it.clients).flat_map(|it| it.ticket) {
             turn.refuse(ticket, unknown("the leader lost its majority, or its copy is damaged"));
         }
         self.rounds.abandon(leader, turn);

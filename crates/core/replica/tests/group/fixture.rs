@@ -421,7 +421,7 @@ impl Group {
         let unix_micros = &|| clock.replace(clock.get() + self.read_micros);
         let context = Context { group: GROUP, data: &own.data, budget, unix_micros };
         own.applier.get_mut().turn(context, tasks, &mut |outcome| match outcome {
-            Outcome::Drafted(drafted) => returned.push(Input::Drafted(drafted.into())),
+            Outcome::Drafted(drafted) => returned.push(Input::Drafted(drafted)),
             Outcome::Readout(readout) => returned.push(Input::Readout(readout.into())),
             Outcome::SendSnapshot(order) => self.orders.push(order),
             Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),

@@ -90,7 +90,7 @@ fn post(
         });
         let (draft, _) = drafted.expect("the entry is whole");
         state.write_packed(group, &draft.applied, draft.changes());
-        *applied = draft.applied;
+        *applied = draft.applied.clone();
 
         let (ended, mut tally) = (thread_cpu(), tally.lock());
         tally.micros += due.elapsed().as_micros() as u64;
