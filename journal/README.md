@@ -142,6 +142,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 147. [Memory for oversized writes, and erasing entries](147-oversized-writes-and-erasure.md).
 148. [The seeds that 0.3.0 left failing](148-four-seeds.md).
 149. [One interval, and leases](149-one-interval.md).
+182. [Purge deadline](182-purge-deadline.md). Lingering copies count as free, and are purged at the least rate that meets their deadline.
+181. [Hot balances](181-hot-balances.md). A balance stays in memory however it was written, and cold keys are read in parallel.
 180. [Table reuse](180-table-reuse.md). New tables overwrite the files of deleted ones, and all bulk work shares one budget.
 171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
 170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.

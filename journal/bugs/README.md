@@ -538,3 +538,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 632 | [SIGHUP took up a node's own expired certificate](632-reload-takes-an-expired-certificate.md) | fixed | `a_node_keeps_its_certificate_if_it_is_given_an_expired_one` | None |
 | 633 | [A backup gave up after 3 s of errors from S3](633-s3-retries-end-in-seconds.md) | fixed | `an_outage_is_outlasted_but_a_wrong_address_or_a_missing_feature_is_not` | A bucket that keeps failing holds a backup for ten minutes |
 | 634 | [A backup failed in a bucket with Object Lock](634-bucket-with-object-lock.md) | fixed | `every_write_has_the_checksum_that_object_lock_demands` | None |
+| 670 | [A balance that was imported or restored made its first posting read three disks](670-imported-balances-are-cold.md) | fixed | `a_restored_balance_is_among_the_numbers_and_its_load_can_be_repeated` | Such balances take memory from the start |

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{
-    CopyReport, InjectFaultRequest,
+    CopyReport, InjectFaultRequest, Op,
     copy_report::{Finding, Standing},
     replica_status::Role,
 };
@@ -303,4 +303,18 @@ async fn a_reading_ends_when_its_caller_leaves() {
         Some(read_on(1).await - before).filter(|_| left_at <= whole / 2)
     });
     assert!(read.await < whole * 15 / 16, "all {whole} bytes were read for nobody");
+}
+
+#[tokio::test]
+async fn the_scrubber_has_a_number_that_was_put_moved_to_where_it_stays_in_memory() {
+    let cluster = Cluster::start_with(3, &FLAGS).await;
+    let group_of = |account: &str| quillmark_proto::group_of(account.as_bytes(), GROUPS);
+    let mut names = (0..).map(|it| format!("account {it}"));
+    let neighbour = names.find(|it| group_of(it) == group_of("alice")).unwrap();
+    cluster.client.put("alice", "credit", "70").await.unwrap();
+    cluster.client.execute(neighbour, [Op::add("credit", 1, None)]).await.unwrap();
+    until("it is promoted", async || total(&cluster, "balance_promotions_total").await > 0).await;
+    two_passes(&cluster).await;
+    assert_eq!(total(&cluster, "scrub_damaged_total").await, 0);
+    assert_eq!(cluster.client.get("alice", "credit").await.unwrap(), Some("70".into()));
 }

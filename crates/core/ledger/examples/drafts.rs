@@ -62,6 +62,7 @@ fn main() {
                 agreed: None,
                 is_short: false,
                 is_second: false,
+                is_third: false,
                 time: now * 1000 * u64::from(has_times),
             },
         );

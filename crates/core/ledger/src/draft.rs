@@ -2,12 +2,13 @@
 
 use crate::{
     Cache, Command, EncodedReply, Ledger, News, Oversized, Write,
-    entry::{Body, Opened, Writes},
+    entry::{Body, OpRef, Opened, Writes},
     format,
     head::{self, BadHead},
     lease::{Lease, Reusable, Shelf},
     ledger::{ENTRY, Respond},
     overlay::{Overlay, Run},
+    read_ahead::ReadAhead,
 };
 use bytes::Bytes;
 use prost::Message;
@@ -107,6 +108,7 @@ pub struct Desk<'a> {
     ledger: Ledger<'a>,
     head: &'a Applied,
     receipt: Option<Receipt>,
+    ahead: ReadAhead,
 }
 
 impl<'a> Stack<'a> {
@@ -124,7 +126,12 @@ impl<'a> Stack<'a> {
             data.note_malformed(group, "its head");
             None
         });
-        Desk { ledger: Ledger::over(overlay, &head.summary, cache), head, receipt }
+        Desk {
+            ledger: Ledger::over(overlay, &head.summary, cache),
+            head,
+            receipt,
+            ahead: ReadAhead::default(),
+        }
     }
 }
 
@@ -137,6 +144,12 @@ impl Desk<'_> {
     /// Has the draft bring its [`News`].
     pub fn gather_news(&mut self) {
         self.ledger.gather_news();
+    }
+
+    /// Call it before each read, with that one and those after it. Their cold keys are then read in parallel.
+    pub fn read_ahead(&mut self, rest: &[Request]) {
+        let rest = rest.iter().map(|it| (&it.account[..], it.ops.iter().map(OpRef::from)));
+        self.ahead.step(&self.ledger.overlay, self.ledger.summary.numbers, rest);
     }
 
     /// Answers a request that does not write, with a checksum of that answer and of all that it rests on.

@@ -13,12 +13,13 @@ use crate::{
     lease::Lease,
     outcomes::{CachedIndex, NEAR_MICROS},
     overlay::{Overlay, Run},
+    read_ahead::ReadAhead,
     summary::Summary,
 };
 use bytes::Bytes;
 use quillmark_model::{Change, CopyId, Data, GroupId};
 use quillmark_proto::Reply;
-use std::cell::Cell;
+use std::{cell::Cell, iter};
 
 /// What may be found malformed.
 pub(crate) const ENTRY: &str = "an entry of its log";
@@ -183,8 +184,11 @@ impl<'a> Ledger<'a> {
     fn run_writes(&mut self, writes: Writes<'_>, answer: Respond<'_>) {
         let version = self.summary.version;
         self.open_from = self.summary.tally.oldest_vote().unwrap_or(self.next_time());
-        for write in writes {
+        let (mut rest, mut ahead) = (writes, ReadAhead::default());
+        while let Some(write) = rest.next() {
             let Some(write) = self.overlay.demand(ENTRY, write) else { break };
+            let next = iter::once(write).chain(rest.flatten()).map(|it| (it.account, it.ops()));
+            ahead.step(&self.overlay, self.summary.numbers, next);
             let result = self.run_once(&write);
             if self.overlay.has_missed() {
                 return;

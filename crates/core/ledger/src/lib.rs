@@ -22,6 +22,8 @@ mod operations;
 mod outcomes;
 mod overlay;
 mod preview;
+mod promotion;
+mod read_ahead;
 mod reply;
 mod summary;
 mod sums;
@@ -45,6 +47,7 @@ pub use memory::{Flaw, MemoryData};
 pub use operations::SCAN_BYTES;
 pub use outcomes::{NEAR_MICROS, refuse_if_restored};
 pub use preview::preview;
+pub use promotion::{ColdNumbers, Promotion};
 pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
 pub use transactions::{

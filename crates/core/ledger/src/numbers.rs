@@ -1,10 +1,17 @@
 //! Which keys may be numbers.
 //!
-//! A key that was last written by `Add` is kept among the numbers, and any other among the entries.
+//! A key that was last written by `Add` is kept among the numbers. So is an integer that is put under
+//! `balance`, or under a name that has been added to. Any other is kept among the entries.
 //! Balances then share no block of the store with cold entries, and all of them fit in memory. So
 //! that most keys need be looked for in one place only, a group remembers the names of its numbers.
 
+use quillmark_model::account_key::BALANCE;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// That is five names or six. A fuller filter would take over one in sixty of all other names for theirs.
+const MAX_TRUSTED_BITS: u32 = 16;
+/// Of the longest integer.
+const MAX_DIGITS: usize = 20;
 
 /// A Bloom filter of the keys that have been added to, in any account. Applications use few such
 /// names. One that uses hundreds fills it, and then pays a second lookup for each key.
@@ -18,6 +25,16 @@ impl NumberNames {
 
     pub(crate) fn may_contain(self, name: &[u8]) -> bool {
         bits(name) & !self.0 == 0
+    }
+
+    /// Whether a value that is put under `name` belongs among the numbers.
+    #[inline]
+    pub(crate) fn calls_for_number(self, name: &[u8], value: &[u8]) -> bool {
+        let is_known = || self.0.count_ones() <= MAX_TRUSTED_BITS && self.may_contain(name);
+        let is_as_added = |number: i64| itoa::Buffer::new().format(number).as_bytes() == value;
+        value.len() <= MAX_DIGITS
+            && (name == BALANCE || is_known())
+            && parse(Some(value)).is_some_and(is_as_added)
     }
 
     pub(crate) fn is_empty(self) -> bool {

@@ -34,16 +34,17 @@ pub(crate) enum Ending {
 }
 
 /// Makes their changes in the overlay, unless one fails, and notes them in `trail`.
-/// `out` then holds just the encoded outcome.
+/// `out` then holds just the encoded outcome. Unless it `puts_numbers`, only an `Add` makes a number.
 pub(crate) fn run<'a>(
     account: Account<'a>,
     ops: impl Iterator<Item = OpRef<'a>>,
     overlay: &mut Overlay<'_>,
-    names: &mut NumberNames,
+    (names, puts_numbers): (&mut NumberNames, bool),
     trail: Option<&mut Trail>,
     out: &mut Vec<u8>,
 ) -> Ending {
-    let mut attempt = Attempt { trail, ..Attempt::new(account, overlay, *names, out) };
+    let mut attempt =
+        Attempt { trail, puts_numbers, ..Attempt::new(account, overlay, *names, out) };
     let (Ok(ending) | Err(ending)) = attempt.run_or_undo(ops).inspect(|_| *names = attempt.names);
     ending
 }
@@ -94,6 +95,7 @@ struct Attempt<'a, 'b, 'c> {
     ending: Ending,
     /// Whether it will be undone in any case, so that the sums do not matter.
     is_dry: bool,
+    puts_numbers: bool,
 }
 
 impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
@@ -105,7 +107,17 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
         out: &'b mut Vec<u8>,
     ) -> Self {
         let ending = Ending::Unchanged;
-        Attempt { overlay, account, names, trail: None, out, last: None, ending, is_dry: false }
+        Attempt {
+            overlay,
+            account,
+            names,
+            trail: None,
+            out,
+            last: None,
+            ending,
+            is_dry: false,
+            puts_numbers: false,
+        }
     }
 
     #[inline]
@@ -200,7 +212,9 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
     /// It reads what it replaces, which must be taken from the sums.
     fn set(&mut self, key: &'a [u8], value: Option<&[u8]>, delta: Option<i64>) {
         let (old, edits) = (self.locate(key), &mut *self.overlay.edits);
-        let section = if delta.is_some() { NUMBERS } else { ENTRIES };
+        let is_number = |value| self.puts_numbers && self.names.calls_for_number(key, value);
+        let section =
+            if delta.is_some() || value.is_some_and(is_number) { NUMBERS } else { ENTRIES };
         self.ending = Ending::Changed;
         if let Some(trail) = &mut self.trail {
             trail.note(KeyChange { key, before: edits.value(old), after: value, delta });

@@ -96,6 +96,17 @@ impl<'a> Overlay<'a> {
         self.below.may_wait
     }
 
+    /// Whether a read has waited for the disk since this was last asked, and others may do so.
+    #[inline]
+    pub(crate) fn has_waited(&self) -> bool {
+        self.below.may_wait && !self.below.is_careful && self.below.data.has_waited()
+    }
+
+    /// See [`Data::read_ahead`].
+    pub(crate) fn read_ahead(&self, keys: Vec<Vec<u8>>) {
+        self.below.data.read_ahead(self.below.group, self.below.copy, &keys);
+    }
+
     /// Reads a key of an account into the edits.
     #[inline]
     pub(crate) fn load(&mut self, section: u8, account: Account<'_>, key: &[u8]) -> Slot {

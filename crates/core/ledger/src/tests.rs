@@ -4,6 +4,7 @@ mod dry_runs;
 mod encodings;
 mod history;
 mod identities;
+mod numbers;
 mod outcomes;
 mod scans;
 mod transactions;

@@ -89,6 +89,14 @@ pub trait Data {
         Some(value.inspect(|value| out.extend_from_slice(value)).is_some())
     }
 
+    /// Whether a lookup on this thread has waited for the disk since this was last asked.
+    fn has_waited(&self) -> bool {
+        false
+    }
+
+    /// Brings the values of `keys` into memory, in parallel, since they are about to be looked up.
+    fn read_ahead(&self, _group: GroupId, _copy: CopyId, _keys: &[Vec<u8>]) {}
+
     /// The value of `key`, past any cache or filter that could itself be wrong.
     fn get_uncached(&self, group: GroupId, copy: CopyId, key: &[u8]) -> Option<Bytes> {
         let mut found = None;

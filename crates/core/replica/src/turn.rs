@@ -198,7 +198,7 @@ impl<T> Turn<'_, T> {
     /// For an entry of `count` writes, which get ledger times that nothing here has had.
     pub(crate) fn heading(&self, count: usize) -> Heading {
         let time = self.budget.clock.take(count as u64, self.steady_unix_micros);
-        Heading { time, is_second: true, ..Heading::default() }
+        Heading { time, is_second: true, is_third: true, ..Heading::default() }
     }
 
     pub(crate) fn hold(&mut self, (request, reply): (Request, Reply), ticket: T) {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 1 | A mark that no older entry begins with |
 //! | 4 | Its [growth](Batch::growth) |
-//! | 1 | The kind of command, in the highest bit whether it is short of room, and in the next whether it is of the second cluster version |
+//! | 1 | The kind of command, in the highest bit whether it is short of room, and in the next two whether it follows the rules of the second and of the third cluster version |
 //! | 8 | A checksum of all the rest |
 //! | 8 | Its ledger time |
 //! | 24 | The last receipt that its proposer knew two copies to have had, or zeros |
@@ -32,6 +32,7 @@ const CONFIGURE: u8 = 3;
 const ADOPT: u8 = 4;
 const IS_SHORT: u8 = 0x80;
 const IS_SECOND: u8 = 0x40;
+const IS_THIRD: u8 = 0x20;
 
 /// What a proposer says in every entry, beside its command.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -45,6 +46,8 @@ pub struct Heading {
     /// Whether it is applied by the rules that cluster version 10 brought. Every new entry is, but a log may
     /// still hold entries of version 9, in any order with these, and they keep their old effect.
     pub is_second: bool,
+    /// The same for the rules that cluster version 11 brought.
+    pub is_third: bool,
 }
 
 /// What an entry has a copy do.
@@ -128,7 +131,8 @@ impl Command {
         data.push(MARK);
         data.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
         let flag = |is_set, bit| if is_set { bit } else { 0 };
-        data.push(kind | flag(heading.is_short, IS_SHORT) | flag(heading.is_second, IS_SECOND));
+        let rules = flag(heading.is_second, IS_SECOND) | flag(heading.is_third, IS_THIRD);
+        data.push(kind | flag(heading.is_short, IS_SHORT) | rules);
         let [index, agreed_term, hash] =
             heading.agreed.map_or([0; 3], |it| [it.position.index, it.position.term, it.hash]);
         let words = [0, heading.time, index, agreed_term, hash].map(u64::to_le_bytes);
@@ -221,13 +225,14 @@ fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
     let words = header[HEADING_AT..].as_chunks().0;
     let [time, index, term, hash] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
     let agreed = (index != 0).then_some(Receipt { position: Position { index, term }, hash });
-    let [is_short, is_second] = [IS_SHORT, IS_SECOND].map(|bit| header[KIND_AT] & bit != 0);
-    Some((Heading { agreed, time, is_short, is_second }, body))
+    let [is_short, is_second, is_third] =
+        [IS_SHORT, IS_SECOND, IS_THIRD].map(|bit| header[KIND_AT] & bit != 0);
+    Some((Heading { agreed, time, is_short, is_second, is_third }, body))
 }
 
 #[inline]
 fn kind_of(data: &[u8]) -> Option<u8> {
-    data.get(KIND_AT).map(|kind| kind & !(IS_SHORT | IS_SECOND))
+    data.get(KIND_AT).map(|kind| kind & !(IS_SHORT | IS_SECOND | IS_THIRD))
 }
 
 fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {

@@ -1,7 +1,7 @@
 //! What nodes ask of a group's history.
 
 use super::{Expiry, Stretch};
-use crate::Step;
+use crate::{Promotion, Step};
 use bytes::Bytes;
 use quillmark_proto::{OpResult, Reply, Request, reply::Outcome};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -15,6 +15,8 @@ pub enum Errand {
     Read(Stretch),
     /// A write that only raises the group's time.
     Pass,
+    /// A write that changes only where some keys are stored. Its result is `()`.
+    Promote(Promotion),
 }
 
 impl Errand {

@@ -1,7 +1,7 @@
 //! Runs a write of a restore.
 
 use super::Ledger;
-use crate::{Load, history::Unloaded, keys::Account, reply};
+use crate::{Load, history::Unloaded, keys::Account, promotion::promote, reply};
 use quillmark_proto::{Aborted, OpResult, Refusal, Reply, aborted, refusal, reply::Outcome};
 
 impl Ledger<'_> {
@@ -13,7 +13,14 @@ impl Ledger<'_> {
             .ok_or(Unloaded::Malformed);
         let loaded = load.and_then(|load| match self.summary.tally.has_intents() {
             true => Err(Unloaded::Mismatch),
-            false => load.run(account, &mut self.history().1).map(|()| load.time),
+            false => {
+                load.run(account, &mut self.history().1)?;
+                let keys = load.records.iter().filter(|it| !it.0.is_empty());
+                for (key, _) in keys.filter(|_| self.heading.is_third) {
+                    promote(account, key, &mut self.summary.numbers, &mut self.overlay);
+                }
+                Ok(load.time)
+            }
         });
         if loaded.is_err() {
             self.roll_back(start);

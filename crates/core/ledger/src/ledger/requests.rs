@@ -124,13 +124,20 @@ impl Ledger<'_> {
         ops: impl Iterator<Item = OpRef<'b>>,
         max_replaced_bytes: Option<usize>,
     ) -> Ending {
-        let Ledger { overlay, summary, encoded, recorder, .. } = self;
+        let Ledger { overlay, summary, encoded, recorder, heading, .. } = self;
         let trail = max_replaced_bytes.map(|most| {
             let trail = &mut recorder.get_or_insert_default().trail;
             trail.begin(most);
             trail
         });
-        operations::run(account, ops, overlay, &mut summary.numbers, trail, encoded)
+        operations::run(
+            account,
+            ops,
+            overlay,
+            (&mut summary.numbers, heading.is_third),
+            trail,
+            encoded,
+        )
     }
 
     /// See [`operations::dry_run`].

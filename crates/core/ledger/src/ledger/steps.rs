@@ -2,7 +2,7 @@
 
 use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
-    Answer, Collection, Credit, EncodedReply, Errand, Expiry, Oversized, Payee, Stretch, Trace,
+    Answer, Collection, Credit, EncodedReply, Errand, Expiry, Oversized, Payee, Promotion, Stretch, Trace,
     Traced, Work,
     draft::chain,
     entry::OpRef,
@@ -190,6 +190,11 @@ impl Books for Ledger<'_> {
         let next = expiry.run(&mut self.history().1, &mut sums);
         self.summary.sums = sums;
         Errand::reply(&next, self.summary.time)
+    }
+
+    fn promote(&mut self, promotion: &Promotion) -> Reply {
+        promotion.run(&mut self.summary.numbers, &mut self.overlay);
+        Errand::reply(&(), self.summary.time)
     }
 
     fn recall(&mut self, work: &Work) -> Option<Reply> {

@@ -197,8 +197,10 @@ fn no_changed_bit_of_an_entry_passes() {
     let agreed = Some(Receipt { position: Position::BOOTSTRAP, hash: 7 });
     let writes = Command::Writes(Batch::new(1, vec![deposit(1, 100)]));
     for command in [writes, Command::Prune(9), Command::Configure(membership)] {
-        let good = command
-            .to_entry(1, crate::Heading { agreed, is_short: false, is_second: false, time: 5 });
+        let good = command.to_entry(
+            1,
+            crate::Heading { agreed, is_short: false, is_second: false, is_third: false, time: 5 },
+        );
         assert_eq!(Command::decode(&good).unwrap().command, command);
         assert!(Command::is_intact(&good) && Command::agreed_in(&good) == agreed);
         for bit in 0..good.data.len() * 8 {

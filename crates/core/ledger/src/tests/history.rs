@@ -13,7 +13,13 @@ use quillmark_proto::{Leg, Statement, StatementResult, Transact, op::Kind};
 /// Its first write has the time 100.
 fn keeping() -> Group {
     Group {
-        heading: Heading { agreed: None, is_short: false, is_second: false, time: 100 },
+        heading: Heading {
+            agreed: None,
+            is_short: false,
+            is_second: false,
+            is_third: false,
+            time: 100,
+        },
         ..Group::default()
     }
 }

@@ -1,6 +1,6 @@
 //! What the rules of transactions need from a group's ledger.
 
-use crate::{Answer, Collection, Credit, Expiry, Oversized, Payee, Stretch, Trace, Traced, Work};
+use crate::{Answer, Collection, Credit, Expiry, Oversized, Payee, Promotion, Stretch, Trace, Traced, Work};
 use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.
@@ -48,6 +48,8 @@ pub(crate) trait Books: Records {
     fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool;
 
     fn expire(&mut self, expiry: &Expiry) -> Reply;
+
+    fn promote(&mut self, promotion: &Promotion) -> Reply;
 
     /// The reply for a write that must not run, since it has run or may have.
     fn recall(&mut self, work: &Work) -> Option<Reply>;

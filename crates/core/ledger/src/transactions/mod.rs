@@ -70,6 +70,7 @@ pub(crate) fn run(
         Some(Step::Resolve(attempt, counted)) => decide::resolve(attempt, counted, tally, books),
         Some(Step::Forget(attempts)) => decide::forget(&attempts, tally, books),
         Some(Step::Errand(Errand::Expire(expiry))) => return Ok(books.expire(&expiry)),
+        Some(Step::Errand(Errand::Promote(promotion))) => return Ok(books.promote(&promotion)),
         Some(Step::Errand(Errand::Pass)) => Answer::Ended,
         _ => return Ok(malformed()),
     };

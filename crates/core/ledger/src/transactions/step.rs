@@ -244,6 +244,7 @@ impl Step {
             _ if let Some(work) = self.work() => (step_class::BEGINS, work.room()),
             Step::Look { .. } | Step::Release(_) | Step::Search { .. } => (step_class::READS, 0),
             Step::Errand(Errand::Read(_)) => (step_class::READS, 0),
+            Step::Errand(Errand::Promote(it)) => (step_class::BEGINS, it.room()),
             _ => (step_class::ENDS, 0),
         };
         let step = encode(&(class, room, self));

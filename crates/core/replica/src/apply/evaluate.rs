@@ -71,7 +71,7 @@ pub(super) fn read(
         desk.stay_in_memory();
     }
     let is_own = question.leader == stack.stored.replica;
-    for request in &requests {
+    for (place, request) in requests.iter().enumerate() {
         let Readout { checksums, answers, .. } = &mut readout;
         if answers.bytes > READING_BYTES {
             break;
@@ -88,6 +88,7 @@ pub(super) fn read(
             answers.each.push(answer);
             continue;
         }
+        desk.read_ahead(&requests[place..]);
         let (reply, checksum) = desk.read(request)?;
         checksums.push(Some(checksum));
         match is_own {

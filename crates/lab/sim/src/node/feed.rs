@@ -64,6 +64,7 @@ impl Simulation {
         self.counts.note(match errand {
             Errand::Expire(_) => "feed: expiries",
             Errand::Read(_) => "feed: reads of history",
+            Errand::Promote(_) => "feed: promotions",
             Errand::Pass => "feed: entries asked for",
         });
         self.reach_time(node, heard);

@@ -19,8 +19,10 @@ impl Expiry {
     /// Whether each request in a group's next batch is refused.
     pub(super) fn refusals(&mut self, batch: &Batch) -> Vec<bool> {
         let mut refusals = Vec::new();
-        let entry = Command::Writes(batch.clone())
-            .to_entry(1, Heading { agreed: None, is_short: false, is_second: false, time: 1 });
+        let entry = Command::Writes(batch.clone()).to_entry(
+            1,
+            Heading { agreed: None, is_short: false, is_second: false, is_third: false, time: 1 },
+        );
         self.0
             .run(&entry, |_, reply| refusals.push(reply.is_some_and(|it| it.refusal().is_some())));
         refusals

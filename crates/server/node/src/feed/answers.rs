@@ -40,6 +40,9 @@ pub(crate) async fn answer_peer(
         }
         Question::Close { .. } => true,
         Question::Read { stretches, .. } => stretches.len() > MAX_STRETCHES,
+        Question::Errand { errand: Errand::Promote(_), .. } => {
+            return Err(Status::failed_precondition("only a group's leader promotes its balances"));
+        }
         Question::Poll(_) | Question::Errand { .. } => false,
     };
     if is_too_long {
@@ -101,12 +104,18 @@ async fn read(
     Some(Answer::Excerpts(excerpts))
 }
 
-async fn run_errand(node: &Node, group: GroupId, errand: Errand, heard: u64) -> Option<Answer> {
+pub(crate) async fn run_errand(
+    node: &Node,
+    group: GroupId,
+    errand: Errand,
+    heard: u64,
+) -> Option<Answer> {
     let _place = node.feed.errands.acquire().await;
     let counter = match errand {
         Errand::Expire(_) => &node.feed.expiries,
         Errand::Read(_) => &node.feed.reads,
         Errand::Pass => &node.feed.entries,
+        Errand::Promote(_) => &node.feed.promotions,
     };
     let (sender, reply) = oneshot::channel();
     let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));

@@ -6,7 +6,7 @@ mod expiry;
 mod permits;
 mod streams;
 
-pub(crate) use answers::answer_peer;
+pub(crate) use answers::{answer_peer, run_errand};
 pub(crate) use cuts::closed;
 pub(crate) use streams::follow;
 
@@ -35,6 +35,7 @@ pub(crate) struct Feed {
     reads: Counter,
     entries: Counter,
     expiries: Counter,
+    promotions: Counter,
 }
 
 impl Feed {
@@ -53,6 +54,10 @@ impl Feed {
             ),
             entries: telemetry
                 .counter("feed_entries_total", "Entries for groups that held a watermark up"),
+            promotions: telemetry.counter(
+                "balance_promotions_total",
+                "Entries that have moved stored balances to where they stay in memory, up to 64 each",
+            ),
             expiries: telemetry.counter(
                 "history_expiries_total",
                 "Entries that have expired history in groups that it led",

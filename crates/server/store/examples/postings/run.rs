@@ -127,6 +127,7 @@ fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Entry {
         agreed: None,
         is_short: false,
         is_second: false,
+        is_third: false,
         time: if arguments.no_history { 0 } else { unix_micros * 1000 },
     };
     Command::Writes(Batch::new(unix_micros, vec![request])).to_entry(1, heading)

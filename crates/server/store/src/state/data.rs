@@ -5,6 +5,7 @@ use super::{
     buffer::{Stripe, Write},
     keys::{self, SmallKey, Table},
     merge::Direction,
+    read_ahead,
     record::{Current, encode_into},
     scans::Trust,
     spin::lock_soon,
@@ -78,6 +79,15 @@ impl Data for State {
         let options = || self.tables().caches.blocks.options(Table::of(key));
         let found = self.engine().look_up_into(group, &encode_key(group, copy, key), options, out);
         self.check_read(group, found) == Some(true)
+    }
+
+    fn has_waited(&self) -> bool {
+        read_ahead::has_waited()
+    }
+
+    fn read_ahead(&self, group: GroupId, copy: CopyId, keys: &[Vec<u8>]) {
+        let keys = keys.iter().map(|key| encode_key(group, copy, key));
+        self.engine().read_in_parallel(group, keys.collect());
     }
 
     /// A scan asks no filter for its keys, and does not use the cache of numbers. That forgets the key.

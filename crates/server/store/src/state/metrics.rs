@@ -33,11 +33,21 @@ impl State {
         gauge("state_filter_bytes", "Memory in the filters of the state store's files.", |state| {
             state.tables().caches.sieve.bytes() as u64
         });
+        let help = "Balances in the state store's files, counting overwritten ones until a merge.";
+        gauge("state_balances", help, |state| state.tables().usage().numbers);
+        let help = "How many balances fit in this node's memory.";
+        gauge("state_balances_limit", help, |state| state.tables().room_for_numbers());
+        let help = "Whether more balances are stored than fit, so that postings read the disk.";
+        gauge("state_balances_overflow", help, |state| {
+            state.tables().has_too_many_numbers().into()
+        });
         gauge("state_lookups_total", "Keys looked up in RocksDB.", |state| {
             state.engine().lookups.all.get()
         });
         let help = "Lookups that sent a waiting request to the apply pool, to read the disk.";
         gauge("state_uncached_lookups_total", help, |state| state.engine().lookups.uncached.get());
+        let help = "Keys that were read from the disk in parallel, ahead of their requests.";
+        gauge("state_read_ahead_total", help, |state| state.engine().lookups.ahead.get());
         gauge("state_read_errors_total", "Reads that met a bad block.", |state| {
             state.tables().database.damage.read_errors.load(Ordering::Relaxed)
         });

@@ -23,6 +23,7 @@ mod garbage;
 mod keys;
 mod merge;
 mod metrics;
+mod read_ahead;
 mod readers;
 pub(crate) mod record;
 mod scans;
@@ -85,13 +86,15 @@ impl State {
         let Inner { engine, catalogue: Catalogue { arrivals, cleanup, .. }, .. } = &*self.0;
         arrivals.begin_boot(engine.begin_boot()?);
         engine.tables.spares.resume()?;
-        let pools = engine.tables.start().chain(arrivals.start_staging());
+        let pools =
+            engine.tables.start().chain(arrivals.start_staging()).chain(engine.start_read_ahead());
         Ok(pools.chain(cleanup.start_cleanup()).chain([engine.start_flusher()]).collect())
     }
 
     pub(crate) fn close(&self) {
         self.0.engine.buffer.close();
         self.0.engine.flusher.close();
+        self.0.engine.read_ahead.close();
         self.arrivals().close();
         self.tables().close();
         self.cleanup().close();

@@ -87,3 +87,21 @@ fn a_change_that_is_to_be_lost_is_not_saved_by_being_stored_on_a_worker() {
     assert_eq!(node.state.get(1, COPY, BALANCE), text(3));
     eventually(|| try_post(&node, 4));
 }
+
+#[test]
+fn keys_that_were_read_ahead_need_no_disk() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    node.fill(1, 20_000);
+    node.flush();
+    let keys = Vec::from_iter((0..20_000_u32).step_by(500).map(|it| it.to_be_bytes().to_vec()));
+    let cached = || keys.iter().filter(|key| node.state.get_cached(1, COPY, key).is_some()).count();
+    assert!(keys[..10].iter().all(|key| node.state.get(1, COPY, key).is_some()));
+    assert!(node.state.has_waited() && cached() < keys.len() / 2);
+
+    node.state.read_ahead(1, COPY, &keys);
+    assert_eq!(cached(), keys.len());
+    assert!(
+        keys.iter().all(|key| node.state.get(1, COPY, key).is_some()) && !node.state.has_waited()
+    );
+}

@@ -46,6 +46,8 @@ pub(crate) struct Balances {
     max_sets: usize,
     /// Of all shards.
     sets: AtomicUsize,
+    /// How many numbers have been forgotten for lack of room.
+    evictions: AtomicUsize,
 }
 
 /// It grows whenever a number finds no room, so a small store takes little memory.
@@ -62,7 +64,13 @@ impl Balances {
     pub(super) fn within(max_bytes: usize) -> Balances {
         let max_sets = max_bytes / SHARDS / size_of::<Set>();
         let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
-        Balances { hashers: Default::default(), shards, max_sets, sets: AtomicUsize::new(0) }
+        Balances {
+            hashers: Default::default(),
+            shards,
+            max_sets,
+            sets: 0.into(),
+            evictions: 0.into(),
+        }
     }
 
     /// The memory that it has taken. That never falls.
@@ -73,6 +81,11 @@ impl Balances {
     /// The most numbers that it can hold.
     pub(crate) fn capacity(&self) -> usize {
         SHARDS * self.max_sets * WAYS
+    }
+
+    /// Whether it has had to forget more than the few that bad luck explains.
+    pub(crate) fn has_overflowed(&self) -> bool {
+        self.evictions.load(Relaxed) > self.capacity() / 100
     }
 
     /// It finds nothing rather than wait for a lock.
@@ -107,7 +120,9 @@ impl Balances {
 
     fn set_in(&self, shard: &mut Shard, name: Name, number: Option<i64>) {
         let before = shard.0.len();
-        shard.set(name, number, self.max_sets);
+        if shard.set(name, number, self.max_sets) {
+            self.evictions.fetch_add(1, Relaxed);
+        }
         if shard.0.len() > before {
             self.sets.fetch_add(shard.0.len() - before, Relaxed);
         }
@@ -147,13 +162,15 @@ impl Shard {
         self.places(name).into_iter().flatten().for_each(|place| prefetch(&self.0[place]));
     }
 
-    fn set(&mut self, name: Name, number: Option<i64>, max_sets: usize) {
+    /// Returns whether another number was forgotten for it.
+    fn set(&mut self, name: Name, number: Option<i64>, max_sets: usize) -> bool {
         match (self.find(name), number) {
             (Some((set, way)), Some(number)) => set.slots[way].1 = number,
             (Some((set, way)), None) => set.tags[way] = 0,
-            (None, Some(number)) => self.insert(name, number, max_sets),
+            (None, Some(number)) => return self.insert(name, number, max_sets),
             (None, None) => {}
         }
+        false
     }
 
     /// `None` while it has no sets.
@@ -179,7 +196,7 @@ impl Shard {
     }
 
     /// It must not hold `name` already.
-    fn insert(&mut self, name: Name, number: i64, max_sets: usize) {
+    fn insert(&mut self, name: Name, number: i64, max_sets: usize) -> bool {
         if self.0.len() < max_sets && self.roomier(name).is_none_or(|(_, vacant)| vacant == 0) {
             let larger = vec![Set::default(); (self.0.len() * 4 / 3 + 1).min(max_sets)];
             let smaller = mem::replace(&mut self.0, larger);
@@ -194,14 +211,15 @@ impl Shard {
                 }
             }
         }
-        self.push(name, number);
+        self.push(name, number)
     }
 
-    fn push(&mut self, name: Name, number: i64) {
-        let Some((place, _)) = self.roomier(name) else { return };
+    fn push(&mut self, name: Name, number: i64) -> bool {
+        let Some((place, vacant)) = self.roomier(name) else { return true };
         let set = &mut self.0[place];
         let way = set.way_for(name);
         (set.tags[way], set.slots[way]) = (name.tag, (name.rest, number));
+        vacant == 0
     }
 }
 
@@ -251,6 +269,7 @@ mod tests {
         let keys = || (0..balances.capacity() / 10 * 9).map(usize::to_be_bytes);
         keys().chain(keys()).for_each(|key| balances.set(&key, Some(b"1")));
         assert!(keys().filter(|key| balances.get(key).is_none()).count() < keys().count() / 1000);
+        assert!(!balances.has_overflowed());
         let sets: usize = balances.shards.iter().map(|it| it.lock().0.capacity()).sum();
         assert!(sets * size_of::<Set>() == balances.bytes() && balances.bytes() <= 64 << 20);
     }
@@ -262,6 +281,6 @@ mod tests {
         used().for_each(|key| balances.set(&key, Some(b"1")));
         let others = (balances.capacity()..5 * balances.capacity()).map(usize::to_be_bytes);
         others.for_each(|key| balances.offer(&key, b"2"));
-        assert!(used().all(|key| balances.get(&key) == Some(1)));
+        assert!(used().all(|key| balances.get(&key) == Some(1)) && balances.has_overflowed());
     }
 }

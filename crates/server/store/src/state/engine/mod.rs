@@ -9,6 +9,7 @@ use super::{
     READ,
     buffer::{Buffer, Stripe},
     keys::{self, Key},
+    read_ahead::ReadAhead,
     record::{Current, Setting, deletion, setting},
     tables::{Tables, ingest::remove_leftovers},
 };
@@ -28,6 +29,7 @@ pub struct Engine {
     pub(super) buffer: Buffer,
     pub(super) flusher: Flusher,
     pub(super) lookups: Lookups,
+    pub(super) read_ahead: ReadAhead,
     synced: AtomicU64,
     /// Calls back after a commit of the log that has yet to begin.
     after_commit: Arc<OnceLock<AfterCommit>>,
@@ -41,9 +43,17 @@ impl Engine {
         let buffer = Buffer::new(sizes.buffer_bytes);
         let tables = Arc::new(Tables::open(directory, sizes, buffer.flush_bytes() as u64)?);
         let flusher = Flusher::new(sizes.deletion_timeout);
-        let (lookups, synced, after_commit, readers_ahead) = Default::default();
-        let engine =
-            Engine { buffer, flusher, lookups, synced, after_commit, readers_ahead, tables };
+        let (lookups, read_ahead, synced, after_commit, readers_ahead) = Default::default();
+        let engine = Engine {
+            buffer,
+            flusher,
+            lookups,
+            read_ahead,
+            synced,
+            after_commit,
+            readers_ahead,
+            tables,
+        };
         if directory.is_new {
             engine.set(Key::Store, &directory.store);
             engine.flush();

@@ -13,6 +13,7 @@ use crate::{
         disk_reads::watched,
         keys::{Table, is_number},
         merge::{Direction, Visit, merge, with_second_try},
+        read_ahead::noting_waits,
     },
 };
 use quillmark_model::GroupId;
@@ -70,7 +71,8 @@ impl Engine {
             return Ok(append(value, out));
         }
         self.look_beneath_buffer(key, out, |out| {
-            let value = watched(|| self.tables.database.db.get_pinned_opt(key, options()))?;
+            let get = || self.tables.database.db.get_pinned_opt(key, options());
+            let value = watched(|| noting_waits(get))?;
             if let Some(value) = value.as_ref().filter(|_| is_number(key)) {
                 self.tables.caches.balances.set(key, Some(value));
             }
@@ -163,4 +165,6 @@ pub(crate) struct Lookups {
     pub(crate) all: Counter,
     /// Those that a worker gave up, since they needed the disk.
     pub(crate) uncached: Counter,
+    /// Those that were read ahead of need, in parallel.
+    pub(crate) ahead: Counter,
 }

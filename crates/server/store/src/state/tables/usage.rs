@@ -17,6 +17,8 @@ const MAX_ACCOUNTS: usize = 32;
 pub struct Usage {
     /// Of them all.
     pub bytes: u64,
+    /// How many balances and other numbers they hold, with those that newer files have overwritten.
+    pub numbers: u64,
     /// The accounts that have most in files of their own, history included: a key of each within its copy, and the
     /// size of those files. That falls short by the files that it shares, which are two for each section of a run at most.
     pub accounts: Vec<(Vec<u8>, u64)>,
@@ -39,12 +41,23 @@ impl Usage {
         let named = |(file, bytes): (&File, u64)| (file.first[COPY_PREFIX_BYTES..].to_vec(), bytes);
         Usage {
             bytes: tables.iter().flatten().map(|file| file.bytes).sum(),
+            numbers: tables[Table::Numbers as usize].iter().map(|file| file.entries).sum(),
             accounts: largest.into_iter().take(MAX_ACCOUNTS).map(named).collect(),
         }
     }
 }
 
 impl Tables {
+    /// How many balances and other numbers fit in memory.
+    pub fn room_for_numbers(&self) -> u64 {
+        self.caches.balances.capacity() as u64 / 10 * 9
+    }
+
+    /// Whether there are more, so that some postings must read the disk. It never waits.
+    pub fn has_too_many_numbers(&self) -> bool {
+        self.caches.balances.has_overflowed() && self.usage().numbers > self.room_for_numbers()
+    }
+
     /// What the files take. It never waits for the disk.
     pub fn usage(&self) -> Arc<Usage> {
         self.compaction.usage.lock().clone()
