@@ -33,20 +33,24 @@ impl SpaceGauge {
 
 fn measure(node: &Node, view: &View) -> Space {
     let (usage, room) = (node.state.tables().usage(), node.state.room());
+    // Lingering copies are purged before their room is needed, so no replica should move on their account.
+    let lingering_bytes = node.state.cleanup().unpurged_bytes().min(usage.bytes);
+    let lingering_bytes = if room.is_short() { 0 } else { lingering_bytes };
     let space = Space {
-        data_bytes: usage.bytes,
-        free_bytes: room.free_bytes,
+        data_bytes: usage.bytes - lingering_bytes,
+        free_bytes: room.free_bytes + lingering_bytes,
         reserve_bytes: room.reserve_bytes,
         is_full: room.is_full,
         replicas: view.map().settled_replicas(node.settings.id),
-        removed: (node.state.cleanup().cleanups_pending() + node.state.cleanup().unpurged_copies())
+        removed: (node.state.cleanup().cleanups_pending()
+            + if room.is_short() { node.state.cleanup().unpurged_copies() } else { 0 })
             as u64,
         accounts: Vec::new(),
     };
     space.with_accounts(accounts(&usage).map(|(_, size)| size))
 }
 
-/// What an operator should know of a disk that is filling up, until it is full.
+/// What an operator should know of a disk that is filling up, until it is full, and of data that has outgrown the memory.
 pub(crate) fn notices(node: &Node, view: &View) -> Vec<String> {
     let (space, usage) = (measure(node, view), node.state.tables().usage());
     let refused = accounts(&usage).filter(|(_, it)| view.refused_accounts().contains(&it.hash));
@@ -59,7 +63,17 @@ pub(crate) fn notices(node: &Node, view: &View) -> Vec<String> {
         )
     });
     let limit = "its disk has too little room for more replicas, even to repair a group";
-    refusals.chain((space.is_at_limit() && !space.is_full).then(|| limit.into())).collect()
+    let cold = node.state.tables().has_too_many_numbers().then(|| {
+        format!(
+            "it stores more balances than the {} that fit in its memory, so postings wait for the \
+             disk (raise --memory, or add a node)",
+            node.state.tables().room_for_numbers()
+        )
+    });
+    refusals
+        .chain((space.is_at_limit() && !space.is_full).then(|| limit.into()))
+        .chain(cold)
+        .collect()
 }
 
 pub(crate) fn accounts(usage: &Usage) -> impl Iterator<Item = (&[u8], AccountSize)> {

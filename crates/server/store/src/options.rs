@@ -69,8 +69,8 @@ impl Options {
             // journal/14-overlapping-syncs.md and journal/03-removal-and-cleanup.md.
             sync_delay: Duration::ZERO,
             delete_delay: Duration::ZERO,
-            // A full node's data turns over twice in that time, so merges get there first.
-            max_lingering: Duration::from_secs(3 * 24 * 3600),
+            // Even a purge of all of a full node then takes only 12 MB/s.
+            max_lingering: Duration::from_secs(24 * 3600),
             // A full node flushes about as often anyway.
             deletion_timeout: Duration::from_secs(30),
             idle_spare_lifetime: Duration::from_secs(2),

@@ -2,8 +2,8 @@
 
 use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
-    Answer, Collection, Credit, EncodedReply, Errand, Expiry, Oversized, Payee, Promotion, Stretch, Trace,
-    Traced, Work,
+    Answer, Collection, Credit, EncodedReply, Errand, Expiry, Oversized, Payee, Promotion, Stretch,
+    Trace, Traced, Work,
     draft::chain,
     entry::OpRef,
     history::{Label, has_change_after},

@@ -1,6 +1,8 @@
 //! What the rules of transactions need from a group's ledger.
 
-use crate::{Answer, Collection, Credit, Expiry, Oversized, Payee, Promotion, Stretch, Trace, Traced, Work};
+use crate::{
+    Answer, Collection, Credit, Expiry, Oversized, Payee, Promotion, Stretch, Trace, Traced, Work,
+};
 use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.

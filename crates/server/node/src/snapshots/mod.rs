@@ -32,8 +32,10 @@ use tokio::{runtime::Handle, task::block_in_place};
 const SENT_BYTES_PER_SECOND: f64 = 160_000_000.0;
 /// These are written to the disk that the log syncs on.
 const RECEIVED_BYTES_PER_SECOND: f64 = 160_000_000.0;
+/// A group that has lost a copy is one failure from stopping. The store takes in about 400 MB/s.
+const REPAIRED_BYTES_PER_SECOND: f64 = 300_000_000.0;
 /// At this share four receivers still restore a full node in half an hour.
-const MIN_REPAIR_SHARE: f64 = 0.5;
+const MIN_REPAIR_SHARE: f64 = 0.27;
 /// Entries are logged, applied and compacted, where a snapshot is written once. This makes up for
 /// three minutes at full load in about one. The governor has no say, since a steady pace harms less.
 const CAUGHT_UP_BYTES_PER_SECOND: f64 = 28_000_000.0;
@@ -90,7 +92,8 @@ impl Snapshots {
             pacer.set_share(transfers);
         }
         for pacer in [&self.sending.repairs, &self.receiving.repairs] {
-            pacer.set_share(others.max(MIN_REPAIR_SHARE));
+            // They start from more than other work, and so give way faster.
+            pacer.set_share(others.powi(2).max(MIN_REPAIR_SHARE));
         }
         for pacer in [&self.archiving, &self.scrubbing] {
             pacer.set_share(others);

@@ -1,6 +1,6 @@
 //! Holds transfers to a bandwidth.
 
-use super::STRIDE_BYTES;
+use super::{REPAIRED_BYTES_PER_SECOND, STRIDE_BYTES};
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_model::GroupId;
@@ -9,9 +9,11 @@ use tokio::time::Instant;
 
 /// Makes a flood of tiny snapshots count for the work that installing each one causes.
 const BYTES_PER_SNAPSHOT: usize = 96_000;
-/// A group is down until its urgent snapshot arrives, so those have a larger allowance of their own.
+/// Repairs have more bandwidth, but may install hardly more snapshots a second.
+const BYTES_PER_REPAIR: usize = 150_000;
+/// A group is down until its urgent snapshot arrives, so those have an allowance of their own, which the governor never cuts.
 /// All spooled entries are sent on it too, since their receiver sets their pace.
-const URGENT_BYTES_PER_SECOND: f64 = 200_000_000.0;
+const URGENT_BYTES_PER_SECOND: f64 = REPAIRED_BYTES_PER_SECOND;
 
 pub(super) struct Pacers {
     pub(super) ordinary: Pacer,
@@ -25,8 +27,8 @@ impl Pacers {
     pub(super) fn new(bytes_per_second: f64) -> Pacers {
         Pacers {
             ordinary: Pacer::new(bytes_per_second, BYTES_PER_SNAPSHOT),
-            repairs: Pacer::new(bytes_per_second, BYTES_PER_SNAPSHOT),
-            urgent: Pacer::new(URGENT_BYTES_PER_SECOND, BYTES_PER_SNAPSHOT / 4),
+            repairs: Pacer::new(REPAIRED_BYTES_PER_SECOND, BYTES_PER_REPAIR),
+            urgent: Pacer::new(URGENT_BYTES_PER_SECOND, BYTES_PER_REPAIR / 4),
         }
     }
 

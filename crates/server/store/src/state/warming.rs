@@ -25,8 +25,8 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-/// At a start. One would take over a minute for a full node's numbers.
-const THREADS: usize = 4;
+/// At a start, there is one for each core up to this. One alone would take two minutes for a full node's numbers.
+const MAX_THREADS: usize = 16;
 /// Fewer copies have too few numbers to be worth reading ahead for.
 const MANY_COPIES: usize = 256;
 /// How many numbers are read with one iterator, which keeps old files on the disk.
@@ -91,7 +91,8 @@ impl Warming {
     }
 
     fn load_side_by_side(&self, copies: &Copies, room: usize) {
-        let (room, each) = (&Mutex::new(room), copies.len().div_ceil(THREADS).max(2 * MANY_COPIES));
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let (room, each) = (&Mutex::new(room), copies.len().div_ceil(threads).max(2 * MANY_COPIES));
         thread::scope(|scope| {
             for part in &copies.iter().map(|(&copy, &group)| (copy, group)).chunks(each) {
                 let part = Copies::from_iter(part);

@@ -32,6 +32,8 @@ fn after_a_sparse_wave() -> (TempDir, Node) {
     eventually(|| node.state.cleanup().cleanups_pending() == 0);
     assert_eq!(large_files(&directory), before);
     assert_eq!(node.state.cleanup().lingering_copies(), removed().count());
+    let bytes = removed().count() as u64 * u64::from(KEYS) * 100;
+    assert!((bytes / 2..2 * bytes).contains(&node.state.cleanup().unpurged_bytes()));
     (directory, node)
 }
 
@@ -39,6 +41,7 @@ fn await_purge(node: &Node, gone: impl Fn(GroupId) -> bool) {
     eventually(|| {
         node.state.cleanup().lingering_copies() == 0 && node.state.cleanup().cleanups_pending() == 0
     });
+    assert_eq!(node.state.cleanup().unpurged_bytes(), 0);
     for group in 0..GROUPS {
         assert_eq!(on_disk(node, group), if gone(group) { 0 } else { KEYS as usize });
         assert!(!node.state.cleanup().is_listed(group, CopyId::BOOTSTRAP));

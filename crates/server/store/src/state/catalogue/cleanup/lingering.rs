@@ -2,7 +2,8 @@
 //!
 //! A file holds parts of many copies, so purging one in a hundred would rewrite much of the store. Such
 //! copies *linger*: they stay on the list of garbage, and every merge drops their keys for nothing. All are
-//! purged together once that is worth its cost, or room is short, or a file is damaged, or one's time is up.
+//! purged together once that is worth its cost, or room is short, or a file is damaged.
+//! Otherwise their files are rewritten slowly, to meet their `deadline`.
 
 use super::{
     Cleanup,
@@ -19,35 +20,68 @@ use parking_lot::Mutex;
 use rocksdb::Range;
 use std::{
     collections::BTreeMap,
+    mem,
     slice::from_ref,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
 /// A purge is worthwhile if it writes at most so many bytes for each that it frees, and a few more.
 const MAX_COST: u64 = 2;
 const NEGLIGIBLE_BYTES: u64 = 16 << 20;
-/// Of the room that the files have. From here on placement moves replicas away, so dead bytes must not count.
-const MAX_PERCENT_USED: u64 = 60;
+/// Of the room that the files have. Placement sends no replicas beyond 80%, but it does not count lingering bytes.
+const MAX_PERCENT_USED: u64 = 85;
+/// So many copies are measured anew in each turn, since that may read indexes.
+const MEASURED_AT_ONCE: usize = 8;
 
 pub(crate) struct Lingering {
     limit: Duration,
     /// By number.
     copies: Mutex<BTreeMap<u64, (Garbage, Leftover)>>,
+    /// The sum of theirs.
+    bytes: AtomicU64,
+}
+
+/// How far the measuring of lingering copies has come.
+#[derive(Default)]
+pub(super) struct Measured {
+    /// The number of the next copy.
+    next: u64,
+    /// The size of all files when this round began.
+    file_bytes: u64,
 }
 
 impl Lingering {
     pub(super) fn new(limit: Duration) -> Lingering {
-        Lingering { limit, copies: Mutex::default() }
+        Lingering { limit, copies: Mutex::default(), bytes: 0.into() }
     }
 
     pub(crate) fn add(&self, garbage: Garbage, leftover: Leftover) {
-        self.copies.lock().insert(garbage.number(), (garbage, leftover));
+        let mut copies = self.copies.lock();
+        let old = copies.insert(garbage.number(), (garbage, leftover));
+        self.bytes.store(
+            self.bytes.load(Relaxed) + leftover.bytes - old.map_or(0, |it| it.1.bytes),
+            Relaxed,
+        );
     }
 
     /// They are gone from the disk, or are stuck.
     pub(super) fn forget(&self, numbers: &Numbers) {
-        self.copies.lock().retain(|number, _| !numbers.contains(number));
+        let mut copies = self.copies.lock();
+        copies.retain(|number, _| !numbers.contains(number));
+        self.bytes.store(copies.values().map(|it| it.1.bytes).sum(), Relaxed);
+    }
+
+    /// By number, the seconds that are left for each copy that has used half of its time.
+    pub(super) fn in_second_half(&self, now: u64) -> BTreeMap<u64, u64> {
+        let (limit, copies) = (self.limit.as_secs(), self.copies.lock());
+        let left = copies
+            .iter()
+            .map(|(&number, it)| (number, limit.saturating_sub(now.abs_diff(it.1.since))));
+        left.filter(|&(_, seconds)| seconds <= limit / 2).collect()
     }
 
     /// Those of `numbers` that may have keys in `file`.
@@ -71,6 +105,29 @@ impl Cleanup {
     /// Those of them that still take room in the state store.
     pub fn unpurged_copies(&self) -> usize {
         self.lingering.copies.lock().len()
+    }
+
+    /// About what they take of its files. It never waits.
+    pub fn unpurged_bytes(&self) -> u64 {
+        self.lingering.bytes.load(Relaxed)
+    }
+
+    /// Measures the next few copies anew, since merges shrink them. It rests while the files stay as they are.
+    pub(super) fn measure_lingering(&self, measured: &mut Measured) {
+        let file_bytes = self.engine.tables.usage().bytes;
+        if measured.next == 0 && mem::replace(&mut measured.file_bytes, file_bytes) == file_bytes {
+            return;
+        }
+        let copies = self.lingering.copies.lock();
+        let next = Vec::from_iter(
+            copies.range(measured.next..).take(MEASURED_AT_ONCE).map(|it| it.1.clone()),
+        );
+        drop(copies);
+        measured.next = next.last().map_or(0, |it| it.0.number() + 1);
+        for (garbage, leftover) in next {
+            let bytes = self.bytes_of_copy(garbage.number()).min(leftover.bytes);
+            self.lingering.add(garbage, Leftover { bytes, ..leftover });
+        }
     }
 
     /// Has the compactions that begin from now on drop these copies and the lingering ones. Returns them all.
@@ -100,7 +157,7 @@ impl Cleanup {
     }
 
     fn forbids_lingering(&self) -> bool {
-        let (Lingering { limit, copies }, now) = (&self.lingering, unix_seconds());
+        let (Lingering { limit, copies, .. }, now) = (&self.lingering, unix_seconds());
         // A clock that has gone back must not keep them for longer.
         let is_overdue = |it: &Leftover| now.abs_diff(it.since) >= limit.as_secs();
         let has_overdue = copies.lock().values().any(|it| is_overdue(&it.1));

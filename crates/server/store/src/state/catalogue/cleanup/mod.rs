@@ -6,6 +6,7 @@
 //! and is tried again. One whose files hold mostly other data is left `lingering`.
 //! That of a removed replica stays listed once it is `purged`, until its entries have been erased too.
 
+mod deadline;
 pub(crate) mod lingering;
 mod purge;
 pub(crate) mod purged;
@@ -67,6 +68,8 @@ pub struct Cleanup {
 struct Purger {
     stuck: Vec<Garbage>,
     retry: Duration,
+    allowance: deadline::Allowance,
+    measured: lingering::Measured,
 }
 
 impl Cleanup {
@@ -115,8 +118,15 @@ impl Cleanup {
     }
 
     pub(crate) fn start_cleanup(self: &Arc<Self>) -> impl Iterator<Item = JoinHandle<()>> {
-        let (cleanup, mut purger) =
-            (self.clone(), Purger { stuck: Vec::new(), retry: FIRST_RETRY });
+        let (cleanup, mut purger) = (
+            self.clone(),
+            Purger {
+                stuck: Vec::new(),
+                retry: FIRST_RETRY,
+                allowance: <_>::default(),
+                measured: <_>::default(),
+            },
+        );
         let purging =
             signal::repeat_nicely("cleanup", NICENESS, move || cleanup.purge_next(&mut purger));
         let prepare = |_| {
@@ -146,6 +156,8 @@ impl Cleanup {
 
     /// Waits for some copies to be ready, and deletes them. `None` once closed.
     fn purge_next(self: &Arc<Self>, purger: &mut Purger) -> Option<()> {
+        self.purge_by_deadline(&mut purger.allowance)?;
+        self.measure_lingering(&mut purger.measured);
         if self.ready.wait_for(purger.retry, |ready| !ready.is_empty())?.is_empty() {
             let is_retry = !purger.stuck.is_empty() || self.engine.tables.has_damaged_file();
             let has_retried = self.engine.tables.retry_damaged_records()?;
