@@ -12,6 +12,7 @@ use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::Command;
 use quillmark_proto::{FollowRequest, Op};
 use quillmark_replica::Role;
+use std::{cell::Cell, rc::Rc};
 
 const FAR_AHEAD: u64 = u64::MAX / 2;
 
@@ -93,8 +94,21 @@ fn a_leader_that_never_heard_a_closing_learns_of_it_from_its_votes() {
         use quillmark_model::Body::{Append, RequestVote};
         from == witness && matches!(packet, Packet::Message(_, it) if matches!(it.body, Append { .. } | RequestVote { .. }))
     }));
+    // Heartbeats carry ledger time too, and would hide a vote that did not.
+    let voted_at = Rc::new(Cell::new(0));
+    let seen = voted_at.clone();
+    simulation.network.filters.push(Box::new(move |from, _, packet| {
+        if let Packet::Message(_, it) = packet
+            && let quillmark_model::Body::Vote { granted: true, time, .. } = it.body
+            && from == witness
+        {
+            seen.set(time);
+        }
+        false
+    }));
     simulation.begin_absence(Absence::Down(leader));
     assert!(simulation.write_at(ignorant) > FAR_AHEAD);
+    assert!(voted_at.get() >= FAR_AHEAD);
     simulation.check_books();
 }
 
