@@ -147,6 +147,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 180. [Table reuse](180-table-reuse.md). New tables overwrite the files of deleted ones, and all bulk work shares one budget.
 171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
 170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.
+161. [No old peers](161-no-old-peers.md). Version 0.4 is installed by stopping every node, so no protocol exists twice.
+162. [Capacity tests run alone](162-capacity-tests-run-alone.md).
 153. [Searching for the metadata group's leader by lot](153-searches-by-lot.md).
 160. [Thin link-time optimisation](160-build-time.md).
 152. [Proxies that repeat calls](152-repeating-proxies.md). A client marks its HTTP/2 settings, and without the mark a refusal leaves a write in doubt.
