@@ -154,6 +154,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 152. [Proxies that repeat calls](152-repeating-proxies.md). A client marks its HTTP/2 settings, and without the mark a refusal leaves a write in doubt.
 151. [An abort is proved before it is logged](151-aborts-are-proved.md).
 150. [Room to finish what was let in](150-room-to-finish.md).
+175. [Month-end outlasts the expiry of plain changes](175-month-end.md).
 
 ## Checks
 

@@ -107,7 +107,11 @@ func (c *Client) statementPage(ctx context.Context, account string, wanted *wire
 
 func changeOf(it *wire.Change) Change {
 	key := func(it *wire.KeyChange) KeyChange {
-		return KeyChange{Key: string(it.Key), Value: valueOf(it.Value), Delta: it.Delta}
+		delta := it.Delta
+		if delta == nil {
+			delta = it.DeltaSum
+		}
+		return KeyChange{Key: string(it.Key), Value: valueOf(it.Value), Delta: delta}
 	}
 	return Change{
 		Account:   string(it.Account),

@@ -539,3 +539,6 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 633 | [A backup gave up after 3 s of errors from S3](633-s3-retries-end-in-seconds.md) | fixed | `an_outage_is_outlasted_but_a_wrong_address_or_a_missing_feature_is_not` | A bucket that keeps failing holds a backup for ten minutes |
 | 634 | [A backup failed in a bucket with Object Lock](634-bucket-with-object-lock.md) | fixed | `every_write_has_the_checksum_that_object_lock_demands` | None |
 | 670 | [A balance that was imported or restored made its first posting read three disks](670-imported-balances-are-cold.md) | fixed | `a_restored_balance_is_among_the_numbers_and_its_load_can_be_repeated` | Such balances take memory from the start |
+| 656 | [One `put` made every earlier trial balance and export fail, a day later](656-one-put-blocks-month-end.md) | fixed | `month_end_outlasts_the_expiry_of_plain_changes` | An account that is never changed keeps up to 32 changes until `history expire` |
+| 657 | [Two adds to one key left no amount in statements and the feed](657-two-adds-lose-their-amount.md) | fixed | `a_statement_is_final_and_shows_the_replay_whatever_the_order_of_decisions` | Changes from before version 0.4 still lack the sum |
+| 658 | [A deleted and expired value stayed in the logs of idle nodes](658-expired-value-stays-in-the-log.md) | fixed | `entries_leave_an_idle_log_each_time_that_history_expires` | A quiet node whose history keeps expiring writes a new log file every hour |

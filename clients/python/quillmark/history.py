@@ -68,6 +68,12 @@ class KeyChange:
     delta: int | None  # What was added, if that was all that was done to it.
 
 
+def _added(key: wire.KeyChange) -> int | None:
+    if key.HasField("delta"):
+        return key.delta
+    return key.delta_sum if key.HasField("delta_sum") else None
+
+
 @dataclass(frozen=True)
 class Change:
     """What one write did to one account."""
@@ -89,7 +95,7 @@ class Change:
         keys = {
             key.key: KeyChange(
                 key.value if key.HasField("value") else None,
-                key.delta if key.HasField("delta") else None,
+                _added(key),
             )
             for key in it.keys
         }

@@ -93,10 +93,10 @@ function change({ account, time, requestId, accounts, memo, keys }: wire.Change)
     requestId: buffer(requestId),
     accounts,
     memo: buffer(memo),
-    keys: keys.map(({ key, value, delta }) => ({
+    keys: keys.map(({ key, value, delta, deltaSum }) => ({
       key: buffer(key),
       value: value ? buffer(value) : null,
-      delta: delta ?? null,
+      delta: delta ?? deltaSum ?? null,
     })),
   };
 }

@@ -10,6 +10,7 @@ pub(crate) const HELP: &str = r#"A line says what one write did to one account:
   {"account":"shop","time":"1769817600000000000","date":"2026-01-31T00:00:00Z","request_id":"5f0c…",
    "accounts":2,"memo":"tea","keys":[{"key":"balance","value":"130","delta":30}]}
 `time` is a string, since many readers would round it. A key that was deleted has no `value`.
+`delta` is the sum of the write's adds to a key, and is missing if it also put or deleted that key.
 A field that is not UTF-8 is given in base64 instead, with _base64 added to its name."#;
 
 /// It has no line break.
@@ -29,10 +30,10 @@ pub(crate) fn hex(id: &[u8]) -> String {
     id.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-fn key(KeyChange { key, value, delta }: &KeyChange) -> String {
+fn key(change @ KeyChange { key, value, .. }: &KeyChange) -> String {
     let mut fields = vec![field("key", key)];
     fields.extend(value.as_ref().map(|value| field("value", value)));
-    fields.extend(delta.map(|delta| format!(r#""delta":{delta}"#)));
+    fields.extend(change.added().map(|delta| format!(r#""delta":{delta}"#)));
     format!("{{{}}}", fields.join(","))
 }
 
@@ -51,8 +52,13 @@ mod tests {
     #[test]
     fn any_bytes_stay_within_their_field() {
         let keys = vec![
-            KeyChange { key: "balance".into(), value: Some("7".into()), delta: Some(-3) },
-            KeyChange { key: vec![0xff].into(), value: None, delta: None },
+            KeyChange {
+                key: "balance".into(),
+                value: Some("7".into()),
+                delta: None,
+                delta_sum: Some(-3),
+            },
+            KeyChange { key: vec![0xff].into(), ..KeyChange::default() },
         ];
         let (account, memo, request_id) = ("a".into(), "\"}\n".into(), vec![1, 0xab].into());
         let line = line(&Change { account, time: 1, request_id, accounts: 2, memo, keys });

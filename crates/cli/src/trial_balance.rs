@@ -12,6 +12,9 @@ pub(crate) struct Arguments {
     /// The key to add up. An account without it counts as 0
     #[arg(default_value = "balance")]
     key: String,
+    /// Only the accounts whose names begin with this, such as those of one currency
+    #[arg(long, value_name = "P", default_value = "", hide_default_value = true)]
+    prefix: String,
     #[command(flatten)]
     at: At,
     #[command(flatten)]
@@ -20,11 +23,11 @@ pub(crate) struct Arguments {
     target: Target,
 }
 
-pub(crate) async fn run(Arguments { key, at, spelling, target }: Arguments) -> Result<()> {
-    let key = spelling.name(&key)?;
+pub(crate) async fn run(Arguments { key, prefix, at, spelling, target }: Arguments) -> Result<()> {
+    let (key, prefix) = (spelling.name(&key)?, spelling.name(&prefix)?);
     ensure!((1..=NAME_BYTES).contains(&key.len()), "a key must be 1 to {NAME_BYTES} bytes");
     let reader = target.reader().await?;
-    let add_up = async |time| trial_balance(&reader, key, time).await;
+    let add_up = async |time| trial_balance(&reader, key, prefix, time).await;
     let TrialBalance { sum, accounts } = at.read(&reader, add_up).await?;
     eprintln!("Accounts that hold the key: {accounts}.");
     println!("{sum}");

@@ -6,6 +6,13 @@ use crate::{
 };
 use prost::Message;
 
+impl crate::KeyChange {
+    /// What the write added to the key, in one add or several, if that was all that it did to it.
+    pub fn added(&self) -> Option<i64> {
+        self.delta.or(self.delta_sum)
+    }
+}
+
 impl Reply {
     /// For a request of one operation, which has no version.
     pub fn done(result: OpResult, time: u64) -> Reply {

@@ -237,7 +237,8 @@ async fn expiry_takes_plain_changes_in_time_and_payments_when_asked_and_leaves_n
         let page = cluster.client.statement_page(account.to_owned(), wanted).await.unwrap();
         (page.after, page.changes)
     };
-    let written = kept(&cluster, &plain).await.1[0].time;
+    // Its first change has only made keys, and would not expire by age alone.
+    let written = cluster.client.execute(plain.clone(), [Op::delete("note")]).await.unwrap().time;
     assert_eq!(cluster.client.now().await.unwrap().kept_after, 0);
     assert_eq!(cluster.shell("history keep").await.succeeds(), "24h\n");
     cluster.shell("history keep 1s").await.fails_with("pass --yes");

@@ -74,7 +74,8 @@ async fn no_history_expires_by_a_revived_setting_until_an_operator_has_confirmed
         cluster.restart(node).await;
     }
     cluster.shell("cluster wait").await.succeeds();
-    cluster.client.put("alice", "state", "open").await.unwrap();
+    // A change that only makes keys would not expire by age.
+    cluster.client.execute("alice", [Op::put("state", "open"), Op::delete("draft")]).await.unwrap();
     assert!(cluster.shell("status").await.succeeds().contains(ADVICE));
     cluster.shell(&format!("backup {path}")).await.succeeds();
 
@@ -103,4 +104,25 @@ async fn a_restore_that_is_refused_changes_no_setting() {
     cluster.shell("history keep 1h --yes").await.succeeds();
     cluster.shell(&format!("restore --no-wait {path}")).await.fails_with("is not empty");
     assert_eq!(cluster.shell("history keep").await.succeeds(), "1h\n");
+}
+
+#[tokio::test]
+async fn month_end_outlasts_the_expiry_of_plain_changes() {
+    let cluster = Cluster::start(3).await;
+    let shell = async |line: &str| cluster.shell(line).await.succeeds();
+    let month_end = shell("transfer bank usd/alice 100 --no-floor").await.trim().to_owned();
+    let at = |command| format!("{command} --at {month_end}");
+    shell("put usd/bob name Bob").await;
+    for _ in 0..2 {
+        shell("put settings mode quiet").await;
+        shell("add eur/till balance 5").await;
+    }
+    shell("history keep 1s --yes").await;
+    for account in ["settings", "eur/till"] {
+        until("its changes have expired", async || lines(&cluster, account).await == 0).await;
+    }
+    assert_eq!(shell(&format!("statement usd/bob --after {month_end}")).await.lines().count(), 1);
+    assert_eq!(shell(&at("trial-balance --prefix usd/")).await, "100\n");
+    assert_eq!(shell(&at("trial-balance --prefix settings")).await, "0\n");
+    cluster.shell(&at("trial-balance")).await.fails_with("`eur/till` keeps its balances only from");
 }

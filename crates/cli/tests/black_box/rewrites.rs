@@ -82,7 +82,8 @@ async fn bookmark(cluster: &Cluster) -> Vec<(bytes::Bytes, bytes::Bytes)> {
 async fn a_restore_that_is_interrupted_at_its_very_end_is_finished_though_history_has_expired() {
     let (cluster, directory) = (Cluster::start(3).await, scratch());
     let path = directory.path().display();
-    cluster.client.put("shop", "owed", "30").await.unwrap();
+    // A change that only makes keys would not expire by age.
+    cluster.client.execute("shop", [Op::put("owed", "30"), Op::delete("draft")]).await.unwrap();
     cluster.shell(&format!("backup {path}")).await.succeeds();
     let (saved, cluster) = (export(&cluster).await, replace(cluster, 3, GROUPS).await);
     let restore = &mut cluster.command(&format!("restore --no-wait --take-over {path}"));

@@ -7,7 +7,7 @@
 //!
 //! Decisions arrive out of order. So while a group has intents, its changes wait until they [settle](settling).
 //!
-//! Old changes [expire](expiry). The feed takes the newest as [news], and reads others by the [stretch].
+//! Old changes [expire](expiry), but for an account's [opening]. The feed takes the newest as [news], and reads others by the [stretch].
 //! A [cut] undoes the changes after its time, and a restore [loads](load) the others.
 
 mod audit;
@@ -21,6 +21,7 @@ mod legibility;
 mod load;
 mod news;
 mod oldest;
+mod opening;
 mod outbox;
 mod page;
 mod pieces;
@@ -53,7 +54,7 @@ pub(crate) use recency::has_change_after;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};
 pub use trace::{Trace, Traced, visit_commits};
-pub(crate) use trail::{KeyChange, Trail};
+pub(crate) use trail::{Added, KeyChange, Trail};
 pub use walk::Place;
 
 use crate::{
@@ -157,7 +158,11 @@ impl Recorder {
     pub(crate) fn forgo(&mut self, account: Account<'_>, time: u64, group: &mut Group<'_, '_>) {
         self.end_pages(group.overlay);
         let old = Cutoff::of(account, group.overlay);
-        Cutoff { kept_after: time, ..old }.replace(old, account, group.overlay);
+        Cutoff { kept_after: time, balance_after: time, ..old }.replace(
+            old,
+            account,
+            group.overlay,
+        );
         group.extent.note_change(time, false);
         (group.extent.kept_after, self.news_after) = (time, None);
     }

@@ -7,7 +7,7 @@ pub use scan::SCAN_BYTES;
 use crate::{
     encoding::{OpenField, Writer, string_key},
     entry::OpRef,
-    history::{KeyChange, Trail},
+    history::{Added, KeyChange, Trail},
     keys::Account,
     numbers::{self, NumberNames},
     overlay::{Overlay, Slot},
@@ -217,7 +217,12 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
             if delta.is_some() || value.is_some_and(is_number) { NUMBERS } else { ENTRIES };
         self.ending = Ending::Changed;
         if let Some(trail) = &mut self.trail {
-            trail.note(KeyChange { key, before: edits.value(old), after: value, delta });
+            trail.note(KeyChange {
+                key,
+                before: edits.value(old),
+                after: value,
+                added: delta.map_or(Added::Unknown, Added::One),
+            });
         }
         if edits.key(old)[0] == section {
             return edits.set(old, value);

@@ -49,7 +49,7 @@ pub async fn audit(reader: &Reader, mut after: u64, through: u64) -> Result<Audi
 }
 
 async fn audit_span(reader: &Reader, after: u64, time: u64) -> Result<Audit> {
-    let cut = Cut { time, history_after: Some(after), only_key: Some("".into()) };
+    let cut = Cut { time, history_after: Some(after), only_key: Some("".into()), ..Cut::default() };
     let begin = || (Audit::new(after, time, GROUP_CAPACITY), true);
     let add = |(group, is_understood): &mut (Audit, bool), records: Vec<Record>| {
         *is_understood &= records.iter().all(|it| group.add(&it.account, &it.value).is_some());

@@ -25,8 +25,11 @@ impl Contents {
         reader: &Reader,
         groups: Vec<u64>,
     ) -> Result<(Contents, Vec<u64>)> {
-        let cut =
-            Cut { time: reader.time_for_cut(None).await?, history_after: Some(0), only_key: None };
+        let cut = Cut {
+            time: reader.time_for_cut(None).await?,
+            history_after: Some(0),
+            ..Cut::default()
+        };
         let add = |group: &mut Contents, mut records: Vec<Record>| {
             records.retain(|it| it.account != ACCOUNT);
             *group = group.and(Contents::of(&records));

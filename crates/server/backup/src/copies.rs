@@ -182,7 +182,13 @@ struct Reading<S: Source> {
 impl<S: Source> Reading<S> {
     async fn next(&mut self) -> Result<Option<Kind>, Status> {
         if self.scan.is_at_end() {
-            return Ok(Some(self.verdict(&self.scan)));
+            return match (self.verdict(&self.scan), self.scan.lost_balance()) {
+                (Kind::End(_), Some((account, time))) => Err(Status::out_of_range(format!(
+                    "that time is too old: the account `{}` keeps its balances only from {time} on",
+                    quillmark_proto::shown(account)
+                ))),
+                (verdict, _) => Ok(Some(verdict)),
+            };
         }
         let (mut scan, first_hash) = (self.scan.clone(), self.call.first_hash);
         let read = |copy: Scanner<'_>| match self.call.names_only {

@@ -107,7 +107,7 @@ async fn is_empty(reader: &Reader) -> Result<bool> {
 async fn is_empty_at(reader: &Reader, time: u64) -> Result<bool> {
     let has_no_key = async |first: u64| {
         let groups = first..reader.groups().min(first + MAX_SLICE_GROUPS);
-        let request = cut::request(Cut { time, history_after: None, only_key: None }, groups);
+        let request = cut::request(Cut { time, history_after: None, ..Cut::default() }, groups);
         let mut walk = Walk::new(reader, request, None);
         while let Some(step) = walk.next().await? {
             if matches!(step, Step::Block(_)) {

@@ -51,6 +51,11 @@ impl Scan {
         }
     }
 
+    /// See [`CutReader::lost_balance`].
+    pub(crate) fn lost_balance(&self) -> Option<(&[u8], u64)> {
+        if let Place::Cut(cut) = &self.place { cut.lost_balance() } else { None }
+    }
+
     /// In the end, by how much the copy exceeds its head's sums, if all was read. `None` if anything else is wrong.
     pub(crate) fn surplus(&self, head: &Head) -> Option<u64> {
         let sum = self.sum.unwrap_or(0);

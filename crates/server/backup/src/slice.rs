@@ -28,7 +28,7 @@ pub(crate) async fn store(
     mut earlier: BTreeMap<(u64, u64), HashRange>,
     tally: &Tally,
 ) -> Result<Vec<HashRange>> {
-    let mut request = cut::request(Cut { time, history_after: Some(0), only_key: None }, groups);
+    let mut request = cut::request(Cut { time, history_after: Some(0), ..Cut::default() }, groups);
     let fingerprint = |range: &HashRange| range.revision?.fingerprint;
     for wanted in &mut request.groups {
         wanted.known_sum = earlier.get(&reader.hashes_of(wanted.group)).and_then(fingerprint);

@@ -14,9 +14,14 @@ pub struct TrialBalance {
     pub accounts: u64,
 }
 
-/// Adds up `key` as of `time`. It fails if an account holds anything but a number there.
-pub async fn trial_balance(reader: &Reader, key: Bytes, time: u64) -> Result<TrialBalance> {
-    let cut = Cut { time, history_after: None, only_key: Some(key.clone()) };
+/// Adds up `key` as of `time`, over the accounts with a prefix. It fails if an account holds anything but a number there.
+pub async fn trial_balance(
+    reader: &Reader,
+    key: Bytes,
+    account_prefix: Bytes,
+    time: u64,
+) -> Result<TrialBalance> {
+    let cut = Cut { time, history_after: None, only_key: Some(key.clone()), account_prefix };
     let add = |(group, odd): &mut (TrialBalance, Option<Bytes>), records: Vec<Record>| {
         for Record { account, value, .. } in records {
             match str::from_utf8(&value).ok().and_then(|it| it.parse::<i64>().ok()) {

@@ -1,4 +1,4 @@
-//! Erases the entries of removed replicas, whose copies cleanup has purged.
+//! Erases the entries of removed replicas, whose copies cleanup has purged, and those whose changes have expired.
 //!
 //! An entry is in the log's files, spares among them, until it is overwritten, which may be never. If it was slow
 //! to be applied it is in a checkpoint too, and if a member lagged it is in the spool. All of those are shared
@@ -9,7 +9,11 @@ use crate::{
     Options, Spool, State, checkpoint::Backlog, log::Stream, signal::Signal,
     spool::record::SegmentId,
 };
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -17,6 +21,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// and for the end of a wave of removals, but only for so long.
 const QUIET_COMMITS: u64 = 100;
 const PATIENCE: Duration = Duration::from_secs(600);
+/// History may expire all the time. So beyond a short burst, the log's files are replaced for that only this often.
+/// A log that is never quiet overwrites them sooner by itself.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
+const EXPIRY_BURST: u32 = 4;
 
 pub(crate) struct Eraser {
     state: State,
@@ -29,6 +37,10 @@ pub(crate) struct Eraser {
     pub(crate) has_committed: Arc<Signal<bool>>,
     /// How many of the purged copies, in order, are only in the spool's segments before each of these.
     spooled: VecDeque<(usize, SegmentId)>,
+    /// When the log's files are to be replaced because history has expired.
+    expiry_due: Option<Instant>,
+    /// When that may be done in a whole burst again. It is a token bucket.
+    expiry_rested: Instant,
 }
 
 impl Eraser {
@@ -48,6 +60,9 @@ impl Eraser {
             log_file_bytes,
             has_committed,
             spooled,
+            // The last boot may have left that undone.
+            expiry_due: Some(Instant::now() + EXPIRY_INTERVAL),
+            expiry_rested: Instant::now(),
         }
     }
 
@@ -61,8 +76,21 @@ impl Eraser {
         let patience = if is_calm { Duration::ZERO } else { PATIENCE.min(self.max_lingering) };
         // A new file is made before the old ones go.
         let has_room = self.state.room().free_bytes > 2 * self.log_file_bytes;
-        if has_room && cleanup.has_lingered(new.clone(), patience) {
-            self.spooled.push_back((new.len(), self.spool.next_segment()));
+        let now = Instant::now();
+        if self.state.engine().take_expiry() {
+            let wait =
+                (self.expiry_rested - now).saturating_sub((EXPIRY_BURST - 1) * EXPIRY_INTERVAL);
+            self.expiry_due = self.expiry_due.into_iter().chain([now + wait]).min();
+        }
+        let has_expired =
+            is_calm && !self.state.room().is_short() && self.expiry_due.is_some_and(|it| it <= now);
+        let has_purged = cleanup.has_lingered(new.clone(), patience);
+        if has_room && (has_purged || has_expired) {
+            self.spooled.extend(has_purged.then(|| (new.len(), self.spool.next_segment())));
+            if has_expired {
+                self.expiry_rested = self.expiry_rested.max(now) + EXPIRY_INTERVAL;
+            }
+            self.expiry_due = None;
             self.replace_log()?;
             cleanup.drop_old_records()?;
             self.state.tables().erase_spares()?;

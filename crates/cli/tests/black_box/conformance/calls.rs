@@ -150,6 +150,10 @@ async fn history(it: &Driver) {
     it.gives(json!(["statement", a, may[0], june[0], false]), json!([june])).await;
     it.gives(json!(["get_at", a, "balance", june[0]]), json!("20")).await;
     it.gives(json!(["get_at", a, "balance", "0"]), json!(null)).await;
+    let twice = json!([[a, [["add", "balance", "-7", null], ["add", "balance", "-2", null]]]]);
+    it.ok(json!(["transact", twice, ""])).await;
+    let lines = it.ok(json!(["statement", a, august[0], null, false])).await;
+    assert_eq!(lines[0][3], json!([["balance", "21", "-9"]]), "{it}");
 }
 
 async fn bad_input_changes_nothing(it: &Driver) {

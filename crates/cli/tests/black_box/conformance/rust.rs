@@ -142,7 +142,7 @@ fn entry(it: &Entry) -> Value {
 
 fn change(it: &Change) -> Value {
     let key = |it: &KeyChange| {
-        json!([plain(&it.key), value(&it.value), it.delta.map(|it| it.to_string())])
+        json!([plain(&it.key), value(&it.value), it.added().map(|it| it.to_string())])
     };
     json!([
         it.time.to_string(),

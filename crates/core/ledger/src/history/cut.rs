@@ -7,7 +7,9 @@
 //! A record that no write can have made fails the proof, and is passed over. The rest may be all that is left of its group.
 
 use super::{
-    BALANCE, page,
+    BALANCE,
+    cutoff::Cutoff,
+    page,
     portable::Portable,
     preimages,
     section::{Found, Section},
@@ -55,6 +57,8 @@ pub struct CutReader {
     key: Vec<u8>,
     is_at_end: bool,
     has_met_damage: bool,
+    /// An account whose balance has lost a later change, and the time of that.
+    lost_balance: Option<(Vec<u8>, u64)>,
 }
 
 /// What a key held at the time of the cut.
@@ -78,7 +82,10 @@ impl CutReader {
         if head.final_through < cut.time {
             return Err(NoCut::Open);
         }
-        if head.extent.kept_after > cut.time {
+        // For balances alone, each account's cutoff decides.
+        let is_of_balances =
+            cut.only_key.as_deref() == Some(BALANCE) && cut.history_after.is_none();
+        if head.extent.kept_after > cut.time && !is_of_balances {
             return Err(NoCut::Expired(head.extent.kept_after));
         }
         let needs_history = cut.history_after.is_some() || head.has_changed_after(cut.time);
@@ -104,12 +111,19 @@ impl CutReader {
             key,
             is_at_end: false,
             has_met_damage: false,
+            lost_balance: None,
         })
     }
 
     /// Whether nothing is left.
     pub fn is_at_end(&self) -> bool {
         self.is_at_end
+    }
+
+    /// An account whose balance at the time of the cut is unknown, and the time from which it is known.
+    /// If there is one, what has been read is no cut.
+    pub fn lost_balance(&self) -> Option<(&[u8], u64)> {
+        self.lost_balance.as_ref().map(|(account, time)| (&account[..], *time))
     }
 
     /// Reads on until it has passed `bytes`, and returns how many it has read. What `visit` gets is no larger.
@@ -171,6 +185,13 @@ impl CutReader {
         let (key, value) = self.pages.take(&mut self.found)?;
         let ((account, suffix), time) = (keys::split(key)?, self.output.cut.time);
         let record = Portable { section: HISTORY, suffix, value };
+        if suffix.is_empty()
+            && let Some(cutoff) = Cutoff::decode(value).filter(|it| it.balance_after > time)
+            && self.head.extent.kept_after > time
+            && account.starts_with(&self.output.cut.account_prefix)
+        {
+            self.lost_balance.get_or_insert_with(|| (account.into(), cutoff.balance_after));
+        }
         let Some(last_time) = time_of(suffix).filter(|&it| it > time) else {
             self.output.show_history(account, record, visit);
             return Some(());
@@ -218,6 +239,7 @@ impl CutReader {
         let (account, key) = keys::split(&self.key).filter(|it| !it.1.is_empty())?;
         if let Some(value) = past.as_ref().map_or(settled.unwrap_or(present), Option::as_deref)
             && self.output.cut.only_key.as_ref().is_none_or(|only| only == key)
+            && account.starts_with(&self.output.cut.account_prefix)
         {
             self.output.sum = self.output.sum.wrapping_add(weight_of(account, key, value));
             visit(account, key, value);

@@ -1,6 +1,7 @@
 //! What is left of the changes that an account has lost.
 //!
 //! It is stored in both sections of history, before the account's other records: its fields, in their order.
+//! The last is left out if it equals the second, as it always did before release 0.4.
 //! By those the store [drops](quillmark_model::Cutoffs) what has expired.
 
 use super::RECORD;
@@ -11,6 +12,8 @@ use crate::{
 };
 use quillmark_model::section::{HISTORY, PREIMAGES};
 
+const USUAL_BYTES: usize = 17;
+
 /// The default stands for an account that has lost nothing, and is not stored.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Cutoff {
@@ -20,6 +23,8 @@ pub(super) struct Cutoff {
     pub(super) kept_after: u64,
     /// Whether a transaction made any of them.
     pub(super) has_transacted: bool,
+    /// No lost change after this time has named the balance, which is therefore known from then on.
+    pub(super) balance_after: u64,
 }
 
 impl Cutoff {
@@ -35,9 +40,14 @@ impl Cutoff {
     }
 
     pub(super) fn decode(value: &[u8]) -> Option<Cutoff> {
-        let (&[time, kept_after], &[flag @ (0 | 1)]) = value.as_chunks() else { return None };
+        let (usual, rest) = value.split_at_checked(USUAL_BYTES)?;
+        let (&[time, kept_after], &[flag @ (0 | 1)]) = usual.as_chunks() else { return None };
         let [time, kept_after] = [time, kept_after].map(u64::from_be_bytes);
-        Some(Cutoff { time, kept_after, has_transacted: flag == 1 })
+        let balance_after = match rest {
+            [] => kept_after,
+            _ => Some(u64::from_be_bytes(rest.try_into().ok()?)).filter(|&it| it < kept_after)?,
+        };
+        Some(Cutoff { time, kept_after, has_transacted: flag == 1, balance_after })
     }
 
     /// Stores it in place of `old`.
@@ -48,10 +58,12 @@ impl Cutoff {
         }
     }
 
-    fn encode(self) -> [u8; 17] {
-        let mut value = [self.has_transacted.into(); 17];
-        value[..16]
-            .copy_from_slice([self.time, self.kept_after].map(u64::to_be_bytes).as_flattened());
+    fn encode(self) -> Vec<u8> {
+        let mut value = [self.time, self.kept_after].map(u64::to_be_bytes).concat();
+        value.push(self.has_transacted.into());
+        if self.balance_after < self.kept_after {
+            value.extend(self.balance_after.to_be_bytes());
+        }
         value
     }
 }

@@ -4,9 +4,9 @@
 //! sums, and raises their accounts' [cutoffs](super::cutoff). It reads no preimage, since a page tells their weights.
 
 use super::{
-    Group, Thresholds,
+    BALANCE, Group, Thresholds,
     cutoff::Cutoff,
-    page, preimages,
+    opening, page, preimages,
     walk::{Met, Next, Place, walk},
 };
 use crate::{Sums, keys::Account, sums::weight};
@@ -25,6 +25,24 @@ pub struct Expiry {
     bare_through: Option<Thresholds>,
 }
 
+/// What one step takes from one account.
+struct Loss {
+    account: Vec<u8>,
+    old: Cutoff,
+    /// The time of the first page that an operator has not expired, once that is met.
+    first_aged: Option<u64>,
+    /// Up to that page.
+    by_operator: Lost,
+    in_all: Lost,
+}
+
+#[derive(Clone, Copy)]
+struct Lost {
+    cutoff: Cutoff,
+    /// Of the pages and their preimages.
+    weight: u64,
+}
+
 impl Expiry {
     /// The first step towards losing the changes up to these times.
     pub fn through(Thresholds { all, plain }: Thresholds) -> Expiry {
@@ -32,15 +50,20 @@ impl Expiry {
         Expiry { through, from: Place::default(), bare_through: None }
     }
 
-    /// No page may be open.
-    pub(crate) fn run(&self, group: &mut Group<'_, '_>, sums: &mut Sums) -> Option<Expiry> {
+    /// No page may be open. Only an entry that `is_third` spares openings, and notes when balances changed.
+    pub(crate) fn run(
+        &self,
+        group: &mut Group<'_, '_>,
+        sums: &mut Sums,
+        is_third: bool,
+    ) -> Option<Expiry> {
         if group.settlement.loading != 0 {
             return None;
         }
         // Changes that are made between two steps come after this.
         let (last, through) = (group.extent.last_change, self.through);
         let mut bare = self.bare_through.unwrap_or(Thresholds { all: last, plain: last });
-        let (mut raised, mut bytes) = (Vec::<(Vec<u8>, Cutoff, Cutoff)>::new(), 0);
+        let (mut losses, mut bytes) = (Vec::<Loss>::new(), 0);
         let mut scratch = Vec::new();
         let next = walk(group.overlay, (&self.from, 0), &mut |_, _| (), &mut |met| {
             let Met { account, cutoff: old, last_time, key, value } = met;
@@ -51,34 +74,57 @@ impl Expiry {
                 }));
             }
             let lines = page::decode(last_time, value)?.changes;
-            let earlier = raised.last_mut().filter(|it| it.0 == account.name);
-            let has_transacted = earlier.as_ref().map_or(old, |it| it.2).has_transacted
-                || lines.iter().any(|it| it.label.is_transaction);
+            let earlier = losses.last().filter(|it| it.account == account.name).map(|it| it.in_all);
+            let before = earlier.unwrap_or(Lost { cutoff: old, weight: 0 });
+            let has_transacted =
+                before.cutoff.has_transacted || lines.iter().any(|it| it.label.is_transaction);
             if last_time > if has_transacted { through.all } else { through.plain } {
                 bare.all = bare.all.min(last_time - 1);
                 bare.plain =
                     if has_transacted { bare.plain } else { bare.plain.min(last_time - 1) };
                 return Some(Next::Account);
             }
-            let new = Cutoff {
-                time: last_time,
-                kept_after: old.kept_after.max(last_time),
-                has_transacted,
-            };
-            match earlier {
-                Some(earlier) => earlier.2 = new,
-                None => raised.push((account.name.into(), old, new)),
-            }
+            let of_balance =
+                lines.iter().rfind(|it| !is_third || it.keys.iter().any(|it| it.0 == BALANCE));
+            let kept_after = old.kept_after.max(last_time);
+            let balance_after =
+                before.cutoff.balance_after.max(of_balance.map_or(0, |it| it.label.time));
+            let cutoff = Cutoff { time: last_time, kept_after, has_transacted, balance_after };
             let weights =
                 lines.iter().map(|line| preimages::weight_for(account, line, &mut scratch));
-            let lost = weights.fold(weight(key, value), u64::wrapping_add);
-            sums.add_weight(&[HISTORY], lost.wrapping_neg());
+            let weight = weights.chain([weight(key, value)]).fold(before.weight, u64::wrapping_add);
+            if earlier.is_none() {
+                let account = account.name.into();
+                losses.push(Loss {
+                    account,
+                    old,
+                    first_aged: None,
+                    by_operator: before,
+                    in_all: before,
+                });
+            }
+            let loss = losses.last_mut()?;
+            loss.in_all = Lost { cutoff, weight };
+            match last_time <= through.all {
+                true => loss.by_operator = loss.in_all,
+                false => _ = loss.first_aged.get_or_insert(last_time),
+            }
             bytes += key.len() + value.len();
             Some(Next::Page)
         });
-        for (name, old, new) in raised {
-            new.replace(old, Account::new(&name), group.overlay);
-            group.extent.kept_after = group.extent.kept_after.max(new.time);
+        for Loss { account, old, first_aged, by_operator, in_all } in losses {
+            let account = Account::new(&account);
+            let spared = first_aged.filter(|_| {
+                let after = by_operator.cutoff.time;
+                is_third && after <= through.all && opening::is_kept(account, after, group.overlay)
+            });
+            bare.all = spared.map_or(bare.all, |first| bare.all.min(first - 1));
+            let Lost { cutoff, weight } = if spared.is_some() { by_operator } else { in_all };
+            if cutoff != old {
+                cutoff.replace(old, account, group.overlay);
+                sums.add_weight(&[HISTORY], weight.wrapping_neg());
+                group.extent.kept_after = group.extent.kept_after.max(cutoff.time);
+            }
         }
         if next.is_none() {
             group.extent.note_expiry(through, bare);

@@ -13,7 +13,7 @@ const FINE_BITS: u32 = 32;
 pub struct Thresholds {
     /// For those of any account.
     pub all: u64,
-    /// For those before their account's first transaction.
+    /// For those before their account's first transaction, unless they are its opening.
     pub plain: u64,
 }
 

@@ -1,6 +1,6 @@
 //! The changes that one entry settles, ready for the feed, which then need not read them from the store.
 
-use super::{Label, Trail};
+use super::{Added, Label, Trail};
 use crate::encoding::{OpenField, Writer, string_key, varint_key, zigzag};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,8 +37,8 @@ pub(super) fn tell(account: &[u8], label: Label<'_>, trail: &Trail, out: &mut Ve
         let key = OpenField::new(out, 6);
         string(1, it.key, out);
         it.after.inspect(|value| string(2, value, out));
-        if let Some(delta) = it.delta {
-            out.push(varint_key(3));
+        if let Added::One(delta) | Added::Several(delta) = it.added {
+            out.push(varint_key(if it.added.one().is_some() { 3 } else { 4 }));
             out.varint(zigzag(delta));
         }
         key.close(out);

@@ -8,10 +8,11 @@
 //!
 //! A value begins with a varint. Its lowest bit says whether a delta comes after the value. The rest is
 //! 0 for a missing value, 1 for a long one that is left out, and otherwise 2 more than its length.
+//! If the delta is the sum of several adds, the byte 1 comes first, which no value begins with.
 //!
 //! Changes of equal time are in one page.
 
-use super::{BALANCE, Label, Trail};
+use super::{Added, BALANCE, Label, Trail};
 use crate::{
     encoding::{Reader, Writer, unzigzag, zigzag},
     keys::Account,
@@ -26,6 +27,8 @@ const PAGE_BYTES: usize = 4 << 10;
 
 /// It is above any number of accounts.
 const HAS_OUTBOX: u32 = 1 << 12;
+/// As a value's varint it would mean a missing one with a delta.
+const SEVERAL_ADDS: u8 = 1;
 
 /// What a page says of a value.
 #[derive(Clone, Copy)]
@@ -47,7 +50,7 @@ pub(super) struct Line<'a> {
     /// The length of the page up to here.
     pub(super) end: usize,
     /// Each with its value and its delta.
-    pub(super) keys: Vec<(&'a [u8], Value<'a>, Option<i64>)>,
+    pub(super) keys: Vec<(&'a [u8], Value<'a>, Added)>,
 }
 
 /// The last page of each account that the present entry has changed.
@@ -135,7 +138,7 @@ pub(super) fn is_long(value: Option<&[u8]>) -> bool {
 }
 
 pub(super) fn begin(page: &mut Vec<u8>, balance: Option<&[u8]>) {
-    write_value(page, balance, None);
+    write_value(page, balance, Added::Unknown);
 }
 
 pub(super) fn append(
@@ -159,7 +162,7 @@ pub(super) fn append(
     page.varint(trail.keys().len() as u64);
     for change in trail.keys() {
         page.string(if change.key == BALANCE { &[] } else { change.key });
-        write_value(page, change.after, change.delta);
+        write_value(page, change.after, change.added);
     }
 }
 
@@ -187,7 +190,11 @@ pub(super) fn decode(last_time: u64, page: &[u8]) -> Option<Page<'_>> {
     Some(Page { brought_forward, changes })
 }
 
-fn write_value(page: &mut Vec<u8>, value: Option<&[u8]>, delta: Option<i64>) {
+fn write_value(page: &mut Vec<u8>, value: Option<&[u8]>, added: Added) {
+    if added.several().is_some() {
+        page.push(SEVERAL_ADDS);
+    }
+    let delta = added.one().or(added.several());
     let short = value.filter(|_| !is_long(value));
     let kind = short.map_or(value.is_some().into(), |value| value.len() as u64 + 2);
     page.varint(kind << 1 | u64::from(delta.is_some()));
@@ -195,12 +202,15 @@ fn write_value(page: &mut Vec<u8>, value: Option<&[u8]>, delta: Option<i64>) {
     delta.inspect(|&delta| page.varint(zigzag(delta)));
 }
 
-fn read_value<'a>(from: &mut Reader<'a>) -> Option<(Value<'a>, Option<i64>)> {
+fn read_value<'a>(from: &mut Reader<'a>) -> Option<(Value<'a>, Added)> {
+    let are_several = from.0.first() == Some(&SEVERAL_ADDS);
+    from.0 = &from.0[usize::from(are_several)..];
+    let added = if are_several { Added::Several } else { Added::One };
     let front = from.varint32()? as usize;
     let value = match front >> 1 {
         0 => Value::Known(None),
         1 => Value::Long,
         kind => Value::Known(Some(from.0.split_off(..kind - 2)?)),
     };
-    Some((value, if front & 1 == 1 { Some(unzigzag(from.varint()?)) } else { None }))
+    Some((value, if front & 1 == 1 { added(unzigzag(from.varint()?)) } else { Added::Unknown }))
 }

@@ -10,7 +10,7 @@
 mod backlog;
 pub(super) mod lookup;
 
-use super::{Group, KeyChange, Label, RECORD, Recorder};
+use super::{Added, Group, KeyChange, Label, RECORD, Recorder};
 use crate::{
     encoding::Writer,
     keys::Account,
@@ -82,6 +82,8 @@ impl<'a> Details<'a> {
 enum Effect<'a> {
     Add(i64),
     Set(Option<&'a [u8]>),
+    /// The sum of several.
+    Adds(i64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,12 +109,17 @@ impl Recorder {
     ) {
         let (time, overlay) = (label.time, &mut *group.overlay);
         let has_backlog = group.settlement.first_unsettled.is_some();
-        let keys = self.trail.keys().map(|KeyChange { key, before, after, delta }| {
+        let keys = self.trail.keys().map(|KeyChange { key, before, after, added }| {
             let slot = standing_of(account, key, has_backlog, overlay);
             let old = standing_in(slot, overlay).unwrap_or(Standing { waiting: 0, value: before });
             let new = encode(&Standing { waiting: old.waiting.saturating_add(1), ..old });
             overlay.edits.set(slot, Some(&new));
-            (key, delta.map_or(Effect::Set(after), Effect::Add))
+            let effect = match added {
+                Added::Unknown => Effect::Set(after),
+                Added::One(delta) => Effect::Add(delta),
+                Added::Several(sum) => Effect::Adds(sum),
+            };
+            (key, effect)
         });
         let mut details = encode(&Details::new(account, label, keys.collect()));
         let bytes = if is_second { details.len() + self.trail.replaced_bytes() } else { 0 };
@@ -177,15 +184,17 @@ impl Recorder {
         for (key, effect) in keys {
             let slot = standing_of(account, key, true, group.overlay);
             let Standing { waiting, value: before } = standing_in(slot, group.overlay)?;
-            let (after, delta) = match effect {
-                Effect::Set(after) => (after, None),
-                Effect::Add(delta) => {
+            let (after, added) = match effect {
+                Effect::Set(after) => (after, Added::Unknown),
+                Effect::Add(delta) | Effect::Adds(delta) => {
                     // Escrow has shown that no order overflows.
                     let sum = numbers::parse(before)?.wrapping_add(delta);
-                    (Some(digits.format(sum).as_bytes()), Some(delta))
+                    let added =
+                        if let Effect::Add(_) = effect { Added::One } else { Added::Several };
+                    (Some(digits.format(sum).as_bytes()), added(delta))
                 }
             };
-            self.trail.note(KeyChange { key, before, after, delta });
+            self.trail.note(KeyChange { key, before, after, added });
             let left =
                 (waiting > 1).then(|| encode(&Standing { waiting: waiting - 1, value: after }));
             group.overlay.edits.set(slot, left.as_deref());

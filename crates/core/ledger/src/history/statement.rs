@@ -35,7 +35,12 @@ pub(crate) fn answer(
     overlay: &mut Overlay<'_>,
 ) -> Reply {
     let may_have_lost = asked.after < summary.extent.kept_after;
-    let kept_after = if may_have_lost { Cutoff::of(account, overlay).kept_after } else { 0 };
+    let cutoff = if may_have_lost { Cutoff::of(account, overlay) } else { Cutoff::default() };
+    // A balance is known for as long as no change of its own is lost.
+    let is_of_balance = asked.limit == 0
+        && asked.keys == [BALANCE]
+        && (1..cutoff.kept_after).contains(&asked.through);
+    let kept_after = if is_of_balance { cutoff.balance_after } else { cutoff.kept_after };
     let (after, through) = match span(asked, summary, kept_after) {
         Ok(span) => span,
         Err(refusal) => {
@@ -50,7 +55,9 @@ pub(crate) fn answer(
         limit @ 1.. if after < through => past.changes(after + 1..=through, limit, asked.reverse),
         _ => (Vec::new(), false),
     };
-    let entry = |key: &Bytes| Some(Entry { key: key.clone(), value: past.value_at(key, through)? });
+    // Copies differ in what they still store of expired pages.
+    let time = through.max(cutoff.kept_after);
+    let entry = |key: &Bytes| Some(Entry { key: key.clone(), value: past.value_at(key, time)? });
     let values = asked.keys.iter().filter_map(entry).collect();
     let mut result = StatementResult { after, through, changes, more, values };
     while result.encoded_len() > RESULT_BYTES {
@@ -194,7 +201,7 @@ impl Past<'_, '_> {
 
 pub(super) fn sketch(account: Account<'_>, Line { label, keys, .. }: &Line<'_>) -> Sketch {
     let (own, mut long) = (Bytes::copy_from_slice, Vec::new());
-    let keys = keys.iter().enumerate().map(|(place, &(key, value, delta))| {
+    let keys = keys.iter().enumerate().map(|(place, &(key, value, added))| {
         let value = match value {
             Value::Known(value) => value.map(own),
             Value::Long => {
@@ -202,7 +209,7 @@ pub(super) fn sketch(account: Account<'_>, Line { label, keys, .. }: &Line<'_>) 
                 None
             }
         };
-        KeyChange { key: own(key), value, delta }
+        KeyChange { key: own(key), value, delta: added.one(), delta_sum: added.several() }
     });
     let change = Change {
         account: own(account.name),

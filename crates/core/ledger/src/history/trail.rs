@@ -1,5 +1,6 @@
 //! The keys that one write changes in one account.
 
+use crate::numbers;
 use std::ops::Range;
 
 /// What a write does to one key.
@@ -8,8 +9,26 @@ pub(crate) struct KeyChange<'a> {
     pub(crate) key: &'a [u8],
     pub(crate) before: Option<&'a [u8]>,
     pub(crate) after: Option<&'a [u8]>,
-    /// Present if all that it does is one `Add`.
-    pub(crate) delta: Option<i64>,
+    pub(crate) added: Added,
+}
+
+/// What a write adds to a key, if that is all that it does to it.
+#[derive(Clone, Copy)]
+pub(crate) enum Added {
+    /// It does something else too, or the sum is beyond 64 bits.
+    Unknown,
+    One(i64),
+    Several(i64),
+}
+
+impl Added {
+    pub(crate) fn one(self) -> Option<i64> {
+        if let Added::One(delta) = self { Some(delta) } else { None }
+    }
+
+    pub(crate) fn several(self) -> Option<i64> {
+        if let Added::Several(sum) = self { Some(sum) } else { None }
+    }
 }
 
 #[derive(Default)]
@@ -20,13 +39,16 @@ pub(crate) struct Trail {
     replaced_bytes: usize,
     /// Replaced values beyond this are only counted.
     max_replaced_bytes: usize,
+    /// Whether several adds to a key are recorded with their sum. Before release 0.4 they were not.
+    pub(crate) sums_adds: bool,
 }
 
 struct Place {
     key: Range<usize>,
     before: Option<Range<usize>>,
     after: Option<Range<usize>>,
-    delta: Option<i64>,
+    added: Added,
+    has_only_adds: bool,
 }
 
 impl Trail {
@@ -37,15 +59,23 @@ impl Trail {
     }
 
     /// Adds what the next operation does.
-    pub(crate) fn note(&mut self, KeyChange { key, before, after, delta }: KeyChange<'_>) {
-        let after = after.map(|it| self.keep(it));
+    pub(crate) fn note(&mut self, KeyChange { key, before, after, added }: KeyChange<'_>) {
+        let (value, after) = (after, after.map(|it| self.keep(it)));
+        let is_add = !matches!(added, Added::Unknown);
         match self.keys.binary_search_by_key(&key, |it| &self.bytes[it.key.clone()]) {
-            Ok(at) => (self.keys[at].after, self.keys[at].delta) = (after, None),
+            Ok(at) => {
+                let place = &mut self.keys[at];
+                place.has_only_adds &= is_add && self.sums_adds;
+                let first = place.before.clone().map(|it| &self.bytes[it]);
+                let sum = || numbers::parse(value)?.checked_sub(numbers::parse(first)?);
+                let sum = place.has_only_adds.then(sum).flatten();
+                (place.after, place.added) = (after, sum.map_or(Added::Unknown, Added::Several));
+            }
             Err(at) => {
                 self.replaced_bytes += before.map_or(0, <[u8]>::len);
                 let before = before.filter(|_| self.is_whole());
                 let (key, before) = (self.keep(key), before.map(|it| self.keep(it)));
-                self.keys.insert(at, Place { key, before, after, delta });
+                self.keys.insert(at, Place { key, before, after, added, has_only_adds: is_add });
             }
         }
     }
@@ -70,7 +100,7 @@ impl Trail {
             key: at(&it.key),
             before: it.before.as_ref().map(at),
             after: it.after.as_ref().map(at),
-            delta: it.delta,
+            added: it.added,
         })
     }
 

@@ -128,6 +128,7 @@ impl Ledger<'_> {
         let trail = max_replaced_bytes.map(|most| {
             let trail = &mut recorder.get_or_insert_default().trail;
             trail.begin(most);
+            trail.sums_adds = heading.is_third;
             trail
         });
         operations::run(

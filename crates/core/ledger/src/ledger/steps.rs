@@ -186,8 +186,8 @@ impl Books for Ledger<'_> {
 
     fn expire(&mut self, expiry: &Expiry) -> Reply {
         self.end_pages();
-        let mut sums = self.summary.sums;
-        let next = expiry.run(&mut self.history().1, &mut sums);
+        let (mut sums, is_third) = (self.summary.sums, self.heading.is_third);
+        let next = expiry.run(&mut self.history().1, &mut sums, is_third);
         self.summary.sums = sums;
         Errand::reply(&next, self.summary.time)
     }

@@ -133,7 +133,7 @@ fn whichever_record_is_damaged_a_copy_gives_a_cut_once_the_illegible_ones_are_go
             }
             copy.iter().for_each(|(key, value)| sums.add(key, value));
             for time in [1_500, head.time] {
-                let cut = Cut { time, history_after: Some(0), only_key: None };
+                let cut = Cut { time, history_after: Some(0), ..Cut::default() };
                 let records = CutReader::new(Head { sums, ..head }, cut).unwrap().read_whole(&copy);
                 let mut audit = Audit::new(0, time, 100);
                 let is_taken =
@@ -162,7 +162,7 @@ fn shown(copy: &BTreeMap<Vec<u8>, Bytes>, head: Head, time: Option<u64>) -> Reco
     let mut records = Records::new();
     let mut add = |a: &[u8], b: &[u8], c: &[u8]| _ = records.insert([a, b, c].map(Vec::from));
     if let Some(time) = time {
-        let cut = Cut { time, history_after: Some(0), only_key: None };
+        let cut = Cut { time, history_after: Some(0), ..Cut::default() };
         CutReader::new(head, cut).unwrap().read(&scan, usize::MAX, &mut add);
     } else {
         Cursor::at(0).visit(&scan, |account, key, value| {

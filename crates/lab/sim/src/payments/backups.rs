@@ -88,7 +88,7 @@ impl Simulation {
             head.final_through = time;
         }
         let reader =
-            CutReader::new(head, Cut { time, history_after: Some(0), only_key: None }).ok()?;
+            CutReader::new(head, Cut { time, history_after: Some(0), ..Cut::default() }).ok()?;
         let records = reader.read_whole(&contents);
         self.counts.note(match records {
             None => "cuts: readings that failed their proof",

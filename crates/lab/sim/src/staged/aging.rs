@@ -26,7 +26,10 @@ fn written() -> Simulation {
 impl Simulation {
     fn write_everywhere(&mut self) {
         for group in 0..GROUPS {
-            let number = self.begin_order(on(group, Op::add("count", 1, None)), 10 * SECOND);
+            let mut write = on(group, Op::add("count", 1, None));
+            // A change that only makes keys would not expire by age.
+            write.ops.push(Op::delete("scratch"));
+            let number = self.begin_order(write, 10 * SECOND);
             let is_written = self.nodes_of(group).into_iter().cycle().take(200).any(|node| {
                 self.deliver_payment(number, 0, node);
                 self.run_for(30 * MILLISECOND);

@@ -55,6 +55,21 @@ fn entries_leave_the_log_its_spares_and_old_checkpoints_though_the_store_restart
 }
 
 #[test]
+fn entries_leave_an_idle_log_each_time_that_history_expires() {
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    for time in 1..=2_u64 {
+        let entry = secret(1000);
+        log(&node, time, &entry);
+        assert!(holds(&directory.path().join("log"), &entry));
+        let cutoff = [&[section::HISTORY][..], &[1; 8], &[0, 1, 1, 0]].concat();
+        node.state.write(time, &applied(3), &[(cutoff, Some(time.to_be_bytes().to_vec().into()))]);
+        node.flush();
+        eventually(|| !holds(directory.path(), &entry));
+    }
+}
+
+#[test]
 fn entries_leave_the_spool_once_no_other_group_needs_their_segment_or_their_time_is_up() {
     for is_released in [true, false] {
         let directory = tempdir().unwrap();

@@ -193,3 +193,52 @@ fn the_feed_finds_replaced_values_that_lie_far_apart() {
     let keys = group.changes(0, first).unwrap().0.remove(0).keys;
     assert_eq!(Vec::from_iter(keys.iter().map(|it| it.value.as_ref().unwrap()[0])), [1; 3]);
 }
+
+#[test]
+fn changes_that_only_opened_an_account_expire_for_an_operator_and_not_by_age() {
+    let (put, add) = (|key: &'static str| Op::put(key, "7"), || Op::add("balance", 1, None));
+    let many = |count| Vec::from_iter((0..count).map(|it| Op::put(format!("k{it}"), "")));
+    for (writes, then_pays, is_kept) in [
+        (vec![put("name")], false, true),
+        (vec![put("name"), add(), put("state")], false, true),
+        (many(32), false, true),
+        (many(33), false, false),
+        (many(33), true, false),
+        (vec![put("balance"), add()], false, false),
+        (vec![put("name"), Op::delete("name")], false, false),
+        (vec![put("state"), put("state")], false, false),
+        (vec![put("state"), put("state")], true, true),
+    ] {
+        let mut group = keeping();
+        group.heading.is_third = true;
+        writes.iter().for_each(|op| _ = group.run([op.clone()]));
+        if then_pays {
+            let vote = group.post(7, 10);
+            group.apply(1, vec![resolve(7, Some(Counted { time: vote, vote }))]);
+        }
+        let all = group.kept("shop").1;
+        group.expire(0, 500);
+        let lost = if is_kept { 0 } else { writes.len() };
+        assert_eq!(group.kept("shop").1, all[lost..], "{writes:?}");
+        assert_eq!(group.extent().kept_after == 0, is_kept);
+        if is_kept {
+            assert!(group.extent().is_due(Thresholds { all: all[0], plain: 0 }));
+            group.expire(all[0], 500);
+            assert_eq!(group.kept("shop"), (all[0], all[1..].to_vec()));
+        }
+    }
+}
+
+#[test]
+fn an_opening_that_was_spared_expires_with_the_change_that_replaces_it() {
+    let mut group = keeping();
+    group.heading.is_third = true;
+    (0..3_000).for_each(|it| _ = group.credit(format!("a{it}")));
+    group.credit("shop");
+    group.expire(0, 10_000);
+    assert_eq!(group.extent().kept_after, 0);
+    let last = group.credit("shop");
+    assert!(group.extent().is_due(Thresholds { all: 0, plain: last }));
+    group.expire(0, last);
+    assert_eq!((group.kept("shop"), group.kept("a7").1.len()), ((last, vec![]), 1));
+}

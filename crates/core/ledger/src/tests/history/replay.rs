@@ -3,8 +3,9 @@
 mod cuts;
 
 use super::*;
+use crate::{CutReader, Head, Scanner, weight_of};
 use proptest::{collection::vec, prelude::*, sample::select};
-use quillmark_proto::{Change, KeyChange};
+use quillmark_proto::{Change, Cut, KeyChange};
 use std::collections::BTreeMap;
 
 const ACCOUNTS: [&str; 2] = ["shop", "bank"];
@@ -80,6 +81,7 @@ impl Run {
             Vec::from_iter(self.replay(account).into_iter().filter(|it| it.0.time <= cutoff));
         assert_eq!(lost.last().map_or(0, |it| it.0.time), cutoff);
         assert!(cutoff <= if lost.iter().all(|it| it.0.memo.is_empty()) { plain } else { all });
+        self.check_balance(account, asked.through.max(1), &lost);
         let reply = self.group.ask(account, asked.clone());
         if [asked.after, asked.through].iter().any(|it| (1..cutoff).contains(it)) {
             return assert_eq!(reply.refusal().unwrap().reason(), refusal::Reason::TooOld);
@@ -87,6 +89,40 @@ impl Run {
         let asked = Statement { after: asked.after.max(cutoff), ..asked.clone() };
         assert_eq!(self.expected(account, &asked, reply.time), told(reply));
         self.check_stretch(self.group.extent().kept_after, asked.through);
+    }
+
+    /// A past balance is refused only if a later change of it is lost. A cut of balances says the same.
+    fn check_balance(&mut self, account: &'static str, time: u64, lost: &[(Change, Keys)]) {
+        let is_third = self.group.heading.is_third;
+        let is_lost = lost.iter().any(|(it, _)| {
+            it.time > time && (!is_third || it.keys.iter().any(|it| it.key == "balance"))
+        });
+        let asked = Statement { through: time, keys: vec!["balance".into()], ..<_>::default() };
+        let reply = self.group.ask(account, asked.clone());
+        let cut = Cut {
+            time,
+            only_key: Some("balance".into()),
+            account_prefix: account.into(),
+            history_after: None,
+        };
+        let mut reader = CutReader::new(Head::of(&self.group.head()).unwrap(), cut).unwrap();
+        let (copy, mut in_cut, mut sum) =
+            (self.group.data.contents(0, CopyId::BOOTSTRAP), Vec::new(), 0);
+        let scan: Scanner<'_> = &|start, end, visit| {
+            _ = copy.range(start.to_vec()..end.to_vec()).all(|(key, value)| visit(key, value));
+        };
+        reader.read(scan, usize::MAX, &mut |account, key, value| {
+            sum = weight_of(account, key, value);
+            in_cut.push(Bytes::copy_from_slice(value));
+        });
+        assert_eq!((reader.surplus(sum), reader.lost_balance().is_some()), (Some(0), is_lost));
+        if is_lost {
+            return assert_eq!(reply.refusal().unwrap().reason(), refusal::Reason::TooOld);
+        }
+        let mut due = self.expected(account, &asked, time).values;
+        due.retain(|it| it.key == "balance");
+        assert!(due.iter().map(|it| &it.value).eq(&in_cut));
+        assert_eq!(told(reply).values, due);
     }
 
     fn apply(&mut self, events: Vec<Event>) {
@@ -139,14 +175,20 @@ impl Run {
     /// An account's changes, each with all its keys afterwards.
     fn replay(&mut self, account: &str) -> Vec<(Change, Keys)> {
         self.writes.sort_by_key(|it| (it.0.time, it.0.request_id.clone()));
-        let mut keys = Keys::new();
+        let (mut keys, is_third) = (Keys::new(), self.group.heading.is_third);
         let run = |(change, ops): &(Change, Vec<Op>)| {
             let mut deltas = BTreeMap::new();
             for op in ops {
                 let (key, delta) = (op.key().unwrap().clone(), run_op(op, &mut keys));
-                deltas.entry(key).and_modify(|it| *it = None).or_insert(delta);
+                deltas.entry(key).or_insert_with(Vec::new).push(delta);
             }
-            let changed = |(key, delta)| KeyChange { value: keys.get(&key).cloned(), key, delta };
+            let changed = |(key, deltas): (Bytes, Vec<Option<i64>>)| {
+                let (sum, is_one) =
+                    (deltas.iter().copied().sum::<Option<i64>>(), deltas.len() == 1);
+                let (delta, delta_sum) =
+                    (sum.filter(|_| is_one), sum.filter(|_| !is_one && is_third));
+                KeyChange { value: keys.get(&key).cloned(), key, delta, delta_sum }
+            };
             (
                 Change { keys: deltas.into_iter().map(changed).collect(), ..change.clone() },
                 keys.clone(),
@@ -196,8 +238,10 @@ proptest! {
     fn a_statement_is_final_and_shows_the_replay_whatever_the_order_of_decisions(
         entries in vec((vec(event(), 0..7), vec(statement(), 4)), 1..25),
         expiries in vec((90..150u64, 90..150u64, any::<bool>()), 0..3),
+        is_third: bool,
     ) {
         let mut run = Run { group: keeping(), writes: Vec::new(), intents: Vec::new(), ids: 0 };
+        run.group.heading.is_third = is_third;
         let mut asked = Vec::new();
         for (events, statements) in entries {
             run.apply(events);

@@ -188,7 +188,7 @@ fn run(group: &mut Reference, request: Request) -> Reply {
 fn cut(id: GroupId, group: &Reference, time: u64, surplus: Sums) -> Vec<Record> {
     let mut head = Head::of(&group.applied).expect("it is never damaged");
     head.sums = head.sums.plus(surplus);
-    let reader = CutReader::new(head, Cut { time, history_after: Some(0), only_key: None });
+    let reader = CutReader::new(head, Cut { time, history_after: Some(0), ..Cut::default() });
     let records = reader
         .expect("the group has that time")
         .read_whole(&group.data.contents(id, group.applied.copy));

@@ -86,15 +86,15 @@ pub(super) fn change(
     let mut deltas = BTreeMap::new();
     for op in ops.iter().filter(|op| op.writes()) {
         let delta = if let Some(Kind::Add(add)) = &op.kind { Some(add.delta) } else { None };
-        deltas
-            .entry(op.key().expect("a write has a key"))
-            .and_modify(|it| *it = None)
-            .or_insert(delta);
+        deltas.entry(op.key().expect("a write has a key")).or_insert_with(Vec::new).push(delta);
     }
-    let of_key = |(key, delta): (&Bytes, _)| KeyChange {
+    let of_key = |(key, deltas): (&Bytes, Vec<Option<i64>>)| KeyChange {
         key: key.clone(),
         value: keys.get(key).cloned(),
-        delta,
+        delta: deltas[0].filter(|_| deltas.len() == 1),
+        delta_sum: (deltas.iter().map(|it| it.map(i128::from)).sum::<Option<i128>>())
+            .and_then(|sum| sum.try_into().ok())
+            .filter(|_| deltas.len() > 1),
     };
     Change {
         account: account.clone(),

@@ -44,6 +44,8 @@ pub(crate) struct Flusher {
     deletion_timeout: Duration,
     /// Whether the flush under way has one.
     has_cutoff: AtomicBool,
+    /// Whether any has had one since that was last asked.
+    has_expired: AtomicBool,
     /// The threads that are writing a flush, and share its pace.
     writers: AtomicU32,
 }
@@ -110,6 +112,11 @@ impl Engine {
     /// The number of the flush that large writes must wait for, if they must. It never waits.
     pub fn awaited_flush(&self) -> Option<u64> {
         self.buffer.is_in_reserve().then(|| self.flushed() + 1)
+    }
+
+    /// Whether an expiry of history has been flushed since the last call.
+    pub(crate) fn take_expiry(&self) -> bool {
+        self.flusher.has_expired.swap(false, Relaxed)
     }
 
     /// Waiters may hold handles on the state store, which would keep it open for ever.
@@ -183,6 +190,7 @@ impl Engine {
         buffer.release(frozen);
         if self.flusher.has_cutoff.swap(false, Relaxed) {
             self.tables.compaction.thinning.call_for_round();
+            self.flusher.has_expired.store(true, Relaxed);
         }
     }
 

@@ -8,7 +8,7 @@ use quillmark_proto::Cut;
 type Record = [Bytes; 3];
 
 fn everything_at(time: u64) -> Cut {
-    Cut { time, history_after: Some(0), only_key: None }
+    Cut { time, history_after: Some(0), ..Cut::default() }
 }
 
 impl Group {
