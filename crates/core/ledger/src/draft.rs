@@ -119,6 +119,7 @@ impl<'a> Stack<'a> {
 
     /// To draft, `cache` must be that of the last draft. Reads do not use it. Like any damage that is
     /// met later, a bad head marks the copy as unreadable.
+    #[inline(always)]
     pub fn open(self, cache: &'a mut Cache) -> Desk<'a> {
         let (head, Stack { data, group, drafts, is_careful, .. }) = (self.head(), self);
         let overlay = Overlay::new(data, (group, head.copy), drafts, is_careful);

@@ -46,7 +46,12 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Most are the length of a value, which takes two bytes.
     fn long_varint(&mut self) -> Option<u64> {
+        if let [low, high @ ..0x80, ref rest @ ..] = *self.0 {
+            self.0 = rest;
+            return Some(u64::from(low & 0x7f) | u64::from(high) << 7);
+        }
         let word = self.0.first_chunk().map_or(CONTINUATIONS, |it| u64::from_le_bytes(*it));
         let ends = !word & CONTINUATIONS;
         if ends == 0 {
@@ -95,7 +100,9 @@ impl Writer for Vec<u8> {
     #[inline]
     fn string(&mut self, value: &[u8]) {
         self.varint(value.len() as u64);
-        self.extend_from_slice(value);
+        if !value.is_empty() {
+            self.extend_from_slice(value);
+        }
     }
 
     fn value(&mut self, value: &impl serde::Serialize) {
@@ -105,7 +112,10 @@ impl Writer for Vec<u8> {
 }
 
 fn push_long_varint(out: &mut Vec<u8>, value: u64) {
-    let length @ 2..=8 = prost::encoding::encoded_len_varint(value) else {
+    if value < 1 << 14 {
+        return out.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]);
+    }
+    let length @ 3..=8 = prost::encoding::encoded_len_varint(value) else {
         return prost::encoding::encode_varint(value, out);
     };
     let spread = |bits: u64, (low, by): (u64, u32)| bits & low | (bits & !low) << by;

@@ -88,7 +88,7 @@ impl<'a> Ledger<'a> {
         Ledger::over(Overlay::new(data, (group, copy), &[], false), summary, cache)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn over(overlay: Overlay<'a>, stored: &[u8], cache: &'a mut Cache) -> Ledger<'a> {
         let format = stored.first().copied().unwrap_or(format::FIRST_VERSION);
         let (summary, heading, prune_after, backdate, encoded) = Default::default();
@@ -148,7 +148,7 @@ impl<'a> Ledger<'a> {
         }
         self.format = self.format.max(format);
         let (outcomes, was_cached) = (&mut self.summary.outcomes, self.index.is_some());
-        if !was_cached {
+        if !was_cached && outcomes.has_records() {
             *self.index = outcomes.index(now, has_writes, &self.overlay);
         }
         outcomes.forget_before(now, self.index, &mut self.overlay);
@@ -166,6 +166,7 @@ impl<'a> Ledger<'a> {
     }
 
     /// The entry that begins a leader's term tells nothing of the time.
+    #[cold]
     fn begin_term(&mut self) {
         // The first format took its time for 0, and a log of that format must replay as it ran.
         if self.format == format::FIRST_VERSION {
@@ -206,7 +207,9 @@ impl<'a> Ledger<'a> {
     /// records, unless a clock that was far ahead left some. Nothing waits for those.
     fn spill_outcomes(&mut self, now: u64, has_writes: bool) {
         let Summary { outcomes, resendable_until_unix_micros: last, .. } = &mut self.summary;
-        outcomes.spill(self.index, &mut self.overlay);
+        if outcomes.is_spilling() {
+            outcomes.spill(self.index, &mut self.overlay);
+        }
         let is_near = |deadline: &u64| deadline.saturating_sub(now) <= NEAR_MICROS;
         if has_writes && !is_near(last) {
             self.backdate = outcomes.time_that_makes_room();

@@ -45,10 +45,37 @@ impl NumberNames {
 /// The number that a key holds, unless it holds something else. A missing key counts as 0.
 #[inline]
 pub(crate) fn parse(value: Option<&[u8]>) -> Option<i64> {
-    value.map_or(Some(0), |text| str::from_utf8(text).ok()?.parse().ok())
+    value.map_or(Some(0), |text| parse_short(text).or_else(|| parse_any(text)))
+}
+
+/// So few digits cannot overflow.
+#[inline]
+fn parse_short(text: &[u8]) -> Option<i64> {
+    let add_digit = |sum: i64, byte: &u8| {
+        byte.is_ascii_digit().then(|| sum.wrapping_mul(10).wrapping_add(i64::from(byte & 0xf)))
+    };
+    (1..=18).contains(&text.len()).then(|| text.iter().try_fold(0, add_digit))?
+}
+
+#[inline(never)]
+fn parse_any(text: &[u8]) -> Option<i64> {
+    str::from_utf8(text).ok()?.parse().ok()
 }
 
 fn bits(name: &[u8]) -> u64 {
-    let [one, two, three, ..] = xxh3_64(name).to_le_bytes().map(|byte| 1 << (byte % 64));
-    one | two | three
+    let [one, two, three, ..] = xxh3_64(name).to_le_bytes();
+    1 << (one % 64) | 1 << (two % 64) | 1 << (three % 64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn numbers_are_read_as_the_standard_library_reads_them(text in "[-+ ]?[0-9]{0,21}[/:a]?") {
+            prop_assert_eq!(parse(Some(text.as_bytes())), text.parse().ok());
+        }
+    }
 }

@@ -150,7 +150,7 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
     }
 
     /// Appends the fields of its result.
-    #[inline]
+    #[inline(always)]
     fn run(&mut self, op: OpRef<'a>, index: u32, result_bytes: usize) -> Result<(), Box<Outcome>> {
         match op {
             OpRef::Get { key } => {
@@ -188,16 +188,22 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
         Ok(())
     }
 
+    #[inline(always)]
     fn locate(&mut self, key: &'a [u8]) -> Slot {
-        if let Some((_, slot)) = self.last.filter(|it| it.0 == key) {
-            return slot;
+        match self.last {
+            Some((last, slot)) if std::ptr::eq(last, key) || last == key => slot,
+            _ => self.locate_other(key),
         }
+    }
+
+    fn locate_other(&mut self, key: &'a [u8]) -> Slot {
         self.overlay.edits.release();
         let slot = locate(self.account, key, self.names, self.overlay);
         self.last = Some((key, slot));
         slot
     }
 
+    #[cold]
     fn set_unread(&mut self, key: &[u8], value: Option<&[u8]>) {
         let (edits, number) = (&mut *self.overlay.edits, self.names.may_contain(key));
         for (section, value) in
@@ -250,11 +256,13 @@ fn sum(current: Option<&[u8]>, delta: i64, floor: Option<i64>) -> Result<i64, Re
     if floor.is_some_and(|floor| sum < floor) { Err(Reason::BelowFloor) } else { Ok(sum) }
 }
 
+#[cold]
 fn abort(reason: Reason, op: u32, current: Option<&[u8]>) -> Box<Outcome> {
     let current = current.map(Bytes::copy_from_slice);
     Box::new(Outcome::Aborted(Aborted { reason: reason.into(), op, current, leg: 0 }))
 }
 
+#[cold]
 fn invalid(why: &str) -> Box<Outcome> {
     Box::new(Outcome::Refusal(Refusal::new(refusal::Reason::Invalid, why)))
 }

@@ -51,7 +51,6 @@ pub(crate) type CachedIndex = Option<Box<Index>>;
 
 #[derive(Default)]
 pub(crate) struct Outcomes {
-    forgotten: Forgotten,
     lists: Lease<Lists>,
     records: u64,
     next_serial: u32,
@@ -59,6 +58,7 @@ pub(crate) struct Outcomes {
 
 #[derive(Default)]
 struct Lists {
+    forgotten: Forgotten,
     inline: List,
     /// The record being filled by the present entry, and the size of its replies.
     spilling: List,
@@ -81,31 +81,34 @@ pub(crate) enum Recall {
 
 impl Outcomes {
     /// Fills in a new one.
+    #[inline]
     pub(crate) fn decode(&mut self, from: &mut Reader<'_>, style: Style) -> Option<()> {
-        self.forgotten.decode(from, style)?;
+        self.lists.forgotten.decode(from, style)?;
         self.lists.inline.decode(from)?;
         self.records = from.varint().filter(|&it| it < format::LARGEST_COUNT)?;
         self.next_serial = from.varint32()?;
         Some(())
     }
 
+    #[inline]
     pub(crate) fn encode(&self, out: &mut Vec<u8>, style: Style) {
-        self.forgotten.encode(out, style);
+        self.lists.forgotten.encode(out, style);
         self.lists.inline.encode(out);
         out.varint(self.records);
         out.varint(self.next_serial.into());
     }
 
+    #[inline]
     pub(crate) fn has_records(&self) -> bool {
         self.records > 0
     }
 
     pub(crate) fn time_that_makes_room(&self) -> Option<u64> {
-        self.forgotten.time_that_makes_room()
+        self.lists.forgotten.time_that_makes_room()
     }
 
     pub(crate) fn note_time(&mut self, unix_micros: u64) {
-        self.forgotten.note_time(unix_micros);
+        self.lists.forgotten.note_time(unix_micros);
     }
 
     /// Reads the records, for an entry with this time. Unless it `needs_all`, those are only the ones
@@ -133,25 +136,30 @@ impl Outcomes {
     }
 
     /// Must come before each entry.
+    #[inline]
     pub(crate) fn forget_before(
         &mut self,
         unix_micros: u64,
         index: &mut CachedIndex,
         overlay: &mut Overlay<'_>,
     ) {
-        self.forgotten.note_time(unix_micros);
+        self.lists.forgotten.note_time(unix_micros);
         while let Some(deadline) = self.lists.inline.pop_before(unix_micros) {
-            self.forgotten.insert(deadline..=deadline, unix_micros);
+            self.lists.forgotten.insert(deadline..=deadline, unix_micros);
         }
-        let Some(index) = index.as_mut().filter(|it| it.is_light() || overlay.may_wait()) else {
-            return;
-        };
+        if let Some(index) = index.as_mut().filter(|it| it.is_light() || overlay.may_wait()) {
+            self.forget_records(unix_micros, index, overlay);
+        }
+    }
+
+    #[inline(never)]
+    fn forget_records(&mut self, unix_micros: u64, index: &mut Index, overlay: &mut Overlay<'_>) {
         let mut count = 0;
         while count < FORGOTTEN_PER_ENTRY
             && let Some(outline) = index.pop_before(unix_micros, &mut self.lists.removed)
         {
             overlay.overwrite(&keys::outcomes(outline.record()), outline.weight, None);
-            self.forgotten.insert(outline.deadlines(), unix_micros);
+            self.lists.forgotten.insert(outline.deadlines(), unix_micros);
             self.records = overlay.demand(COUNT, self.records.checked_sub(1)).unwrap_or(0);
             count += outline.outcomes as usize;
         }
@@ -165,12 +173,14 @@ impl Outcomes {
         }
     }
 
+    #[inline]
     pub(crate) fn check(&self, index: &CachedIndex, overlay: &Overlay<'_>) {
         let count = index.as_ref().map_or(0, |it| it.records.len() + it.distant.len());
         overlay.demand(COUNT, (count as u64 == self.records).then_some(()));
     }
 
     /// An upgrade may come between two copies of a write, so `other` gives its identity with the other kind of digest.
+    #[inline]
     pub(crate) fn recall(
         &self,
         (write, other): (&Identity, &dyn Fn() -> Option<Identity>),
@@ -178,6 +188,22 @@ impl Outcomes {
         overlay: &Overlay<'_>,
     ) -> Recall {
         let print = list::fingerprint(&write.id);
+        let Lists { inline, spilling, forgotten, .. } = &*self.lists;
+        let may_be_kept = index.is_some() || inline.may_hold(print) || spilling.may_hold(print);
+        let kept = may_be_kept.then(|| self.find((write, print), other, index, overlay)).flatten();
+        kept.unwrap_or_else(|| {
+            if forgotten.may_include(write) { Recall::Forgotten } else { Recall::New }
+        })
+    }
+
+    #[inline(never)]
+    fn find(
+        &self,
+        (write, print): (&Identity, u32),
+        other: &dyn Fn() -> Option<Identity>,
+        index: &CachedIndex,
+        overlay: &Overlay<'_>,
+    ) -> Option<Recall> {
         let find = |among: &List| {
             let (kept, reply) = among.find(&write.id, print)?;
             if kept != *write && Some(kept) != other() {
@@ -191,21 +217,17 @@ impl Outcomes {
             let stored = overlay.get(&key).and_then(|value| decode(&key, &value));
             overlay.demand(RECORD, stored).map_or(Some(Recall::Forgotten), |it| find(&it.1))
         };
-        let unseen = || match self.forgotten.may_include(write) {
-            true => Recall::Forgotten,
-            false => Recall::New,
-        };
         find(&self.lists.inline)
             .or_else(|| find(&self.lists.spilling))
             .or_else(|| index.as_ref()?.candidates(print).find_map(find_spilled))
-            .unwrap_or_else(unseen)
     }
 
     /// An id under which a write that is [`Recall::Forgotten`] would be new.
     pub(crate) fn issue_id(&mut self, write: &Identity) -> epoch::Id {
-        self.forgotten.issue_id(write)
+        self.lists.forgotten.issue_id(write)
     }
 
+    #[inline]
     pub(crate) fn remember(
         &mut self,
         write: &Identity,
@@ -227,6 +249,11 @@ impl Outcomes {
         if !is_small && self.lists.reply_bytes > RECORD_BYTES {
             self.spill(index, overlay);
         }
+    }
+
+    #[inline]
+    pub(crate) fn is_spilling(&self) -> bool {
+        self.lists.spilling.len() > 0
     }
 
     /// Must come after each entry, so that records do not depend on how entries share turns.
@@ -253,6 +280,7 @@ impl Reusable for Lists {
     }
 
     fn clear(&mut self) -> usize {
+        self.forgotten.clear();
         self.reply_bytes = 0;
         self.record.clear();
         self.removed.clear();

@@ -58,7 +58,7 @@ pub(crate) struct Ops<'a>(pub(super) Reader<'a>);
 impl<'a> Iterator for Ops<'a> {
     type Item = OpRef<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<OpRef<'a>> {
         let key = self.0.byte()?;
         let op = self.0.string().filter(|_| key == string_key(1)).and_then(OpRef::parse);
@@ -123,7 +123,7 @@ impl<'a> OpRef<'a> {
         matches!(self, OpRef::Put { .. } | OpRef::Delete { .. })
     }
 
-    #[inline]
+    #[inline(always)]
     fn parse(encoded: &'a [u8]) -> Option<OpRef<'a>> {
         let mut op = Reader(encoded);
         let (kind, mut body) = (op.byte()?, Reader(op.string().filter(|_| op.0.is_empty())?));

@@ -113,6 +113,7 @@ impl OpenPages {
     }
 
     /// Returns roughly the memory that it holds.
+    #[inline]
     pub(super) fn clear(&mut self) -> usize {
         self.count = 0;
         self.pages.truncate(4);
@@ -133,10 +134,12 @@ pub(super) fn key(account: Account<'_>, last_time: u64) -> Vec<u8> {
     account.key_in(HISTORY, &last_time.to_be_bytes())
 }
 
+#[inline]
 pub(super) fn is_long(value: Option<&[u8]>) -> bool {
     value.is_some_and(|value| value.len() > MAX_SHORT_BYTES)
 }
 
+#[inline]
 pub(super) fn begin(page: &mut Vec<u8>, balance: Option<&[u8]>) {
     write_value(page, balance, Added::Unknown);
 }

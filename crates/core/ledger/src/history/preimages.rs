@@ -131,7 +131,7 @@ pub(super) fn write_entry_key(name: &[u8], out: &mut Vec<u8>) -> Option<()> {
 }
 
 fn write_key(account: Account<'_>, key: &[u8], time: u64, out: &mut Vec<u8>) {
-    if key.contains(&0) {
+    if memchr::memchr(0, key).is_some() {
         account.write_key(PREIMAGES, &[], out);
         for byte in key {
             out.extend_from_slice(if *byte == 0 { ESCAPED_ZERO } else { slice::from_ref(byte) });

@@ -53,6 +53,7 @@ struct Place {
 
 impl Trail {
     /// Begins that of another write. If it replaces more than this, it cannot be recorded.
+    #[inline]
     pub(crate) fn begin(&mut self, max_replaced_bytes: usize) {
         self.clear();
         self.max_replaced_bytes = max_replaced_bytes;
@@ -86,6 +87,7 @@ impl Trail {
     }
 
     /// Returns roughly the memory that it holds.
+    #[inline]
     pub(crate) fn clear(&mut self) -> usize {
         self.bytes.clear();
         self.keys.clear();
@@ -93,6 +95,7 @@ impl Trail {
         self.bytes.capacity()
     }
 
+    #[inline]
     pub(super) fn keys(&self) -> impl ExactSizeIterator<Item = KeyChange<'_>> {
         assert!(self.is_whole(), "a write beyond its allowance is being recorded");
         let at = |range: &Range<usize>| &self.bytes[range.clone()];
@@ -104,10 +107,12 @@ impl Trail {
         })
     }
 
+    #[inline]
     fn is_whole(&self) -> bool {
         self.replaced_bytes <= self.max_replaced_bytes
     }
 
+    #[inline]
     fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
         self.bytes.extend_from_slice(bytes);
         self.bytes.len() - bytes.len()..self.bytes.len()

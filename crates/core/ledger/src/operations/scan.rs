@@ -17,6 +17,7 @@ const MORE: [u8; 2] = [varint_key(3), 1];
 
 impl Attempt<'_, '_, '_> {
     /// Appends the fields of its result, after others of this many `bytes`.
+    #[inline(never)]
     pub(super) fn scan(&mut self, keys: Range<&[u8]>, limit: u32, reverse: bool, mut bytes: usize) {
         let start = self.account.key(keys.start);
         let end = if keys.end.is_empty() { self.account.end() } else { self.account.key(keys.end) };

@@ -12,7 +12,6 @@ use crate::{
     encoding::{Reader, Writer},
     format::Style,
 };
-use smallvec::SmallVec;
 use std::ops::{Range, RangeInclusive};
 
 const USUAL_GAPS: usize = 6;
@@ -32,7 +31,7 @@ const HAS_EPOCH: usize = 64;
 pub(crate) struct Forgotten {
     latest: u64,
     /// In whole seconds, which take less room.
-    gaps: SmallVec<[Range<u64>; USUAL_GAPS + 2]>,
+    gaps: Vec<Range<u64>>,
     /// The last second at which the clock was behind `latest`, as it is once a jump is over.
     /// That may still be the true time, should the clock jump again.
     returned: u64,
@@ -43,28 +42,33 @@ pub(crate) struct Forgotten {
 }
 
 impl Forgotten {
+    /// Makes it equal to a new one.
+    #[inline]
+    pub(super) fn clear(&mut self) {
+        self.gaps.clear();
+        (self.latest, self.returned, self.extra_gaps, self.epoch) = Default::default();
+    }
+
     /// Fills in a new one.
     pub(crate) fn decode(&mut self, from: &mut Reader<'_>, style: Style) -> Option<()> {
         self.latest = style.read(from)?;
-        for _ in 0..from.varint()? {
-            self.gaps.push(match style {
-                Style::Varints => from.varint()?..from.varint()?,
-                Style::Words => {
-                    let word = from.word()?;
-                    let start = word & ((1 << SECOND_BITS) - 1);
-                    match word >> SECOND_BITS {
-                        0 => start..from.varint()?,
-                        length => start..start + length,
-                    }
-                }
-            });
+        let count = from.varint()?;
+        // A copy of its own can stay in registers.
+        let mut rest = *from;
+        for _ in 0..count {
+            let gap = match style {
+                Style::Varints => from_varints(&mut rest)?,
+                Style::Words => from_word(&mut rest)?,
+            };
+            self.gaps.push((gap.start <= gap.end && is_second(gap.end)).then_some(gap)?);
         }
+        *from = rest;
         (self.returned, self.extra_gaps) = (from.varint()?, from.varint32()? as usize);
         if style == Style::Words && self.extra_gaps >= HAS_EPOCH {
             self.extra_gaps -= HAS_EPOCH;
             self.epoch = Some(Epoch::decode(from)?);
         }
-        self.is_well_formed().then_some(())
+        is_second(self.returned).then_some(())
     }
 
     /// A gap's word has its length above its start. If that does not fit, its end follows.
@@ -72,8 +76,9 @@ impl Forgotten {
         style.write(out, self.latest);
         out.varint(self.gaps.len() as u64);
         for &Range { start, end } in &self.gaps {
-            if style == Style::Words && (1..1 << (64 - SECOND_BITS)).contains(&(end - start)) {
-                out.word((end - start) << SECOND_BITS | start);
+            let length = end.wrapping_sub(start);
+            if style == Style::Words && (1..1 << (64 - SECOND_BITS)).contains(&length) {
+                out.word(length << SECOND_BITS | start);
             } else {
                 style.write(out, start);
                 out.varint(end);
@@ -82,13 +87,6 @@ impl Forgotten {
         out.varint(self.returned);
         out.varint((self.extra_gaps + self.epoch.as_ref().map_or(0, |_| HAS_EPOCH)) as u64);
         self.epoch.iter().for_each(|epoch| epoch.encode(out));
-    }
-
-    /// Whether it can be worked with, which a stored one that is damaged may not be.
-    fn is_well_formed(&self) -> bool {
-        let is_second = |it: u64| it <= u64::MAX / MICROS_PER_SECOND;
-        self.gaps.iter().all(|gap| gap.start <= gap.end && is_second(gap.end))
-            && is_second(self.returned)
     }
 
     pub(crate) fn contains(&self, deadline: u64) -> bool {
@@ -136,9 +134,12 @@ impl Forgotten {
             self.extra_gaps = self.extra_gaps.saturating_sub(1);
         }
         while self.gaps.len() > USUAL_GAPS + self.extra_gaps {
-            let worth = |gap: &Range<u64>| worth(gap, [now, self.returned]);
-            let least = self.gaps.iter().map(worth).enumerate().min_by_key(|&(_, worth)| worth);
-            self.gaps.remove(least.expect("there are gaps").0);
+            let mut least = (0, u64::MAX);
+            for (place, gap) in (0..self.gaps.len()).zip(&self.gaps) {
+                let worth = worth(gap, [now, self.returned]);
+                least = if worth < least.1 { (place, worth) } else { least };
+            }
+            self.gaps.remove(least.0);
         }
     }
 
@@ -156,13 +157,35 @@ impl Forgotten {
     }
 }
 
+/// Whether a stored number, which may be damaged, can be worked with as a time in seconds.
+fn is_second(number: u64) -> bool {
+    number <= u64::MAX / MICROS_PER_SECOND
+}
+
+#[inline]
+fn from_varints(from: &mut Reader<'_>) -> Option<Range<u64>> {
+    Some(from.varint()?..from.varint()?)
+}
+
+#[inline]
+fn from_word(from: &mut Reader<'_>) -> Option<Range<u64>> {
+    let word = from.word()?;
+    let start = word & ((1 << SECOND_BITS) - 1);
+    match word >> SECOND_BITS {
+        0 => Some(start..from.varint()?),
+        length => Some(start..start + length),
+    }
+}
+
 /// A gap's length, against its distance from the nearer of two times.
 ///
 /// The gap that a jump of the clock leaves holds the true time for as long as the gap is long.
 /// Until then it is longer than it is distant, which few of a quiet group's other gaps can be.
-fn worth(gap: &Range<u64>, times: [u64; 2]) -> u64 {
-    let [one, other] = times.map(|it| it.saturating_sub(gap.end) | gap.start.saturating_sub(it));
-    ((gap.end - gap.start) << 16) / (one.min(other) + 1)
+#[inline]
+fn worth(gap: &Range<u64>, [one, other]: [u64; 2]) -> u64 {
+    // Seconds are too small to overflow.
+    let distance = |time: u64| time.saturating_sub(gap.end) | gap.start.saturating_sub(time);
+    (gap.end.wrapping_sub(gap.start) << 16) / (distance(one).min(distance(other)) + 1)
 }
 
 #[cfg(test)]

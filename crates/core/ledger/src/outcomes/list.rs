@@ -114,16 +114,22 @@ impl List {
         Some(self.places.remove(first).0)
     }
 
+    #[inline]
+    pub(super) fn may_hold(&self, print: u32) -> bool {
+        self.fingerprints.contains(&print)
+    }
+
     /// The write with this id and its fingerprint, and its reply.
     #[inline]
     pub(super) fn find(&self, id: &[u8; ID_BYTES], print: u32) -> Option<(Identity, &[u8])> {
-        self.fingerprints.contains(&print).then(|| self.iter().find(|it| it.0.id == *id))?
+        self.may_hold(print).then(|| self.iter().find(|it| it.0.id == *id))?
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (Identity, &[u8])> {
         self.places.iter().filter_map(|(_, place)| read(&mut Reader(&self.bytes[place.clone()])))
     }
 
+    #[inline]
     pub(super) fn deadlines(&self) -> impl Iterator<Item = u64> {
         self.places.iter().map(|it| it.0)
     }
@@ -132,11 +138,13 @@ impl List {
         &self.fingerprints
     }
 
+    #[inline]
     pub(super) fn len(&self) -> usize {
         self.places.len()
     }
 
     /// Returns roughly the memory that it holds.
+    #[inline]
     pub(super) fn clear(&mut self) -> usize {
         self.bytes.clear();
         self.places.clear();

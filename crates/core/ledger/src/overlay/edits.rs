@@ -132,6 +132,7 @@ impl Edits {
     }
 
     /// Changes a key without reading it, given what it adds to the sums. That is 0 if it is missing.
+    #[inline(always)]
     pub(crate) fn overwrite(&mut self, slot: Slot, weight: u64, value: Option<&[u8]>) {
         let (key, start) = (&mut self.keys[slot.0], self.own.len());
         self.undo.push((slot, key.value, key.old_weight));
@@ -142,6 +143,7 @@ impl Edits {
         });
     }
 
+    #[inline]
     pub(crate) fn savepoint(&self) -> Savepoint {
         Savepoint(self.undo.len())
     }
@@ -227,6 +229,7 @@ impl Reusable for Edits {
         &SHELF
     }
 
+    #[inline]
     fn clear(&mut self) -> usize {
         self.own.clear();
         self.read.clear();
