@@ -3,6 +3,7 @@
 use crate::{LEAP, MapVersion, ReplicaId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::iter;
 
 /// A handful of replicas.
 pub type Replicas = SmallVec<[ReplicaId; 3]>;
@@ -116,8 +117,20 @@ impl Membership {
     /// Every member, once.
     #[inline]
     pub fn members(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        let (mut voters, mut others_passed) = (self.voters.iter(), 0);
+        iter::from_fn(move || match voters.next() {
+            Some(&voter) => Some(voter),
+            None if self.outgoing.is_empty() && self.learners.is_empty() => None,
+            None => self.other_member(&mut others_passed),
+        })
+    }
+
+    /// The next of those who are only outgoing voters or learners, which few groups have.
+    #[cold]
+    fn other_member(&self, passed: &mut usize) -> Option<ReplicaId> {
         let only_outgoing = self.outgoing.iter().filter(|id| !self.voters.contains(id));
-        self.voters.iter().chain(only_outgoing).chain(&self.learners).copied()
+        *passed += 1;
+        only_outgoing.chain(&self.learners).nth(*passed - 1).copied()
     }
 
     /// Whether those for whom `agrees` holds are a majority, on both sides if there are two.

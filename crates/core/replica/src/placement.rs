@@ -41,7 +41,11 @@ impl Placement {
     /// Whether the group is stable, and these are just its replicas.
     #[inline]
     pub(crate) fn is_stable_with(&self, voters: &[ReplicaId]) -> bool {
-        matches!(*voters, [one, two, three] if [one, two, three].iter().all(|&it| self.boot_of(it).is_some()))
+        let (Some([(a, _), (b, _), (c, _)]), &[one, two, three]) = (self.stable, voters) else {
+            return false;
+        };
+        let is_wanted = |id| id == a || id == b || id == c;
+        is_wanted(one) && is_wanted(two) && is_wanted(three)
     }
 
     /// Whether the group is stable, and should be led by `replica`.

@@ -138,23 +138,58 @@ impl<T> Default for Effects<T> {
 }
 
 impl<T> Effects<T> {
+    /// Whether there are any of those that no ordinary write or payment has.
+    pub fn has_chores(&self) -> bool {
+        self.chores() > 0
+    }
+
+    fn chores(&self) -> usize {
+        let Effects {
+            spool_tasks,
+            sealed,
+            unvouched,
+            obstructed,
+            contradicted,
+            discarded,
+            messages: _,
+            writes: _,
+            tasks: _,
+            replies: _,
+            held: _,
+            unfinished: _,
+            committed: _,
+            elections: _,
+            handovers: _,
+            rewinds: _,
+            rebuilds: _,
+            spares: _,
+        } = self;
+        let lengths = [
+            spool_tasks.len(),
+            sealed.len(),
+            unvouched.len(),
+            obstructed.len(),
+            contradicted.len(),
+            discarded.len(),
+        ];
+        lengths.iter().sum()
+    }
+
     /// A number that rises with each effect.
     pub(crate) fn count(&self) -> u64 {
+        let Effects { messages, writes, tasks, replies, held, unfinished, .. } = self;
         let lengths = [
-            self.messages.len(),
-            self.writes.len(),
-            self.tasks.len(),
-            self.spool_tasks.len(),
-            self.replies.len(),
-            self.held.len(),
-            self.unfinished.len(),
-            self.sealed.len(),
-            self.unvouched.len(),
-            self.obstructed.len(),
-            self.contradicted.len(),
-            self.discarded.len(),
+            messages.len(),
+            writes.len(),
+            tasks.len(),
+            replies.len(),
+            held.len(),
+            unfinished.len(),
         ];
-        lengths.iter().sum::<usize>() as u64 + self.elections + self.handovers + self.rewinds
+        (lengths.iter().sum::<usize>() + self.chores()) as u64
+            + self.elections
+            + self.handovers
+            + self.rewinds
     }
 }
 

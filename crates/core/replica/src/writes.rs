@@ -76,7 +76,8 @@ impl Writes {
     /// Ends the oldest write. If it held entries, returns their owner and the last of them.
     pub(crate) fn finish<T>(&mut self, turn: &mut Turn<'_, T>) -> Option<(ReplicaId, Position)> {
         let mut persisted = None;
-        match (!self.is_idle()).then(|| self.0.remove(0)) {
+        let oldest = if self.0.len() > 1 { Some(self.0.remove(0)) } else { self.0.pop() };
+        match oldest {
             Some(OnPersisted::AppendAccepted(replica, last)) => {
                 persisted = last.map(|last| (replica, last))
             }
@@ -89,7 +90,7 @@ impl Writes {
             self.0.remove(0);
             turn.hand_to_applier(Task::Enforced(version));
         }
-        if self.is_idle() {
+        if self.is_idle() && self.0.spilled() {
             self.0 = SmallVec::new();
         }
         persisted

@@ -4,18 +4,19 @@ use crate::{AfterSync, Handling, Io, Mail, appliers::add_receipt, peers::send};
 use quillmark_control::Event;
 use quillmark_model::{Body, Envelope, GroupId, Urgency};
 use quillmark_replica::Input;
-use std::iter::repeat;
 
 /// These jobs are durable. Those of one group, and all values, must come in the order written.
 pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
-    let messages = done.iter_mut().filter_map(|waiting| match waiting {
-        AfterSync::Replica { then_send, urgency, .. } => {
-            Some(then_send.iter_mut().zip(repeat(*urgency)))
+    let mut late = Vec::new();
+    for waiting in &mut done {
+        if let AfterSync::Replica { then_send, urgency, .. } = waiting {
+            for envelope in then_send {
+                if let Some(task) = add_receipt(io, envelope, *urgency) {
+                    late.push(task);
+                }
+            }
         }
-        AfterSync::ControlPlane(_) | AfterSync::Ceiling(_) => None,
-    });
-    let late: Vec<_> =
-        messages.flatten().filter_map(|(it, urgency)| add_receipt(io, it, urgency)).collect();
+    }
     if !late.is_empty() {
         io.post_tasks(late);
     }

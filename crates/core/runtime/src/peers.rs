@@ -24,9 +24,9 @@ pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>
     let Some(view) = io.view() else { return 0 };
     let Some(messages) = io.frame_filter().screen(from, stamp, messages) else { return 0 };
     let (is_log_full, mut shed_for_log) = (io.is_log_full(), 0);
-    // A mailbox is never freed, so none is made for a group that does not exist.
-    let known = messages.into_iter().filter_map(|it| Some((view.assignment(it.group)?, it)));
-    let shed_at_mailbox = io.post(known.filter_map(|(assignment, envelope)| {
+    let shed_at_mailbox = io.post(messages.into_iter().filter_map(|envelope| {
+        // A mailbox is never freed, so none is made for a group that does not exist.
+        let assignment = view.assignment(envelope.group)?;
         if is_log_full && matches!(envelope.body, Body::Append { .. }) {
             shed_for_log += 1;
             return None;

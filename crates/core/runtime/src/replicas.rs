@@ -55,15 +55,11 @@ pub fn take_turn<I: Io>(
 /// Passes on the effects of any number of turns. Only their counters are left, for the caller.
 pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     // First, because one of the tasks may report that a removed replica has sent its last reply.
-    reply(io, effects.replies.drain(..));
-    for (group, request, ticket, reply) in effects.held.drain(..) {
-        io.manage(match ticket {
-            Waiter::Manager(token, _) => Managed::Reply { token, reply },
-            ticket => Managed::Held { group, request, ticket },
-        });
+    if !effects.replies.is_empty() {
+        reply(io, effects.replies.drain(..));
     }
-    for (group, unfinished, time) in effects.unfinished.drain(..) {
-        io.manage(Managed::Progress { group, unfinished, time });
+    if !effects.held.is_empty() || !effects.unfinished.is_empty() {
+        flush_for_manager(io, effects);
     }
     // Before the log, whose sync must find the drafts made or queued.
     if !effects.tasks.is_empty() {
@@ -76,6 +72,26 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     if !effects.messages.is_empty() {
         send(io, effects.messages.drain(..));
     }
+    if effects.has_chores() {
+        flush_chores(io, effects);
+    }
+}
+
+#[inline(never)]
+fn flush_for_manager<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
+    for (group, request, ticket, reply) in effects.held.drain(..) {
+        io.manage(match ticket {
+            Waiter::Manager(token, _) => Managed::Reply { token, reply },
+            ticket => Managed::Held { group, request, ticket },
+        });
+    }
+    for (group, unfinished, time) in effects.unfinished.drain(..) {
+        io.manage(Managed::Progress { group, unfinished, time });
+    }
+}
+
+#[cold]
+fn flush_chores<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     if !effects.spool_tasks.is_empty() {
         io.spool(effects.spool_tasks.drain(..));
     }

@@ -10,7 +10,8 @@ use raft::{Raft, StateRole};
 use std::fmt::Debug;
 
 /// Gives `event` to copies of `steady` and of the library's state, and panics unless they end alike.
-pub(super) fn compare(steady: &Steady, handed: u64, event: &Event) {
+#[cold]
+pub(super) fn compare(steady: &Steady, handed: u64, event: Event) {
     let mut raft = library::rebuild(steady.clone(), handed);
     library::handle(&mut raft, event.clone());
     raft.commit_apply(handed.min(raft.raft_log.persisted));

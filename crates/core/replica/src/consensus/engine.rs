@@ -107,6 +107,14 @@ impl Engine {
         }
     }
 
+    #[inline]
+    pub(super) fn any_unwritten(&self, is_it: impl Fn(&Entry) -> bool) -> bool {
+        match self {
+            Engine::Steady(steady) => steady.unwritten.iter().any(is_it),
+            Engine::Library(raft) => library::any_unwritten(raft, &is_it),
+        }
+    }
+
     /// All of them. The caller adds them to the log.
     #[inline]
     pub(super) fn take_unwritten(&mut self) -> Vec<Entry> {
@@ -116,15 +124,24 @@ impl Engine {
         }
     }
 
-    /// The last entry that a leader knows `member` to hold durably, and the next that it would send.
-    pub(super) fn progress(&self, member: ReplicaId) -> (u64, u64) {
+    /// The last entry that a leader knows `member` to hold durably.
+    pub(super) fn matched(&self, member: ReplicaId) -> u64 {
         match self {
-            Engine::Steady(it) if member == it.id => (it.persisted, it.persisted + 1),
+            Engine::Steady(it) if member == it.id => it.persisted,
+            Engine::Steady(steady) => steady.follower(member).map_or(0, |it| it.matched),
+            Engine::Library(raft) => library::progress(raft, member).0,
+        }
+    }
+
+    /// The next entry that it would send.
+    pub(super) fn next_for(&self, member: ReplicaId) -> u64 {
+        match self {
+            Engine::Steady(it) if member == it.id => it.persisted + 1,
             Engine::Steady(steady) => {
-                let (follower, next) = (steady.follower(member), steady.last_index() + 1);
-                follower.map_or((0, next), |it| (it.matched, it.probe_at.unwrap_or(next)))
+                let probe_at = steady.follower(member).and_then(|it| it.probe_at);
+                probe_at.unwrap_or_else(|| steady.last_index() + 1)
             }
-            Engine::Library(raft) => library::progress(raft, member),
+            Engine::Library(raft) => library::progress(raft, member).1,
         }
     }
 }

@@ -13,13 +13,13 @@ impl Consensus {
     /// The last entry that `follower` is known to hold durably.
     #[inline]
     pub(crate) fn matched(&self, follower: ReplicaId) -> u64 {
-        self.engine.progress(follower).0
+        self.engine.matched(follower)
     }
 
     /// The entry that the next append to `follower` would follow.
     #[inline]
     pub(crate) fn presumed_matched(&self, follower: ReplicaId) -> u64 {
-        self.engine.progress(follower).1 - 1
+        self.engine.next_for(follower) - 1
     }
 
     /// Whether `follower` needs entries that are no longer in memory.
@@ -87,7 +87,7 @@ impl Consensus {
     /// Until then a new leader knows neither the commit index nor the membership for sure.
     #[inline]
     pub(crate) fn has_committed_in_term(&self) -> bool {
-        self.engine.term_at(self.committed()) == self.term()
+        self.holds(Position { index: self.committed(), term: self.term() })
     }
 
     /// Returns the new entry's index.
@@ -119,10 +119,9 @@ impl Consensus {
             entry.kind == EntryKind::Membership && !decode_membership(entry).outgoing.is_empty()
         };
         let mut stored = (self.handed() + 1..).map_while(|index| self.engine.log().get(index));
-        let mut unwritten = (0..).map_while(|place| self.engine.unwritten(place));
         !self.membership().outgoing.is_empty()
             || stored.any(joins)
-            || unwritten.any(|entry| joins(&entry))
+            || self.engine.any_unwritten(joins)
     }
 
     /// Its ledger time keeps new voters from going back on a closing.

@@ -157,6 +157,11 @@ pub(super) fn unwritten(raft: &Raft<Log>, place: usize) -> Option<Entry> {
 }
 
 #[cold]
+pub(super) fn any_unwritten(raft: &Raft<Log>, is_it: &dyn Fn(&Entry) -> bool) -> bool {
+    raft.raft_log.unstable_entries().iter().any(|it| is_it(&wire::from_raft_entry(it)))
+}
+
+#[cold]
 pub(super) fn take_unwritten(raft: &mut Raft<Log>) -> Vec<Entry> {
     let unstable = raft.raft_log.unstable_entries();
     let entries = unstable.iter().map(wire::from_raft_entry).collect();

@@ -111,16 +111,18 @@ impl Consensus {
         result
     }
 
+    /// Each caller has one kind of event, and is left with only the code for that.
+    #[inline(always)]
     fn handle(&mut self, event: Event) {
         match &mut self.engine {
             Engine::Steady(steady) if steady.knows(&event) => {
                 if self.is_compared {
-                    comparison::compare(steady, self.handed, &event);
+                    comparison::compare(steady, self.handed, event.clone());
                 }
                 steady.handle(event, &mut self.output);
                 self.marks = self.engine.marks();
             }
-            _ => self.with_library(|raft| library::handle(raft, event)),
+            _ => self.with_library(move |raft| library::handle(raft, event)),
         }
     }
 
@@ -254,6 +256,7 @@ impl Consensus {
         LogBytes { pending: log.bytes - retained, retained, undrafted, ..LogBytes::default() }
     }
 
+    #[inline]
     pub(crate) fn status(&self) -> Status {
         let role = match self.is_leader() {
             true => Role::Leader,
@@ -326,6 +329,7 @@ impl Consensus {
     ///
     /// Any majority will do, so a leader whose disk is busy need not hold up its clients: it applies
     /// requests once both followers have them. All else waits until it is durable here.
+    #[inline]
     pub(crate) fn hand_next(&mut self) -> Option<(u64, &Entry)> {
         let index = self.handed() + 1;
         let persisted = self.marks.persisted;
@@ -368,14 +372,19 @@ impl Consensus {
         }
     }
 
-    /// Drops secured entries up to `cut`, and then more while the log exceeds `max_bytes`. Returns
-    /// those of them that come after `settled`.
-    pub(crate) fn trim(&mut self, settled: u64, cut: u64, max_bytes: usize) -> Excerpt {
-        let secured = self.secured();
-        let log = self.engine.log_mut();
+    /// Drops the secured entries up to `settled`. Returns whether any others are left.
+    #[inline]
+    pub(crate) fn drop_settled(&mut self, settled: u64) -> bool {
+        let (secured, log) = (self.secured(), self.engine.log_mut());
         while log.base.index < secured.min(settled) {
             log.drop_first();
         }
+        log.base.index < secured
+    }
+
+    /// Takes out secured entries up to `cut`, and then more while the log exceeds `max_bytes`.
+    pub(crate) fn trim(&mut self, cut: u64, max_bytes: usize) -> Excerpt {
+        let (secured, log) = (self.secured(), self.engine.log_mut());
         let mut unsettled = Excerpt { previous: log.base, entries: Vec::new() };
         while log.base.index < secured && (log.base.index < cut || log.bytes > max_bytes) {
             unsettled.entries.push(log.drop_first());

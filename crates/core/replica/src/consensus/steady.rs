@@ -93,7 +93,7 @@ impl Steady {
     }
 
     /// Whether it can [`handle`](Self::handle) `event`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn knows(&self, event: &Event) -> bool {
         let (follows, leads) = (!self.is_leader(), self.leads_two_voters());
         match event {
@@ -116,6 +116,7 @@ impl Steady {
         }
     }
 
+    #[inline(always)]
     pub(super) fn handle(&mut self, event: Event, output: &mut Output) {
         let (id, term) = (self.id, self.term());
         let to = |follower: &Follower, body| Envelope::new(0, id, follower.id, term, body);

@@ -35,7 +35,15 @@ impl Retry {
 
 impl<T> Member<T> {
     /// Drafts what is new, and stores and answers what is agreed on.
+    #[inline]
     pub(super) fn work_out(&mut self, turn: &mut Turn<'_, T>) {
+        let is_due = self.lasting.agreement.is_some()
+            || self.consensus.agreed() < self.consensus.last_index()
+            || self.work.readings.are_waiting();
+        self.if_due(is_due, turn, Self::tend_drafts);
+    }
+
+    fn tend_drafts(&mut self, turn: &mut Turn<'_, T>) {
         let last = self.lasting.agreement.as_ref().and_then(|it| it.last());
         if last.is_some_and(|position| !self.consensus.holds(position)) {
             self.agreement().superseded = None;

@@ -80,6 +80,7 @@ impl Election {
     }
 
     /// Whether a leader was live when last tended.
+    #[inline]
     pub(super) fn has_leader(&self) -> bool {
         self.leader.is_some() && self.campaign_at.is_none()
     }
@@ -87,9 +88,7 @@ impl Election {
     /// Whether it follows a member of a stable group, and has no plans of its own.
     #[inline]
     pub(super) fn is_content(&self, placement: &Placement) -> bool {
-        self.leader.is_some_and(|(leader, boot)| placement.boot_of(leader) == Some(boot))
-            && self.campaign_at.is_none()
-            && self.slot.is_none()
+        self.is_led_within(placement) && self.campaign_at.is_none() && self.slot.is_none()
     }
 
     /// Whether this member has campaigned several times since it last knew of a leader.
@@ -105,6 +104,15 @@ impl Election {
     pub(super) fn live_leader(&self, world: &dyn World) -> Option<ReplicaId> {
         let (leader, boot) = self.leader?;
         (world.presence(leader)?.boot == boot).then_some(leader)
+    }
+
+    pub(super) fn has_live_leader<T>(&self, turn: &Turn<'_, T>) -> bool {
+        self.is_led_within(&turn.placement) || self.live_leader(turn.world).is_some()
+    }
+
+    #[inline]
+    fn is_led_within(&self, placement: &Placement) -> bool {
+        self.leader.is_some_and(|(leader, boot)| placement.boot_of(leader) == Some(boot))
     }
 
     pub(super) fn follow(&mut self, leader: ReplicaId, world: &dyn World) {
@@ -125,6 +133,7 @@ impl Election {
     }
 
     /// This member leads, or asks for real votes.
+    #[inline]
     pub(super) fn stand(&mut self) {
         self.has_stood = true;
     }
@@ -141,6 +150,7 @@ impl Election {
         self.is_successor = true;
     }
 
+    #[inline]
     pub(super) fn lead(&mut self) {
         self.offers = 0;
     }

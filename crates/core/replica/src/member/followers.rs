@@ -1,8 +1,11 @@
 //! How a leader keeps its followers supplied, without heartbeats.
 
-use super::laggard::{Laggard, Situation};
+use super::{
+    earliest,
+    laggard::{Laggard, Situation},
+};
 use crate::{Budget, Turn, Visit, consensus::Consensus};
-use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Replicas, Urgency};
+use quillmark_model::{METADATA_GROUP, Moment, ReplicaId, Urgency};
 use std::{mem, time::Duration};
 
 #[derive(Default, Hash)]
@@ -95,6 +98,7 @@ impl Followers {
     }
 
     /// Counts a new entry's weight for the followers that need the group to go slowly.
+    #[inline]
     pub(super) fn charge(&mut self, bytes: usize, now: Moment) {
         self.laggards.iter_mut().for_each(|it| it.charge(bytes, now));
     }
@@ -131,12 +135,10 @@ impl Followers {
         urgency: Urgency,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        let behind: Replicas = others(consensus)
-            .filter(|&id| consensus.matched(id) < consensus.last_index())
-            .collect();
-        self.laggards.retain(|laggard| behind.contains(&laggard.id));
-        for id in behind {
-            if self.laggard(id).is_none() {
+        let is_behind = |id| consensus.matched(id) < consensus.last_index();
+        self.laggards.retain(|it| others(consensus).any(|id| id == it.id) && is_behind(it.id));
+        for id in others(consensus) {
+            if self.laggard(id).is_none() && is_behind(id) {
                 self.laggards.push(Laggard::new(id, consensus, turn.now));
             }
         }
@@ -146,12 +148,17 @@ impl Followers {
         // Catching up can wait while the group commits without it, and its log grows slowly.
         let is_supplied =
             |id| turn.is_present(id) && self.laggard(id).is_none_or(Laggard::takes_appends);
-        let is_at_leisure = urgency == Urgency::Quiet
+        let is_at_leisure = self.laggards.iter().any(Laggard::may_await_slot)
+            && urgency == Urgency::Quiet
             && turn.group != METADATA_GROUP
             && consensus.membership().has_quorum(is_supplied);
         let has_clients = has_requests || urgency == Urgency::Hot;
         let situation = Situation { is_reviewing, is_at_leisure, has_spool, has_clients };
-        self.laggards.iter_mut().filter_map(|it| it.tend(consensus, situation, turn)).min()
+        let mut timer = None;
+        for laggard in &mut self.laggards {
+            timer = earliest([timer, laggard.tend(consensus, situation, turn)]);
+        }
+        timer
     }
 
     /// What a condemned leader does besides. Returns when to look again.
@@ -216,6 +223,7 @@ impl Followers {
     }
 }
 
+#[inline]
 fn others(consensus: &Consensus) -> impl Iterator<Item = ReplicaId> {
     consensus.membership().members().filter(|&id| id != consensus.id())
 }

@@ -81,6 +81,7 @@ pub(super) struct Situation {
 }
 
 impl Laggard {
+    #[inline]
     pub(super) fn new(id: ReplicaId, consensus: &Consensus, now: Moment) -> Laggard {
         Laggard {
             id,
@@ -97,11 +98,19 @@ impl Laggard {
     }
 
     /// Whether appends go to it from memory.
+    #[inline]
     pub(super) fn takes_appends(&self) -> bool {
         matches!(self.wait, Wait::Answer(_))
     }
 
+    /// Whether it matters to it if catching up can wait its turn.
+    #[inline]
+    pub(super) fn may_await_slot(&self) -> bool {
+        matches!(self.wait, Wait::Return | Wait::Slot(_))
+    }
+
     /// Whether an acknowledgement is likely to arrive at any moment.
+    #[inline]
     pub(super) fn is_about_to_answer(&self) -> bool {
         self.takes_appends() && self.retries == 0
     }
@@ -153,6 +162,7 @@ impl Laggard {
     }
 
     /// When the group may next write, as far as this follower is concerned.
+    #[inline]
     pub(super) fn slowed_until(&self) -> Option<Moment> {
         self.refill.as_ref().map(|it| it.debt.0).max(self.pursuit.as_ref().map(|it| it.debt.0))
     }
@@ -185,6 +195,7 @@ impl Laggard {
     }
 
     /// Notes any message from it. A snapshot that waited for one is then due.
+    #[inline]
     pub(super) fn hear(&mut self, now: Moment) {
         if mem::replace(&mut self.voice, Voice::Heard) == Voice::Probed && self.takes_appends() {
             (self.wait, self.retries) = (Wait::Answer(now), 0);
@@ -234,9 +245,10 @@ impl Laggard {
     ) -> Option<Moment> {
         let Situation { is_reviewing, is_at_leisure, has_clients, .. } = situation;
         self.note_progress(consensus, turn.now);
-        if consensus.is_nearby(self.id)
-            || !turn.is_present(self.id)
-            || self.ceiling().is_some() && self.time_to_catch_up(consensus, turn).is_some()
+        if (self.pursuit.is_some() || self.refill.is_some())
+            && (consensus.is_nearby(self.id)
+                || !turn.is_present(self.id)
+                || self.ceiling().is_some() && self.time_to_catch_up(consensus, turn).is_some())
         {
             (self.pursuit, self.refill) = (None, None);
         }
@@ -302,6 +314,7 @@ impl Laggard {
 
     /// Whether to try a snapshot, because its disk cannot take the entries that it lacks. The deletes
     /// that would free it may lie behind those, and a snapshot holds only what they have left.
+    #[cold]
     fn has_no_room<T>(&mut self, turn: &Turn<'_, T>) -> bool {
         let is_full = turn.world.presence(self.id).is_some_and(|it| it.is_disk_full);
         self.stalls = if is_full { self.stalls % STALLS_PER_SNAPSHOT + 1 } else { 0 };
@@ -309,6 +322,7 @@ impl Laggard {
     }
 
     /// Ends the present wait if the follower has given the answer that it was for.
+    #[inline]
     fn note_progress(&mut self, consensus: &Consensus, now: Moment) {
         let matched = consensus.matched(self.id);
         self.lag.update(matched, consensus.last_index(), now);
@@ -329,6 +343,7 @@ impl Laggard {
         }
     }
 
+    #[cold]
     fn resend(&mut self, consensus: &mut Consensus, now: Moment) {
         consensus.resend(self.id);
         match self.wait {
@@ -337,6 +352,7 @@ impl Laggard {
         }
     }
 
+    #[cold]
     fn begin_transfer<T>(
         &mut self,
         consensus: &mut Consensus,
@@ -355,6 +371,7 @@ impl Laggard {
         self.order_entries(consensus, situation.has_clients, turn);
     }
 
+    #[cold]
     fn order_entries<T>(
         &mut self,
         consensus: &Consensus,
@@ -382,6 +399,7 @@ impl Laggard {
     }
 
     /// Whether the group has no majority that takes entries, and this is one of its voters.
+    #[cold]
     fn blocks_group<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> bool {
         let takes_entries =
             |id| id == consensus.id() || turn.is_present(id) && !consensus.is_beyond_reach(id);

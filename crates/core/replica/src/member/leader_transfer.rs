@@ -49,6 +49,7 @@ pub(super) enum LeaderTransfer {
 
 impl LeaderTransfer {
     /// While it is, nothing new may be proposed.
+    #[inline]
     pub(super) fn is_under_way(&self) -> bool {
         matches!(self, LeaderTransfer::Draining { .. } | LeaderTransfer::Asked { .. })
     }

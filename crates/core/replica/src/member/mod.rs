@@ -151,15 +151,15 @@ impl<T> Member<T> {
             && self.lasting.election.has_leader();
         // A parked leader is known by its followers, so one that has none stays awake.
         let is_alone =
-            self.consensus.is_leader() && self.consensus.membership().members().count() == 1;
-        self.work.requests.is_empty()
+            || self.consensus.is_leader() && self.consensus.membership().members().nth(1).is_none();
+        !expects_commit
+            && self.work.requests.is_empty()
             && !self.work.readings.is_running()
-            && self.drafted() == self.ordered()
-            && !is_alone
+            && self.lasting.agreement.as_ref().is_none_or(|it| it.outstanding() == 0)
+            && !is_alone()
             && !self.consensus.is_campaigning()
             && !self.lasting.followers.expects_answers()
             && !self.lasting.leader_transfer.is_under_way()
-            && !expects_commit
     }
 
     /// See [`Replica::visit_memory`](crate::Replica::visit_memory).
@@ -191,6 +191,7 @@ impl<T> Member<T> {
         self.consensus.persisted(last);
     }
 
+    #[cold]
     pub(crate) fn revive(&mut self, revival: Revival, turn: &mut Turn<'_, T>) {
         if self.consensus.revive(revival, turn.heading(1)) {
             // What it proposed as leader is now committed, but on this disk alone.
@@ -330,7 +331,7 @@ impl<T> Member<T> {
         // A sole voter leads before its term is durable, and could lead in it again after a crash.
         let may_race = may_race && !self.consensus.membership().has_sole_voter();
         let wait = !may_race && (unwritten || !writes.is_idle());
-        let (mut held, opinion) = (Vec::new(), self.opinion());
+        let (mut held, opinion) = (Vec::new(), if wait { self.opinion() } else { None });
         for mut envelope in self.consensus.messages().drain(..) {
             envelope.group = turn.group;
             if let Body::Append { settled, .. } = &mut envelope.body {
@@ -356,31 +357,52 @@ impl<T> Member<T> {
         }
     }
 
+    #[inline(never)]
     fn trim(&mut self, turn: &mut Turn<'_, T>) {
-        // A hot group's leader needs its entries, for a laggard that could not otherwise catch up.
-        let is_hot = || self.lasting.pace.urgency(turn.now) == Urgency::Hot;
-        let may_sleep = self.is_idle() && !(self.consensus.is_leader() && is_hot());
         let drafted = self.drafted();
-        let is_in_doubt = self.lasting.is_condemned
-            || self.lasting.agreement.as_ref().is_some_and(|it| it.is_in_doubt());
-        let Lasting { election, followers, retention, is_condemned, .. } = &mut self.lasting;
-        let cut = if self.consensus.is_leader() {
-            followers.cut(&self.consensus, retention.has_spool(), turn.budget)
-        } else {
-            retention.follower_cut(&self.consensus, turn)
-        };
-        let is_stranded = |consensus: &Consensus, turn: &Turn<'_, T>| match consensus.is_leader() {
-            _ if is_in_doubt => true,
-            true => !consensus.membership().has_quorum(|id| turn.is_present(id)),
-            false => election.live_leader(turn.world).is_none(),
-        };
+        let Lasting { election, followers, retention, agreement, is_condemned, .. } =
+            &mut self.lasting;
+        let is_stranded = stranding(election, agreement.as_deref(), *is_condemned);
         if *is_condemned {
             return retention.hold(&mut self.consensus, is_stranded, turn);
         }
-        retention.trim(&mut self.consensus, (cut, drafted), is_stranded, turn);
-        if may_sleep && retention.budgeted_bytes.retained > 0 && !turn.budget.may_retain_asleep() {
-            retention.trim(&mut self.consensus, (u64::MAX, drafted), is_stranded, turn);
+        // It is what the spool held before this turn that counts.
+        let has_spool = retention.has_spool();
+        let cut = |retention: &Retention, consensus: &Consensus, turn: &Turn<'_, T>| match consensus
+            .is_leader()
+        {
+            true => followers.cut(consensus, has_spool, turn.budget),
+            false => retention.follower_cut(consensus, turn),
+        };
+        retention.trim(&mut self.consensus, cut, drafted, is_stranded, turn);
+        if retention.budgeted_bytes.retained > 0 && !turn.budget.may_retain_asleep() {
+            self.trim_before_sleep(turn);
         }
+    }
+
+    #[cold]
+    fn trim_before_sleep(&mut self, turn: &mut Turn<'_, T>) {
+        // A hot group's leader needs its entries, for a laggard that could not otherwise catch up.
+        let is_hot = self.lasting.pace.urgency(turn.now) == Urgency::Hot;
+        if self.is_idle() && !(self.consensus.is_leader() && is_hot) {
+            let drafted = self.drafted();
+            let Lasting { election, retention, agreement, .. } = &mut self.lasting;
+            let is_stranded = stranding(election, agreement.as_deref(), false);
+            retention.trim(&mut self.consensus, |_, _, _| u64::MAX, drafted, is_stranded, turn);
+        }
+    }
+}
+
+/// Tells whether a member's entries may have to wait for any time.
+fn stranding<T>(
+    election: &Election,
+    agreement: Option<&Agreement>,
+    is_condemned: bool,
+) -> impl Fn(&Consensus, &Turn<'_, T>) -> bool {
+    move |consensus, turn| match consensus.is_leader() {
+        _ if is_condemned || agreement.is_some_and(Agreement::is_in_doubt) => true,
+        true => !consensus.membership().has_quorum(|id| turn.is_present(id)),
+        false => !election.has_live_leader(turn),
     }
 }
 

@@ -29,13 +29,43 @@ impl<T> Member<T> {
         if !is_heard || !self.consensus.is_plausible(&envelope) {
             return;
         }
-        self.hold_back(&mut envelope, turn);
+        if self.lasting.is_condemned {
+            self.hold_back(&mut envelope, turn);
+        }
         let Envelope { from, term, .. } = envelope;
         // Even a silent replica answers a doubt.
         if !is_disclaimer && let Some(laggard) = self.lasting.followers.laggard_mut(from) {
             laggard.hear(turn.now);
         }
         envelope.opinion.into_iter().for_each(|it| self.note_opinion(Source::Member(from), it));
+        match &mut envelope.body {
+            Body::Append { entries, previous, commit, .. } => {
+                let are_uncommitted = previous.index >= *commit;
+                let retention = &mut self.lasting.retention;
+                let Some(count) =
+                    room::entries_taken(entries, are_uncommitted, &self.consensus, retention, turn)
+                else {
+                    return;
+                };
+                entries.truncate(count);
+                self.lasting.pace.note(envelope.cost(), turn.now);
+            }
+            // The entries that this disk has in their place may never have been committed.
+            Body::Notice { held, .. } if !self.consensus.reaches(*held) => {
+                let behind = Body::Behind { last: self.consensus.last_index() };
+                turn.send(self.id(), from, term, behind, Urgency::Quiet);
+                envelope.body = Body::Notice { held: Position::default(), commit: 0, settled: 0 };
+            }
+            Body::Notice { .. } | Body::AppendAccepted { .. } => {}
+            _ => return self.receive_other(envelope, turn),
+        }
+        self.step(envelope, turn);
+    }
+
+    /// The same for the messages that a write does not need.
+    #[inline(never)]
+    fn receive_other(&mut self, envelope: Envelope, turn: &mut Turn<'_, T>) {
+        let Envelope { from, term, .. } = envelope;
         match &envelope.body {
             Body::AskIfLeading => return self.answer_if_leading(from, term, turn),
             Body::AskReceipt => {
@@ -87,25 +117,6 @@ impl<T> Member<T> {
                 if is_below_floor(self.consensus.last(), turn) =>
             {
                 return;
-            }
-            Body::Append { entries, previous, commit, .. } => {
-                let are_uncommitted = previous.index >= *commit;
-                let retention = &mut self.lasting.retention;
-                let Some(count) =
-                    room::entries_taken(entries, are_uncommitted, &self.consensus, retention, turn)
-                else {
-                    return;
-                };
-                if let Body::Append { entries, .. } = &mut envelope.body {
-                    entries.truncate(count);
-                }
-                self.lasting.pace.note(envelope.cost(), turn.now);
-            }
-            // The entries that this disk has in their place may never have been committed.
-            Body::Notice { held, .. } if !self.consensus.reaches(*held) => {
-                let behind = Body::Behind { last: self.consensus.last_index() };
-                turn.send(self.id(), from, term, behind, Urgency::Quiet);
-                envelope.body = Body::Notice { held: Position::default(), commit: 0, settled: 0 };
             }
             Body::Behind { last } if self.matched(from) > 0 => {
                 turn.effects.rewinds += 1;

@@ -66,7 +66,8 @@ impl<T> Member<T> {
         self.lasting.is_condemned && commit > self.consensus.last_index()
     }
 
-    /// Empties an append that this member will not take.
+    /// Empties an append that this member, whose copy is condemned, will not take.
+    #[cold]
     pub(super) fn hold_back(&self, envelope: &mut Envelope, turn: &mut Turn<'_, T>) {
         let Envelope { from, term, .. } = *envelope;
         let Body::Append { previous, commit, settled, .. } = envelope.body else { return };

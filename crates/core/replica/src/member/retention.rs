@@ -31,6 +31,7 @@ pub(super) struct Retention {
 }
 
 impl Retention {
+    #[inline]
     pub(super) fn has_spool(&self) -> bool {
         self.spooled > 0
     }
@@ -48,10 +49,12 @@ impl Retention {
 
     /// Takes the entries up to `cut` out of memory, and spools those that some member lacks. Those up to
     /// `drafted` no longer wait for the applier.
+    #[inline(always)]
     pub(super) fn trim<T>(
         &mut self,
         consensus: &mut Consensus,
-        (cut, drafted): (u64, u64),
+        cut: impl FnOnce(&Retention, &Consensus, &Turn<'_, T>) -> u64,
+        drafted: u64,
         is_stranded: impl Fn(&Consensus, &Turn<'_, T>) -> bool,
         turn: &mut Turn<'_, T>,
     ) {
@@ -61,23 +64,31 @@ impl Retention {
         if self.committing_bytes > 0 && consensus.agreed() == consensus.last_index() {
             self.set_committing(0, turn);
         }
-        let unsettled = consensus.trim(self.settled, cut, turn.budget.limits.group_log_bytes);
-        if !unsettled.entries.is_empty() {
-            self.spooled = unsettled.last().index;
-            turn.hand_to_spool(SpoolTask::Keep(unsettled));
+        if consensus.drop_settled(self.settled) {
+            self.spool(consensus, cut(self, consensus, turn), turn);
         }
         self.account(log_bytes(consensus, drafted, is_stranded, turn), turn);
     }
 
+    #[inline(never)]
+    fn spool<T>(&mut self, consensus: &mut Consensus, cut: u64, turn: &mut Turn<'_, T>) {
+        let unsettled = consensus.trim(cut, turn.budget.limits.group_log_bytes);
+        if !unsettled.entries.is_empty() {
+            self.spooled = unsettled.last().index;
+            turn.hand_to_spool(SpoolTask::Keep(unsettled));
+        }
+    }
+
     /// Drops only what every member has. No snapshot of a condemned copy could make up for the rest, and
     /// its replica takes no more entries.
+    #[cold]
     pub(super) fn hold<T>(
         &mut self,
         consensus: &mut Consensus,
         is_stranded: impl Fn(&Consensus, &Turn<'_, T>) -> bool,
         turn: &Turn<'_, T>,
     ) {
-        consensus.trim(self.settled, 0, usize::MAX);
+        consensus.drop_settled(self.settled);
         self.set_committing(0, turn);
         self.account(log_bytes(consensus, u64::MAX, is_stranded, turn), turn);
     }
@@ -169,6 +180,7 @@ impl Retention {
     }
 }
 
+#[inline(always)]
 fn log_bytes<T>(
     consensus: &Consensus,
     drafted: u64,
