@@ -28,7 +28,7 @@ pub use ids::{
     BootId, ClusterId, CopyId, Disk, DiskId, GroupId, LEAP, METADATA_GROUP, MapVersion, NodeId,
     ReadRound, ReplicaId,
 };
-pub use log::{Entry, EntryKind, HardState, LogRecord, Stored, Tail};
+pub use log::{Entries, Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
 pub use message::{Body, DialFailure, Ending, Envelope, Urgency};
 pub use packed::{ChangeRef, PackedChanges};

@@ -3,6 +3,7 @@
 use crate::{Applied, CopyId, ReplicaId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// What an entry's data means.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub struct Entry {
     pub kind: EntryKind,
     pub data: Bytes,
 }
+
+/// Entries in a row. A quiet group sends and writes one at a time, which then needs no allocation.
+pub type Entries = SmallVec<[Entry; 1]>;
 
 /// What Raft must remember besides its entries.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +47,7 @@ pub struct Tail {
     /// The index of the first of `entries`.
     pub first_index: u64,
     /// They replace any earlier entries from `first_index` on.
-    pub entries: Vec<Entry>,
+    pub entries: Entries,
 }
 
 /// One write to the log on behalf of a group.

@@ -2,7 +2,7 @@
 //!
 //! This is an allow-list: a peer cannot express a Raft message that is not meant for the wire.
 
-use crate::{Entry, GroupId, Opinion, Position, ReplicaId};
+use crate::{Entries, GroupId, Opinion, Position, ReplicaId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ pub struct Envelope {
 #[allow(missing_docs)]
 pub enum Body {
     /// The leader's entries that follow `previous`.
-    Append { previous: Position, entries: Vec<Entry>, commit: u64, settled: u64 },
+    Append { previous: Position, entries: Entries, commit: u64, settled: u64 },
     /// The sender durably holds the leader's log up to `index`.
     AppendAccepted { index: u64 },
     /// The sender lacks the entry at `index`. Its log may match at `hint`.

@@ -3,7 +3,7 @@
 use crate::{Task, Turn, consensus::Consensus, member::Member};
 use bytes::Bytes;
 use quillmark_model::{
-    Applied, Bootstrap, CopyId, HardState, LogRecord, Membership, Moment, Position, ReplicaId,
+    Applied, Bootstrap, CopyId, Entries, HardState, LogRecord, Membership, Moment, Position, ReplicaId,
     Stored,
 };
 use std::time::Duration;
@@ -51,11 +51,11 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
     let untouched = tail.is_none();
     let from_data = || {
         let (term, vote) = (applied.position.term, Some(applied.replica));
-        (HardState { term, vote, ..HardState::default() }, Vec::new())
+        (HardState { term, vote, ..HardState::default() }, Entries::new())
     };
     let (hard_state, entries) = match tail {
         None if applied.position.term > Position::BOOTSTRAP.term => from_data(),
-        None => (HardState { term: Position::BOOTSTRAP.term, ..HardState::default() }, Vec::new()),
+        None => (HardState { term: Position::BOOTSTRAP.term, ..HardState::default() }, Entries::new()),
         // The log has forgotten writes that the data has not. What is left of it is superseded.
         Some(tail)
             if tail.replica == applied.replica && tail.hard_state.term < applied.position.term =>

@@ -44,7 +44,7 @@ pub fn appends(
         let last = excerpt.last().index;
         let Excerpt { previous, entries } = excerpt;
         let body =
-            Body::Append { previous, entries, commit: last, settled: last.min(order.settled) };
+            Body::Append { previous, entries: entries.into(), commit: last, settled: last.min(order.settled) };
         (last, Envelope::new(group, order.from, order.to, order.term, body))
     })
 }

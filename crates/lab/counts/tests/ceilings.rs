@@ -12,7 +12,7 @@ const CEILINGS: [(&str, f64); 9] = [
     ("messages", 6.0),
     ("log writes", 3.0),
     ("store reads", 6.0),
-    ("allocations", 13.5),
+    ("allocations", 10.5),
     ("bytes allocated", 2_900.0),
 ];
 /// A count that falls below this part of its ceiling needs a lower one.

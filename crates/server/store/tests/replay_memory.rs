@@ -61,7 +61,7 @@ fn a_start_keeps_only_the_unflushed_of_one_large_write_to_each_of_many_groups() 
     let peak = (PEAK.load(Relaxed) - before) / MIB;
     assert!(peak < 32, "it took {peak} MiB");
     for group in 0..GROUPS {
-        let kept = if is_applied(group) { Vec::new() } else { tail(3, BYTES).entries };
+        let kept = if is_applied(group) { <_>::default() } else { tail(3, BYTES).entries };
         assert!(node.recovered_tail(group).entries == kept, "group {group}");
     }
 }

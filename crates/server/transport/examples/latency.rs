@@ -91,7 +91,12 @@ fn cpu() -> Duration {
 
 fn append(to: NodeId, term: u64, data: Bytes) -> Envelope {
     let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data }];
-    let body = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 1, settled: 1 };
+    let body = Body::Append {
+        previous: Position::BOOTSTRAP,
+        entries: entries.into(),
+        commit: 1,
+        settled: 1,
+    };
     Envelope {
         group: 1,
         from: ReplicaId::new(1, 1),

@@ -49,7 +49,10 @@ fn of_a_write(from: NodeId, data: &Bytes) -> [(Envelope, Urgency); 3] {
     let (from, to) = (ReplicaId::new(from, 1), ReplicaId::new(3 - from, 1));
     let (index, commit, settled) = (70_001, 70_000, 70_000);
     [
-        (Body::Append { previous: position, entries, commit, settled }, Urgency::Quiet),
+        (
+            Body::Append { previous: position, entries: entries.into(), commit, settled },
+            Urgency::Quiet,
+        ),
         (Body::AppendAccepted { index }, Urgency::Quiet),
         (Body::Notice { held: position, commit, settled }, Urgency::Lazy),
     ]

@@ -1,7 +1,7 @@
 //! Whichever of the steady path and the library holds a member's state, and what can be read from both.
 
 use super::{library, log::Log, spares::Machine, steady::Steady};
-use quillmark_model::{Entry, HardState, Position, ReplicaId};
+use quillmark_model::{Entries, Entry, HardState, Position, ReplicaId};
 use raft::StateRole;
 use std::mem;
 
@@ -117,7 +117,7 @@ impl Engine {
 
     /// All of them. The caller adds them to the log.
     #[inline]
-    pub(super) fn take_unwritten(&mut self) -> Vec<Entry> {
+    pub(super) fn take_unwritten(&mut self) -> Entries {
         match self {
             Engine::Steady(steady) => mem::take(&mut steady.unwritten),
             Engine::Library(raft) => library::take_unwritten(raft),

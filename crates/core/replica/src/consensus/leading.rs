@@ -55,7 +55,7 @@ impl Consensus {
     /// It tells the commit index, since a condemned follower goes by that in what it refuses.
     pub(crate) fn probe_of_reach(&self) -> Body {
         let previous = self.engine.log().base;
-        Body::Append { previous, entries: Vec::new(), commit: self.committed(), settled: 0 }
+        Body::Append { previous, entries: <_>::default(), commit: self.committed(), settled: 0 }
     }
 
     /// `follower` has forgotten what it acknowledged, and now ends at `last`.

@@ -8,7 +8,7 @@ use super::{
     steady::{Event, Follower, Followers, Steady},
     wire,
 };
-use quillmark_model::{Entry, Position, ReplicaId};
+use quillmark_model::{Entries, Entry, Position, ReplicaId};
 use raft::{
     Config, ProgressState, Raft, StateRole,
     eraftpb::{self, Message, MessageType},
@@ -162,7 +162,7 @@ pub(super) fn any_unwritten(raft: &Raft<Log>, is_it: &dyn Fn(&Entry) -> bool) ->
 }
 
 #[cold]
-pub(super) fn take_unwritten(raft: &mut Raft<Log>) -> Vec<Entry> {
+pub(super) fn take_unwritten(raft: &mut Raft<Log>) -> Entries {
     let unstable = raft.raft_log.unstable_entries();
     let entries = unstable.iter().map(wire::from_raft_entry).collect();
     if let Some((index, term)) = unstable.last().map(|it| (it.index, it.term)) {

@@ -5,7 +5,7 @@
 //! else rebuilds the library's state from it.
 
 use super::{APPENDS_IN_FLIGHT, log::Log};
-use quillmark_model::{Body, Entry, Envelope, Position, ReplicaId};
+use quillmark_model::{Body, Entries, Entry, Envelope, Position, ReplicaId};
 use smallvec::SmallVec;
 
 /// What may be handled without the library.
@@ -37,7 +37,7 @@ pub(super) struct Steady {
     /// Its term and vote are the member's own, since only the library changes those.
     pub(super) log: Log,
     /// The entries after the log's, which have yet to be taken for the disk.
-    pub(super) unwritten: Vec<Entry>,
+    pub(super) unwritten: Entries,
     pub(super) committed: u64,
     pub(super) persisted: u64,
     /// Whom it has followed since it woke.
@@ -126,7 +126,6 @@ impl Steady {
                 for follower in self.followers.iter().filter(|it| !it.is_suspended) {
                     output.messages.push(to(follower, self.append(Some(entry.clone()))));
                 }
-                self.unwritten.reserve_exact(1);
                 self.unwritten.push(entry);
             }
             Event::Persisted(last) if self.log.position(last.index) == Some(last) => {
@@ -210,7 +209,7 @@ impl Steady {
     }
 
     fn append(&self, entry: Option<Entry>) -> Body {
-        let entries = entry.into_iter().collect();
+        let entries = entry.map_or_else(Entries::new, |entry| Entries::from_buf([entry]));
         Body::Append { previous: self.last(), entries, commit: self.committed, settled: 0 }
     }
 

@@ -257,7 +257,7 @@ impl<T> Member<T> {
         let position = snapshot.applied.position;
         let body = Body::Append {
             previous: position,
-            entries: Vec::new(),
+            entries: <_>::default(),
             commit: position.index,
             settled: 0,
         };

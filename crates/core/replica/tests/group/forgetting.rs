@@ -131,7 +131,12 @@ fn a_learner_sets_a_floor_only_with_its_committed_entries() {
     let committed = group.floor_set_by(4).last;
     assert_eq!(committed.index, group.status(4).applied);
     let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data: Default::default() }];
-    let append = Body::Append { previous: committed, entries, commit: committed.index, settled: 0 };
+    let append = Body::Append {
+        previous: committed,
+        entries: entries.into(),
+        commit: committed.index,
+        settled: 0,
+    };
     let to = group.status(4).id.unwrap();
     group.receive(Envelope { to, ..envelope(1, 4, 1, append) });
     let is_stored = |it: &Envelope| it.body == Body::AppendAccepted { index: committed.index + 1 };

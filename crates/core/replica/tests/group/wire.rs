@@ -49,7 +49,7 @@ fn entry() -> impl Strategy<Value = Entry> {
 fn body() -> impl Strategy<Value = Body> {
     prop_oneof![
         4 => (position(), vec(entry(), 0..3), number(), number()).prop_map(
-            |(previous, entries, commit, settled)| Body::Append { previous, entries, commit, settled }
+            |(previous, entries, commit, settled)| Body::Append { previous, entries: entries.into(), commit, settled }
         ),
         2 => number().prop_map(|index| Body::AppendAccepted { index }),
         2 => (number(), position()).prop_map(|(index, hint)| Body::AppendRejected { index, hint }),
@@ -107,7 +107,12 @@ fn happening() -> impl Strategy<Value = Happening> {
 #[test]
 fn a_committed_entry_that_cannot_be_decoded_is_not_passed_over() {
     let entries = vec![Entry { term: 5, kind: EntryKind::Requests, data: "\x02noise".into() }];
-    let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
+    let append = Body::Append {
+        previous: Position::BOOTSTRAP,
+        entries: entries.into(),
+        commit: 2,
+        settled: 0,
+    };
     let mut group = Group::new();
     group.node(2).data.allow_malformed();
     group.receive(envelope(1, 2, 5, append));
@@ -123,7 +128,12 @@ fn a_committed_membership_that_is_no_valid_step_stops_the_node() {
     let outgoing = [1, 2, 3].map(id).into();
     let forged = Membership { outgoing, ..Membership::bootstrap(<_>::default()) };
     let entries = vec![Command::Configure(forged).to_entry(5, Default::default())];
-    let append = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 2, settled: 0 };
+    let append = Body::Append {
+        previous: Position::BOOTSTRAP,
+        entries: entries.into(),
+        commit: 2,
+        settled: 0,
+    };
     Group::new().receive(envelope(1, 2, 5, append));
 }
 

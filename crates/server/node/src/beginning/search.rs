@@ -47,7 +47,7 @@ impl Material {
                 material.arriving.push((group, stored.applied.as_ref().map(|it| it.copy)));
             }
             if !tail.entries.is_empty() {
-                material.logs.push((tail.entries.clone(), snapshot.or(head)));
+                material.logs.push((tail.entries.to_vec(), snapshot.or(head)));
             }
         }
         material

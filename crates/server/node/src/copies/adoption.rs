@@ -239,7 +239,13 @@ mod tests {
         let listed = |entries| {
             let entry = Entry { term: 1, kind: EntryKind::Requests, data: <_>::default() };
             let (entries, hard_state) = (vec![entry; entries], <_>::default());
-            let tail = Tail { replica, hard_state, restore: None, first_index: 2, entries };
+            let tail = Tail {
+                replica,
+                hard_state,
+                restore: None,
+                first_index: 2,
+                entries: entries.into(),
+            };
             let (applied, record) = (Some(never_written.clone()), Some(LogRecord::Tail(tail)));
             is_pending(&Stored { applied, is_condemned: false, record })
         };

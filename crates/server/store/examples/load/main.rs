@@ -70,7 +70,13 @@ fn applied(index: u64) -> Applied {
 fn record(group: u64, index: u64, data: bytes::Bytes) -> Write {
     let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data }];
     let hard_state = HardState { term: 1, vote: None, commit: index - 1 };
-    let tail = Tail { replica: REPLICA, hard_state, restore: None, first_index: index, entries };
+    let tail = Tail {
+        replica: REPLICA,
+        hard_state,
+        restore: None,
+        first_index: index,
+        entries: entries.into(),
+    };
     Write::Record(group, LogRecord::Tail(tail))
 }
 

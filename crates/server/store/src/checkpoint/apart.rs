@@ -69,7 +69,7 @@ impl Apart {
             LogRecord::Tail(tail) if is_large(whole) => {
                 (indexes_of(tail), std::mem::take(&mut tail.entries))
             }
-            _ => (0..0, Vec::new()),
+            _ => (0..0, <_>::default()),
         };
         let is_saved = |index: &u64| self.saved.contains(index) && *index < self.stale_from;
         let new = indexes.clone().zip(&entries).filter(|(index, _)| !is_saved(index));

@@ -14,7 +14,13 @@ fn open() -> (tempfile::TempDir, State, Checkpointer) {
 fn tail(index: u64, bytes: usize) -> Tail {
     let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data: vec![0; bytes].into() }];
     let hard_state = HardState { term: 1, vote: None, commit: index - 1 };
-    Tail { replica: REPLICA, hard_state, restore: None, first_index: index, entries }
+    Tail {
+        replica: REPLICA,
+        hard_state,
+        restore: None,
+        first_index: index,
+        entries: entries.into(),
+    }
 }
 
 fn fold(checkpointer: &mut Checkpointer, tail: Tail) {
@@ -76,7 +82,7 @@ fn a_record_that_has_been_applied_leaves_only_its_ballot() {
     assert!(checkpointer.groups.is_empty(), "the saved ballot still holds");
 
     let vote = HardState { term: 2, vote: Some(REPLICA), commit: 3 };
-    fold(&mut checkpointer, Tail { hard_state: vote, entries: Vec::new(), ..tail(4, 0) });
+    fold(&mut checkpointer, Tail { hard_state: vote, entries: <_>::default(), ..tail(4, 0) });
     assert!(Ballot::of(&checkpointer.groups[&GROUP].record) == Some(Ballot::new(REPLICA, vote)));
     fold(&mut checkpointer, Tail { hard_state: vote, ..tail(4, 100) });
     assert!(!is_settled(&checkpointer.groups[&GROUP].record));

@@ -152,7 +152,7 @@ mod tests {
             hard_state: HardState { term: 3, vote: Some(replica), commit: 299 },
             restore: None,
             first_index: 300,
-            entries: vec![Entry { term: 3, kind: EntryKind::Requests, data: "data".into() }],
+            entries: vec![Entry { term: 3, kind: EntryKind::Requests, data: "data".into() }].into(),
         };
         let writes = [
             Write::Record(7, LogRecord::Tail(tail)),

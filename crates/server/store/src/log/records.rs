@@ -5,7 +5,7 @@
 
 use super::{Write, block::Block};
 use postcard::{Error, Result, from_bytes, take_from_bytes};
-use quillmark_model::{GroupId, HardState, LogRecord, ReplicaId, Tail};
+use quillmark_model::{Entries, GroupId, HardState, LogRecord, ReplicaId, Tail};
 use serde::{Deserialize, Serialize};
 use std::{iter, mem};
 
@@ -72,7 +72,7 @@ impl Record<'_> {
         let Some(Outline { group, replica, hard_state, first_index, entry_count }) = outline else {
             return from_bytes(rest);
         };
-        let mut entries = Vec::with_capacity(rest.len().min(entry_count as usize));
+        let mut entries = Entries::with_capacity(rest.len().min(entry_count as usize));
         for _ in 0..entry_count {
             let entry;
             (entry, rest) = take_from_bytes(rest)?;

@@ -20,7 +20,7 @@ fn holds(path: &Path, entry: &Entry) -> bool {
 }
 
 fn log(node: &Node, group: GroupId, entry: &Entry) {
-    let record = Tail { entries: vec![entry.clone()], ..tail(3, 0) };
+    let record = Tail { entries: vec![entry.clone()].into(), ..tail(3, 0) };
     node.sync(Write::Record(group, LogRecord::Tail(record)));
 }
 

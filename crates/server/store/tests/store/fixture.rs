@@ -103,7 +103,7 @@ impl Node {
     pub(crate) fn stage_for_good(&self, from: GroupId, to: GroupId) -> Applied {
         let staged = self.stage(from, to);
         let restore = Some(Box::new(staged.clone()));
-        let record = Tail { restore, entries: Vec::new(), ..tail(3, 0) };
+        let record = Tail { restore, entries: <_>::default(), ..tail(3, 0) };
         self.sync(Write::Record(to, LogRecord::Tail(record)));
         staged
     }
@@ -173,7 +173,8 @@ pub(crate) fn tail(index: u64, bytes: usize) -> Tail {
         hard_state: HardState { term: 1, vote: None, commit: index - 1 },
         restore: None,
         first_index: index,
-        entries: vec![Entry { term: 1, kind: EntryKind::Requests, data: payload(index, bytes) }],
+        entries: vec![Entry { term: 1, kind: EntryKind::Requests, data: payload(index, bytes) }]
+            .into(),
     }
 }
 

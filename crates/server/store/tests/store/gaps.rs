@@ -117,12 +117,13 @@ fn a_commit_that_overtook_a_lost_one_never_counts() {
         }
         // Now and then the very same entry comes again, fills the gap exactly, and is the last.
         if let Some(entry) = gap.filter(|_| round % 2 == 0) {
-            let again = Tail { entries: vec![entry.clone()], ..tail(kept.len() as u64 + 2, 0) };
+            let again =
+                Tail { entries: vec![entry.clone()].into(), ..tail(kept.len() as u64 + 2, 0) };
             open(directory).sync(Write::Record(1, LogRecord::Tail(again)));
             kept.push(entry);
         }
         for _ in 0..2 {
-            assert_eq!(open(directory).recovered_tail(1).entries, kept);
+            assert_eq!(open(directory).recovered_tail(1).entries[..], kept);
         }
     }
     assert!(overtakers >= 15, "only {overtakers} commits overtook a lost one");
@@ -163,7 +164,7 @@ fn assert_power_cuts_lose_only_what_follows_a_gap(now_and_then: impl Fn(&Path)) 
             kept.extend((!has_gap).then_some(commit.entry));
         }
         for _ in 0..2 {
-            assert_eq!(open(directory).recovered_tail(1).entries, kept);
+            assert_eq!(open(directory).recovered_tail(1).entries[..], kept);
         }
     }
     assert!(torn.min(overtakers) >= 8, "only {torn} torn, and {overtakers} overtakers");

@@ -46,7 +46,7 @@ fn store_with_staged_copy() -> (TempDir, TempDir, CopyId) {
     copy_running_state(&directory, &before);
     let staged = node.stage(1, 2);
     let copy = staged.copy;
-    let tail = Tail { restore: Some(Box::new(staged)), entries: vec![], ..tail(3, 0) };
+    let tail = Tail { restore: Some(Box::new(staged)), entries: <_>::default(), ..tail(3, 0) };
     node.sync(Write::Record(2, LogRecord::Tail(tail)));
     drop(node);
     (directory, before, copy)

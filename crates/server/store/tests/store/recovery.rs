@@ -62,7 +62,13 @@ impl Model {
         }
         hard_state.commit = self.random.random_range(hard_state.commit..=all.len() as u64 + 1);
         let hard_state = *hard_state;
-        let tail = Tail { replica: REPLICA, hard_state, restore: None, first_index, entries };
+        let tail = Tail {
+            replica: REPLICA,
+            hard_state,
+            restore: None,
+            first_index,
+            entries: entries.into(),
+        };
         node.sync(Write::Record(group, LogRecord::Tail(tail)));
         self.syncs += 1;
     }
@@ -81,7 +87,7 @@ impl Model {
             let index = stored.applied.as_ref().map_or(1, |applied| applied.position.index);
             let value = node.state.get(group, CopyId::BOOTSTRAP, &[0]);
             assert_eq!(value, (index > 1).then(|| payload(index, 20)));
-            assert_eq!(tail.entries, entries[index as usize - 1..]);
+            assert_eq!(tail.entries[..], entries[index as usize - 1..]);
             assert!(tail.entries.is_empty() || tail.first_index == index + 1);
             assert_eq!(
                 (tail.hard_state.term, tail.hard_state.vote),

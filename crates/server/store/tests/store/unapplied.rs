@@ -37,7 +37,7 @@ fn a_full_disk_gets_back_the_room_of_entries_that_a_snapshot_has_replaced() {
         }
         let snapshot = Applied { position: applied(20).position, ..node.stage(1, 1) };
         let restore = Some(Box::new(snapshot.clone()));
-        let record = Tail { restore, entries: Vec::new(), ..tail(21, 0) };
+        let record = Tail { restore, entries: <_>::default(), ..tail(21, 0) };
         node.sync(Write::Record(1, LogRecord::Tail(record)));
         node.state.install(1, &snapshot);
         eventually(|| size(&state, ".sst") < 1 << 20);

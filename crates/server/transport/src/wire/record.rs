@@ -14,7 +14,9 @@
 
 use super::{ITEM_LIMIT, Violation, lane::PREFIX, rope::Rope};
 use bytes::{BufMut, Bytes, BytesMut};
-use quillmark_model::{Body, Entry, EntryKind, Envelope, Opinion, Position, Receipt, ReplicaId};
+use quillmark_model::{
+    Body, Entries, Entry, EntryKind, Envelope, Opinion, Position, Receipt, ReplicaId,
+};
 
 const OTHER: u8 = 0;
 const APPEND: u8 = 1;
@@ -101,7 +103,7 @@ fn read(rest: &mut &[u8]) -> Option<Envelope> {
     let body = match kind {
         APPEND => {
             let [index, term, commit, settled] = words(rest)?;
-            let mut entries = Vec::with_capacity(usize::from(!rest.is_empty()));
+            let mut entries = Entries::new();
             while !rest.is_empty() {
                 entries.push(read_entry(rest)?);
             }

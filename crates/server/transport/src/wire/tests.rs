@@ -23,7 +23,12 @@ const BUDGET: usize = 64 << 20;
 fn append(lane: Lane, term: u64, size: usize) -> Envelope {
     let data = (0..size).map(|index| (index as u64 ^ term) as u8).collect();
     let entries = vec![Entry { term, kind: EntryKind::Requests, data }];
-    let body = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 1, settled: 1 };
+    let body = Body::Append {
+        previous: Position::BOOTSTRAP,
+        entries: entries.into(),
+        commit: 1,
+        settled: 1,
+    };
     let (from, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
     Envelope { group: lane as u64, from, to, term, body, opinion: None }
 }

@@ -130,7 +130,12 @@ pub(crate) fn plain_pair() -> (Node, Node) {
 pub(crate) fn message(group: u64, number: u64, size: usize) -> Envelope {
     let data = vec![number as u8; size].into();
     let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data }];
-    let body = Body::Append { previous: Position::BOOTSTRAP, entries, commit: 1, settled: 1 };
+    let body = Body::Append {
+        previous: Position::BOOTSTRAP,
+        entries: entries.into(),
+        commit: 1,
+        settled: 1,
+    };
     Envelope {
         group,
         from: ReplicaId::new(1, 1),

@@ -82,7 +82,7 @@ mod tests {
                         ..damaged
                     })),
                     first_index: 3,
-                    entries: Vec::new(),
+                    entries: <_>::default(),
                 });
                 state.engine().set(Key::Record(1), &Saved { through: 1, record });
                 state.engine().delete(Key::Upgrade);

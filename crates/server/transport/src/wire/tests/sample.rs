@@ -10,7 +10,8 @@ fn every_message() -> Vec<Envelope> {
     let (early, late) = (Position { index: 300, term: 2 }, Position { index: 70_000, term: 3 });
     let entries = [EntryKind::Requests, EntryKind::Membership]
         .map(|kind| Entry { term: 3, kind, data: "data".into() })
-        .into();
+        .into_iter()
+        .collect();
     let bodies = [
         Body::Append { previous: late, entries, commit: 5, settled: 4 },
         Body::AppendAccepted { index: 6 },
