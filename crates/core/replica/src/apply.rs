@@ -166,8 +166,9 @@ impl Applier {
         stored.position = *position;
         stored.membership.clone_from(membership);
         mem::swap(&mut stored.summary, summary);
-        self.drafts.remove(0);
-        if self.drafts.is_empty() && self.drafts.spilled() {
+        if self.drafts.len() > 1 {
+            self.drafts.remove(0);
+        } else {
             self.drafts = SmallVec::new();
         }
     }

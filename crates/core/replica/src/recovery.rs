@@ -3,8 +3,8 @@
 use crate::{Task, Turn, consensus::Consensus, member::Member};
 use bytes::Bytes;
 use quillmark_model::{
-    Applied, Bootstrap, CopyId, Entries, HardState, LogRecord, Membership, Moment, Position, ReplicaId,
-    Stored,
+    Applied, Bootstrap, CopyId, Entries, HardState, LogRecord, Membership, Moment, Position,
+    ReplicaId, Stored,
 };
 use std::time::Duration;
 
@@ -55,7 +55,9 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
     };
     let (hard_state, entries) = match tail {
         None if applied.position.term > Position::BOOTSTRAP.term => from_data(),
-        None => (HardState { term: Position::BOOTSTRAP.term, ..HardState::default() }, Entries::new()),
+        None => {
+            (HardState { term: Position::BOOTSTRAP.term, ..HardState::default() }, Entries::new())
+        }
         // The log has forgotten writes that the data has not. What is left of it is superseded.
         Some(tail)
             if tail.replica == applied.replica && tail.hard_state.term < applied.position.term =>

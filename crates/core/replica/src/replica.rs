@@ -219,17 +219,14 @@ impl<T> Replica<T> {
 
     /// Takes the inputs of every write, and keeps the code for all others out of their way.
     #[inline]
-    fn handle(&mut self, input: Input<T>, turn: &mut Turn<'_, T>) {
-        match (input, self.occupant.awake()) {
+    fn handle(&mut self, mut input: Input<T>, turn: &mut Turn<'_, T>) {
+        match (&mut input, self.occupant.awake()) {
             (Input::Persisted, member) => {
                 if let Some((replica, last)) = self.writes.finish(turn)
                     && let Some(member) = member.filter(|it| it.id() == replica)
                 {
                     member.persisted(last);
                 }
-            }
-            (Input::Request(request, ticket), Some(member)) => {
-                member.enqueue(*request, None, ticket, turn)
             }
             (Input::Message(envelope), Some(member)) if envelope.to == member.id() => {
                 // A candidate asks for votes only once its own is durable, and must not win sooner.
@@ -239,7 +236,12 @@ impl<T> Replica<T> {
                     member.receive(envelope, turn);
                 }
             }
-            (input, _) => self.handle_other(input, turn),
+            (_, member) => match (input, member) {
+                (Input::Request(request, ticket), Some(member)) => {
+                    member.enqueue(*request, None, ticket, turn)
+                }
+                (input, _) => self.handle_other(input, turn),
+            },
         }
     }
 

@@ -1,6 +1,7 @@
 //! What goes to and arrives from the replicas of other nodes.
 
 use crate::{Handling, Io, Mail};
+use quillmark_control::View;
 use quillmark_model::{Body, EntryKind, Envelope, METADATA_GROUP, NodeId, Stamp, Urgency, World};
 use quillmark_replica::Input;
 
@@ -8,15 +9,25 @@ use quillmark_replica::Input;
 /// they rest on, so that a mark which follows the fence follows those writes too.
 pub(crate) fn send(io: &impl Io, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
     if let Some(view) = io.view() {
-        let allowed =
-            messages.into_iter().filter(|(envelope, _)| !view.is_out_of_bounds(envelope.to));
-        io.send(allowed.map(|mut message| {
-            if let Body::Vote { time, .. } = &mut message.0.body {
-                *time = io.budget().clock.horizon().time;
-            }
-            message
-        }));
+        let messages = messages.into_iter();
+        io.send(messages.filter_map(|mut it| admit(io, &view, &mut it.0).then_some(it)));
     }
+}
+
+/// The same for a whole batch, whose messages are then moved only once.
+pub(crate) fn send_all(io: &impl Io, messages: &mut Vec<(Envelope, Urgency)>) {
+    let view = io.view();
+    messages.retain_mut(|it| view.as_deref().is_some_and(|view| admit(io, view, &mut it.0)));
+    io.send(messages.drain(..));
+}
+
+/// Completes a message, and says whether it may be sent.
+#[inline]
+fn admit(io: &impl Io, view: &View, envelope: &mut Envelope) -> bool {
+    if let Body::Vote { time, .. } = &mut envelope.body {
+        *time = io.budget().clock.horizon().time;
+    }
+    !view.is_out_of_bounds(envelope.to)
 }
 
 /// Delivers a peer's messages, if it may be heard. Returns how many were shed at a full queue.

@@ -3,7 +3,7 @@
 use crate::{
     AfterSync, Io, Job, Waiter, Write, appliers,
     clients::{is_withdrawn, reply},
-    peers::send,
+    peers::send_all,
 };
 use quillmark_control::Event;
 use quillmark_model::{GroupId, Moment};
@@ -70,7 +70,7 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
         io.write(effects.writes.drain(..).map(job));
     }
     if !effects.messages.is_empty() {
-        send(io, effects.messages.drain(..));
+        send_all(io, &mut effects.messages);
     }
     if effects.has_chores() {
         flush_chores(io, effects);

@@ -43,8 +43,12 @@ pub fn appends(
     unbroken.flat_map(split).map(move |excerpt| {
         let last = excerpt.last().index;
         let Excerpt { previous, entries } = excerpt;
-        let body =
-            Body::Append { previous, entries: entries.into(), commit: last, settled: last.min(order.settled) };
+        let body = Body::Append {
+            previous,
+            entries: entries.into(),
+            commit: last,
+            settled: last.min(order.settled),
+        };
         (last, Envelope::new(group, order.from, order.to, order.term, body))
     })
 }

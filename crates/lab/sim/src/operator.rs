@@ -89,7 +89,12 @@ impl Simulation {
                 last,
                 commit: Position::BOOTSTRAP,
             },
-            Body::Append { previous: Position::BOOTSTRAP, entries: <_>::default(), commit: 1, settled: 0 },
+            Body::Append {
+                previous: Position::BOOTSTRAP,
+                entries: <_>::default(),
+                commit: 1,
+                settled: 0,
+            },
             Body::Notice { held: last, commit: 1, settled: 0 },
             Body::ReadIndex { round: 1 },
         ];

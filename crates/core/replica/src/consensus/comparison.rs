@@ -11,7 +11,7 @@ use std::fmt::Debug;
 
 /// Gives `event` to copies of `steady` and of the library's state, and panics unless they end alike.
 #[cold]
-pub(super) fn compare(steady: &Steady, handed: u64, event: Event) {
+pub(super) fn compare(steady: &Steady, handed: u64, event: Event<'_>) {
     let mut raft = library::rebuild(steady.clone(), handed);
     library::handle(&mut raft, event.clone());
     raft.commit_apply(handed.min(raft.raft_log.persisted));

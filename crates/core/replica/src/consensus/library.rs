@@ -82,11 +82,11 @@ pub(super) fn build(id: ReplicaId, log: Log, applied: u64) -> Machine {
     Box::new(built.expect("a stored membership is valid"))
 }
 
-pub(super) fn handle(raft: &mut Raft<Log>, event: Event) {
+pub(super) fn handle(raft: &mut Raft<Log>, event: Event<'_>) {
     match event {
         Event::Message(envelope) => {
             let from = envelope.from.0;
-            let Some(message) = wire::to_raft(envelope) else { return };
+            let Some(message) = wire::to_raft(envelope.clone()) else { return };
             raft.step(message).expect("only proposals can be refused");
             // After reordering, this release of the library can fall back to entries already matched.
             if let Some(progress) = raft.mut_prs().get_mut(from) {

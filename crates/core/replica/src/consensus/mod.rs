@@ -113,7 +113,7 @@ impl Consensus {
 
     /// Each caller has one kind of event, and is left with only the code for that.
     #[inline(always)]
-    fn handle(&mut self, event: Event) {
+    fn handle(&mut self, event: Event<'_>) {
         match &mut self.engine {
             Engine::Steady(steady) if steady.knows(&event) => {
                 if self.is_compared {
@@ -283,7 +283,7 @@ impl Consensus {
 
     /// Handles a plausible message.
     #[inline]
-    pub(crate) fn step(&mut self, envelope: Envelope) {
+    pub(crate) fn step(&mut self, envelope: &Envelope) {
         self.handle(Event::Message(envelope));
     }
 

@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 
 /// What may be handled without the library.
 #[derive(Debug, Clone)]
-pub(super) enum Event {
-    Message(Envelope),
+pub(super) enum Event<'a> {
+    Message(&'a Envelope),
     Propose(Entry),
     /// The log is durable up to here.
     Persisted(Position),
@@ -94,7 +94,7 @@ impl Steady {
 
     /// Whether it can [`handle`](Self::handle) `event`.
     #[inline(always)]
-    pub(super) fn knows(&self, event: &Event) -> bool {
+    pub(super) fn knows(&self, event: &Event<'_>) -> bool {
         let (follows, leads) = (!self.is_leader(), self.leads_two_voters());
         match event {
             Event::Suspend(id) => self.follower(*id).is_some(),
@@ -117,11 +117,11 @@ impl Steady {
     }
 
     #[inline(always)]
-    pub(super) fn handle(&mut self, event: Event, output: &mut Output) {
+    pub(super) fn handle(&mut self, event: Event<'_>, output: &mut Output) {
         let (id, term) = (self.id, self.term());
         let to = |follower: &Follower, body| Envelope::new(0, id, follower.id, term, body);
         match event {
-            Event::Message(Envelope { from, body, .. }) => self.receive(from, body, output),
+            Event::Message(Envelope { from, body, .. }) => self.receive(*from, body, output),
             Event::Propose(entry) => {
                 for follower in self.followers.iter().filter(|it| !it.is_suspended) {
                     output.messages.push(to(follower, self.append(Some(entry.clone()))));
@@ -147,14 +147,13 @@ impl Steady {
         }
     }
 
-    fn receive(&mut self, from: ReplicaId, body: Body, output: &mut Output) {
+    fn receive(&mut self, from: ReplicaId, body: &Body, output: &mut Output) {
         let (id, term) = (self.id, self.term());
         let mut answer = |body| output.messages.push(Envelope::new(0, id, from, term, body));
-        match body {
-            Body::Append { entries, commit, .. } => {
-                match self.unwritten.is_empty() {
-                    true => self.unwritten = entries,
-                    false => self.unwritten.extend(entries),
+        match *body {
+            Body::Append { ref entries, commit, .. } => {
+                for entry in entries {
+                    self.unwritten.push(entry.clone());
                 }
                 self.follow(from, commit.min(self.last_index()));
                 answer(Body::AppendAccepted { index: self.last_index() });
@@ -180,7 +179,7 @@ impl Steady {
                     output.confirmed.extend(self.unconfirmed.drain(..=place));
                 }
             }
-            other => unreachable!("{other:?} is for the library"),
+            _ => unreachable!("{body:?} is for the library"),
         }
     }
 

@@ -22,22 +22,24 @@ impl<T> Member<T> {
         }
     }
 
-    pub(crate) fn receive(&mut self, mut envelope: Envelope, turn: &mut Turn<'_, T>) {
+    pub(crate) fn receive(&mut self, envelope: &mut Envelope, turn: &mut Turn<'_, T>) {
         // A leader that was removed must still be able to say that it leads no more.
         let is_disclaimer = matches!(envelope.body, Body::NotLeading);
         let is_heard = is_disclaimer || !turn.shuts_out(envelope.from);
-        if !is_heard || !self.consensus.is_plausible(&envelope) {
+        if !is_heard || !self.consensus.is_plausible(envelope) {
             return;
         }
         if self.lasting.is_condemned {
-            self.hold_back(&mut envelope, turn);
+            self.hold_back(envelope, turn);
         }
-        let Envelope { from, term, .. } = envelope;
+        let Envelope { from, term, .. } = *envelope;
         // Even a silent replica answers a doubt.
         if !is_disclaimer && let Some(laggard) = self.lasting.followers.laggard_mut(from) {
             laggard.hear(turn.now);
         }
-        envelope.opinion.into_iter().for_each(|it| self.note_opinion(Source::Member(from), it));
+        if let Some(opinion) = envelope.opinion {
+            self.note_opinion(Source::Member(from), opinion);
+        }
         match &mut envelope.body {
             Body::Append { entries, previous, commit, .. } => {
                 let are_uncommitted = previous.index >= *commit;
@@ -64,8 +66,8 @@ impl<T> Member<T> {
 
     /// The same for the messages that a write does not need.
     #[inline(never)]
-    fn receive_other(&mut self, envelope: Envelope, turn: &mut Turn<'_, T>) {
-        let Envelope { from, term, .. } = envelope;
+    fn receive_other(&mut self, envelope: &Envelope, turn: &mut Turn<'_, T>) {
+        let Envelope { from, term, .. } = *envelope;
         match &envelope.body {
             Body::AskIfLeading => return self.answer_if_leading(from, term, turn),
             Body::AskReceipt => {
@@ -152,8 +154,8 @@ impl<T> Member<T> {
     }
 
     /// Passes a message to Raft, and keeps the belief about the leader in step with it.
-    fn step(&mut self, envelope: Envelope, turn: &mut Turn<'_, T>) {
-        let Envelope { from, term, .. } = envelope;
+    fn step(&mut self, envelope: &Envelope, turn: &mut Turn<'_, T>) {
+        let Envelope { from, term, .. } = *envelope;
         let (from_leader, settled) = match envelope.body {
             Body::Append { settled, .. } | Body::Notice { settled, .. } => (true, settled),
             Body::ReadIndex { .. } => (true, 0),
@@ -274,7 +276,7 @@ impl<T> Member<T> {
             return turn.discard(&snapshot);
         }
         // As an empty append it settles the term, and is acknowledged if the log has its last entry.
-        self.step(append, turn);
+        self.step(&append, turn);
         let reaches = self.consensus.reaches(position);
         if reaches && !self.is_repaired_by(position) {
             return turn.discard(&snapshot);

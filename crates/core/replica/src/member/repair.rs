@@ -87,7 +87,12 @@ impl<T> Member<T> {
             Body::Notice { held: Position::default(), commit: 0, settled: 0 }
         } else {
             // Its last entry came from this very leader, so their logs agree up to there.
-            Body::Append { previous: self.consensus.last(), entries: <_>::default(), commit, settled }
+            Body::Append {
+                previous: self.consensus.last(),
+                entries: <_>::default(),
+                commit,
+                settled,
+            }
         };
     }
 
