@@ -69,16 +69,25 @@ type KeyChange struct {
 // Statement iterates over what each write in the period did to the account, and fetches a page at a time.
 // All pages cover one period, which is final. An error is the last item.
 func (c *Client) Statement(ctx context.Context, account string, period Period) func(yield func(Change, error) bool) {
-	return paged(period, func(rest *Period) ([]Change, bool, error) {
-		wanted := &wire.Statement{After: uint64(rest.After), Through: uint64(rest.Through), Reverse: rest.Reverse, Limit: pageChanges}
+	type remainder struct {
+		Period
+		lastID []byte // Not nil if the last page ended within one time.
+	}
+	return paged(remainder{Period: period}, func(rest *remainder) ([]Change, bool, error) {
+		wanted := &wire.Statement{After: uint64(rest.After), Through: uint64(rest.Through), Reverse: rest.Reverse, Limit: pageChanges, MaySplit: true, AfterRequestId: rest.lastID}
 		page, err := c.statementPage(ctx, account, wanted)
 		if len(page.GetChanges()) == 0 {
 			return nil, false, err
 		}
-		if last := Time(page.Changes[len(page.Changes)-1].Time); rest.Reverse {
-			rest.After, rest.Through = Time(page.After).orEarliest(), last-1
+		last := page.Changes[len(page.Changes)-1]
+		earlier := Time(last.Time) - 1
+		if rest.lastID = nil; page.IsSplit {
+			earlier, rest.lastID = Time(last.Time), append([]byte{}, last.RequestId...)
+		}
+		if rest.Reverse {
+			rest.After, rest.Through = Time(page.After).orEarliest(), earlier
 		} else {
-			rest.After, rest.Through = last, Time(page.Through)
+			rest.After, rest.Through = Time(last.Time), Time(page.Through)
 		}
 		return each(page.Changes, changeOf), page.More, nil
 	})

@@ -114,6 +114,7 @@ class Pages:
         )
         self._reverse = arguments.instance("reverse", reverse, bool)
         self._width = _width(after)
+        self._last_id: bytes | None = None  # Set if the last page ended within one time.
         self.has_more = True
 
     async def next(self, send: Send) -> list[Change]:
@@ -124,10 +125,18 @@ class Pages:
                 if len(await of_date.next(send)) > 1:
                     raise errors.Invalid("several lines have that date: give a `time` as `after`")
             self._width = 0
-        page = await self._ask(send, wire.Statement(limit=PAGE_CHANGES, reverse=self._reverse))
+        wanted = wire.Statement(
+            limit=PAGE_CHANGES,
+            reverse=self._reverse,
+            may_split=True,
+            after_request_id=self._last_id,
+        )
+        page = await self._ask(send, wanted)
+        self._last_id = page.changes[-1].request_id if page.is_split else None
         self.has_more = page.more
         if page.more and self._reverse:
-            self._after, self._through = max(page.after, EARLIEST), page.changes[-1].time - 1
+            self._after = max(page.after, EARLIEST)
+            self._through = page.changes[-1].time - (0 if page.is_split else 1)
         elif page.more:
             self._after, self._through = page.changes[-1].time, page.through
         return [Change.of(it) for it in page.changes]

@@ -45,15 +45,18 @@ export async function* changes(send: Send, account: Data, period: Period): Async
   const { reverse = false } = fields("a period", period, ["after", "through", "reverse"]);
   const bound = (time?: Time) => (time === undefined ? 0n : ledgerTime(time) || EARLIEST);
   const name = data("account", account);
-  const order = { limit: PAGE_CHANGES, reverse: flag("reverse", reverse) };
+  const order = { limit: PAGE_CHANGES, reverse: flag("reverse", reverse), maySplit: true };
+  let afterRequestId: Uint8Array | undefined;
   let span = { after: bound(period.after), through: bound(period.through) };
   for (;;) {
-    const page = await ask(send, name, create(wire.StatementSchema, { ...span, ...order }));
+    const wanted = create(wire.StatementSchema, { ...span, ...order, afterRequestId });
+    const page = await ask(send, name, wanted);
     for (const it of page.changes) yield change(it);
     const last = page.changes.at(-1);
     if (!page.more || !last) return;
+    afterRequestId = page.isSplit ? last.requestId : undefined;
     span = reverse
-      ? { after: page.after || EARLIEST, through: last.time - 1n }
+      ? { after: page.after || EARLIEST, through: last.time - (page.isSplit ? 0n : 1n) }
       : { after: last.time, through: page.through };
   }
 }

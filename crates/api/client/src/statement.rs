@@ -31,7 +31,7 @@ impl Client {
         period: Period,
     ) -> BoxStream<'_, Result<Change, Error>> {
         let account = account.into();
-        let first = Statement { limit: PAGE_CHANGES, ..period.into() };
+        let first = Statement { limit: PAGE_CHANGES, may_split: true, ..period.into() };
         let pages = stream::try_unfold(Some(first), move |wanted| {
             let account = account.clone();
             async move {
@@ -78,10 +78,11 @@ impl From<Period> for Statement {
 }
 
 fn next_page(wanted: Statement, page: &StatementResult) -> Option<Statement> {
-    let last = page.changes.last().filter(|_| page.more)?.time;
+    let last = page.changes.last().filter(|_| page.more)?;
     let (after, through) = match wanted.reverse {
-        true => (page.after.max(EARLIEST), last - 1),
-        false => (last, page.through),
+        true => (page.after.max(EARLIEST), last.time - u64::from(!page.is_split)),
+        false => (last.time, page.through),
     };
-    Some(Statement { after, through, ..wanted })
+    let after_request_id = page.is_split.then(|| last.request_id.clone());
+    Some(Statement { after, through, after_request_id, ..wanted })
 }

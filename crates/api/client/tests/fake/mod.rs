@@ -19,6 +19,8 @@ pub(crate) enum Act {
     /// The same, with a value of so many bytes.
     #[allow(dead_code, reason = "not every file of tests uses it")]
     Return(usize),
+    #[allow(dead_code, reason = "not every file of tests uses it")]
+    Answer(OpResult),
     Refuse(Refusal),
     Ignore,
     BreakStream,
@@ -122,6 +124,7 @@ impl FakeNode {
                     let result = OpResult { value: Some(vec![0; bytes].into()), ..<_>::default() };
                     reply::Outcome::Done(Done { results: vec![result] })
                 }
+                Act::Answer(result) => reply::Outcome::Done(Done { results: vec![result] }),
                 Act::Refuse(refusal) => reply::Outcome::Refusal(refusal),
                 Act::Ignore => continue,
                 Act::BreakStream => return Err(Status::unavailable("broken")),

@@ -9,6 +9,7 @@ mod outages;
 mod proxies;
 mod retries;
 mod rust;
+mod split_pages;
 
 use crate::harness::{Cluster, TIMEOUT};
 use driver::{Driver, Language};

@@ -34,14 +34,16 @@ pub(crate) fn answer(
     summary: &Summary,
     overlay: &mut Overlay<'_>,
 ) -> Reply {
-    let may_have_lost = asked.after < summary.extent.kept_after;
+    // Going forwards, the rest of a split time lies at `after` itself.
+    let is_resumed = resumed_at(asked).is_some() && !asked.reverse;
+    let may_have_lost = asked.after - u64::from(is_resumed) < summary.extent.kept_after;
     let cutoff = if may_have_lost { Cutoff::of(account, overlay) } else { Cutoff::default() };
     // A balance is known for as long as no change of its own is lost.
     let is_of_balance = asked.limit == 0
         && asked.keys == [BALANCE]
         && (1..cutoff.kept_after).contains(&asked.through);
     let kept_after = if is_of_balance { cutoff.balance_after } else { cutoff.kept_after };
-    let (after, through) = match span(asked, summary, kept_after) {
+    let (after, through) = match span(asked, is_resumed, summary, kept_after) {
         Ok(span) => span,
         Err(refusal) => {
             let reply = Reply::from(refusal);
@@ -51,20 +53,23 @@ pub(crate) fn answer(
     let (settlement, extent) = &mut (summary.settlement, summary.extent);
     let group = Group { overlay, settlement, extent, numbers: summary.numbers };
     let mut past = Past { account, group };
-    let (changes, more) = match asked.limit.min(MAX_CHANGES) as usize {
-        limit @ 1.. if after < through => past.changes(after + 1..=through, limit, asked.reverse),
-        _ => (Vec::new(), false),
+    let times = after + u64::from(!is_resumed)..=through;
+    let (changes, next_time) = match asked.limit > 0 && !times.is_empty() {
+        true => past.changes(times, asked),
+        false => (Vec::new(), None),
     };
+    let more = next_time.is_some();
+    let is_split = more && next_time == changes.last().map(|it| it.time);
     // Copies differ in what they still store of expired pages.
     let time = through.max(cutoff.kept_after);
     let entry = |key: &Bytes| Some(Entry { key: key.clone(), value: past.value_at(key, time)? });
     let values = asked.keys.iter().filter_map(entry).collect();
-    let mut result = StatementResult { after, through, changes, more, values };
+    let mut result = StatementResult { after, through, changes, more, values, is_split };
     while result.encoded_len() > RESULT_BYTES {
         let last = result.changes.last().map(|it| it.time);
         let Some(end) = result.changes.iter().rposition(|it| Some(it.time) != last) else {
             let message =
-                "these keys and the changes of one time would exceed 1 MiB: ask for them apart";
+                "these keys and the changes of one time would exceed 1 MiB: set `may_split`";
             return Refusal::new(Reason::Invalid, message).into();
         };
         result.changes.truncate(end + 1);
@@ -73,16 +78,25 @@ pub(crate) fn answer(
     Reply::done(OpResult { statement: Some(result.into()), ..OpResult::default() }, through)
 }
 
+/// The time and id of the change that the page before ended with, if that was split.
+fn resumed_at(asked: &Statement) -> Option<(u64, &[u8])> {
+    let time = if asked.reverse { asked.through } else { asked.after };
+    asked.after_request_id.as_deref().filter(|_| time != 0).map(|id| (time, id))
+}
+
 /// The span, with any 0 filled in.
 fn span(
     &Statement { after, through, .. }: &Statement,
+    is_resumed: bool,
     summary: &Summary,
     kept_after: u64,
 ) -> Result<(u64, u64), Refusal> {
     if through != 0 && after > through {
         return Err(Refusal::new(Reason::Invalid, Invalid::Span.to_string()));
     }
-    if [after, through].iter().any(|it| (1..kept_after).contains(it)) {
+    if [after, through].iter().any(|it| (1..kept_after).contains(it))
+        || is_resumed && after == kept_after
+    {
         let message = format!("this account keeps only its changes after {kept_after}");
         return Err(Refusal::new(Reason::TooOld, message));
     }
@@ -100,34 +114,43 @@ struct Past<'a, 'b> {
 }
 
 impl Past<'_, '_> {
-    /// The first changes of a span, and whether it has more.
+    /// The first changes of a span, and the time of the next if it has more.
     fn changes(
         &mut self,
         times: RangeInclusive<u64>,
-        limit: usize,
-        reverse: bool,
-    ) -> (Vec<Change>, bool) {
-        let is_full = |count, bytes| count >= limit || bytes >= CHANGES_BYTES;
-        let (mut sketches, mut bytes, mut more) = (Vec::<Sketch>::new(), 0, false);
-        self.scan_changes(times, reverse, &mut |line| {
-            let is_tied = sketches.last().is_none_or(|it| it.0.time == line.label.time);
-            more = !is_tied && is_full(sketches.len(), bytes);
-            if !more {
+        asked: &Statement,
+    ) -> (Vec<Change>, Option<u64>) {
+        let limit = asked.limit.min(MAX_CHANGES) as usize;
+        let is_full = |last: Option<&Change>, next_time, count, bytes| match last {
+            None => false,
+            Some(last) if last.time == next_time => asked.may_split && bytes >= CHANGES_BYTES,
+            Some(_) => count >= limit || bytes >= CHANGES_BYTES,
+        };
+        let was_given = |line: &Line<'_>| {
+            let own = (line.label.time, line.label.id);
+            resumed_at(asked)
+                .is_some_and(|last| if asked.reverse { own >= last } else { own <= last })
+        };
+        let (mut sketches, mut bytes, mut next_time) = (Vec::<Sketch>::new(), 0, None);
+        self.scan_changes(times, asked.reverse, &mut |line| {
+            if is_full(sketches.last().map(|it| &it.0), line.label.time, sketches.len(), bytes) {
+                next_time = Some(line.label.time);
+            } else if !was_given(line) {
                 sketches.push(sketch(self.account, line));
                 bytes += sketches[sketches.len() - 1].0.encoded_len();
             }
-            !more
+            next_time.is_none()
         });
         let (mut changes, mut bytes) = (Vec::<Change>::with_capacity(sketches.len()), 0);
         for sketch in sketches {
-            if bytes >= CHANGES_BYTES && changes.last().is_some_and(|it| it.time != sketch.0.time) {
-                return (changes, true);
+            if is_full(changes.last(), sketch.0.time, changes.len(), bytes) {
+                return (changes, Some(sketch.0.time));
             }
             let change = self.complete(sketch);
             bytes += change.encoded_len();
             changes.push(change);
         }
-        (changes, more)
+        (changes, next_time)
     }
 
     /// Finds the long values of a change.

@@ -49,7 +49,7 @@ impl Group {
 
     fn statement(&mut self, after: u64, through: u64) -> Reply {
         let keys = vec!["balance".into()];
-        self.ask("shop", Statement { after, through, limit: 5000, reverse: false, keys })
+        self.ask("shop", Statement { after, through, limit: 5000, keys, ..<_>::default() })
     }
 
     fn post(&mut self, id: u128, delta: i64) -> u64 {
@@ -284,8 +284,26 @@ fn tied(legs: u128) -> (Group, u64) {
 }
 
 #[test]
-#[should_panic(expected = "no statement has them")]
 fn a_statement_gives_over_a_mebibyte_of_changes_of_one_time() {
     let (mut group, time) = tied(4_000);
-    assert!(group.statement(0, time).refusal().is_none(), "no statement has them");
+    assert!(group.statement(0, time).refusal().is_some(), "a page is split only if it may be");
+    let [forwards, mut backwards] = [false, true].map(|reverse| {
+        let mut asked =
+            Statement { through: time, limit: 1000, reverse, may_split: true, ..<_>::default() };
+        let mut all = Vec::new();
+        loop {
+            let page = told(group.ask("shop", asked.clone()));
+            all.extend(page.changes.iter().map(|it| (it.time, it.request_id.clone())));
+            let (last, id) = all.last().unwrap().clone();
+            asked.after_request_id = page.is_split.then_some(id);
+            match (page.more, reverse) {
+                (false, _) => break all,
+                (true, false) => asked.after = last,
+                (true, true) => asked.through = last - u64::from(!page.is_split),
+            }
+        }
+    });
+    backwards.reverse();
+    assert_eq!(forwards.iter().filter(|it| it.0 == time).count(), 4_001);
+    assert!(forwards.is_sorted_by(|a, b| a < b) && forwards == backwards);
 }

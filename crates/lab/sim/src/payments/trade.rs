@@ -175,6 +175,7 @@ fn any_statement([one, other]: [u64; 2], rng: &mut Rng) -> Op {
         limit: rng.pick(&[0, 1, 3, 50]),
         reverse: rng.percent(50),
         keys: KEYS.into_iter().rev().filter(|_| rng.percent(60)).map(Bytes::from).collect(),
+        ..Statement::default()
     };
     Kind::Statement(statement).into()
 }

@@ -121,7 +121,14 @@ impl Spelling {
     pub(super) fn statement(&self, asked: Question, deadline_unix_micros: u64) -> api::Request {
         let Question { account, after, through, limit, reverse } = asked;
         let keys = MONEY.map(|key| self.key(key).into()).into();
-        let kind = Some(Kind::Statement(api::Statement { after, through, limit, reverse, keys }));
+        let kind = Some(Kind::Statement(api::Statement {
+            after,
+            through,
+            limit,
+            reverse,
+            keys,
+            ..<_>::default()
+        }));
         let (account, ops) = (self.accounts[account].clone().into(), vec![api::Op { kind }]);
         api::Request { account, ops, deadline_unix_micros, ..<_>::default() }
     }

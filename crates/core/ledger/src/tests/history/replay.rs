@@ -44,7 +44,17 @@ fn statement() -> impl Strategy<Value = (&'static str, Statement)> {
         |(account, one, other, limit, reverse)| {
             let (after, keys) =
                 (if other == 0 { one } else { one.min(other) }, KEYS.map(Bytes::from));
-            (account, Statement { after, through: other, limit, reverse, keys: keys.into() })
+            (
+                account,
+                Statement {
+                    after,
+                    through: other,
+                    limit,
+                    reverse,
+                    keys: keys.into(),
+                    ..<_>::default()
+                },
+            )
         },
     )
 }
@@ -214,7 +224,14 @@ impl Run {
             }
         }
         let more = asked.limit > 0 && changes.len() < due.len();
-        StatementResult { after: asked.after, through, changes, more, values: values.collect() }
+        StatementResult {
+            after: asked.after,
+            through,
+            changes,
+            more,
+            values: values.collect(),
+            is_split: false,
+        }
     }
 }
 
