@@ -2,10 +2,11 @@
 
 use crate::{
     backup_recovery::{declare_destroyed, destroy},
-    formats::{exported_from, start_on_sample},
+    formats::{exported_from, start_on_sample, unpack},
     harness::{Cluster, GROUPS, account_in, quillmark, run, scratch, until},
     scrub::{alter, await_all_alike, hashes, holders, total},
 };
+use quillmark_model::ReplicaId;
 use quillmark_proto::{ChangeRequest, change_request::Change, group_of};
 
 const FLAGS: [&str; 3] = ["--scrub-every=0s", "--allow-fault-injection", "--spool-size=0"];
@@ -199,6 +200,32 @@ async fn a_node_that_was_given_up_on_shelves_its_unadopted_copies() {
     cluster.restart(away).await;
     until("they are shelved", async || cluster.count(away, "state_shelved_copies").await > 0).await;
     cluster.shell(&format!("cluster retire {away} --no-wait")).await.fails_with("discard-shelved");
+}
+
+/// All that the sample has of group 2 is in the log.
+#[tokio::test]
+async fn so_does_one_that_missed_the_upgrade_and_has_its_values_only_in_the_log() {
+    let flags = [&FLAGS[..], &["--inject-late-adoption", "--repair-after=3s"]].concat();
+    let mut cluster = start_on_sample("disks-8-stopped", &flags).await;
+    let away = nodes_of(&cluster, 2).await[2];
+    let export = format!("export --group 2 --node {away}");
+    let old = cluster.shell(&export).await.succeeds();
+    cluster.kill(away).await;
+    let disks = unpack("disks-8-stopped").await;
+    cluster.nodes.restore_data(away, &disks.path().join(format!("node-{away}"))).await.unwrap();
+    cluster.reconnect().await;
+    for node in (1..=4).filter(|&it| it != away) {
+        until("it is repaired", async || {
+            let copy = cluster.copy(node, 2).await;
+            let has_left = copy.voters.iter().all(|&it| ReplicaId(it).node() != away);
+            copy.voters.contains(&copy.replica) && has_left
+        })
+        .await;
+    }
+    cluster.restart(away).await;
+    until("it is shelved", async || cluster.copy(away, 2).await.shelved == 1).await;
+    assert_eq!(cluster.shell(&format!("{export} --shelved")).await.stdout(), old);
+    assert!(old.contains("still-"), "{old}");
 }
 
 #[tokio::test]

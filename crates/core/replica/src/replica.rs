@@ -200,7 +200,7 @@ impl<T> Replica<T> {
     #[cold]
     fn remove(&mut self, id: ReplicaId, turn: &mut Turn<'_, T>) {
         if let Occupant::Member(member) = mem::replace(&mut self.occupant, Occupant::Vacant(None)) {
-            member.retire(turn);
+            member.retire(&self.writes, turn);
         }
         (self.tombstone, self.vouched) = (Some(id), false);
         self.writes.start(LogRecord::Tombstone(id), Vec::new(), Urgency::Hot, turn);

@@ -176,6 +176,11 @@ impl Command {
         }
     }
 
+    /// Whether version 0.2 may have made it, since it has no checksum.
+    pub fn is_unsigned(entry: &Entry) -> bool {
+        entry.data.first() != Some(&MARK)
+    }
+
     /// The receipt that an entry's proposer knew two copies to have had.
     #[inline]
     pub fn agreed_in(entry: &Entry) -> Option<Receipt> {

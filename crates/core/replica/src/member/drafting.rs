@@ -15,7 +15,7 @@ use crate::{
     consensus::memory_of,
 };
 use quillmark_ledger::{Command, Lease};
-use quillmark_model::{Body, Moment, Opinion, Position, Replicas, Urgency};
+use quillmark_model::{Body, Entry, EntryKind, Moment, Opinion, Position, Replicas, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
 use std::{mem, time::Duration};
 
@@ -132,6 +132,29 @@ impl<T> Member<T> {
         }
         let next = earlier.filter(|_| !is_due).unwrap_or_else(|| Retry::after(earlier, turn.now));
         Some(agreement.ask.insert(next).at)
+    }
+
+    /// Stores the committed entries of version 0.2 in a copy that is about to be removed or replaced. It is then
+    /// shelved, as it may be the only right one, and all its values may still have been in the log.
+    /// No other copy agrees first, since nothing is ever served from it.
+    pub(super) fn store_for_shelving(&mut self, turn: &mut Turn<'_, T>) {
+        let unstored = self.consensus.agreed() + 1..=self.consensus.committed();
+        let entries = || {
+            let entries = unstored.clone().map_while(|it| Some((it, self.consensus.entry(it)?)));
+            entries.take_while(|(_, entry)| Command::is_unsigned(entry))
+        };
+        let has_writes = |it: &Entry| it.kind == EntryKind::Requests && !Command::is_bare(it);
+        if self.consensus.receipt().is_some() || !entries().any(|it| has_writes(&it.1)) {
+            return;
+        }
+        turn.hand_to_applier(Task::Discard);
+        let (generation, beside) = (self.lasting.generation, Beside::Nothing);
+        for (index, entry) in entries() {
+            let (is_careful, is_awaited) = (false, false);
+            let order = DraftOrder { index, entry, generation, is_careful, is_awaited, beside };
+            turn.hand_to_applier(Task::Draft(order));
+            turn.hand_to_applier(Task::Store { index, bytes: 0 });
+        }
     }
 
     fn agreement(&mut self) -> &mut Agreement {

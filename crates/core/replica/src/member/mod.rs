@@ -176,7 +176,10 @@ impl<T> Member<T> {
         }
     }
 
-    pub(crate) fn retire(mut self, turn: &mut Turn<'_, T>) {
+    pub(crate) fn retire(mut self, writes: &Writes, turn: &mut Turn<'_, T>) {
+        if !writes.is_restoring() {
+            self.store_for_shelving(turn);
+        }
         if self.is_awake() {
             self.work.requests.abandon(0, turn);
         }

@@ -285,6 +285,9 @@ impl<T> Member<T> {
         let kept = if reaches { later.collect() } else { Vec::new() };
         // No snapshot would ever get past it. A restart reads it from the log again.
         assert!(kept.iter().all(Command::is_intact), "an entry has been damaged in memory");
+        if !writes.is_restoring() {
+            self.store_for_shelving(turn);
+        }
         (self.lasting.is_condemned, self.lasting.salvaged) = (false, None);
         self.lasting.forget_drafts();
         // As after a restart, the next transaction says what the new copy needs.
