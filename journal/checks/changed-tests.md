@@ -2011,6 +2011,11 @@ It now excuses them only if the other's commit was logged first. A second reader
 - The other conditions are unchanged: the group did not commit that attempt itself, and every group that did was revived. A leg that is made twice still fails.
 - If two commits were logged with one time, neither is excused. That could raise a false alarm, but hides nothing.
 
+## A retirement without a version of the map
+
+The control plane's harness demanded that a view which removes a replica has not enforced its own map yet. A node that is only told of its retirement removes its replicas under the same map ([bug 500](../bugs/500-retired-node-reads-the-map.md)), so such a view is excused.
+What that demand guards is now checked directly: the harness holds back the replicas' answers for 30 s, and the node's word must not reach the map meanwhile.
+
 ## Owners of a series of backups
 
 Three tests in `backup_series.rs` staged a take-over by the files of the earlier rule ([bug 577](../bugs/577-replaced-cluster-takes-the-series-back.md)). They now use `owners/N`, and demand the same refusals.

@@ -63,6 +63,7 @@ pub struct ControlPlane {
     metadata_client: MetadataClient,
     placement_driver: PlacementDriver,
     publisher: Publisher,
+    departure: departure::Departure,
     /// The nodes in the file that last spoke for another cluster.
     strangers: BTreeMap<NodeId, ClusterId>,
     /// When the node was asked to stop.
@@ -134,6 +135,7 @@ impl ControlPlane {
             ),
             placement_driver: PlacementDriver::default(),
             publisher: Publisher::new(disk),
+            departure: departure::Departure::recover(&recovered)?,
             strangers: BTreeMap::new(),
             leaving_since: None,
             next_urge: now,
@@ -187,6 +189,11 @@ impl ControlPlane {
         self.monitor.recent_syncs()
     }
 
+    /// How long the fastest heartbeats have lately taken to each neighbour that is present, and back.
+    pub fn round_trips(&self) -> BTreeMap<NodeId, Duration> {
+        self.monitor.round_trips()
+    }
+
     /// The frame filter for the network threads.
     pub fn frame_filter(&self) -> Arc<FrameFilter> {
         self.monitor.frame_filter().clone()
@@ -204,7 +211,7 @@ impl ControlPlane {
 
     /// Why this node or some of its groups cannot serve, whether or not there is a view yet.
     pub fn waiting(&self) -> Vec<String> {
-        if self.retired_map().is_some() {
+        if self.is_retired() {
             return vec![
                 "this node is retired, and exits once the metadata group has its word".into(),
             ];
@@ -259,7 +266,9 @@ impl ControlPlane {
             Event::Command { token, command: Command::Destroy(disks) } if running => {
                 self.declare_destroyed(token, disks);
             }
-            Event::Command { token, command } if running && self.view().is_some() => {
+            Event::Command { token, command }
+                if running && self.view().is_some() && !self.is_retired() =>
+            {
                 self.metadata_client.forward(token, command, self.now, &mut self.outbox);
             }
             Event::Command { token, .. } => {
@@ -290,6 +299,8 @@ impl ControlPlane {
             }
             Event::ConfirmMap => self.metadata_client.currency.is_wanted = true,
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
+            // Its replicas are gone, and its map is too old to tell a restarted node that.
+            Event::Measured { .. } if self.is_retired() => {}
             Event::Measured { requester, summaries, horizon } => {
                 self.recovery.note_own_logs(requester, &summaries);
                 self.responder.answer(requester, summaries, horizon, &mut self.outbox);
@@ -325,6 +336,7 @@ impl ControlPlane {
                 }
                 (stored != Stored::Nothing).then(|| self.follow_map());
             }
+            Some(Storing::Retirement) => self.retirement_stored(),
             Some(Storing::FenceMarks) => self.recovery.marks.finish_store(),
             Some(Storing::Destroyed) => {
                 self.recovery.destroyed.finish_store(self.map_store.version(), &mut self.outbox);

@@ -106,6 +106,21 @@ pub(crate) enum Body {
     /// This boot of a node that is no neighbour asks for the time of day.
     AskClock(BootId, u64),
     Clock(BootId, Reading),
+    /// The receiver has retired. This is all that it is told.
+    Retired(Retirement),
+    /// The sender has retired, and all its replicas have stopped for good.
+    LastWord,
+}
+
+/// What a retired node is told in place of the map.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Retirement {
+    /// The disk whose note this answers.
+    pub(crate) disk: DiskId,
+    /// The peer address that the node had.
+    pub(crate) peer: String,
+    /// Whether nobody waits for that disk's word.
+    pub(crate) is_over: bool,
 }
 
 /// A metadata request, a question for vote floors, or the answer to either, on its way through other nodes.

@@ -22,6 +22,8 @@ pub(crate) enum Storing {
     Destroyed,
     /// That this very disk was declared destroyed.
     Banishment,
+    /// How far this node's retirement has got.
+    Retirement,
     /// What the node has asked to have remembered.
     Memo,
     /// Nothing, to see how long a sync takes.

@@ -35,6 +35,7 @@ pub(crate) struct Facts {
     pub(crate) verdict: Arc<Verdict>,
     pub(crate) enforced: MapVersion,
     pub(crate) ready: bool,
+    pub(crate) is_retired: bool,
     pub(crate) is_editing: bool,
     pub(crate) has_met_damage: bool,
     pub(crate) current_as_of: Option<Moment>,
@@ -57,6 +58,7 @@ impl PartialEq for Facts {
     fn eq(&self, other: &Facts) -> bool {
         Arc::ptr_eq(&self.verdict, &other.verdict)
             && Arc::ptr_eq(&self.map, &other.map)
+            && self.is_retired == other.is_retired
             && self.is_editing == other.is_editing
             && self.has_met_damage == other.has_met_damage
             && self.current_as_of == other.current_as_of
@@ -268,6 +270,12 @@ impl View {
             && self.map().disk_of(replica).is_some_and(|disk| self.shut_out.contains(&disk))
     }
 
+    /// Whether this node has retired. It then holds nothing, though its last map may still list it.
+    #[inline]
+    pub fn is_retired(&self) -> bool {
+        self.facts.is_retired
+    }
+
     pub(crate) fn verdict(&self) -> &Verdict {
         &self.facts.verdict
     }
@@ -294,14 +302,17 @@ impl World for View {
                 && (self.own_since <= id.version() || self.map().disk_of(*id) == Some(self.disk))
         };
         let find = |among: &[ReplicaId]| among.iter().copied().find(is_own);
-        find(&assignment.wanted).or_else(|| find(&assignment.leaving))
+        find(&assignment.wanted)
+            .or_else(|| find(&assignment.leaving))
+            .filter(|_| !self.is_retired())
     }
 
     fn proves_dropped(&self, group: GroupId, replica: ReplicaId) -> bool {
         // One that is listed seems to be on another disk, and that is for the head to say.
         let is_listed = |it: &Assignment| it.replicas().any(|listed| listed == replica);
-        self.map().is_sound_for(group)
-            && (!self.assignment(group).is_some_and(is_listed) || self.map().is_head_sound())
+        self.is_retired()
+            || self.map().is_sound_for(group)
+                && (!self.assignment(group).is_some_and(is_listed) || self.map().is_head_sound())
     }
 
     fn bootstrap(&self, group: GroupId) -> Option<Bootstrap> {

@@ -218,6 +218,11 @@ impl Monitor {
         all.map(|(node, time)| (node, time.min(LONGEST_STALL))).collect()
     }
 
+    /// How long the fastest heartbeats have lately taken to each neighbour that is present, and back.
+    pub fn round_trips(&self) -> BTreeMap<NodeId, Duration> {
+        self.peers.values().filter_map(Peer::link).map(|it| (it.node, it.timing.base)).collect()
+    }
+
     /// The hashes of the accounts that the local disk has no more room for.
     pub fn refused_accounts(&self) -> &[u64] {
         &self.refused_accounts

@@ -50,6 +50,11 @@ impl Delta {
         self.version
     }
 
+    /// The nodes whose records it replaces, with the new ones.
+    pub fn nodes(&self) -> &[(NodeId, NodeRecord)] {
+        &self.nodes
+    }
+
     /// How many runs of groups it edits, which is what applying it costs.
     pub fn run_count(&self) -> u64 {
         self.runs.len() as u64

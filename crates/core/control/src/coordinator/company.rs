@@ -11,7 +11,8 @@ const FURTHER_CLOCKS: usize = 64;
 
 impl ControlPlane {
     pub(super) fn follow_neighbours(&mut self, map: &Map) {
-        let neighbours = map.watched(self.disk.node);
+        let neighbours =
+            if self.is_retired() { Default::default() } else { map.watched(self.disk.node) };
         // The monitor judges the clocks as it takes the new neighbours. One that it loses must count as a further one by then.
         let further = self.admitted_others(map).filter(|it| !neighbours.contains(it));
         let count = further.take(FURTHER_CLOCKS).count();

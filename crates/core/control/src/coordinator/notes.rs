@@ -32,7 +32,7 @@ impl ControlPlane {
                 self.unbootstrapped.iter_mut().for_each(|it| it.hear_of_cluster(cluster, self.now))
             }
             None if matches!(body, Body::Fetch(_) | Body::FetchPages { .. }) => {}
-            None if matches!(body, Body::Survey(..) | Body::Blank(_)) => {}
+            None if matches!(body, Body::Survey(..) | Body::Blank(_) | Body::LastWord) => {}
             None => return,
         }
         if self.turns_away(Disk { node: from, id: disk }, &body) {
@@ -63,8 +63,8 @@ impl ControlPlane {
         if is_member && had_map && is_believed && !self.read_roll(from, &roll) {
             return;
         }
-        if self.is_beyond_retired(from, &body) {
-            return self.announce(from);
+        if self.answers_as_retired(Disk { node: from, id: disk }, header.version, &body) {
+            return;
         }
         if let Some(time) = time.filter(|_| self.monitor.watches(from)) {
             self.outbox.push(Action::Hear(Horizon { time, ..Horizon::default() }));
@@ -102,7 +102,8 @@ impl ControlPlane {
             }
             (Body::Blank(blank), Some(unbootstrapped)) => unbootstrapped.count(from, blank, outbox),
             (Body::Destroyed(disks), _) if disks.contains(&self.disk) => self.banish(),
-            (_, Some(_)) | (Body::Announce | Body::Blank(_), _) => {}
+            (Body::Retired(retirement), _) => self.hear_of_retirement(from, retirement),
+            (_, Some(_)) | (Body::Announce | Body::Blank(_) | Body::LastWord, _) => {}
 
             (Body::Heartbeat(heartbeat, sum), _) if self.monitor.watches(from) => {
                 self.map_check.hear((from, version, sum), &mut self.map_store, now);

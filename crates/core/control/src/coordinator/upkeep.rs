@@ -62,8 +62,8 @@ impl ControlPlane {
             self.recovery.tend(view, &self.monitor, self.now, &mut self.outbox);
         }
         self.urge_reports();
-        if let Some(map) = self.retired_map().cloned() {
-            self.depart(&map);
+        if self.is_retired() {
+            self.depart();
         } else if let Some(map) = self.map_store.durable() {
             self.metadata_client.pursue(map, &self.monitor, destroyed, self.now, &mut self.outbox);
         }
@@ -180,6 +180,7 @@ impl ControlPlane {
         }
         let has_met_damage = self.placement_driver.has_met_damage();
         let current_as_of = self.metadata_client.currency.judge(map, self.now);
+        self.publisher.is_retired = self.is_retired();
         self.publisher.update(
             (map.clone(), liveness_snapshot, verdict, self.has_edit_under_way(), has_met_damage),
             current_as_of,

@@ -219,6 +219,18 @@ impl Gossip {
     }
 }
 
+/// The next of the deltas that lead a retired `node` from its `version` to its retirement, and no further.
+pub(crate) fn deltas_to_retirement(
+    node: NodeId,
+    version: MapVersion,
+    map_store: &MapStore,
+) -> Option<Vec<Arc<Delta>>> {
+    let last = map_store.retired_at(node).filter(|&last| version < last)?;
+    let mut deltas = deltas_after(version, map_store, map_store.durable()?)?;
+    deltas.retain(|delta| delta.version() <= last);
+    Some(deltas)
+}
+
 /// One batch of the deltas that lead from `version` to the durable `map`, if they are at hand.
 fn deltas_after(version: MapVersion, map_store: &MapStore, map: &Map) -> Option<Vec<Arc<Delta>>> {
     if version == map.version() {

@@ -7,9 +7,13 @@ use crate::{
     map::transfer,
     outbox::{Actions, Storing},
 };
-use quillmark_model::MapVersion;
-use quillmark_placement::{Damage, Delta, Map, Sum};
-use std::{collections::VecDeque, mem, sync::Arc};
+use quillmark_model::{MapVersion, NodeId};
+use quillmark_placement::{Damage, Delta, Map, NodeRecord, NodeState, Sum};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
 
 /// How many deltas are kept for lagging neighbours, unless a lap is shorter.
 const MAX_RECENT_DELTAS: u64 = 128;
@@ -30,6 +34,8 @@ pub(crate) struct MapStore {
     strays: Vec<String>,
     /// The deltas that lead up to `latest`, without a gap.
     recent: VecDeque<Arc<Delta>>,
+    /// The version that retired each node, if this boot has applied that delta.
+    retired_at: BTreeMap<NodeId, MapVersion>,
     standing: Standing,
     /// What `latest` must add up to, by the edit that made it or the node that sent it. Version 0.2 stated none.
     stated: Option<Sum>,
@@ -170,6 +176,11 @@ impl MapStore {
         if delta.version() != latest.version() + 1 || self.standing == Standing::Condemned {
             return false;
         }
+        let is_retired = |it: &NodeRecord| it.standing == NodeState::Retired;
+        let retires = |(node, new): &&(NodeId, NodeRecord)| {
+            is_retired(new) && !latest.node(*node).is_some_and(is_retired)
+        };
+        let retired = Vec::from_iter(delta.nodes().iter().filter(retires).map(|it| it.0));
         if let Err(error) = Arc::make_mut(latest).apply(&delta) {
             tracing::warn!(%error, version = delta.version(), "ignoring an edit to the map");
             return false;
@@ -177,6 +188,7 @@ impl MapStore {
         if self.recent.len() as u64 >= records::lap(latest).min(MAX_RECENT_DELTAS) {
             self.recent.pop_front();
         }
+        self.retired_at.extend(retired.into_iter().map(|node| (node, delta.version())));
         self.stated = delta.sum();
         self.recent.push_back(delta);
         true
@@ -192,11 +204,17 @@ impl MapStore {
         if taken {
             (self.stated, self.latest) = (Some(map.sum()), Some(map));
             self.recent.clear();
+            self.retired_at.clear();
             if self.is_condemned() {
                 (self.standing, self.rewrite) = (Standing::Replaced, None);
             }
         }
         taken
+    }
+
+    /// The version that retired `node`, if that is known.
+    pub(crate) fn retired_at(&self, node: NodeId) -> Option<MapVersion> {
+        self.retired_at.get(&node).copied()
     }
 
     /// The deltas after `version`, if they are all still at hand.

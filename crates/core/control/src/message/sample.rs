@@ -131,6 +131,8 @@ fn every_body() -> Vec<Body> {
             quillmark_model::Horizon { time: 5, map_version: 6, kept_after: 4 },
         ),
         Body::Destroyed(vec![DISK]),
+        Body::Retired(super::Retirement { disk: DISK.id, peer: "n1:2".into(), is_over: true }),
+        Body::LastWord,
         Body::Superseded(BOOT),
         Body::Urge,
         Body::Ping,

@@ -235,31 +235,20 @@ impl MetadataClient {
         self.pending_requests.pursue(map, monitor, now, outbox);
     }
 
-    /// In place of [`pursue`](Self::pursue) on a retired node, which has only its `word` left to give.
-    pub(crate) fn depart(
-        &mut self,
-        word: Option<Command>,
-        map: &Map,
-        monitor: &Monitor,
-        now: Moment,
-        outbox: &mut Actions,
-    ) {
-        self.expire(now, outbox);
-        self.sealed.clear();
-        if let Some(word) = word
-            && now >= self.next_depart
-            && !self.pending_requests.is_running(Purpose::Depart)
-        {
+    /// Passes on the last word of a retired `disk`, which repeats it until it is in the map.
+    pub(crate) fn record_departure(&mut self, disk: Disk, now: Moment, outbox: &mut Actions) {
+        if now >= self.next_depart && !self.pending_requests.is_running(Purpose::Depart) {
             self.next_depart = now + REPEAT;
+            let word = MetadataRequest::Command(Command::Depart { node: disk.node, disk: disk.id });
             let pending_id = self.pending_requests.pending_id(outbox);
-            self.pending_requests.start(
-                pending_id,
-                Purpose::Depart,
-                MetadataRequest::Command(word),
-                now + TIMEOUT,
-            );
+            self.pending_requests.start(pending_id, Purpose::Depart, word, now + TIMEOUT);
         }
-        self.pending_requests.pursue(map, monitor, now, outbox);
+    }
+
+    /// In place of [`pursue`](Self::pursue) on a retired node, whose requests nobody takes.
+    pub(crate) fn stand_down(&mut self, outbox: &mut Actions) {
+        self.expire(Moment(u64::MAX), outbox);
+        self.sealed.clear();
     }
 
     pub(crate) fn next_wake(&self) -> Option<Moment> {

@@ -17,6 +17,13 @@ pub(crate) fn compare(
     scan: &mut Scan,
     sweeps: &mut Sweeps,
 ) -> Vec<GroupId> {
+    if new.is_retired() {
+        let held = shares(old.map(), old.node()).filter(|(_, it)| old.own_in(it).is_some());
+        let each = |groups: Option<Range<GroupId>>| {
+            groups.map_or(METADATA_GROUP..=METADATA_GROUP, |it| it.start..=it.end - 1)
+        };
+        return held.flat_map(|(groups, _)| each(groups)).collect();
+    }
     // Edits and changes of liveness are frequent, and must not cost a look at every local span.
     if old.map().nodes() == new.map().nodes() && old.verdict().agrees_with(new.verdict()) {
         scan.add(scan::differences(old, new));

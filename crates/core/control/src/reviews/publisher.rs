@@ -28,6 +28,8 @@ pub(crate) struct Publisher {
     enforcing: VecDeque<Enforcement>,
     /// Whether the next map replaces a damaged one, under which no removal may have been carried out.
     is_map_repaired: bool,
+    /// Whether this node has retired, so that its views place nothing here, whatever its map says.
+    pub(crate) is_retired: bool,
 }
 
 /// The removals that lie between two published maps.
@@ -49,6 +51,7 @@ impl Publisher {
             sweeps,
             enforcing,
             is_map_repaired: false,
+            is_retired: false,
         }
     }
 
@@ -59,6 +62,11 @@ impl Publisher {
     pub(crate) fn next_wake(&self) -> Option<Moment> {
         let sweep = self.view().filter(|view| view.ready()).and(self.sweeps.next_wake());
         sweep.into_iter().chain(self.scan.next_wake()).min()
+    }
+
+    /// Whether some replica that a view has removed may not have stopped yet.
+    pub(crate) fn is_enforcing(&self) -> bool {
+        !self.enforcing.is_empty()
     }
 
     pub(crate) fn hurry(&mut self) {
@@ -106,6 +114,7 @@ impl Publisher {
             verdict,
             enforced,
             ready,
+            is_retired: self.is_retired,
             is_editing,
             has_met_damage,
             current_as_of,

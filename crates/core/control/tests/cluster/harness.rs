@@ -332,7 +332,11 @@ impl Cluster {
                     BTreeSet::from_iter(groups.clone()),
                     std::mem::take(&mut process.unenforced)
                 );
-                events.extend(groups.into_iter().map(|group| Event::Enforced { group, version }));
+                let enforced = groups.into_iter().map(|group| Event::Enforced { group, version });
+                match &mut process.stopping {
+                    Some(stopping) => stopping.extend(enforced),
+                    None => events.extend(enforced),
+                }
             }
             Action::Measure { requester, groups } => {
                 let view = process.view.as_deref().unwrap();

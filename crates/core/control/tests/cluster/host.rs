@@ -42,6 +42,8 @@ pub(crate) struct Process {
     pub(crate) unreviewed: BTreeSet<GroupId>,
     /// The groups whose replica has vanished, but was not yet told so.
     pub(crate) unenforced: BTreeSet<GroupId>,
+    /// While its replicas are slow to stop, the events that will say that they have.
+    pub(crate) stopping: Option<Vec<Event>>,
     pub(crate) rebuilt: bool,
     pub(crate) removal_acks: BTreeMap<NodeId, RemovalAck>,
 }
@@ -74,6 +76,7 @@ impl Process {
             view: None,
             unreviewed,
             unenforced,
+            stopping: None,
             rebuilt: false,
             removal_acks: BTreeMap::new(),
         }
@@ -89,7 +92,8 @@ impl Process {
             let (before, after) =
                 (old.and_then(|old| old.own_replica(group)), new.own_replica(group));
             if before.is_some() && before != after {
-                assert!(new.enforced_map_version() < new.map().version());
+                // A node that is only told of its retirement has no version of the map for it.
+                assert!(new.enforced_map_version() < new.map().version() || new.is_retired());
                 self.unenforced.insert(group);
             }
             if after.is_none() {

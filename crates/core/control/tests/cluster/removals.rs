@@ -133,7 +133,6 @@ fn a_node_that_has_given_its_last_word_is_no_longer_believed() {
 }
 
 #[test]
-#[should_panic(expected = "it has read the map")]
 fn nor_does_it_learn_of_a_node_that_joins_later() {
     let (mut cluster, _) = prepare();
     let older = cluster.host(SOURCE).disk.clone();
@@ -146,4 +145,48 @@ fn nor_does_it_learn_of_a_node_that_joins_later() {
     cluster.run_for(30 * SECOND);
     let mut stored = cluster.hosts[&SOURCE].disk.values.values().flat_map(|it| it.windows(4));
     assert!(!stored.any(|it| it == b"n6:1"), "it has read the map");
+    assert_eq!(cluster.hosts[&SOURCE].stopped, Some(StopReason::Retired));
+}
+
+#[test]
+fn a_node_that_was_retired_in_its_absence_gives_its_word_and_reads_no_later_map() {
+    for later_edits in [0, 130] {
+        let (mut cluster, command) = prepare();
+        cluster.pause(SOURCE);
+        let mut watch = watch(&mut cluster, 1, &command);
+        cluster.command(2, Change::Retire(SOURCE).into()).unwrap();
+        let own = |it: &Cluster| it.view(1).unwrap().map().nodes()[&SOURCE].clone();
+        cluster.run_until(90 * SECOND, |it| own(it).standing == NodeState::Retired);
+        cluster.hosts.insert(6, crate::host::Host::new(crate::harness::file(6, 60)));
+        cluster.start(6);
+        cluster.run_until(90 * SECOND, |it| it.view(1).unwrap().map().node(6).is_some());
+        for edit in 0..later_edits {
+            cluster.command(2, Change::PauseRebalancer(edit % 2 == 0).into()).unwrap();
+        }
+        let stop_without_the_map = |cluster: &mut Cluster| {
+            cluster.run_until(30 * SECOND, |it| {
+                it.hosts[&SOURCE].stopped == Some(StopReason::Retired)
+            });
+            let mut stored =
+                cluster.hosts[&SOURCE].disk.values.values().flat_map(|it| it.windows(4));
+            assert!(!stored.any(|it| it == b"n6:1"), "it has read the map");
+        };
+
+        // An empty disk does not speak for the old one.
+        let old = cluster.unmount(SOURCE);
+        cluster.start_on(SOURCE, Disk::default());
+        stop_without_the_map(&mut cluster);
+
+        // Nor does that speak before its replicas have stopped.
+        cluster.start_on(SOURCE, old);
+        cluster.host(SOURCE).process.as_mut().unwrap().stopping = Some(Vec::new());
+        cluster.run_for(30 * SECOND);
+        let view = cluster.view(SOURCE).unwrap();
+        assert!(view.is_retired() && !own(&cluster).departed);
+        assert!(later_edits == 0 || view.map().nodes()[&SOURCE].standing == NodeState::Active);
+        let stopped = cluster.host(SOURCE).process.as_mut().unwrap().stopping.take().unwrap();
+        stopped.into_iter().for_each(|event| cluster.give(SOURCE, event));
+        stop_without_the_map(&mut cluster);
+        assert_eq!(follow(&mut cluster, 1, &mut watch), (1, 1));
+    }
 }
