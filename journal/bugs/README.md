@@ -466,7 +466,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 480 | [A burst of deletes ran full followers out of disk](480-burst-of-deletes-ends-full-followers.md) | fixed | `the_groups_of_one_leader_share_what_it_may_ask_of_full_disks` | While no majority has room, large deletes go in turn, and the others get `BUSY` |
 | 481 | [An entry that settled a backlog blocked its group on full followers](481-settling-blocks-the-log.md) | fixed | `a_backlog_that_no_follower_has_room_to_settle_does_not_hold_an_expiry_up` | A backlog now waits while most voters have under three eighths of the reserve, and statements wait with it |
 | 482 | [During an upgrade, a deleting transaction blocked its group on full followers](482-deleting-intents-during-an-upgrade.md) | fixed | `a_full_disk_takes_no_intent_until_the_cluster_is_upgraded` | Until `cluster upgrade` it gets `BUSY`, as in 0.3.0 |
-| 485 | [Very many legs of one time made a backup that could not be restored](485-page-of-ties-cannot-be-restored.md) | fixed, but for statements | `very_many_small_legs_of_one_time_are_restored_in_pieces` | Each piece rewrites its page, and a slice has only that write in flight meanwhile |
+| 485 | [Very many legs of one time made a backup that could not be restored, and a statement that was refused](485-page-of-ties-cannot-be-restored.md) | fixed | `very_many_small_legs_of_one_time_are_restored_in_pieces` | A caller must set `may_split` to get such a statement |
 | 486 | [A request that an undecided transaction held did not end as BUSY](486-held-request-blames-its-deadline.md) | fixed | `a_request_that_an_intent_holds_until_its_deadline_is_busy` | None |
 | 487 | [An account that was hot only by its legs was missing from `status`](487-hot-payee-is-not-named.md) | fixed | `an_account_that_is_hot_only_by_its_legs_is_named_with_those_of_all_nodes` | `HotSpot` has one more field |
 | 488 | [A revived group undid a committed leg, since its successor's vote had been counted](488-revived-vote-is-not-the-counted-one.md) | fixed | `an_inherited_vote_stands_in_for_the_one_that_was_counted_unless_it_came_after_the_commit` | None |
@@ -476,7 +476,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 497 | [The audit log needed leave to be read, and dropped lines while its disk stalled](497-audit-log-loses-lines.md) | fixed | `the_audit_log_need_not_be_readable` | In a file that cannot be read, half a line still spoils the next |
 | 498 | [A Python process whose event loop had lagged never recovered](498-lagging-python-loop.md) | fixed on asyncio's own loop | `a_loop_that_has_lagged_gets_many_answers_in_a_turn` | One `poll` for each event |
 | 499 | [A new Python client in a forked child made its parent's calls fail](499-new-client-in-a-forked-child.md) | fixed | `a_parent_is_not_given_the_answers_to_its_forked_childs_calls` | Channels that other code has made are not seen |
-| 500 | [A retired node's certificate can read the map until it is revoked](500-retired-node-reads-the-map.md) | open | `nor_does_it_learn_of_a_node_that_joins_later` |  |
+| 500 | [A retired node's certificate could read the map until it was revoked](500-retired-node-reads-the-map.md) | fixed | `nor_does_it_learn_of_a_node_that_joins_later` | Protocol |
 | 501 | [Two small ones in Python: the feed was slow to find a forwarded port, and an endless timeout could not connect](501-python-feed-through-a-port.md) | fixed | `the_feed_soon_finds_the_one_port_that_is_forwarded` | If such a seed is the node that the feed has just left, it is tried again second, and not last |
 | 502 | [Behind a proxy that speaks HTTP/2, no client took a fresh id](502-no-fresh-id-behind-a-proxy.md) | fixed | `writes_behind_a_proxy_run_after_a_restore_that_did_not_wait` | A client's first such write ends as unknown, and later ones take another commit for a minute |
 | 503 | [Go and TypeScript passed over an authority that began on a key's last line](503-authority-after-a-key.md) | fixed | `no_authority_in_a_file_is_passed_over` | None |
@@ -518,7 +518,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 554 | [A short jump of the clocks can move a new node up to a minute ahead](554-a-short-jump-after-a-staggered-start.md) | open | `a_short_jump_moves_no_present_within_what_the_first_clocks_left_open` |  |
 | 555 | [Two jumps of the clocks under 5 s apart count as one](555-a-brief-return-of-the-clocks-is-missed.md) | open | `two_short_jumps_are_not_one_to_a_node_that_missed_a_few_seconds_between_them` |  |
 | 556 | [If one node goes just as a fenced one with a wrong clock returns, writes can be dated by wrong clocks](556-an-excuse-passes-within-one-turn.md) | open | `nor_does_it_pass_if_both_happen_at_once` |  |
-| 557 | [At round trips of over 2 s, `status` can say that serving groups have no quorum](557-no-quorum-behind-slow-links.md) | open | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` |  |
+| 557 | [`status` found no quorum behind slow links](557-no-quorum-behind-slow-links.md) | fixed | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` | Behind slow links, a real stall is reported later |
 | 558 | [While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early](558-seeds-with-wrong-clocks.md) | open | `the_open_seed_in_which_two_nodes_see_only_each_other_holds` |  |
 | 559 | [The oracle took an aborted attempt for a committed one, and reported a lost leg](559-a-leg-is-lost-in-a-disaster.md) | the oracle's mistake, and fixed | `the_seed_in_which_an_aborted_attempt_ends_by_an_earlier_ones_commit_holds` | None |
 | 570 | [A program that takes nearly all free space at once stops the node](570-disk-filled-at-once.md) | open | `disk_filled_at_once.py` |  |
@@ -542,3 +542,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 656 | [One `put` made every earlier trial balance and export fail, a day later](656-one-put-blocks-month-end.md) | fixed | `month_end_outlasts_the_expiry_of_plain_changes` | An account that is never changed keeps up to 32 changes until `history expire` |
 | 657 | [Two adds to one key left no amount in statements and the feed](657-two-adds-lose-their-amount.md) | fixed | `a_statement_is_final_and_shows_the_replay_whatever_the_order_of_decisions` | Changes from before version 0.4 still lack the sum |
 | 658 | [A deleted and expired value stayed in the logs of idle nodes](658-expired-value-stays-in-the-log.md) | fixed | `entries_leave_an_idle_log_each_time_that_history_expires` | A quiet node whose history keeps expiring writes a new log file every hour |
+| 635 | [A group whose reads timed out was counted as serving once it was idle](635-idle-group-hides-a-timeout.md) | fixed | `a_group_whose_only_read_timed_out_is_not_taken_for_sound_once_it_is_idle` | A leader stays awake until its probe has an answer |
+| 636 | [A copy from version 0.2 whose values were only in the log was deleted, and not shelved](636-logged-copy-is-not-shelved.md) | fixed | `so_does_one_that_missed_the_upgrade_and_has_its_values_only_in_the_log` | None |

@@ -14,6 +14,8 @@ use std::{
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 /// And for this many of the slowest syncs. An entry may need two on each of two nodes, and be resent.
 const PATIENT_SYNCS: u32 = 10;
+/// And for this many round trips. It reports a stall halfway, and an entry may take two and a resend.
+const PATIENT_ROUND_TRIPS: u32 = 6;
 /// And for this many times the longest wait that has lately ended by itself, as those of an overload do.
 const PATIENT_WAITS: u32 = 4;
 /// A node on which so many waits have ended within this time is overloaded: work is late, and does get done.
@@ -33,6 +35,7 @@ pub struct Stalls(Mutex<Record>);
 #[derive(Debug, Default)]
 struct Record {
     syncs: BTreeMap<NodeId, Duration>,
+    round_trips: BTreeMap<NodeId, Duration>,
     /// When a wait of so many whole seconds last ended.
     waits: BTreeMap<u64, Moment>,
     /// When the latest few ended.
@@ -54,11 +57,23 @@ impl Stalls {
         self.lock().syncs.get(&node).copied().unwrap_or_default()
     }
 
+    /// Says how long the fastest heartbeats have lately taken to each neighbour, and back.
+    pub fn set_round_trips(&self, round_trips: BTreeMap<NodeId, Duration>) {
+        self.lock().round_trips = round_trips;
+    }
+
+    pub(crate) fn round_trip_to(&self, node: NodeId) -> Duration {
+        self.lock().round_trips.get(&node).copied().unwrap_or_default()
+    }
+
     /// How long work that needs `nodes` may get no further, before slowness no longer explains it.
     pub(crate) fn patience(&self, nodes: impl Iterator<Item = NodeId>, now: Moment) -> Duration {
-        let sync = nodes.map(|node| self.sync_of(node)).max().unwrap_or_default();
+        let for_node = |node| {
+            (self.sync_of(node) * PATIENT_SYNCS).max(self.round_trip_to(node) * PATIENT_ROUND_TRIPS)
+        };
+        let slowest = nodes.map(for_node).max().unwrap_or_default();
         let least = if self.is_overloaded(now) { OVERLOAD_PATIENCE } else { LEAST_PATIENCE };
-        least.max(sync * PATIENT_SYNCS).max(self.lock().recent_wait(now) * PATIENT_WAITS)
+        least.max(slowest).max(self.lock().recent_wait(now) * PATIENT_WAITS)
     }
 
     pub(crate) fn is_overloaded(&self, now: Moment) -> bool {

@@ -17,7 +17,7 @@ use std::{mem, time::Duration};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
-/// A follower that needs more retries than this has not answered for a second.
+/// A follower that needs more retries than this has not answered for a second, if its link is fast.
 const MAX_RESPONSIVE_RETRIES: u8 = 2;
 /// Nor has one whose retry is this late, because the leader gets no turn.
 const MAX_OVERDUE: Duration = Duration::from_secs(1);
@@ -38,6 +38,8 @@ pub(super) struct Laggard {
     lag: Lag,
     /// Since it last made progress.
     retries: u8,
+    /// How many more of those the round trip to its node explains.
+    excused_retries: u8,
     /// How often it has failed to answer while its disk was full.
     stalls: u8,
     wait: Wait,
@@ -88,6 +90,7 @@ impl Laggard {
             matched: consensus.matched(id),
             lag: Lag::new(consensus, id, now),
             retries: 0,
+            excused_retries: 0,
             stalls: 0,
             wait: Wait::Answer(now + FIRST_RETRY),
             voice: Voice::Unheard,
@@ -123,7 +126,9 @@ impl Laggard {
     /// Whether, if it is present, it can be expected to store a new entry soon.
     pub(super) fn is_responsive(&self, now: Moment) -> bool {
         let is_overdue = matches!(self.wait, Wait::Answer(until) if now - until > MAX_OVERDUE);
-        !self.awaits_transfer() && !is_overdue && self.retries <= MAX_RESPONSIVE_RETRIES
+        !self.awaits_transfer()
+            && !is_overdue
+            && self.retries <= MAX_RESPONSIVE_RETRIES + self.excused_retries
     }
 
     /// How long it would need to catch up if writes paused, provided that it keeps up with them. The number
@@ -284,6 +289,10 @@ impl Laggard {
                 until <= turn.now || (is_reviewing && self.retries > 0)
             }
         };
+        if is_due && self.retries >= MAX_RESPONSIVE_RETRIES {
+            self.excused_retries =
+                excused_retries(turn.budget.stalls.round_trip_to(self.id.node()));
+        }
         if is_due && self.retries == MUTE_RETRIES - 1 {
             turn.budget.stalls.doubt_links_to(self.id.node(), turn.now);
         }
@@ -417,4 +426,11 @@ impl Laggard {
         self.retries = self.retries.saturating_add(1);
         until
     }
+}
+
+/// How many retries beyond the usual a follower is allowed, so that it has half a second more than
+/// `round_trip` to answer. Each doubles its time.
+fn excused_retries(round_trip: Duration) -> u8 {
+    let is_too_few = |&retries: &u8| FIRST_RETRY * (1 << retries) < round_trip + 2 * FIRST_RETRY;
+    (MAX_RESPONSIVE_RETRIES..MUTE_RETRIES).take_while(is_too_few).count() as u8
 }

@@ -10,7 +10,7 @@ use crate::{Readout, Turn, apply::Question, consensus::Consensus};
 use quillmark_model::{Moment, NodeId, ReadRound, ReplicaId, Urgency};
 use quillmark_proto::{Refusal, Request, refusal::Reason};
 use round::Round;
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 const UNHEARD_AFTER: Duration = Duration::from_secs(4);
 
@@ -106,16 +106,22 @@ impl<T> Rounds<T> {
     }
 
     /// Refuses the reads whose deadlines are `overdue`, and asks again for the confirmations that may have been lost.
+    ///
+    /// One such round stays as a probe, as an entry stays in the log. Otherwise a group that answers no read
+    /// would look sound as soon as nobody asked it.
     pub(super) fn inspect(
         &mut self,
         mut overdue: impl FnMut(u64) -> bool,
         consensus: &mut Consensus,
         turn: &mut Turn<'_, T>,
     ) {
+        let mut has_probe = self.0.iter().any(|it| it.is_probe);
         for round in &mut self.0 {
             for ticket in &mut round.tickets {
                 if let Some((ticket, _)) = ticket.take_if(|(_, deadline)| overdue(*deadline)) {
                     turn.refuse(ticket, Refusal::new(Reason::Expired, ""));
+                    round.is_probe |=
+                        round.others.is_empty() && !mem::replace(&mut has_probe, true);
                 }
             }
         }

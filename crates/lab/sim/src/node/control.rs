@@ -87,6 +87,8 @@ impl Simulation {
             self.process(node).budget.set_recent_sync(report.recent_sync);
             let syncs = self.process(node).coordinator.recent_syncs();
             self.process(node).budget.stalls.set_syncs(syncs);
+            let round_trips = self.process(node).coordinator.round_trips();
+            self.process(node).budget.stalls.set_round_trips(round_trips);
             self.process(node).coordinator.handle(Event::Disk(report), now, unix_micros);
             self.process(node).coordinator.handle(space, now, unix_micros);
             let hot_work = Event::HotWork(self.take_hot_work(node));

@@ -70,10 +70,9 @@ fn such_a_leader_dates_no_later_write_before_a_time_from_now() {
 }
 
 #[test]
-#[should_panic(expected = "is said not to serve")]
 fn a_group_that_takes_writes_behind_slow_links_is_said_to_serve() {
-    for seed in 0..SEEDS {
-        let mut simulation = with_slow_links(seed, &[1, 2, 3], 2_200 * MILLISECOND);
+    for (seed, millis) in (0..SEEDS).flat_map(|seed| [(seed, 2_200), (seed, 3_500)]) {
+        let mut simulation = with_slow_links(seed, &[1, 2, 3], millis * MILLISECOND);
         for group in 0..6 {
             let writes = [1, 2, 3].map(|node| simulation.begin_write(group, node));
             let is_doubted = simulation.run_until(10 * SECOND, |it| !it.survey().serves(group));

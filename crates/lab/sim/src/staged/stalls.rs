@@ -80,6 +80,23 @@ fn a_leader_whose_reads_reach_nobody_gives_way_though_each_client_soon_gives_up(
 }
 
 #[test]
+fn a_group_whose_only_read_timed_out_is_not_taken_for_sound_once_it_is_idle() {
+    for (seed, heals) in (0..SEEDS).zip([false, true].into_iter().cycle()) {
+        let (mut simulation, leader) = Simulation::led(seed, 1);
+        simulation.withhold(0, move |it| {
+            it.from.node() == leader && matches!(it.body, Body::Read { .. })
+        });
+        assert!(!simulation.answers_brief_read());
+        assert!(simulation.run_until(3 * SECOND, |it| !it.survey().serves(0)), "seed {seed}");
+        if heals {
+            simulation.network.filters.clear();
+        }
+        simulation.run_for(10 * SECOND);
+        assert!(simulation.survey().serves(0) && simulation.answers_brief_read(), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_leader_whose_reads_hang_gives_way_even_to_followers_that_would_rather_not_lead() {
     for (seed, are_unwilling) in (0..SEEDS).zip([false, true].into_iter().cycle()) {
         let (mut simulation, leader) = Simulation::led(seed, 6);

@@ -50,7 +50,11 @@ pub(super) fn check(groups: &Groups, events: &[Event], report: &mut Report) {
         for (from, to) in outages(histories) {
             longest = longest.max(to - from);
             report.require(Promise::Commands, !was_unreported(&statuses, from, to), || {
-                format!("`status` kept succeeding while group {group} answered nobody, from {from} to {to}")
+                format!(
+                    "`status` kept succeeding while group {group} answered nobody, from {from} to \
+                     {to}. The longest pause in its attempts was {} ms, in which it may have served",
+                    longest_pause(histories, from, to) / 1000
+                )
             });
         }
     }
@@ -89,6 +93,15 @@ fn outages(histories: &[History]) -> Vec<(u64, u64)> {
     let stretches =
         ends.split(|&(_, answered)| answered).filter(|s| s.len() >= MIN_ATTEMPTS_IN_OUTAGE);
     stretches.map(|stretch| (stretch[0].0, stretch[stretch.len() - 1].0)).collect()
+}
+
+/// The longest time between `from` and `to` in which no attempt was sent.
+fn longest_pause(histories: &[History], from: u64, to: u64) -> u64 {
+    let attempts = histories.iter().flat_map(|it| &it.calls).flat_map(|call| &call.attempts);
+    let sent = attempts.map(|it| it.sent).filter(|it| (from..to).contains(it));
+    let mut times = Vec::from_iter(sent.chain([from, to]));
+    times.sort_unstable();
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
 }
 
 fn was_unreported(statuses: &[&Command], from: u64, to: u64) -> bool {

@@ -112,6 +112,7 @@ impl Driver {
         };
         let Node { budget, transport, .. } = &*self.node;
         budget.stalls.set_syncs(self.coordinator.recent_syncs());
+        budget.stalls.set_round_trips(self.coordinator.round_trips());
         budget.stalls.take_doubted().into_iter().for_each(|peer| transport.drop_side_links(peer));
         self.node.budget.set_disk_headroom(headroom_bytes);
         self.node.budget.set_last_disk_room(self.node.state.last_room_bytes());

@@ -13,6 +13,8 @@ use std::{mem, time::Duration};
 
 /// A message may then have been lost. A leader with requests has a turn at least this often.
 const OVERDUE_AFTER: Duration = Duration::from_millis(200);
+/// A round that only probes asks this seldom, so that it adds little to an overload.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A round is tried again at once this often, and after that whenever it is overdue.
 const PROMPT_TRIES: u8 = 3;
 /// A new try makes void what a slow voter is still working out. So each waits twice as long for that.
@@ -27,6 +29,8 @@ pub(super) struct Round<T> {
     pub(super) needs_voucher: bool,
     /// For each read of the present try, with its deadline, until it is answered.
     pub(super) tickets: Vec<Option<(T, u64)>>,
+    /// Whether it goes on until another voter has answered, though its clients may have given up.
+    pub(super) is_probe: bool,
     /// The present try.
     pub(super) reading: Reading,
     pub(super) own: Option<Readout>,
@@ -80,6 +84,7 @@ impl<T> Round<T> {
             is_confirmed: false,
             needs_voucher,
             tickets,
+            is_probe: false,
             reading,
             own: None,
             others: Vec::new(),
@@ -97,7 +102,9 @@ impl<T> Round<T> {
 
     /// One without clients stays until it is confirmed, since it shows whether the leader is heard.
     pub(super) fn is_over(&self) -> bool {
-        (self.is_confirmed || self.needs_voucher) && self.tickets.iter().all(Option::is_none)
+        (self.is_confirmed || self.needs_voucher)
+            && !self.is_probe
+            && self.tickets.iter().all(Option::is_none)
     }
 
     pub(super) fn has_heard(&self, voter: ReplicaId) -> bool {
@@ -109,10 +116,13 @@ impl<T> Round<T> {
         asking: &mut Asking<'_>,
         turn: &mut Turn<'_, T>,
     ) -> Result<(), Outvoted> {
+        self.is_probe &= self.others.is_empty() && !asking.consensus.membership().has_sole_voter();
         let lack = self.answer(asking.consensus, turn)?;
         if lack.second_copy && !lack.confirmation && self.is_spent(&lack, asking.consensus, turn) {
             self.try_again(lack.agreement, asking, turn);
-        } else if (lack.second_copy || self.own.is_none()) && self.is_overdue(turn.now) {
+        } else if (lack.second_copy || self.own.is_none()) && self.is_overdue(turn.now)
+            || self.is_probe && turn.now - self.asked_at >= PROBE_INTERVAL
+        {
             self.ask_others(asking.consensus, turn);
         }
         Ok(())
