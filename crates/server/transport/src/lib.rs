@@ -1,8 +1,8 @@
 //! Links between nodes, on the peer port.
 //!
 //! A node dials each peer that it has something to say to, and two that have both dialed then keep
-//! one connection for both ways. It is divided into lanes, and each small frame carries the next
-//! piece of every lane. So many groups share one packet, and a quiet message never waits for the whole of a
+//! one connection for both ways. It is divided into priority classes, and each small frame carries the next
+//! piece of every class. So many groups share one packet, and a quiet message never waits for the whole of a
 //! hot group's append or of a map.
 //!
 //! A node that has many hot messages for a peer also dials a *hot link*, which carries only those, one way,

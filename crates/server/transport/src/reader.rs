@@ -4,8 +4,8 @@ use crate::{
     connection::{Stream, read_more},
     shared::Shared,
     wire::{
+        class::Class,
         frame::Deframer,
-        lane::Lane,
         reassembly::{Delivery, Reassembly},
     },
 };
@@ -28,7 +28,7 @@ pub(crate) async fn read_frames(
     shared: &Shared,
     heard: impl Fn(BootId),
 ) -> io::Result<Infallible> {
-    let mut deframer = Deframer::new(Lane::payload_limit());
+    let mut deframer = Deframer::new(Class::payload_limit());
     let mut reassembly = Reassembly::new(shared.reassembly_budget.clone());
     let mut this_turn = 0;
     // It is set again only when it rings, and not for each read.

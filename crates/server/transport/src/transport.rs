@@ -9,8 +9,8 @@ use crate::{
     outgoing::{Link, ReturnPaths},
     shared::Shared,
     wire::{
+        class::Class,
         hello::{Hello, Purpose},
-        lane::Lane,
         outbox::Outbox,
     },
 };
@@ -127,7 +127,8 @@ impl Transport {
         let (links, now) = (self.0.links.load(), Instant::now());
         let (mut hot_links, mut needs_flush) = (SmallVec::<[_; 4]>::new(), false);
         for (envelope, urgency) in messages {
-            let push = |outbox: &mut Outbox| outbox.push(Lane::of_message(urgency), &envelope, now);
+            let push =
+                |outbox: &mut Outbox| outbox.push(Class::of_message(urgency), &envelope, now);
             let main = links.get(&envelope.to.node());
             let wanted = main.zip(self.side_for(&envelope.body, urgency));
             match wanted.and_then(|(main, purpose)| dialer::side_link(main, purpose, &self.0)) {
@@ -168,7 +169,9 @@ impl Transport {
 
     /// The same, but it goes with the large notes whatever its size, so that no number of them delays a heartbeat.
     pub fn bulky_note(&self, to: NodeId, note: Bytes) {
-        self.post_note(to, |outbox| outbox.push_note_into(Lane::LargeNotes, &note, Instant::now()));
+        self.post_note(to, |outbox| {
+            outbox.push_note_into(Class::LargeNotes, &note, Instant::now())
+        });
     }
 
     fn post_note(&self, to: NodeId, push: impl FnOnce(&mut Outbox) -> bool) {

@@ -4,7 +4,7 @@ use super::{loan::Loan, writer::Writer};
 use crate::{
     metrics::Metrics,
     shared::Shared,
-    wire::{hello::Purpose, lane::Lane, outbox::Outbox},
+    wire::{class::Class, hello::Purpose, outbox::Outbox},
 };
 use parking_lot::Mutex;
 use quillmark_model::NodeId;
@@ -125,7 +125,7 @@ impl Link {
         if !push(&mut state.outbox) {
             metrics.dropped.add(1);
         }
-        self.may_hold_lazy.store(state.outbox.holds(Lane::Lazy), Relaxed);
+        self.may_hold_lazy.store(state.outbox.holds(Class::Lazy), Relaxed);
         state.outbox.is_due() && !mem::replace(&mut state.awaits_flush, true)
     }
 

@@ -4,8 +4,8 @@ use crate::{
     connection::Stream,
     metrics::Metrics,
     wire::{
+        class::Class,
         frame::{Framer, HEADER},
-        lane::Lane,
         outbox::{Outbox, Parcel},
     },
 };
@@ -104,13 +104,13 @@ impl State {
         let now = Instant::now();
         metrics.frames_sent.add(1);
         metrics.bytes_sent.add(self.frame.len() as u64);
-        for Parcel { lane, items, queued, .. } in self.parcels.drain(..) {
+        for Parcel { class, items, queued, .. } in self.parcels.drain(..) {
             let sent =
-                if lane.carries_notes() { &metrics.notes_sent } else { &metrics.messages_sent };
+                if class.carries_notes() { &metrics.notes_sent } else { &metrics.messages_sent };
             sent.add(items);
-            // No request waits for the other lanes.
-            if matches!(lane, Lane::Quiet | Lane::Hot) {
-                let is_hot = lane == Lane::Hot;
+            // No request waits for the other classes.
+            if matches!(class, Class::Quiet | Class::Hot) {
+                let is_hot = class == Class::Hot;
                 metrics.telemetry.record_many(Stage::PeerLink, is_hot, now - queued, items);
             }
         }

@@ -5,14 +5,14 @@
 //! hello      = "QMRK" oldest_version:u16 newest_version:u16 purpose:u8 from:u32 to:u32
 //! frame      = length:u32 crc:u32 payload
 //! payload    = (length:u16 piece){5} stamp    on a link; on a bulk stream it is opaque
-//! lane       = (length:u32 item)*             one lane's pieces, joined
+//! class      = (length:u32 item)*             one class's pieces, joined
 //! ```
 //!
 //! Integers are little-endian. An item is a note or a [`record`]. Stamps are postcard.
 
+pub(crate) mod class;
 pub(crate) mod frame;
 pub(crate) mod hello;
-pub(crate) mod lane;
 pub(crate) mod outbox;
 pub(crate) mod reassembly;
 mod record;

@@ -1,17 +1,17 @@
 //! What waits to go to one peer, and how it is cut into frames.
 
-use super::{ITEM_LIMIT, lane::Lane, record, rope::Rope};
+use super::{ITEM_LIMIT, class::Class, record, rope::Rope};
 use bytes::Bytes;
 use quillmark_model::Envelope;
 use std::{collections::VecDeque, time::Instant};
 
-/// Items of one lane that were queued together.
+/// Items of one class that were queued together.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Parcel {
-    pub(crate) lane: Lane,
+    pub(crate) class: Class,
     pub(crate) items: u64,
     pub(crate) queued: Instant,
-    /// Where they end, among all the bytes that the lane has carried.
+    /// Where they end, among all the bytes that the class has carried.
     end: usize,
 }
 
@@ -23,57 +23,62 @@ struct Queue {
     gone: usize,
 }
 
-/// One bounded queue for each lane.
+/// One bounded queue for each class.
 #[derive(Default)]
 pub(crate) struct Outbox {
-    queues: [Queue; Lane::ALL.len()],
+    queues: [Queue; Class::ALL.len()],
     is_due: bool,
     /// Whether the last frame could not take all that was waiting.
     has_leftovers: bool,
 }
 
 impl Outbox {
-    /// False if it is too large, or its lane is full.
-    pub(crate) fn push(&mut self, lane: Lane, envelope: &Envelope, now: Instant) -> bool {
-        self.push_with(lane, now, |bytes| record::encode(envelope, bytes))
+    /// False if it is too large, or its class is full.
+    pub(crate) fn push(&mut self, class: Class, envelope: &Envelope, now: Instant) -> bool {
+        self.push_with(class, now, |bytes| record::encode(envelope, bytes))
     }
 
     /// The same for a note.
     pub(crate) fn push_note(&mut self, note: &Bytes, now: Instant) -> bool {
-        self.push_note_into(Lane::of_note(note), note, now)
+        self.push_note_into(Class::of_note(note), note, now)
     }
 
-    /// The same, for a `lane` that carries notes.
-    pub(crate) fn push_note_into(&mut self, lane: Lane, note: &Bytes, now: Instant) -> bool {
+    /// The same, for a `class` that carries notes.
+    pub(crate) fn push_note_into(&mut self, class: Class, note: &Bytes, now: Instant) -> bool {
         note.len() <= ITEM_LIMIT
-            && self.push_with(lane, now, |bytes| {
+            && self.push_with(class, now, |bytes| {
                 bytes.end().extend_from_slice(&(note.len() as u32).to_le_bytes());
                 bytes.append(note);
                 true
             })
     }
 
-    fn push_with(&mut self, lane: Lane, now: Instant, put: impl FnOnce(&mut Rope) -> bool) -> bool {
-        let Queue { bytes, parcels, gone } = &mut self.queues[lane as usize];
-        if bytes.len() + parcels.len() * size_of::<Parcel>() >= lane.capacity() || !put(bytes) {
+    fn push_with(
+        &mut self,
+        class: Class,
+        now: Instant,
+        put: impl FnOnce(&mut Rope) -> bool,
+    ) -> bool {
+        let Queue { bytes, parcels, gone } = &mut self.queues[class as usize];
+        if bytes.len() + parcels.len() * size_of::<Parcel>() >= class.capacity() || !put(bytes) {
             return false;
         }
         let end = *gone + bytes.len();
         match parcels.back_mut() {
             Some(last) if last.queued == now => (last.items, last.end) = (last.items + 1, end),
-            _ => parcels.push_back(Parcel { lane, items: 1, queued: now, end }),
+            _ => parcels.push_back(Parcel { class, items: 1, queued: now, end }),
         }
-        self.is_due |= lane != Lane::Lazy;
+        self.is_due |= class != Class::Lazy;
         true
     }
 
-    pub(crate) fn holds(&self, lane: Lane) -> bool {
-        !self.queues[lane as usize].parcels.is_empty()
+    pub(crate) fn holds(&self, class: Class) -> bool {
+        !self.queues[class as usize].parcels.is_empty()
     }
 
     /// Makes the lazy messages now waiting reason enough for a frame.
     pub(crate) fn hurry(&mut self) {
-        self.is_due |= self.holds(Lane::Lazy);
+        self.is_due |= self.holds(Class::Lazy);
     }
 
     /// Whether a frame should be sent.
@@ -81,11 +86,12 @@ impl Outbox {
         self.is_due
     }
 
-    /// Appends the next piece of every lane to `out`, and each parcel that ends to `ended`.
+    /// Appends the next piece of every class to `out`, and each parcel that ends to `ended`.
     pub(crate) fn cut(&mut self, out: &mut Vec<u8>, ended: &mut Vec<Parcel>) {
         self.has_leftovers = false;
-        for (lane, Queue { bytes, parcels, gone }) in Lane::ALL.into_iter().zip(&mut self.queues) {
-            let length = bytes.len().min(lane.share());
+        for (class, Queue { bytes, parcels, gone }) in Class::ALL.into_iter().zip(&mut self.queues)
+        {
+            let length = bytes.len().min(class.share());
             out.extend(u16::try_from(length).expect("shares are small").to_le_bytes());
             bytes.cut(length, out);
             *gone += length;
@@ -98,7 +104,7 @@ impl Outbox {
         self.is_due = self.has_leftovers;
     }
 
-    /// Whether every lane is sure to begin with a whole item.
+    /// Whether every class is sure to begin with a whole item.
     pub(crate) fn is_between_items(&self) -> bool {
         !self.has_leftovers
     }

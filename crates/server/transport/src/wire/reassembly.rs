@@ -2,7 +2,7 @@
 
 use super::{
     ITEM_LIMIT, Violation,
-    lane::{Lane, PREFIX},
+    class::{Class, PREFIX},
     record,
 };
 use bytes::Bytes;
@@ -20,8 +20,8 @@ pub(crate) struct Delivery {
 
 /// The receiving end of one link.
 pub(crate) struct Reassembly {
-    /// The start of each lane's unfinished item, with its prefix.
-    unfinished: [Vec<u8>; Lane::ALL.len()],
+    /// The start of each class's unfinished item, with its prefix.
+    unfinished: [Vec<u8>; Class::ALL.len()],
     /// A permit for each of those bytes, from a budget that all links share.
     held: OwnedSemaphorePermit,
     /// About the most that a frame has brought lately.
@@ -39,9 +39,9 @@ impl Reassembly {
         let (pieces, stamp) = split(payload)?;
         let messages = Vec::with_capacity(self.usual_messages);
         let mut delivery = Delivery { stamp, notes: Vec::new(), messages };
-        for (lane, mut piece) in Lane::ALL.into_iter().zip(pieces) {
-            while let Some(item) = next_item(&mut self.unfinished[lane as usize], &mut piece)? {
-                if lane.carries_notes() {
+        for (class, mut piece) in Class::ALL.into_iter().zip(pieces) {
+            while let Some(item) = next_item(&mut self.unfinished[class as usize], &mut piece)? {
+                if class.carries_notes() {
                     delivery.notes.push(Bytes::from(item.into_owned()).slice(PREFIX..));
                 } else {
                     delivery.messages.push(record::decode(&item[PREFIX..])?);
@@ -66,7 +66,7 @@ impl Reassembly {
     }
 }
 
-fn split(mut payload: &[u8]) -> Result<([&[u8]; Lane::ALL.len()], Stamp), Violation> {
+fn split(mut payload: &[u8]) -> Result<([&[u8]; Class::ALL.len()], Stamp), Violation> {
     let mut pieces = [&[][..]; _];
     for piece in &mut pieces {
         let (length, rest) = payload.split_first_chunk().ok_or(Violation::Malformed)?;

@@ -12,7 +12,7 @@
 //!
 //! The messages of every write have fields of a fixed width, since the poller reads and writes them all.
 
-use super::{ITEM_LIMIT, Violation, lane::PREFIX, rope::Rope};
+use super::{ITEM_LIMIT, Violation, class::PREFIX, rope::Rope};
 use bytes::{BufMut, Bytes, BytesMut};
 use quillmark_model::{
     Body, Entries, Entry, EntryKind, Envelope, Opinion, Position, Receipt, ReplicaId,

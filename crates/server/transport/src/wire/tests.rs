@@ -4,9 +4,9 @@ mod sample;
 
 use super::{
     ITEM_LIMIT, Violation,
+    class::Class,
     frame::{Deframer, Framer},
     hello::Hello,
-    lane::Lane,
     outbox::Outbox,
     reassembly::{Delivery, Reassembly},
 };
@@ -19,8 +19,8 @@ use tokio::sync::Semaphore;
 const STAMP: Stamp = Stamp { boot: BootId(u64::MAX), edition: u64::MAX };
 const BUDGET: usize = 64 << 20;
 
-/// Its group is its lane, so that the lane can be told on arrival.
-fn append(lane: Lane, term: u64, size: usize) -> Envelope {
+/// Its group is its class, so that the class can be told on arrival.
+fn append(class: Class, term: u64, size: usize) -> Envelope {
     let data = (0..size).map(|index| (index as u64 ^ term) as u8).collect();
     let entries = vec![Entry { term, kind: EntryKind::Requests, data }];
     let body = Body::Append {
@@ -30,12 +30,12 @@ fn append(lane: Lane, term: u64, size: usize) -> Envelope {
         settled: 1,
     };
     let (from, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
-    Envelope { group: lane as u64, from, to, term, body, opinion: None }
+    Envelope { group: class as u64, from, to, term, body, opinion: None }
 }
 
 fn queue(outbox: &mut Outbox, messages: &[Envelope]) -> u64 {
     let now = Instant::now();
-    messages.iter().filter(|it| !outbox.push(Lane::ALL[it.group as usize], it, now)).count() as u64
+    messages.iter().filter(|it| !outbox.push(Class::ALL[it.group as usize], it, now)).count() as u64
 }
 
 fn queue_note(outbox: &mut Outbox, size: usize) {
@@ -64,7 +64,7 @@ fn reassembly() -> Reassembly {
 
 /// Feeds `bytes` to a receiver `step` at a time.
 fn receive(bytes: &[u8], step: usize) -> Result<Vec<Delivery>, Violation> {
-    let (mut deframer, mut reassembly) = (Deframer::new(Lane::payload_limit()), reassembly());
+    let (mut deframer, mut reassembly) = (Deframer::new(Class::payload_limit()), reassembly());
     let mut deliveries = Vec::new();
     for read in bytes.chunks(step) {
         deframer.room().extend_from_slice(read);
@@ -75,11 +75,11 @@ fn receive(bytes: &[u8], step: usize) -> Result<Vec<Delivery>, Violation> {
     Ok(deliveries)
 }
 
-/// A payload with `piece` in one lane.
-fn payload_with(lane: Lane, piece: &[u8]) -> Vec<u8> {
+/// A payload with `piece` in one class.
+fn payload_with(class: Class, piece: &[u8]) -> Vec<u8> {
     let mut payload = Vec::new();
-    for other in Lane::ALL {
-        let piece = if other == lane { piece } else { &[] };
+    for other in Class::ALL {
+        let piece = if other == class { piece } else { &[] };
         payload.extend((piece.len() as u16).to_le_bytes());
         payload.extend(piece);
     }
@@ -87,15 +87,18 @@ fn payload_with(lane: Lane, piece: &[u8]) -> Vec<u8> {
 }
 
 fn any_messages() -> impl Strategy<Value = Vec<Envelope>> {
-    let lane = prop::sample::select(&[Lane::Quiet, Lane::Lazy, Lane::Hot][..]);
+    let class = prop::sample::select(&[Class::Quiet, Class::Lazy, Class::Hot][..]);
     // The middle range makes frames end inside a length prefix.
     let size = prop_oneof![6 => 0..200usize, 2 => 32_660..32_700usize, 1 => 0..100_000usize];
-    vec((lane, any::<u64>(), size).prop_map(|(lane, term, size)| append(lane, term, size)), 1..20)
+    vec(
+        (class, any::<u64>(), size).prop_map(|(class, term, size)| append(class, term, size)),
+        1..20,
+    )
 }
 
 proptest! {
     #[test]
-    fn every_lane_arrives_whole_and_in_order(
+    fn every_class_arrives_whole_and_in_order(
         sent in any_messages(),
         mut notes in vec(prop_oneof![0..10usize, 0..40_000usize], 0..4),
         step in 1..70_000usize,
@@ -150,13 +153,13 @@ proptest! {
     #[test]
     fn an_arbitrary_item_does_not_panic(item in vec(prop_oneof![4 => 0..4u8, 1 => any::<u8>()], 0..120)) {
         let piece = [&(item.len() as u32).to_le_bytes()[..], &item].concat();
-        let _ = reassembly().accept(&payload_with(Lane::Quiet, &piece));
+        let _ = reassembly().accept(&payload_with(Class::Quiet, &piece));
     }
 }
 
 #[test]
 fn a_lost_or_repeated_frame_is_noticed() {
-    let frames = frames(&vec![payload_with(Lane::Quiet, &[]); 3]);
+    let frames = frames(&vec![payload_with(Class::Quiet, &[]); 3]);
     for order in [[0, 2], [0, 0]] {
         let bytes = order.map(|index| frames[index].clone()).concat();
         assert_eq!(receive(&bytes, 100).unwrap_err(), Violation::Checksum);
@@ -170,7 +173,7 @@ fn a_claimed_length_allocates_nothing() {
     assert_eq!(deframer.pop(), Ok(None));
     assert!(deframer.room().capacity() < 16 << 10);
 
-    let claim = |length: usize| payload_with(Lane::Quiet, &(length as u32).to_le_bytes());
+    let claim = |length: usize| payload_with(Class::Quiet, &(length as u32).to_le_bytes());
     assert!(Reassembly::new(Arc::new(Semaphore::new(4))).accept(&claim(ITEM_LIMIT)).is_ok());
     let refusal = reassembly().accept(&claim(ITEM_LIMIT + 1)).unwrap_err();
     assert_eq!(refusal, Violation::TooLong(ITEM_LIMIT + 1));
@@ -180,7 +183,7 @@ fn a_claimed_length_allocates_nothing() {
 fn unfinished_items_share_a_budget_and_give_it_back() {
     let budget = Arc::new(Semaphore::new(100_000));
     let mut outbox = Outbox::default();
-    queue(&mut outbox, &[append(Lane::Hot, 1, 70_000)]);
+    queue(&mut outbox, &[append(Class::Hot, 1, 70_000)]);
     let payloads = drain(&mut outbox);
     let [mut first, mut second] = [(); 2].map(|()| Reassembly::new(budget.clone()));
     first.accept(&payloads[0]).unwrap();
@@ -195,47 +198,47 @@ fn unfinished_items_share_a_budget_and_give_it_back() {
 #[test]
 fn a_quiet_message_and_a_heartbeat_are_in_the_very_next_frame() {
     let (mut outbox, mut reassembly) = (Outbox::default(), reassembly());
-    queue(&mut outbox, &vec![append(Lane::Hot, 1, 1 << 20); 4]);
+    queue(&mut outbox, &vec![append(Class::Hot, 1, 1 << 20); 4]);
     queue_note(&mut outbox, 16 << 20);
     reassembly.accept(&next_payload(&mut outbox)).unwrap();
 
-    queue(&mut outbox, &[append(Lane::Quiet, 2, 100)]);
+    queue(&mut outbox, &[append(Class::Quiet, 2, 100)]);
     queue_note(&mut outbox, 50);
     let delivery = reassembly.accept(&next_payload(&mut outbox)).unwrap();
-    assert_eq!(delivery.messages, [append(Lane::Quiet, 2, 100)]);
+    assert_eq!(delivery.messages, [append(Class::Quiet, 2, 100)]);
     assert_eq!(delivery.notes, [vec![7; 50]]);
 }
 
 #[test]
 fn a_flood_of_quiet_messages_leaves_the_hot_their_share() {
     let mut outbox = Outbox::default();
-    queue(&mut outbox, &vec![append(Lane::Quiet, 1, 1000); 1000]);
-    queue(&mut outbox, &[append(Lane::Hot, 1, 1000)]);
+    queue(&mut outbox, &vec![append(Class::Quiet, 1, 1000); 1000]);
+    queue(&mut outbox, &[append(Class::Hot, 1, 1000)]);
     let delivery = reassembly().accept(&next_payload(&mut outbox)).unwrap();
-    assert_eq!(delivery.messages.last(), Some(&append(Lane::Hot, 1, 1000)));
+    assert_eq!(delivery.messages.last(), Some(&append(Class::Hot, 1, 1000)));
 }
 
 #[test]
 fn a_lazy_message_rides_along_but_is_no_reason_for_a_frame() {
     let mut outbox = Outbox::default();
-    queue(&mut outbox, &[append(Lane::Lazy, 1, 10)]);
+    queue(&mut outbox, &[append(Class::Lazy, 1, 10)]);
     assert!(!outbox.is_due());
-    queue(&mut outbox, &[append(Lane::Quiet, 1, 10)]);
+    queue(&mut outbox, &[append(Class::Quiet, 1, 10)]);
     assert_eq!(reassembly().accept(&next_payload(&mut outbox)).unwrap().messages.len(), 2);
     assert!(!outbox.is_due());
 }
 
 #[test]
-fn a_full_lane_drops_only_its_own_messages() {
+fn a_full_class_drops_only_its_own_messages() {
     let mut outbox = Outbox::default();
-    assert_eq!(queue(&mut outbox, &vec![append(Lane::Hot, 1, 1 << 20); 30]), 6);
-    assert_eq!(queue(&mut outbox, &[append(Lane::Quiet, 1, 10)]), 0);
+    assert_eq!(queue(&mut outbox, &vec![append(Class::Hot, 1, 1 << 20); 30]), 6);
+    assert_eq!(queue(&mut outbox, &[append(Class::Quiet, 1, 10)]), 0);
 }
 
 #[test]
 fn a_message_that_is_too_large_is_dropped_and_its_neighbours_arrive() {
-    let (mut outbox, small) = (Outbox::default(), append(Lane::Quiet, 1, 10));
-    let sent = [small.clone(), append(Lane::Quiet, 1, ITEM_LIMIT), small.clone()];
+    let (mut outbox, small) = (Outbox::default(), append(Class::Quiet, 1, 10));
+    let sent = [small.clone(), append(Class::Quiet, 1, ITEM_LIMIT), small.clone()];
     assert_eq!(queue(&mut outbox, &sent), 1);
     assert_eq!(reassembly().accept(&next_payload(&mut outbox)).unwrap().messages, vec![small; 2]);
 }
@@ -243,7 +246,7 @@ fn a_message_that_is_too_large_is_dropped_and_its_neighbours_arrive() {
 #[test]
 fn entry_data_is_an_allocation_of_its_own() {
     let mut outbox = Outbox::default();
-    queue(&mut outbox, &vec![append(Lane::Quiet, 1, 100); 2]);
+    queue(&mut outbox, &vec![append(Class::Quiet, 1, 100); 2]);
     let mut delivery = receive(&frames(&drain(&mut outbox)).concat(), 4096).unwrap().remove(0);
     let Body::Append { mut entries, .. } = delivery.messages.remove(0).body else { panic!() };
     assert_eq!(entries.remove(0).data.try_into_mut().unwrap().capacity(), 100);

@@ -33,7 +33,7 @@ fn every_message() -> Vec<Envelope> {
         Body::SnapshotStatus { to: ReplicaId::new(4, 2), ending: Some(Ending::Resumable) },
     ];
     let opinion = Some(Opinion { receipt: Receipt { position: late, hash: 16 }, is_agreed: true });
-    bodies.map(|body| Envelope { body, opinion, ..append(Lane::Quiet, 3, 0) }).into()
+    bodies.map(|body| Envelope { body, opinion, ..append(Class::Quiet, 3, 0) }).into()
 }
 
 #[test]

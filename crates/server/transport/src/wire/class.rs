@@ -1,0 +1,63 @@
+//! The priority classes of the traffic that shares a link.
+
+use quillmark_model::Urgency;
+
+/// An ordered stream of items. Every frame has room for a fixed share of each class, so none can
+/// starve another, or delay it by more than that share.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    SmallNotes,
+    Quiet,
+    Lazy,
+    Hot,
+    LargeNotes,
+}
+
+/// The size of the length that goes before each item.
+pub(crate) const PREFIX: usize = 4;
+
+impl Class {
+    /// In their order within a frame.
+    pub(crate) const ALL: [Class; 5] =
+        [Class::SmallNotes, Class::Quiet, Class::Lazy, Class::Hot, Class::LargeNotes];
+
+    /// The largest payload on a link: every class's share and its length, and a stamp.
+    pub(crate) fn payload_limit() -> usize {
+        Class::ALL.iter().map(|class| 2 + class.share()).sum::<usize>() + 64
+    }
+
+    pub(crate) fn of_message(urgency: Urgency) -> Class {
+        match urgency {
+            Urgency::Quiet => Class::Quiet,
+            Urgency::Hot => Class::Hot,
+            Urgency::Lazy => Class::Lazy,
+        }
+    }
+
+    pub(crate) fn of_note(note: &[u8]) -> Class {
+        if note.len() <= Class::SmallNotes.share() { Class::SmallNotes } else { Class::LargeNotes }
+    }
+
+    pub(crate) fn carries_notes(self) -> bool {
+        matches!(self, Class::SmallNotes | Class::LargeNotes)
+    }
+
+    /// The most bytes of it in one frame.
+    pub(crate) fn share(self) -> usize {
+        match self {
+            Class::Quiet => 60 << 10,
+            Class::Hot => 32 << 10,
+            Class::SmallNotes | Class::Lazy | Class::LargeNotes => 16 << 10,
+        }
+    }
+
+    /// Its queue takes nothing more once it holds this many bytes. The large ones leave room
+    /// behind an item of the greatest size.
+    pub(crate) fn capacity(self) -> usize {
+        match self {
+            Class::Quiet | Class::Hot | Class::LargeNotes => 24 << 20,
+            Class::Lazy => 8 << 20,
+            Class::SmallNotes => 1 << 20,
+        }
+    }
+}
