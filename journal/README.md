@@ -144,6 +144,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 149. [One interval, and leases](149-one-interval.md).
 182. [Purge deadline](182-purge-deadline.md). Lingering copies count as free, and are purged at the least rate that meets their deadline.
 181. [Hot balances](181-hot-balances.md). A balance stays in memory however it was written, and cold keys are read in parallel.
+201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.
 180. [Table reuse](180-table-reuse.md). New tables overwrite the files of deleted ones, and all bulk work shares one budget.
 171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
 170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.

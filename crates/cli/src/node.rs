@@ -41,6 +41,12 @@ pub(crate) struct Flags {
     /// Threads that run consensus [default: 8, or fewer under a CPU limit]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     workers: Option<u16>,
+    /// Keep at least this many lanes open. Half of the workers are lanes, which serve clients and
+    /// quiet groups, and more open as the load grows. A higher floor costs CPU under a light load
+    // Gains shorter rounds before the load has opened a lane. Off because each open lane has its own
+    // packets and system calls. Turn it on where cores are idle anyway: journal/201-lanes.md.
+    #[arg(long, env = "QUILLMARK_MIN_LANES", value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=32))]
+    min_lanes: u16,
     /// The memory that the process may use, such as 16GiB [default: three quarters of the machine's, or of
     /// the cgroup's limit]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory)]
@@ -146,6 +152,7 @@ fn serve(arguments: Arguments) -> Result<()> {
         listen_probes,
         data,
         workers: flags.workers.map_or_else(quillmark_node::default_workers, usize::from),
+        min_lanes: flags.min_lanes.into(),
         memory,
         spool_bytes: flags.spool_size.map(|size| size.as_u64()),
         hot_bytes_per_second: flags.hot_bandwidth.map(|it| u64::from(it) * 1_000_000),

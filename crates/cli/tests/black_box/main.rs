@@ -77,6 +77,7 @@ mod mounts;
 mod move_counts;
 mod moves;
 mod now;
+mod open_lanes;
 mod oversized;
 mod own_reader;
 mod partitions;

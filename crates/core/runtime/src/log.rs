@@ -6,9 +6,10 @@ use quillmark_model::{Body, Envelope, GroupId, Urgency};
 use quillmark_replica::Input;
 
 /// These jobs are durable. Those of one group, and all values, must come in the order written.
-pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
+/// `done` is left empty.
+pub fn synced(io: &impl Io, done: &mut Vec<AfterSync>) {
     let mut late = Vec::new();
-    for waiting in &mut done {
+    for waiting in &mut *done {
         if let AfterSync::Replica { then_send, urgency, .. } = waiting {
             for envelope in then_send {
                 if let Some(task) = add_receipt(io, envelope, *urgency) {
@@ -27,14 +28,14 @@ pub fn synced(io: &impl Io, mut done: Vec<AfterSync>) {
         }
         AfterSync::ControlPlane(_) | AfterSync::Ceiling(_) => None,
     }));
-    for waiting in &done {
+    for waiting in &*done {
         match *waiting {
             AfterSync::Replica { .. } => {}
             AfterSync::ControlPlane(token) => io.tell(Event::Stored(token)),
             AfterSync::Ceiling(time) => io.budget().bulletin.note_stored(time),
         }
     }
-    let messages = done.into_iter().filter_map(|waiting| match waiting {
+    let messages = done.drain(..).filter_map(|waiting| match waiting {
         AfterSync::Replica { then_send, urgency, .. } => {
             Some(then_send.into_iter().map(move |envelope| (envelope, urgency)))
         }

@@ -88,7 +88,7 @@ impl Node {
         match step {
             Step::Turn(group) => self.take_turn(group),
             Step::Apply(group) => self.apply(group),
-            Step::EndSync => wiring::synced(self, self.unsynced.take()),
+            Step::EndSync => wiring::synced(self, &mut self.unsynced.take()),
             Step::Receive(from, stamp, messages) => {
                 _ = wiring::receive(self, from, stamp, messages)
             }

@@ -30,6 +30,7 @@ mod strangers;
 
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
+pub use connection::seat::{Lanes, run_ready_connections};
 pub use node_calls::{NodeCalls, Question, WithoutRoute};
 pub use options::Options;
 pub use replies::ticket::Ticket;

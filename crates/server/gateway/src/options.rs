@@ -1,8 +1,8 @@
 //! How a gateway runs.
 
-use crate::Credits;
+use crate::{Credits, Lanes};
 use quillmark_tls::Identity;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::runtime::Handle;
 
 /// How a gateway runs.
@@ -35,8 +35,8 @@ pub struct Options {
     pub stall_timeout: Duration,
     /// Connections are dealt out to these. If there are none, they share the listener's runtime.
     pub runtimes: Vec<Handle>,
-    /// The runtime of the thread that runs quiet groups. Light streams of requests are served there.
-    pub poller: Option<Handle>,
+    /// The threads that run quiet groups. Light streams of requests are served there.
+    pub lanes: Arc<Lanes>,
 }
 
 impl Default for Options {
@@ -64,9 +64,9 @@ impl Default for Options {
             // real load, as a node does: journal/22-gateway-threads.md.
             runtimes: Vec::new(),
             // Gains a wake-up for each quiet write: 226 µs of CPU a write against 293, in one run
-            // each. Off because only a node has a poller. Turn it on wherever there is one, as a
+            // each. Off because only a node has lanes. Turn it on wherever there are any, as a
             // node does: journal/22-gateway-threads.md.
-            poller: None,
+            lanes: Arc::default(),
         }
     }
 }

@@ -46,7 +46,6 @@ use dashmap::DashMap;
 use quillmark_control::{FrameFilter, View};
 use quillmark_model::{BootId, DiskId, GroupId, ReplicaId, Stored, World};
 use quillmark_replica::Budget;
-use quillmark_runtime::AfterSync;
 use quillmark_store::{Log, Spool, State};
 use quillmark_tls::Identity;
 use quillmark_transport::Transport;
@@ -70,9 +69,9 @@ struct Node {
     loaded: AtomicBool,
     budget: Budget,
     replicas: path::Mailboxes,
-    wakeup: path::Wakeup,
+    lanes: path::Lanes,
     appliers: path::Appliers,
-    log: Log<AfterSync>,
+    log: Log<path::Awaited>,
     state: State,
     spool: Spool,
     transport: Transport,

@@ -23,6 +23,8 @@ pub struct Settings {
     pub data: PathBuf,
     /// Threads that run consensus.
     pub workers: usize,
+    /// How many of its lanes are open under any load.
+    pub min_lanes: usize,
     /// The bytes of memory that the process may use.
     pub memory: u64,
     /// The most that it keeps on disk for members that lag. By default it follows the size of the disk.

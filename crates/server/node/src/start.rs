@@ -10,7 +10,7 @@ use crate::{
     feed::{self, Feed},
     gauges,
     metrics::Metrics,
-    path::{Appliers, ApplyWorker, Mailboxes, Peers, Synced, Worker, poller},
+    path::{Appliers, ApplyWorker, Lanes, Mailboxes, Peers, Synced, Worker, lane, lanes_among},
     snapshots::{self, Snapshots},
     stop,
 };
@@ -33,10 +33,9 @@ use tokio::{
 /// They wait on cold reads, so there are more of them than there is work for when all is cached.
 const QUIET_APPLIERS: usize = 5;
 const OTHER_APPLIERS: usize = 11;
-const OTHER_WORKERS: usize = 5;
-/// The pollers and the reserved workers, which run only quiet groups.
-const QUIET_WORKERS: usize = 3;
-/// How many tasks a runtime runs between looks at its sockets. On the poller, any more wait a beat.
+/// The workers that are not lanes, which are as many.
+const OTHER_WORKERS: usize = 4;
+/// How many tasks a runtime runs between looks at its sockets. On a lane, any more wait a beat.
 const TASKS_PER_POLL: u32 = 256;
 
 /// Runs a node until it is told to stop or cannot go on.
@@ -78,13 +77,12 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         "starting"
     );
 
-    let links = (0..pollers(&settings))
+    let links = (0..lanes_among(settings.workers))
         .map(|_| single_threaded("links"))
         .collect::<io::Result<Vec<_>>>()?;
     let schedule = quillmark_runtime::expiry::Schedule::recover(&recovered.values);
     let (node, coordinator, mailbox) =
         assemble(settings, identity, telemetry, &store, recovered, &links)?;
-    let poller = links[0].handle().clone();
     let workers = start_workers(&node, links)?;
     // One may wait for the disk while the others work.
     let appliers = QUIET_APPLIERS + 1 + heavy_threads(OTHER_APPLIERS - 1);
@@ -114,7 +112,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
             tls: node.identity.clone(),
             allows_writes_without_id: node.settings.allows_writes_without_id,
             runtimes,
-            poller: Some(poller),
+            lanes: node.lanes.of_gateway.clone(),
             ..usual
         };
         let (front, telemetry) = (Arc::new(Front(node.clone())), node.metrics.telemetry.clone());
@@ -127,6 +125,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
             tokio::spawn(quillmark_gateway::serve(ports, front, telemetry, options, async {
                 closed.await.unwrap_or(())
             }));
+        let counting = node.clone();
+        tokio::spawn(async move { counting.lanes.follow_cores().await });
         stop::await_end(&node, &watchdog, stopped).await?;
         drop(close);
         Ok(gateway.await.map_err(io::Error::other)?)
@@ -157,23 +157,21 @@ fn assemble(
     let coordinator = ControlPlane::start(coordinator_settings, values, clock.now())?;
     let frame_filter = coordinator.frame_filter();
 
+    let lanes = Vec::from_iter(links.iter().map(|it| it.handle().clone()));
     let usual = quillmark_transport::Options::default();
     let connection_limit =
         usual.connection_limit.min(Descriptors::now().peers(settings.cluster.nodes.len()));
     let transport_options = quillmark_transport::Options {
         tls: identity.clone(),
         connection_limit,
-        append_runtime: links.get(1).map(|second| second.handle().clone()),
+        lane_runtimes: lanes[1..].to_vec(),
         hot_runtime: Some(start_alone("hot-links")?),
         ..usual
     };
-    let transport = Transport::new(
-        settings.id,
-        transport_options,
-        telemetry.clone(),
-        links[0].handle().clone(),
-    );
+    let transport =
+        Transport::new(settings.id, transport_options, telemetry.clone(), lanes[0].clone());
     transport.set_versions(settings.versions);
+    let lanes = Lanes::new(&lanes, settings.min_lanes, &telemetry);
     let (control, mailbox) = Control::new(Report::of(&coordinator));
     let bulk_runtime = start_runtime("snapshot", threads(2), Some(Priority::Bulk))?;
     // Its priority is the usual one, since a poll holds replicas' locks for a moment.
@@ -201,13 +199,12 @@ fn assemble(
         last_backup,
         replicas: Mailboxes::new(Config {
             expected_groups,
-            reserved_workers: QUIET_WORKERS - links.len(),
-            lane_batch: 96,
+            lane_batch: 192,
             min_batch: 32,
             max_batch: 64,
             ..Config::default()
         }),
-        wakeup: Default::default(),
+        lanes,
         appliers: Appliers::new(Config {
             expected_groups,
             reserved_workers: QUIET_APPLIERS,
@@ -245,27 +242,22 @@ fn assemble(
 
 /// How many threads run consensus, unless an operator says. A CPU limit lowers that.
 pub fn default_workers() -> usize {
-    QUIET_WORKERS + heavy_threads(OTHER_WORKERS)
+    2 * heavy_threads(OTHER_WORKERS)
 }
 
-/// A second is worth its thread only beside other workers, and on a core of its own.
-fn pollers(settings: &Settings) -> usize {
-    if settings.workers > QUIET_WORKERS { threads(poller::MAX_POLLERS) } else { 1 }
-}
-
-/// The first of them are the pollers, each of which runs the tasks of one of `links`.
+/// The first of them are the lanes, each of which runs the tasks of one of `links`.
 fn start_workers(node: &Arc<Node>, links: Vec<Runtime>) -> io::Result<Pool> {
     let ringing = node.clone();
-    let (pool, pollers) = Pool::start_with_lanes(
+    let (pool, lanes) = Pool::start_with_lanes(
         &node.replicas,
         "worker",
         (node.settings.workers, links.len()),
         |_| Worker::new(node.clone()),
-        move |poller| ringing.wakeup.ring(poller),
+        move |lane| ringing.lanes.port(lane).ring(),
     );
-    for (poller, runtime) in pollers.into_iter().zip(links) {
-        let node = node.clone();
-        let poll = move || runtime.block_on(poller::run(&node, poller));
+    for (lane, runtime) in lanes.into_iter().zip(links) {
+        let rounds = runtime.spawn(lane::run(node.clone(), lane));
+        let poll = move || runtime.block_on(rounds).expect("a lane never ends");
         thread::Builder::new().name("poller".into()).spawn(poll)?;
     }
     Ok(pool)

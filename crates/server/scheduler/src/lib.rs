@@ -6,7 +6,7 @@
 //! - One worker owns a group at a time, and mail is read in the order it was sent.
 //! - Groups that have used little lately go first. Hot ones share the rest evenly, and are
 //!   guaranteed a part.
-//! - A group with mail left goes back to the shared queue. It never stays with its worker.
+//! - A group that has used up its turn goes back to the shared queue. It never stays with its worker.
 //! - Some workers may be [`Lane`]s, which also do the I/O, and run quiet groups with no hand-off.
 //! - A group with no mail and no timer costs no time, and an idle pool never wakes.
 

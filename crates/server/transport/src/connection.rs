@@ -73,7 +73,7 @@ pub(crate) async fn greet(socket: TcpStream, hello: Hello, shared: &Shared) -> i
 }
 
 fn tune(socket: SockRef<'_>, purpose: Purpose, options: &Options) -> io::Result<()> {
-    if purpose == Purpose::Link {
+    if matches!(purpose, Purpose::Link | Purpose::LaneLink(_)) {
         socket.set_tcp_notsent_lowat(UNSENT_LIMIT)?;
     }
     if purpose != Purpose::Bulk {

@@ -31,20 +31,13 @@ pub(crate) fn flush(link: &Arc<Link>, shared: &Arc<Shared>) {
     }
 }
 
-/// The link beside `main` that has this purpose, if it is connected. Asking often has it dialed.
-pub(crate) fn side_link<'a>(
-    main: &'a Link,
-    purpose: Purpose,
-    shared: &Arc<Shared>,
-) -> Option<&'a Arc<Link>> {
-    let side = main.side(purpose)?;
-    if side.is_connected() {
-        return Some(side);
-    }
-    if side.note_miss() {
+/// Whether a side link is connected. Asking often has it dialed.
+pub(crate) fn is_usable(side: &Arc<Link>, shared: &Arc<Shared>) -> bool {
+    let is_connected = side.is_connected();
+    if !is_connected && side.note_miss() {
         start(side, shared);
     }
-    None
+    is_connected
 }
 
 fn start(link: &Arc<Link>, shared: &Arc<Shared>) {
@@ -107,7 +100,7 @@ async fn recover(link: &Arc<Link>, error: &io::Error, is_reset: bool, shared: &S
         let Link { peer, address, purpose, .. } = &**link;
         tracing::info!(peer, address, ?purpose, %error, "a link failed");
     }
-    // The fate of a hot link, or of an address that the peer has left, says nothing about the peer.
+    // The fate of a side link, or of an address that the peer has left, says nothing about the peer.
     let is_current = shared.links.load().get(&link.peer).is_some_and(|now| Arc::ptr_eq(now, link));
     if is_reset && is_current {
         shared.inbound().reset(link.peer);
@@ -120,7 +113,7 @@ async fn carry(link: &Link, stream: Stream, shared: &Shared) -> io::Result<()> {
     let (incoming, outgoing) = tokio::io::split(stream);
     let (writer, boot) = (Writer::new(outgoing), OnceLock::new());
     let return_path = || {
-        let path = shared.return_paths.get(link.peer, *boot.get()?);
+        let path = shared.return_paths.get((link.peer, *boot.get()?, link.purpose));
         path.filter(|path| path.is_in_use(shared.options.idle_timeout))
     };
     let heard = |heard| _ = boot.set(heard);

@@ -7,9 +7,8 @@ use crate::{
     outgoing::{ReturnPath, Writer},
     reader::read_frames,
     shared::Shared,
-    wire::hello::Purpose,
+    wire::hello::{Hello, Purpose},
 };
-use quillmark_model::NodeId;
 use quillmark_tls::{Guest, Lobby};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::{
@@ -20,7 +19,7 @@ use tokio::{
 
 /// The most incoming bulk streams at once.
 const BULK_LIMIT: usize = 256;
-/// The same for hot links and append links together, and for the feed's streams.
+/// The same for hot links and lanes' links together, and for the feed's streams.
 pub(crate) const SIDE_LINK_LIMIT: usize = 64;
 /// A failure to accept usually means that descriptors ran out, which takes time to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -81,7 +80,7 @@ impl Acceptor {
             Purpose::Link | Purpose::Steps => None,
             Purpose::Bulk => Some(&self.bulk_slots),
             Purpose::Feed => Some(&self.feed_slots),
-            Purpose::HotLink | Purpose::AppendLink => Some(&self.side_slots),
+            Purpose::HotLink | Purpose::LaneLink(_) => Some(&self.side_slots),
         };
         let slot = slots
             .map(|slots| slots.clone().try_acquire_owned())
@@ -90,14 +89,10 @@ impl Acceptor {
         timeout(options.handshake_timeout, say(&mut stream, hello.answer(), &self.shared))
             .await??;
         match hello.purpose {
-            Purpose::Link => match self.serve_link(stream, hello.from).await? {},
-            Purpose::HotLink | Purpose::AppendLink => {
-                let own = options
-                    .append_runtime
-                    .as_ref()
-                    .filter(|_| hello.purpose == Purpose::AppendLink);
-                let runtime = own.unwrap_or(self.shared.runtime_for(hello.purpose));
-                match runtime.spawn(self.clone().serve_side_link(stream, hello.from)).await?? {}
+            Purpose::Link => match self.serve_link(stream, hello).await? {},
+            Purpose::HotLink | Purpose::LaneLink(_) => {
+                let runtime = self.shared.runtime_for(hello.purpose);
+                match runtime.spawn(self.clone().serve_side_link(stream, hello)).await?? {}
             }
             Purpose::Bulk | Purpose::Steps | Purpose::Feed => {
                 let bulk = Bulk::new(
@@ -121,13 +116,17 @@ impl Acceptor {
         self.shared.options.idle_timeout * 3
     }
 
-    async fn serve_side_link(self, mut stream: Stream, from: NodeId) -> io::Result<Infallible> {
+    async fn serve_side_link(self, mut stream: Stream, hello: Hello) -> io::Result<Infallible> {
         adopt(&mut stream)?;
+        if hello.purpose != Purpose::HotLink {
+            return self.serve_link(stream, hello).await;
+        }
         let (incoming, _) = tokio::io::split(stream);
-        read_frames(incoming, from, self.longest_silence(), &self.shared, |_| ()).await
+        read_frames(incoming, hello.from, self.longest_silence(), &self.shared, |_| ()).await
     }
 
-    async fn serve_link(&self, stream: Stream, from: NodeId) -> io::Result<Infallible> {
+    async fn serve_link(&self, stream: Stream, hello: Hello) -> io::Result<Infallible> {
+        let Hello { from, purpose, .. } = hello;
         let (shared, silence) = (&*self.shared, self.longest_silence());
         let (incoming, outgoing) = tokio::io::split(stream);
         let writer = Writer::new(outgoing);
@@ -139,12 +138,11 @@ impl Acceptor {
         let path = Arc::new(ReturnPath::new(writer));
         let reading = read_frames(incoming, from, silence, shared, |boot| {
             if path.note_frame() {
-                shared.return_paths.insert(from, boot, path.clone());
+                shared.return_paths.insert((from, boot, purpose), path.clone());
             }
         });
+        let _ended_with_this_task = shared.return_paths.ending(&path);
         let outcome = path.ended.run_until_cancelled(reading).await;
-        shared.return_paths.remove(&path);
-        path.ended.cancel();
         outcome.unwrap_or(Err(io::ErrorKind::BrokenPipe.into()))
     }
 }

@@ -7,8 +7,9 @@
 //!
 //! A node that has many hot messages for a peer also dials a *hot link*, which carries only those, one way,
 //! and which another thread writes and reads. Whenever that is not connected they take the main link. So
-//! nothing waits for its dial, and its failure says nothing about the peer. An *append link* does the same for
-//! what quiet groups' leaders say, so that the peer can run its followers on a second poller.
+//! nothing waits for its dial, and its failure says nothing about the peer. Each of a node's *lanes* but the first has such a
+//! *lane link* too, which carries its groups' other messages both ways, and which the peer's lane of the same
+//! number reads. So the two nodes' lanes work in pairs, and share no socket with the others.
 //!
 //! Delivery is best effort: whatever is queued when a link fails is dropped. Within one connection
 //! and one [`Urgency`](quillmark_model::Urgency), order is kept.
@@ -30,5 +31,5 @@ mod wire;
 pub use bulk::{Bulk, BulkReceiver, BulkSender};
 pub use inbound::Inbound;
 pub use options::Options;
-pub use transport::Transport;
+pub use transport::{LaneSet, MAX_LANES, Transport};
 pub use wire::ITEM_LIMIT;

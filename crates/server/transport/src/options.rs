@@ -24,9 +24,8 @@ pub struct Options {
     pub connection_limit: usize,
     /// Where hot links run. A node gives them a thread. Without one, none is dialed.
     pub hot_runtime: Option<Handle>,
-    /// Where peers' append links are read. A node gives them its second poller. Without one,
-    /// they are read beside the main links, and none is dialed.
-    pub append_runtime: Option<Handle>,
+    /// The runtimes of the lanes after the first, whose own is that of the main links.
+    pub lane_runtimes: Vec<Handle>,
 }
 
 impl Default for Options {
@@ -42,7 +41,7 @@ impl Default for Options {
             bulk_timeout: Duration::from_secs(15),
             connection_limit: 4096,
             hot_runtime: None,
-            append_runtime: None,
+            lane_runtimes: Vec::new(),
         }
     }
 }

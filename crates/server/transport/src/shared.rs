@@ -22,8 +22,8 @@ pub(crate) struct Shared {
     pub(crate) links: ArcSwap<FxHashMap<NodeId, Arc<Link>>>,
     pub(crate) return_paths: ReturnPaths,
     pub(crate) reassembly_budget: Arc<Semaphore>,
-    /// Those that have been given something since the last flush.
-    pub(crate) unflushed: Mutex<Vec<Arc<Link>>>,
+    /// For each lane, those that have been given something since its last flush.
+    pub(crate) unflushed: Box<[Unflushed]>,
     /// The cluster versions that this node links in.
     pub(crate) own_versions: RwLock<Versions>,
     /// Those that each peer could run when it last connected.
@@ -31,10 +31,23 @@ pub(crate) struct Shared {
     pub(crate) inbound: OnceLock<Arc<dyn Inbound>>,
 }
 
+/// Aligned, since each lane changes its own all the time.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct Unflushed(pub(crate) Mutex<Vec<Arc<Link>>>);
+
 impl Shared {
     pub(crate) fn runtime_for(&self, purpose: Purpose) -> &Handle {
-        let hot = self.options.hot_runtime.as_ref();
-        hot.filter(|_| purpose == Purpose::HotLink).unwrap_or(&self.runtime)
+        let Options { hot_runtime, lane_runtimes, .. } = &self.options;
+        let own = match purpose {
+            Purpose::HotLink => hot_runtime.as_ref(),
+            // A peer may have more lanes than this node.
+            Purpose::LaneLink(lane) => (usize::from(lane) % self.unflushed.len())
+                .checked_sub(1)
+                .map(|it| &lane_runtimes[it]),
+            _ => None,
+        };
+        own.unwrap_or(&self.runtime)
     }
 
     pub(crate) fn inbound(&self) -> &dyn Inbound {

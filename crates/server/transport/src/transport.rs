@@ -16,8 +16,7 @@ use crate::{
 };
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use parking_lot::Mutex;
-use quillmark_model::{Body, Envelope, NodeId, Urgency, Versions};
+use quillmark_model::{Envelope, NodeId, Urgency, Versions};
 use quillmark_telemetry::Telemetry;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -31,13 +30,37 @@ use tokio::{net::TcpListener, runtime::Handle, sync::Semaphore, time::sleep};
 
 /// The longest that a lazy message waits for a frame to ride in.
 const LAZY_DELAY: Duration = Duration::from_millis(20);
-/// Among more peers than may each have both side links, one gets an append link only for more messages
+/// Among more peers than may each have all side links, one gets a lane's link only for more messages
 /// than this in each [`LAZY_DELAY`].
 const BUSY_MESSAGES: u32 = 20;
 /// The most bytes of unfinished items, over all links.
 const REASSEMBLY_BUDGET: usize = 256 << 20;
 /// Room for a whole cluster to dial at once. The default of 128 would cost most of them a retry.
 const ACCEPT_BACKLOG: i32 = 4096;
+
+/// The most lanes that a node may have.
+pub const MAX_LANES: usize = u32::BITS as usize;
+
+/// Some lanes, by their numbers.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct LaneSet(u32);
+
+impl LaneSet {
+    /// Adds a lane.
+    pub fn insert(&mut self, lane: usize) {
+        self.0 |= 1 << lane;
+    }
+}
+
+impl Iterator for LaneSet {
+    type Item = usize;
+
+    fn next(&mut self) -> Option<usize> {
+        let lane = (self.0 != 0).then(|| self.0.trailing_zeros())?;
+        self.0 ^= 1 << lane;
+        Some(lane as usize)
+    }
+}
 
 /// A node's links to its peers. Clones share them, and they last as long as the runtime.
 #[derive(Clone)]
@@ -52,6 +75,8 @@ impl Transport {
         telemetry: Arc<Telemetry>,
         runtime: Handle,
     ) -> Transport {
+        let lanes = 1 + options.lane_runtimes.len();
+        assert!(lanes <= MAX_LANES, "{lanes} lanes");
         Transport(Arc::new(Shared {
             node,
             options,
@@ -60,7 +85,7 @@ impl Transport {
             links: ArcSwap::default(),
             return_paths: ReturnPaths::default(),
             reassembly_budget: Arc::new(Semaphore::new(REASSEMBLY_BUDGET)),
-            unflushed: Mutex::default(),
+            unflushed: (0..lanes).map(|_| <_>::default()).collect(),
             own_versions: Versions::BUILD.into(),
             versions: <_>::default(),
             inbound: OnceLock::new(),
@@ -90,7 +115,7 @@ impl Transport {
         self.0.links.rcu(|old| {
             let link = |(peer, address): &(NodeId, String)| match old.get(peer) {
                 Some(link) if link.address == *address => (*peer, link.clone()),
-                _ => (*peer, Arc::new(Link::new(*peer, address.clone()))),
+                _ => (*peer, Arc::new(Link::new(*peer, address.clone(), self.0.unflushed.len()))),
             };
             addresses.iter().map(link).collect::<FxHashMap<_, _>>()
         });
@@ -101,7 +126,7 @@ impl Transport {
         self.0.links.load().get(&peer).is_some_and(|link| link.address == address)
     }
 
-    /// Drops the hot link and the append link to `peer`, with all that they hold. Messages take the main
+    /// Drops the hot link and the lanes' links to `peer`, with all that they hold. Messages take the main
     /// link until those have been dialed afresh.
     pub fn drop_side_links(&self, peer: NodeId) {
         self.0.links.load().get(&peer).into_iter().for_each(|link| link.hang_up_sides());
@@ -113,36 +138,40 @@ impl Transport {
         self.0.links.load().get(&peer).into_iter().for_each(|link| link.hang_up_all());
     }
 
-    /// A [`queue`](Self::queue) and a [`flush`](Self::flush).
+    /// A [`queue`](Self::queue) and a [`flush`](Self::flush), for the first lane.
     pub fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
-        self.queue(messages);
-        self.flush();
+        _ = self.queue(messages.into_iter().map(|(envelope, urgency)| (envelope, urgency, 0)));
+        self.flush(0);
     }
 
-    /// Queues messages for the nodes that host their receivers, until the next flush at the latest.
-    /// Never blocks. Returns whether any needs that flush, which those on a hot link do not.
+    /// Queues messages, each with its lane, for the nodes that host their receivers. Never blocks.
+    /// Returns the lanes that the caller must have flushed. Hot links need no flush.
     ///
     /// Quiet messages keep their order on each link, so a very large one is better sent as hot.
-    pub fn queue(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) -> bool {
-        let (links, now) = (self.0.links.load(), Instant::now());
-        let (mut hot_links, mut needs_flush) = (SmallVec::<[_; 4]>::new(), false);
-        for (envelope, urgency) in messages {
+    #[must_use]
+    pub fn queue(&self, messages: impl IntoIterator<Item = (Envelope, Urgency, usize)>) -> LaneSet {
+        let (shared, links, now) = (&self.0, self.0.links.load(), Instant::now());
+        let (mut hot_links, mut to_flush) = (SmallVec::<[_; 4]>::new(), LaneSet::default());
+        for (envelope, urgency, lane) in messages {
+            let Some(main) = self.started(links.get(&envelope.to.node())) else { continue };
+            let side = match urgency {
+                Urgency::Hot if shared.options.hot_runtime.is_some() => Some(main.hot_link()),
+                _ => lane.checked_sub(1).map(|it| &main.lane_links()[it]),
+            };
+            let link = side.filter(|side| dialer::is_usable(side, shared)).unwrap_or(main);
             let push =
                 |outbox: &mut Outbox| outbox.push(Class::of_message(urgency), &envelope, now);
-            let main = links.get(&envelope.to.node());
-            let wanted = main.zip(self.side_for(&envelope.body, urgency));
-            match wanted.and_then(|(main, purpose)| dialer::side_link(main, purpose, &self.0)) {
-                Some(hot) if hot.purpose == Purpose::HotLink => {
-                    hot_links.extend(hot.post(push, &self.0.metrics).then_some(hot));
+            match link.post(push, &shared.metrics) {
+                true if link.purpose == Purpose::HotLink => hot_links.push(link),
+                true => {
+                    shared.unflushed[lane].0.lock().push(link.clone());
+                    to_flush.insert(lane);
                 }
-                side => {
-                    self.post(side.or(main), push);
-                    needs_flush = true;
-                }
+                false => {}
             }
         }
-        hot_links.into_iter().for_each(|link| dialer::flush(link, &self.0));
-        needs_flush
+        hot_links.into_iter().for_each(|link| dialer::flush(link, shared));
+        to_flush
     }
 
     /// From now on, links only to peers that can run one of `versions`. At first they are this build's.
@@ -150,11 +179,12 @@ impl Transport {
         *self.0.own_versions.write() = versions;
     }
 
-    /// Writes what is queued, in one frame for each link if that holds it all. Never blocks: what a
+    /// Writes what is queued for `lane`, in one frame for each link if that holds it all. Never blocks: what a
     /// socket does not take at once is left to its link's task.
-    pub fn flush(&self) {
-        let now = Instant::now();
-        for link in self.take_unflushed() {
+    pub fn flush(&self, lane: usize) {
+        let links = SmallVec::<[_; 16]>::from_iter(self.0.unflushed[lane].0.lock().drain(..));
+        let Some(now) = links.first().map(|_| Instant::now()) else { return };
+        for link in links {
             if !link.try_write(now, &self.0) {
                 dialer::flush(&link, &self.0);
             }
@@ -175,9 +205,11 @@ impl Transport {
     }
 
     fn post_note(&self, to: NodeId, push: impl FnOnce(&mut Outbox) -> bool) {
-        self.post(self.0.links.load().get(&to), push);
-        // The tasks write it, so a node whose runtime is stuck sends no heartbeats.
-        self.take_unflushed().iter().for_each(|link| dialer::flush(link, &self.0));
+        if let Some(link) = self.started(self.0.links.load().get(&to)) {
+            _ = link.post(push, &self.0.metrics);
+            // The task writes it, so a node whose runtime is stuck sends no heartbeats.
+            dialer::flush(link, &self.0);
+        }
     }
 
     /// Opens a separate connection to `to`, on the caller's runtime.
@@ -206,45 +238,14 @@ impl Transport {
         Ok(Bulk::new(stream, patience, self.0.metrics.bytes_received.clone(), None))
     }
 
-    /// The link that a message would rather take than the main one.
-    fn side_for(&self, body: &Body, urgency: Urgency) -> Option<Purpose> {
-        let Options { hot_runtime, append_runtime, .. } = &self.0.options;
-        match urgency {
-            Urgency::Hot => hot_runtime.is_some().then_some(Purpose::HotLink),
-            _ => (append_runtime.is_some() && is_for_follower(body)).then_some(Purpose::AppendLink),
+    /// The link, if there is one and it can be used. If not, counts a message as dropped.
+    fn started<'a>(&self, link: Option<&'a Arc<Link>>) -> Option<&'a Arc<Link>> {
+        let link = link.filter(|_| self.0.inbound.get().is_some());
+        if link.is_none() {
+            self.0.metrics.dropped.add(1);
         }
+        link
     }
-
-    fn post(&self, link: Option<&Arc<Link>>, push: impl FnOnce(&mut Outbox) -> bool) {
-        match link {
-            Some(link) if self.0.inbound.get().is_some() => {
-                if link.post(push, &self.0.metrics) {
-                    self.0.unflushed.lock().push(link.clone());
-                }
-            }
-            _ => self.0.metrics.dropped.add(1),
-        }
-    }
-
-    fn take_unflushed(&self) -> SmallVec<[Arc<Link>; 16]> {
-        self.0.unflushed.lock().drain(..).collect()
-    }
-}
-
-/// Whether only a leader says this, or one that has just been.
-fn is_for_follower(body: &Body) -> bool {
-    use Body::{Append, AskReceipt, NotLeading, Notice, Read, ReadIndex, SendSnapshot, TimeoutNow};
-    matches!(
-        body,
-        Append { .. }
-            | Notice { .. }
-            | Read { .. }
-            | ReadIndex { .. }
-            | SendSnapshot { .. }
-            | AskReceipt
-            | TimeoutNow
-            | NotLeading
-    )
 }
 
 /// One timer serves all links, so that queueing a lazy message needs no system call.
@@ -252,12 +253,12 @@ async fn sweep_lazy(shared: Arc<Shared>) {
     loop {
         sleep(LAZY_DELAY).await;
         let links = shared.links.load();
+        let is_crowded = links.len() * shared.unflushed.len() > incoming::SIDE_LINK_LIMIT;
         for main in links.values() {
-            let appends = main.side(Purpose::AppendLink);
-            if let Some(appends) = appends.filter(|_| links.len() > incoming::SIDE_LINK_LIMIT / 2) {
-                appends.forget_misses(BUSY_MESSAGES);
+            if is_crowded {
+                main.lane_links().iter().for_each(|link| link.forget_misses(BUSY_MESSAGES));
             }
-            for link in appends.into_iter().chain([main]).filter(|link| link.hurry()) {
+            for link in main.lane_links().iter().chain([main]).filter(|link| link.hurry()) {
                 dialer::flush(link, &shared);
             }
         }

@@ -65,7 +65,7 @@ impl Simulation {
             self.meet_doom(node);
         }
         let done = self.make_durable(node);
-        self.wire(node, |io| wiring::synced(io, done));
+        self.wire(node, |io| wiring::synced(io, &mut { done }));
         if !self.process(node).log.waiting.is_empty() {
             self.soon(node, Step::BeginSync);
         }

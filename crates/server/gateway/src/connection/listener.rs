@@ -9,7 +9,7 @@ use crate::{
     connection::places::Places,
     connection::roll_call::RollCall,
     connection::round_trip::{age_of_new, is_empty},
-    connection::seat::{CALL_STAY, Poller, Seat, Socket},
+    connection::seat::{CALL_STAY, Seat, Socket},
     connection::{EXECUTE_PATH, Failure, PIPELINE_PATH, frames::PREFACE, http1, http2::Http2},
     shared::Shared,
 };
@@ -79,7 +79,6 @@ pub(crate) async fn accept(
     };
     let (mut connections, lobby) = (JoinSet::new(), &server.lobby);
     let (mut runtimes, own_runtime) = (options.runtimes.iter().cycle(), Handle::current());
-    let poller = options.poller.clone().map(Poller::new).map(Arc::new);
     for id in 0.. {
         open.set(connections.len() as u64);
         let accepted = tokio::select! {
@@ -100,7 +99,7 @@ pub(crate) async fn accept(
                 let guest = options.tls.is_some().then(|| lobby.enter(address.ip()));
                 let server = server.clone();
                 let home = runtimes.next().unwrap_or(&own_runtime).clone();
-                let seat = Seat::new(home, poller.clone());
+                let seat = Seat::new(home, options.lanes.clone());
                 let round_trip = crate::connection::round_trip::of_handshake(&socket);
                 let caller = Caller {
                     connection: id,

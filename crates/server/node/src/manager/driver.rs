@@ -1,10 +1,7 @@
 //! Gives the manager its turns, and carries the steps that it sends and is sent.
 
 use super::{Mail, frames::Asked, links::Links, main_link, outbox::Outbox};
-use crate::{
-    Node,
-    path::{Waiter, poller::read_sockets},
-};
+use crate::{Node, path::Waiter};
 use prost::Message;
 use quillmark_control::{Health, View};
 use quillmark_ledger::{Attempt, Step};
@@ -57,7 +54,9 @@ pub(crate) async fn run(node: Arc<Node>) -> ! {
         if driver.manager.tasks() >= BUSY_TASKS {
             // Asleep and not polling, it costs those who send it packets or mail no wake-up.
             thread::sleep(BEAT.saturating_sub(began.elapsed()));
-            read_sockets().await;
+            // The first yield has the runtime look for sockets that are ready, and the second runs their tasks.
+            tokio::task::yield_now().await;
+            tokio::task::yield_now().await;
         }
     }
 }

@@ -1,13 +1,10 @@
-//! How a poller gets off a core on which it is slow.
+//! How a lane gets off a core on which it is slow.
 //!
-//! The kernel looks for a better core when a thread wakes, and a poller that has fallen behind never
+//! The kernel looks for a better core when a thread wakes, and a lane that has fallen behind never
 //! sleeps. So one that shares its core, with other threads or with interrupts, would stay there at a
 //! fraction of its speed for 100 ms or more.
 
-use nix::{
-    sched::{sched_getaffinity, sched_getcpu, sched_setaffinity},
-    unistd::Pid,
-};
+use nix::sched::sched_getcpu;
 use std::{thread, time::Duration};
 
 /// Four to ten times a usual round.
@@ -17,12 +14,11 @@ const LONG_ROUND: Duration = Duration::from_millis(2);
 #[derive(Default)]
 pub(super) struct Escape {
     long_rounds: u32,
-    avoided: Option<usize>,
 }
 
 impl Escape {
     pub(super) fn note_round(&mut self, length: Duration) {
-        if self.is_due(length) && self.leave_core().is_ok() {
+        if self.is_due(length) && Escape::leave_core().is_ok() {
             // It has been put on any other core. Waking puts it on an idle one.
             thread::sleep(Duration::from_micros(1));
         }
@@ -35,27 +31,18 @@ impl Escape {
     }
 
     /// Avoids the present core in place of the last. It fails if the thread may run on no other.
-    fn leave_core(&mut self) -> nix::Result<()> {
-        let (this_thread, present) = (Pid::from_raw(0), sched_getcpu()?);
-        let mut cores = sched_getaffinity(this_thread)?;
-        if let Some(last) = self.avoided
-            && sched_getaffinity(Pid::this())?.is_set(last)?
-        {
-            cores.set(last)?;
-        }
-        cores.unset(present)?;
-        sched_setaffinity(this_thread, &cores)?;
-        self.avoided = Some(present);
-        Ok(())
+    fn leave_core() -> nix::Result<()> {
+        quillmark_priority::keep_off_cores(Some(sched_getcpu()?))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use nix::{sched::sched_getaffinity, unistd::Pid};
 
     #[test]
-    fn a_poller_leaves_at_its_first_long_round_and_ever_more_seldom_in_overload() {
+    fn a_lane_leaves_at_its_first_long_round_and_ever_more_seldom_in_overload() {
         let mut escape = Escape::default();
         for _ in 0..2 {
             assert!(!escape.is_due(LONG_ROUND / 2));
@@ -71,11 +58,11 @@ mod tests {
             (0..nix::sched::CpuSet::count()).filter(|&it| cores.is_set(it).unwrap()).count()
         };
         let leave_often = move || {
-            let (mut escape, before) = (Escape::default(), count());
+            let before = count();
             for _ in 0..5 {
-                assert_eq!(escape.leave_core().is_ok(), before > 1);
-                assert_ne!(escape.avoided, sched_getcpu().ok());
-                assert_eq!(count(), (before - 1).max(1));
+                assert_eq!(Escape::leave_core().is_ok(), before > 1);
+                // It may also keep off the disk's core.
+                assert!((before.saturating_sub(2)..before).contains(&count()) || before == 1);
             }
         };
         thread::spawn(leave_often).join().unwrap();

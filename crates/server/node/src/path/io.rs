@@ -1,6 +1,6 @@
 //! The wiring's I/O, done with real clocks, queues, sockets and files.
 
-use super::Waiter;
+use super::{Awaited, Waiter};
 use crate::{
     Node, manager,
     snapshots::{self, Order},
@@ -15,6 +15,7 @@ use quillmark_runtime::{Handling, Io, Job, Mail, Write};
 use quillmark_scheduler::{Haste, Router};
 use quillmark_store as store;
 use quillmark_transactions::Event as Managed;
+use quillmark_transport::LaneSet;
 use smallvec::SmallVec;
 use std::{ops::Deref, sync::Arc};
 
@@ -102,15 +103,18 @@ impl Io for Node {
     }
 
     fn write(&self, jobs: impl IntoIterator<Item = Job>) {
+        let mut lanes = LaneSet::default();
         let for_store = |Job { write, urgency, then }| {
             let write = match write {
                 Write::Record(group, record) => store::Write::Record(group, record),
                 Write::Values(values) => store::Write::Values(values),
             };
+            let then = Awaited::pin(self, then);
+            lanes.insert(then.lane());
             store::Job { write, urgency, then }
         };
-        self.log.queue(jobs.into_iter().map(for_store).collect());
-        self.wakeup.ring_for_output();
+        self.log.queue(jobs.into_iter().map(for_store));
+        lanes.for_each(|lane| self.lanes.port(lane).ring_for_output());
     }
 
     fn is_log_full(&self) -> bool {
@@ -118,9 +122,12 @@ impl Io for Node {
     }
 
     fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
-        if self.transport.queue(messages) {
-            self.wakeup.ring_for_output();
-        }
+        let with_lane = |(envelope, urgency): (Envelope, Urgency)| {
+            let lane = self.replicas.lane_of(envelope.group);
+            (envelope, urgency, lane)
+        };
+        let lanes = self.transport.queue(messages.into_iter().map(with_lane));
+        lanes.for_each(|lane| self.lanes.port(lane).ring_for_output());
     }
 
     fn boot(&self) -> BootId {

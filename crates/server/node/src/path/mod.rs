@@ -1,27 +1,28 @@
 //! The threads that a write passes through. Each calls the wiring, which reaches the next by `io`.
 //!
 //! ```text
-//! poller -+-> synced (the log's thread) -+-> poller (-> appliers, if it must wait)
-//!         +-> peers  (second pollers)   -+
+//! lane -+-> the log's thread -> synced -+-> lane (-> appliers, if it must wait)
+//!       +-> peers (their lanes)        -+
 //! ```
 //!
-//! For a hot group, read "the other `workers`" for "poller".
+//! A hot group's turns are on the other `workers`.
 
 mod appliers;
 mod beat;
 mod cores;
 mod io;
+pub(crate) mod lane;
+mod lanes;
 mod mailboxes;
 mod peers;
-pub(crate) mod poller;
+mod port;
 mod priority;
 mod synced;
-mod wakeup;
 mod workers;
 
 pub(crate) use appliers::ApplyWorker;
+pub(crate) use lanes::{Lanes, lanes_among};
 pub(crate) use mailboxes::{Appliers, Mailboxes, Waiter};
 pub(crate) use peers::Peers;
-pub(crate) use synced::Synced;
-pub(crate) use wakeup::Wakeup;
+pub(crate) use synced::{Awaited, Synced};
 pub(crate) use workers::Worker;

@@ -31,8 +31,8 @@ struct Synced {
 struct Syncs(Arc<Mutex<Vec<Synced>>>);
 
 impl Sink<Posting> for Syncs {
-    fn synced(&self, postings: Vec<Posting>) {
-        self.0.lock().push(Synced { at: Instant::now(), postings });
+    fn synced(&self, done: &mut Vec<Posting>) {
+        self.0.lock().push(Synced { at: Instant::now(), postings: std::mem::take(done) });
     }
 }
 

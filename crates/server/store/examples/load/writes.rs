@@ -30,9 +30,9 @@ struct Batch {
 struct Appliers(Vec<Sender<Batch>>);
 
 impl Sink<Batch> for Appliers {
-    fn synced(&self, done: Vec<Batch>) {
+    fn synced(&self, done: &mut Vec<Batch>) {
         let synced = Instant::now();
-        for batch in done {
+        for batch in done.drain(..) {
             let shared = HOT_GROUPS + batch.group % (APPLY_THREADS - HOT_GROUPS);
             let thread = if batch.group < HOT_GROUPS { batch.group } else { shared };
             let _ = self.0[thread as usize].send(Batch { synced, ..batch });

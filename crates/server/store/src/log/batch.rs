@@ -64,10 +64,10 @@ impl<T> Batch<T> {
         telemetry.record(Stage::Sync, !any_quiet, sync_time);
     }
 
-    /// Empties it, and makes room for about `jobs`, so that those who fill it need not.
-    pub(super) fn clear(&mut self, jobs: usize) {
+    /// Empties it, and keeps its memory.
+    pub(super) fn clear(&mut self) {
         self.commit.clear();
-        self.done.reserve(2 * jobs + 8);
+        self.done.clear();
         self.arrivals.clear();
         (self.bytes, self.hot_bytes) = (0, 0);
     }

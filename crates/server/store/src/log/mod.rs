@@ -40,7 +40,8 @@ use stream::Faults;
 /// The log's owner. It is called on the log's threads, so every microsecond here delays later jobs.
 pub trait Sink<T>: Send + Sync + 'static {
     /// These jobs are durable. Those of one group, and all values, come in the order submitted.
-    fn synced(&self, done: Vec<T>);
+    /// Whatever it leaves in `done` is dropped.
+    fn synced(&self, done: &mut Vec<T>);
 }
 
 /// How well the log's disk is doing.
@@ -98,16 +99,14 @@ impl<T> Log<T> {
     }
 
     /// Queues `jobs` for the next sync, without blocking. Callers bound the queue by watching
-    /// [`Log::queued_bytes`].
-    pub fn queue(&self, mut jobs: Vec<Job<T>>) {
-        self.queue_from(&mut jobs);
-    }
-
-    /// The same, for a caller that uses its vector again. That is left empty.
-    pub fn queue_from(&self, jobs: &mut Vec<Job<T>>) {
-        let bytes = jobs.iter().map(|job| job.write.cost()).sum();
-        self.shared.queued_bytes.fetch_add(bytes, Ordering::Relaxed);
-        self.shared.change(|queue| queue.push(jobs, Instant::now()));
+    /// [`Log::queued_bytes`]. The iterator runs while the queue is locked, so it must be quick.
+    pub fn queue(&self, jobs: impl IntoIterator<Item = Job<T>>) {
+        let (now, mut bytes) = (Instant::now(), 0);
+        self.shared.change(|queue| {
+            let called = queue.push(jobs.into_iter().inspect(|job| bytes += job.write.cost()), now);
+            self.shared.queued_bytes.fetch_add(bytes, Ordering::Relaxed);
+            called
+        });
     }
 
     /// Roughly the size of the jobs that are not yet durable.

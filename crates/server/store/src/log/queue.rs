@@ -77,9 +77,13 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Takes all of `jobs`. Returns whom to wake.
-    pub(super) fn push(&mut self, jobs: &mut Vec<Job<T>>, submitted: Instant) -> Option<Syncer> {
-        for job in jobs.drain(..) {
+    /// Takes `jobs`. Returns whom to wake.
+    pub(super) fn push(
+        &mut self,
+        jobs: impl IntoIterator<Item = Job<T>>,
+        submitted: Instant,
+    ) -> Option<Syncer> {
+        for job in jobs {
             match job.urgency {
                 Urgency::Lazy => _ = self.lazy_deadline.get_or_insert(submitted + LAZY_WAIT),
                 Urgency::Quiet | Urgency::Hot => self.has_eager = true,

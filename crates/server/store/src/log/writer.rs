@@ -18,7 +18,6 @@ use parking_lot::{Condvar, Mutex};
 use quillmark_priority::Priority;
 use quillmark_telemetry::Telemetry;
 use std::{
-    mem,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread::JoinHandle,
     time::{Duration, Instant},
@@ -106,7 +105,7 @@ impl Writer {
             let started = Instant::now();
             appender.write(Heading { index, synced, flushed }, place, &mut batch.commit);
             appender.sync();
-            let (sync_time, jobs) = (started.elapsed(), batch.done.len());
+            let sync_time = started.elapsed();
 
             let mut finished = self.finished.wait(|finished| finished.index + 1 == index)?;
             let durable = self.announce(index, &mut batch, shared, sink);
@@ -117,7 +116,7 @@ impl Writer {
             self.finished.notify();
 
             batch.report(&self.telemetry, durable, sync_time);
-            batch.clear(jobs);
+            batch.clear();
             is_open?;
         }
     }
@@ -156,7 +155,7 @@ impl Writer {
         shared.queued_bytes.fetch_sub(batch.bytes, Relaxed);
         shared.queue.lock().end_sync();
         let now = Instant::now();
-        sink.synced(mem::take(&mut batch.done));
+        sink.synced(&mut batch.done);
         batch.callbacks.drain(..).for_each(|then| then());
         now
     }

@@ -37,9 +37,9 @@ struct Channel {
 }
 
 impl Sink<u64> for Channel {
-    fn synced(&self, done: Vec<u64>) {
+    fn synced(&self, done: &mut Vec<u64>) {
         drop(self.finishing.lock());
-        done.into_iter().for_each(|job| _ = self.done.send(job));
+        done.drain(..).for_each(|job| _ = self.done.send(job));
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{
 use parking_lot::Mutex;
 use quillmark_model::NodeId;
 use std::{
-    mem,
+    iter, mem,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
@@ -23,14 +23,14 @@ use tokio_util::sync::CancellationToken;
 const FLUSH_BYTES: usize = 64 << 10;
 /// A hot link is dialed once it has missed this many messages. A stray one is not worth a connection.
 const HOT_MISSES_PER_DIAL: u32 = 16;
-/// The same for an append link.
-const APPEND_MISSES_PER_DIAL: u32 = 512;
+/// The same for a lane's link.
+const LANE_MISSES_PER_DIAL: u32 = 512;
 
 pub(crate) struct Link {
     pub(crate) peer: NodeId,
     pub(crate) address: String,
     pub(crate) purpose: Purpose,
-    /// Of a main link, the hot link and the append link to the same address.
+    /// Of a main link, the hot link to the same address, and then that of each lane after the first.
     sides: Vec<Arc<Link>>,
     pub(crate) loan: Loan,
     state: Mutex<State>,
@@ -57,7 +57,7 @@ struct State {
 }
 
 impl Link {
-    pub(crate) fn new(peer: NodeId, address: String) -> Link {
+    pub(crate) fn new(peer: NodeId, address: String, lanes: usize) -> Link {
         let link = |purpose, sides| {
             let (loan, state, wake_task, may_hold_lazy, is_connected, misses) = Default::default();
             let address = address.clone();
@@ -76,11 +76,17 @@ impl Link {
             }
         };
         let side = |purpose| Arc::new(link(purpose, Vec::new()));
-        link(Purpose::Link, vec![side(Purpose::HotLink), side(Purpose::AppendLink)])
+        let lane_links = (1..lanes as u8).map(Purpose::LaneLink);
+        link(Purpose::Link, iter::once(Purpose::HotLink).chain(lane_links).map(side).collect())
     }
 
-    pub(crate) fn side(&self, purpose: Purpose) -> Option<&Arc<Link>> {
-        self.sides.iter().find(|side| side.purpose == purpose)
+    pub(crate) fn hot_link(&self) -> &Arc<Link> {
+        &self.sides[0]
+    }
+
+    /// Those of the lanes after the first.
+    pub(crate) fn lane_links(&self) -> &[Arc<Link>] {
+        &self.sides[1..]
     }
 
     pub(crate) fn hang_up_sides(&self) {
@@ -106,7 +112,7 @@ impl Link {
     #[must_use]
     pub(crate) fn note_miss(&self) -> bool {
         let is_hot = self.purpose == Purpose::HotLink;
-        let enough = if is_hot { HOT_MISSES_PER_DIAL } else { APPEND_MISSES_PER_DIAL };
+        let enough = if is_hot { HOT_MISSES_PER_DIAL } else { LANE_MISSES_PER_DIAL };
         self.misses.fetch_add(1, Relaxed) + 1 >= enough
             && self.misses.swap(0, Relaxed) >= enough
             && !mem::replace(&mut self.state.lock().has_task, true)

@@ -5,6 +5,7 @@
 //! the one with the higher id then moves to the other's connection, for as long as that is in use.
 
 use super::Writer;
+use crate::wire::hello::Purpose;
 use parking_lot::Mutex;
 use quillmark_model::{BootId, NodeId};
 use rustc_hash::FxHashMap;
@@ -42,18 +43,31 @@ impl ReturnPath {
 /// By the peer's boot as well as its id. Any process may dial and claim an id, but only the one that
 /// answers at that node's address is to be sent its messages.
 #[derive(Default)]
-pub(crate) struct ReturnPaths(Mutex<FxHashMap<(NodeId, BootId), Arc<ReturnPath>>>);
+pub(crate) struct ReturnPaths(Mutex<FxHashMap<Key, Arc<ReturnPath>>>);
+
+type Key = (NodeId, BootId, Purpose);
 
 impl ReturnPaths {
-    pub(crate) fn insert(&self, peer: NodeId, boot: BootId, path: Arc<ReturnPath>) {
-        self.0.lock().insert((peer, boot), path);
+    pub(crate) fn insert(&self, key: Key, path: Arc<ReturnPath>) {
+        self.0.lock().insert(key, path);
     }
 
-    pub(crate) fn remove(&self, path: &Arc<ReturnPath>) {
-        self.0.lock().retain(|_, other| !Arc::ptr_eq(other, path));
+    pub(crate) fn ending<'a>(&'a self, path: &'a Arc<ReturnPath>) -> Ending<'a> {
+        Ending(self, path)
     }
 
-    pub(crate) fn get(&self, peer: NodeId, boot: BootId) -> Option<Arc<ReturnPath>> {
-        self.0.lock().get(&(peer, boot)).cloned()
+    pub(crate) fn get(&self, key: Key) -> Option<Arc<ReturnPath>> {
+        self.0.lock().get(&key).cloned()
+    }
+}
+
+/// Dropping it ends a path, and forgets it.
+pub(crate) struct Ending<'a>(&'a ReturnPaths, &'a Arc<ReturnPath>);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        let Ending(paths, path) = *self;
+        paths.0.lock().retain(|_, other| !Arc::ptr_eq(other, path));
+        path.ended.cancel();
     }
 }

@@ -8,15 +8,19 @@ use quillmark_model::{NodeId, Versions};
 const MAGIC: u32 = u32::from_le_bytes(*b"QMRK");
 
 /// What a connection is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
-    Link = 0,
-    Bulk = 1,
-    HotLink = 2,
-    Steps = 3,
-    AppendLink = 4,
-    Feed = 5,
+    Link,
+    Bulk,
+    HotLink,
+    Steps,
+    Feed,
+    /// The link of the lane with this number, which is not the first.
+    LaneLink(u8),
 }
+
+/// The byte of a lane's link is its number more than this.
+const LANE_LINKS: u8 = 128;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Hello {
@@ -39,7 +43,14 @@ impl Hello {
         out.put_u32_le(MAGIC);
         out.put_u16_le(versions.oldest);
         out.put_u16_le(versions.newest);
-        out.put_u8(self.purpose as u8);
+        out.put_u8(match self.purpose {
+            Purpose::Link => 0,
+            Purpose::Bulk => 1,
+            Purpose::HotLink => 2,
+            Purpose::Steps => 3,
+            Purpose::Feed => 5,
+            Purpose::LaneLink(lane) => LANE_LINKS + lane,
+        });
         out.put_u32_le(self.from);
         out.put_u32_le(self.to);
         bytes
@@ -57,8 +68,8 @@ impl Hello {
             1 => Purpose::Bulk,
             2 => Purpose::HotLink,
             3 => Purpose::Steps,
-            4 => Purpose::AppendLink,
             5 => Purpose::Feed,
+            byte if byte > LANE_LINKS => Purpose::LaneLink(byte - LANE_LINKS),
             _ => return Err(Violation::Malformed),
         };
         match (bytes.get_u32_le(), bytes.get_u32_le()) {

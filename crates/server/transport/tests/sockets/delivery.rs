@@ -19,9 +19,13 @@ fn assert_complete_and_ordered(sender: &Node, receiver: &Node) {
         for (group, urgency) in (0..).zip([Quiet, Hot, Lazy].repeat(2)) {
             scope.spawn(move || {
                 for number in 1..=EACH as u64 {
-                    sender.transport.queue([(message(group, number, size(number)), urgency)]);
+                    _ = sender.transport.queue([(
+                        message(group, number, size(number)),
+                        urgency,
+                        0,
+                    )]);
                     if group < 3 || number.is_multiple_of(30) {
-                        sender.transport.flush();
+                        sender.transport.flush(0);
                     }
                 }
             });
@@ -102,12 +106,12 @@ fn what_is_queued_shares_one_frame_at_the_next_flush() {
     receiver.await_messages(1);
     let (other, its_peer) = plain_pair();
     for number in 1..=100 {
-        sender.transport.queue([(message(0, number, 10), Quiet)]);
+        _ = sender.transport.queue([(message(0, number, 10), Quiet, 0)]);
         // Long enough for it to have left, if it were going to.
         other.transport.send([(message(0, number, 10), Quiet)]);
         its_peer.await_messages(number as usize);
     }
-    sender.transport.flush();
+    sender.transport.flush(0);
     receiver.await_messages(101);
     assert!(receiver.count("frames_received") <= 3);
 }

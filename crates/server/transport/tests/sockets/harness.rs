@@ -62,6 +62,7 @@ impl Inbound for Record {
 
 /// Dropping it closes its sockets, as the end of a process would.
 pub(crate) struct Node {
+    pub(crate) id: NodeId,
     pub(crate) transport: Transport,
     pub(crate) record: Arc<Record>,
     pub(crate) telemetry: Arc<Telemetry>,
@@ -81,7 +82,7 @@ impl Node {
         let transport = Transport::new(id, options, telemetry.clone(), runtime.handle().clone());
         let address = listener.local_addr().unwrap();
         transport.start(listener, record.clone()).unwrap();
-        Node { transport, record, telemetry, address, runtime }
+        Node { id, transport, record, telemetry, address, runtime }
     }
 
     pub(crate) fn point_at(&self, peer: NodeId, address: SocketAddr) {

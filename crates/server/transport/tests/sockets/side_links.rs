@@ -1,10 +1,7 @@
-//! The further connections, which hot messages and a leader's take while they are up.
+//! The further connections, which hot messages and those of further lanes take while they are up.
 
 use crate::harness::{Node, eventually, message, pair};
-use quillmark_model::{
-    Body, Envelope,
-    Urgency::{self, Hot, Lazy, Quiet},
-};
+use quillmark_model::Urgency::{self, Hot, Lazy, Quiet};
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::Options;
 use std::{
@@ -22,16 +19,23 @@ fn on(runtime: &Runtime) -> Options {
     Options { hot_runtime: Some(runtime.handle().clone()), ..Options::default() }
 }
 
-/// Sends a message, which must arrive, and says whether that was by a side link.
-fn arrives_aside((sender, receiver): &(Node, Node), sent: Envelope, urgency: Urgency) -> bool {
+/// Sends a message of `lane`, which must arrive, and says whether that was by a side link.
+fn arrives_aside(sender: &Node, receiver: &Node, urgency: Urgency, lane: usize) -> bool {
+    let mut sent = message(0, 1, 50_000);
+    if sender.id > receiver.id {
+        (sent.from, sent.to) = (sent.to, sent.from);
+    }
     receiver.record.messages.lock().clear();
-    sender.transport.send([(sent.clone(), urgency)]);
+    sender
+        .transport
+        .queue([(sent.clone(), urgency, lane)])
+        .for_each(|it| sender.transport.flush(it));
     assert!(receiver.await_messages(1)[0].1 == sent);
     *receiver.record.thread.lock() == "side"
 }
 
-fn takes_side_link(nodes: &(Node, Node), urgency: Urgency) -> bool {
-    arrives_aside(nodes, message(0, 1, 50_000), urgency)
+fn takes_side_link((sender, receiver): &(Node, Node), urgency: Urgency) -> bool {
+    arrives_aside(sender, receiver, urgency, 0)
 }
 
 #[test]
@@ -94,46 +98,60 @@ fn a_hot_link_is_open_only_while_it_is_needed() {
     assert_eq!(nodes.0.count("link_failures"), 0);
 }
 
-fn send_many_appends((sender, receiver): &(Node, Node)) {
-    sender.transport.send((0..600).map(|_| (message(0, 1, 10), Quiet)));
-    receiver.await_messages(600);
+/// Sends enough messages of the second lane to have its link dialed.
+fn load_second_lane(sender: &Node, receiver: &Node) {
+    (0..600).for_each(|_| _ = arrives_aside(sender, receiver, Quiet, 1));
 }
 
-fn with_append_links_on(runtime: &Runtime) -> Options {
-    Options { append_runtime: Some(runtime.handle().clone()), ..Options::default() }
+fn with_second_lane_on(runtime: &Runtime) -> Options {
+    Options { lane_runtimes: vec![runtime.handle().clone()], ..Options::default() }
 }
 
 #[test]
-fn only_a_leaders_messages_take_the_append_link_and_even_lazy_ones_arrive() {
+fn only_a_lanes_own_messages_take_its_link_and_even_lazy_ones_arrive() {
     let side = side_runtime();
-    let nodes = pair(with_append_links_on(&side), with_append_links_on(&side));
-    send_many_appends(&nodes);
-    eventually(|| takes_side_link(&nodes, Quiet));
-    assert!(takes_side_link(&nodes, Lazy) && !takes_side_link(&nodes, Hot));
-    let answer = Envelope { body: Body::AppendAccepted { index: 1 }, ..message(0, 1, 0) };
-    assert!(!arrives_aside(&nodes, answer, Quiet));
+    let (one, other) = &pair(with_second_lane_on(&side), with_second_lane_on(&side));
+    load_second_lane(one, other);
+    eventually(|| arrives_aside(one, other, Quiet, 1));
+    assert!(arrives_aside(one, other, Lazy, 1));
+    assert!(!arrives_aside(one, other, Quiet, 0) && !arrives_aside(one, other, Lazy, 0));
 }
 
 #[test]
-fn a_broken_append_link_leaves_its_messages_to_the_main_one_and_is_no_reset() {
+fn a_lanes_answers_return_on_the_connection_that_brought_the_questions() {
+    let side = side_runtime();
+    let (one, other) = &pair(with_second_lane_on(&side), with_second_lane_on(&side));
+    other.point_at(1, one.address);
+    load_second_lane(one, other);
+    load_second_lane(other, one);
+    eventually(|| {
+        let mut ways = [(one, other), (other, one)].into_iter().flat_map(|it| [(it, 0), (it, 1)]);
+        ways.all(|((from, to), lane)| arrives_aside(from, to, Quiet, lane) == (lane == 1))
+            && other.count("links_shared") >= 2
+    });
+    assert_eq!(one.count("link_failures") + other.count("link_failures"), 0);
+}
+
+#[test]
+fn a_broken_lane_link_leaves_its_messages_to_the_main_one_and_is_no_reset() {
     let (ours, theirs) = (side_runtime(), side_runtime());
-    let nodes = pair(with_append_links_on(&ours), with_append_links_on(&theirs));
-    send_many_appends(&nodes);
-    eventually(|| takes_side_link(&nodes, Quiet));
+    let (one, other) = &pair(with_second_lane_on(&ours), with_second_lane_on(&theirs));
+    load_second_lane(one, other);
+    eventually(|| arrives_aside(one, other, Quiet, 1));
     drop(theirs);
-    eventually(|| nodes.0.count("link_failures") == 1);
-    assert!(!takes_side_link(&nodes, Quiet));
-    assert!(nodes.0.record.resets.lock().is_empty());
+    eventually(|| one.count("link_failures") == 1);
+    assert!(!arrives_aside(one, other, Quiet, 1));
+    assert!(one.record.resets.lock().is_empty());
 }
 
 #[test]
-fn a_node_with_one_poller_accepts_an_append_link() {
+fn a_node_with_one_lane_accepts_the_link_of_a_second() {
     let side = side_runtime();
-    let nodes = pair(with_append_links_on(&side), Options::default());
-    send_many_appends(&nodes);
-    eventually(|| nodes.0.count("dials") == 2);
-    assert!((0..100).all(|_| !takes_side_link(&nodes, Quiet)));
-    assert_eq!(nodes.0.count("link_failures"), 0);
+    let (one, other) = &pair(with_second_lane_on(&side), Options::default());
+    load_second_lane(one, other);
+    eventually(|| one.count("dials") == 2);
+    assert!((0..100).all(|_| !arrives_aside(one, other, Quiet, 1)));
+    assert_eq!(one.count("link_failures"), 0);
 }
 
 #[test]

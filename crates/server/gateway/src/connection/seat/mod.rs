@@ -1,12 +1,14 @@
 //! Which thread serves a connection.
 //!
 //! Waking a thread costs more than a small request does. So a connection that carries only a light
-//! stream of quiet requests is served by the node's poller, beside the groups that it asks for. Any
+//! stream of quiet requests is served by one of the node's lanes, beside the groups that it asks for. Any
 //! other has its home on one of the gateway's own threads, where it can delay no quiet request but
-//! its own. A connection moves between the two, with its socket and all its tasks.
+//! its own. A connection moves between them, with its socket and all its tasks.
 
+mod lanes;
 mod socket;
 
+pub use lanes::{Lanes, run_ready_connections};
 pub(crate) use socket::Socket;
 
 use futures::{
@@ -18,45 +20,21 @@ use std::{
     future::poll_fn,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU8, Ordering::Relaxed},
     },
     task::Poll,
     time::{Duration, Instant},
 };
 use tokio::runtime::Handle;
 
-/// The poller takes on about 16 MB/s of work in all, which is some 12,000 small requests a second.
-const TIME_PER_BYTE: Duration = Duration::from_nanos(60);
-/// How far ahead of that rate its connections may get.
-const BURST: Duration = Duration::from_millis(40);
 /// How long a connection stays at home after it has shown a sign of heavy use.
 pub(crate) const HEAVY_STAY: Duration = Duration::from_secs(1);
 /// The same after a call of another kind, which may take long to answer.
 pub(crate) const CALL_STAY: Duration = Duration::from_millis(50);
 
-/// The poller's runtime, and the work that connections have given it lately.
-pub(crate) struct Poller {
-    runtime: Handle,
-    /// When that work would have been done, at the rate allowed.
-    paid_until: Mutex<Instant>,
-}
-
-impl Poller {
-    pub(crate) fn new(runtime: Handle) -> Poller {
-        Poller { runtime, paid_until: Mutex::new(Instant::now()) }
-    }
-
-    /// Counts work, unless there is no room for it.
-    fn take_on(&self, bytes: usize, now: Instant) -> bool {
-        let mut paid_until = self.paid_until.lock();
-        let then = now.max(*paid_until) + TIME_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX);
-        let has_room = then <= now + BURST;
-        if has_room {
-            *paid_until = then;
-        }
-        has_room
-    }
-}
+/// The number of the lane that serves a connection, or [`HOME`].
+type Place = u8;
+const HOME: Place = Place::MAX;
 
 /// One connection's place.
 #[derive(Clone)]
@@ -64,31 +42,40 @@ pub(crate) struct Seat(Arc<Shared>);
 
 struct Shared {
     home: Handle,
-    poller: Option<Arc<Poller>>,
-    is_with_poller: AtomicBool,
+    lanes: Arc<Lanes>,
+    place: AtomicU8,
+    /// How many lanes were open when it was given one.
+    dealt_among: AtomicU8,
     stays_until: Mutex<Instant>,
 }
 
 impl Seat {
     /// It starts at home, so that handshakes happen there.
-    pub(crate) fn new(home: Handle, poller: Option<Arc<Poller>>) -> Seat {
-        let stays_until = Mutex::new(Instant::now());
-        Seat(Arc::new(Shared { home, poller, is_with_poller: false.into(), stays_until }))
+    pub(crate) fn new(home: Handle, lanes: Arc<Lanes>) -> Seat {
+        let (place, stays_until) = (HOME.into(), Mutex::new(Instant::now()));
+        Seat(Arc::new(Shared { home, lanes, place, dealt_among: 0.into(), stays_until }))
     }
 
-    /// Notes quiet requests on a stream, and goes to the poller if it may.
+    /// Notes quiet requests on a stream, and goes to a lane if it may.
     pub(crate) fn note_quiet(&self, work_bytes: usize, now: Instant) {
-        if self.0.poller.is_some() && now >= *self.0.stays_until.lock() {
-            self.0.is_with_poller.store(true, Relaxed);
-            self.charge(work_bytes);
+        let Shared { lanes, place, dealt_among, stays_until, .. } = &*self.0;
+        let open = lanes.open();
+        if self.place() == HOME || usize::from(dealt_among.load(Relaxed)) != open {
+            let stays_until = stays_until.lock();
+            if open == 0 || now < *stays_until {
+                return;
+            }
+            dealt_among.store(open as u8, Relaxed);
+            place.store(lanes.deal(open) as Place, Relaxed);
         }
+        self.charge(work_bytes);
     }
 
     /// Goes home, for at least this long.
     pub(crate) fn go_home(&self, stay: Duration) {
         let mut stays_until = self.0.stays_until.lock();
         *stays_until = stays_until.max(Instant::now() + stay);
-        self.0.is_with_poller.store(false, Relaxed);
+        self.0.place.store(HOME, Relaxed);
     }
 
     /// Runs one of the connection's tasks, until it ends or its handle is dropped.
@@ -108,10 +95,13 @@ impl Seat {
 
     /// A task moves when it is next woken.
     fn follow(self, mut task: BoxFuture<'static, ()>) {
-        let place = self.is_with_poller();
+        let place = self.place();
         self.runtime(place).clone().spawn(async move {
-            let has_moved = poll_fn(|context| match self.is_with_poller() == place {
-                true => task.poll_unpin(context).map(|()| false),
+            let has_moved = poll_fn(|context| match self.place() == place {
+                true => {
+                    lanes::count_poll();
+                    task.poll_unpin(context).map(|()| false)
+                }
                 false => Poll::Ready(true),
             });
             if has_moved.await {
@@ -120,21 +110,20 @@ impl Seat {
         });
     }
 
-    /// The busiest connection is the likeliest to find the poller full.
+    /// The busiest connection is the likeliest to find its lane full.
     fn charge(&self, bytes: usize) {
-        let poller = self.0.poller.as_ref().filter(|_| self.is_with_poller());
-        if poller.is_some_and(|poller| !poller.take_on(bytes, Instant::now())) {
+        let place = self.place();
+        if place != HOME && !self.0.lanes.take_on(place.into(), bytes, Instant::now()) {
             self.go_home(HEAVY_STAY);
         }
     }
 
-    fn is_with_poller(&self) -> bool {
-        self.0.is_with_poller.load(Relaxed)
+    fn place(&self) -> Place {
+        self.0.place.load(Relaxed)
     }
 
-    fn runtime(&self, is_with_poller: bool) -> &Handle {
-        let poller = self.0.poller.as_ref().filter(|_| is_with_poller);
-        poller.map_or(&self.0.home, |poller| &poller.runtime)
+    fn runtime(&self, place: Place) -> &Handle {
+        if place == HOME { &self.0.home } else { self.0.lanes.runtime(place.into()) }
     }
 }
 
@@ -150,9 +139,9 @@ mod tests {
             let mut builder = Builder::new_multi_thread();
             builder.worker_threads(1).thread_name(name).enable_all().build().unwrap()
         };
-        let (home, poller) = (start("home"), start("poller"));
-        let shared = Arc::new(Poller::new(poller.handle().clone()));
-        let seat = Seat::new(home.handle().clone(), Some(shared));
+        let (home, runtimes) = (start("home"), [start("first"), start("second")]);
+        let lanes = Arc::new(Lanes::new(runtimes.iter().map(|it| it.handle().clone())));
+        let seat = Seat::new(home.handle().clone(), lanes.clone());
         let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
         let mut client = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let accepted = listener.accept().unwrap().0;
@@ -180,11 +169,17 @@ mod tests {
 
         assert_served_by("home");
         seat.note_quiet(100, much_later);
-        assert_served_by("poller");
+        assert_served_by("first");
         seat.note_quiet(1 << 30, much_later);
         assert_served_by("home");
         seat.note_quiet(100, much_later);
-        assert_served_by("poller");
+        assert_served_by("first");
+        lanes.deal(1);
+        for (open, thread) in [(2, "second"), (2, "second"), (1, "first")] {
+            lanes.set_open(open);
+            seat.note_quiet(100, much_later);
+            assert_served_by(thread);
+        }
         seat.go_home(Duration::from_secs(7200));
         seat.note_quiet(100, much_later);
         assert_served_by("home");

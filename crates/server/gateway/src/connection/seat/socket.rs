@@ -1,6 +1,6 @@
 //! A socket that is watched by whichever runtime serves its connection.
 
-use super::Seat;
+use super::{HOME, Place, Seat};
 use std::{
     io::{self, IoSlice},
     net,
@@ -16,23 +16,23 @@ use tokio::{
 pub(crate) struct Socket {
     /// Empty only after a move has failed.
     stream: Option<TcpStream>,
-    is_with_poller: bool,
+    place: Place,
     seat: Seat,
 }
 
 impl Socket {
     pub(crate) fn new(stream: net::TcpStream, seat: Seat) -> io::Result<Socket> {
-        let _context = seat.runtime(false).enter();
+        let _context = seat.runtime(HOME).enter();
         let stream = Some(TcpStream::from_std(stream)?);
-        Ok(Socket { stream, is_with_poller: false, seat: seat.clone() })
+        Ok(Socket { stream, place: HOME, seat: seat.clone() })
     }
 
     fn stream(&mut self, context: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
-        let place = self.seat.is_with_poller();
-        if let Some(stream) = self.stream.take_if(|_| place != self.is_with_poller) {
+        let place = self.seat.place();
+        if let Some(stream) = self.stream.take_if(|_| place != self.place) {
             let _context = self.seat.runtime(place).enter();
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
-            self.is_with_poller = place;
+            self.place = place;
             // The task may have been waiting for the other direction, which is now forgotten.
             context.waker().wake_by_ref();
         }

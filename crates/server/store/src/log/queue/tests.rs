@@ -11,8 +11,8 @@ fn with_idle_threads() -> Queue<()> {
 
 /// Whom a job and a flush wake.
 fn submit(queue: &mut Queue<()>, urgency: Urgency, now: Instant) -> Vec<Syncer> {
-    let mut jobs = vec![Job { write: Write::Values(Vec::new()), urgency, then: () }];
-    queue.push(&mut jobs, now).into_iter().chain(queue.flush()).collect()
+    let jobs = vec![Job { write: Write::Values(Vec::new()), urgency, then: () }];
+    queue.push(jobs, now).into_iter().chain(queue.flush()).collect()
 }
 
 fn begin(queue: &mut Queue<()>, syncer: Syncer, now: Instant) -> usize {

@@ -1,0 +1,79 @@
+//! A lane's loop: it reads its sockets, runs the quiet groups that they had mail for, and writes.
+//!
+//! A lane has its own link to each peer, and some of the light client connections. The first has the main
+//! links, and serves the calm alone. A quiet write meets no other thread on its way through a node, except
+//! the one that syncs it.
+
+use super::{Worker, beat::Beat, cores::Escape, synced::Announcer};
+use crate::Node;
+use quillmark_gateway::run_ready_connections;
+use quillmark_priority::Priority;
+use quillmark_scheduler::Lane;
+use std::{sync::Arc, thread, time::Instant};
+use tokio::task::yield_now;
+
+/// Deferred turns may overrun a beat by one part in this many of the time that they have waited.
+const WAIT_PER_OVERRUN: u32 = 12;
+
+/// Must be a task of the runtime that its sockets run on, which has no other thread.
+pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
+    Priority::Prompt.adopt();
+    let (node, index) = (&*node, lane.adopt_thread());
+    let port = node.lanes.port(index);
+    let (mut beat, mut escape, mut announcer) =
+        (Beat::default(), Escape::default(), Announcer::default());
+    loop {
+        // Has the runtime look for sockets that are ready, and run their tasks. That is a round's only such look.
+        let mut began = Instant::now();
+        yield_now().await;
+        run_ready_connections().await;
+        while !lane.has_work() && !port.has_news() {
+            port.rung().await;
+            began = Instant::now();
+            run_ready_connections().await;
+        }
+        announcer.announce(node, port);
+        lane.run_batch();
+        announcer.announce(node, port);
+        flush(node, index);
+        run_ready_connections().await;
+
+        let written = Instant::now();
+        let end_of_beat = began + beat.next(written - began);
+        escape.note_round(written - began);
+        let ended = run_deferred(node, &mut lane, index, end_of_beat).await;
+        node.lanes.note_round(node, index, ended - began, ended);
+        // Asleep and not polling, it costs those who send it packets or mail no wake-up.
+        thread::sleep(end_of_beat - ended);
+    }
+}
+
+/// Fills the rest of a beat with turns that no client waits for. So they lengthen short rounds, and not
+/// long ones. Returns when it ended.
+async fn run_deferred(
+    node: &Node,
+    lane: &mut Lane<Worker>,
+    index: usize,
+    end_of_beat: Instant,
+) -> Instant {
+    let mut has_run = false;
+    while let Some(since) = lane.deferred_since()
+        && let now = Instant::now()
+        && now < end_of_beat + (now - since) / WAIT_PER_OVERRUN
+    {
+        lane.run_deferred();
+        has_run = true;
+    }
+    if has_run {
+        flush(node, index);
+        run_ready_connections().await;
+    }
+    Instant::now()
+}
+
+fn flush(node: &Node, index: usize) {
+    if node.lanes.port(index).take_output() {
+        node.log.flush();
+        node.transport.flush(index);
+    }
+}

@@ -1,0 +1,179 @@
+//! A node's lanes, and how many of them are open.
+//!
+//! Each round has a fixed cost in packets and system calls, so one lane serves a light load more cheaply than
+//! two. A lane that rests little may still serve well, since its rounds then grow and share that cost. So what opens
+//! another is the *wait*: how long a packet that arrives at a random moment waits for a round under way to end.
+//!
+//! Only an open lane is given client connections, or mail from other threads. Any lane follows the groups whose
+//! leaders' messages come on its links.
+
+use super::port::Port;
+use crate::Node;
+use parking_lot::Mutex;
+use quillmark_telemetry::{Counter, Gauge, Telemetry};
+use quillmark_transport::MAX_LANES;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+use tokio::runtime::Handle;
+
+/// How often the load is judged.
+const INTERVAL: Duration = Duration::from_millis(40);
+/// Another lane opens once the wait at any is longer than this, in two intervals in a row.
+const OPEN_AT: Duration = Duration::from_micros(300);
+/// One closes once the wait at all has been under this for a whole [`CLOSE_AFTER`].
+const CLOSE_AT: Duration = Duration::from_micros(110);
+const CLOSE_AFTER: Duration = Duration::from_millis(500);
+/// A round counts for no more than this, since a longer one was mostly a stall.
+const LONGEST_ROUND: Duration = Duration::from_micros(1500);
+/// How often the cores are counted.
+const RECOUNT: Duration = Duration::from_secs(1);
+
+/// How many of so many `workers` are lanes. The others run hot groups, and mail that can wait.
+pub(crate) fn lanes_among(workers: usize) -> usize {
+    (workers / 2).clamp(1, MAX_LANES)
+}
+
+pub(crate) struct Lanes {
+    ports: Box<[Port]>,
+    pub(crate) of_gateway: Arc<quillmark_gateway::Lanes>,
+    /// How many the machine has room for.
+    most: AtomicUsize,
+    opener: Mutex<Opener>,
+    open: Gauge,
+    rounds: Counter,
+}
+
+impl Lanes {
+    pub(crate) fn new(runtimes: &[Handle], least: usize, telemetry: &Telemetry) -> Lanes {
+        let open = telemetry.gauge("lanes_open", "Workers that the load has opened to clients");
+        open.set(1);
+        Lanes {
+            ports: runtimes.iter().map(|_| Port::default()).collect(),
+            of_gateway: Arc::new(quillmark_gateway::Lanes::new(runtimes.iter().cloned())),
+            most: 1.into(),
+            opener: Mutex::new(Opener::new(least.clamp(1, runtimes.len()), Instant::now())),
+            open,
+            rounds: telemetry
+                .counter("lane_rounds_total", "Times that a lane has read, run and written"),
+        }
+    }
+
+    pub(crate) fn port(&self, lane: usize) -> &Port {
+        &self.ports[lane]
+    }
+
+    /// Lets half of the process's cores have a lane, however they change. Its thread must be free to run on all of them.
+    pub(crate) async fn follow_cores(&self) -> ! {
+        loop {
+            let cores = thread::available_parallelism().map_or(1, usize::from);
+            self.most.store(cores.div_ceil(2).min(self.ports.len()), Relaxed);
+            tokio::time::sleep(RECOUNT).await;
+        }
+    }
+
+    /// Counts a round of `lane`, and opens or closes lanes if that is due.
+    pub(super) fn note_round(&self, node: &Node, lane: usize, length: Duration, now: Instant) {
+        self.rounds.add(1);
+        let micros = length.min(LONGEST_ROUND).as_micros() as u64;
+        self.ports[lane].squared_rounds.fetch_add(micros * micros, Relaxed);
+        let Some(mut opener) = self.opener.try_lock().filter(|it| it.is_due(now)) else { return };
+        // Renewal theory's mean residual time.
+        let squares = self.ports.iter().map(|port| port.squared_rounds.swap(0, Relaxed));
+        let wait = squares.fold(0, u64::max) / 2 / (now - opener.judged).as_micros() as u64;
+        let open = opener.judge(Duration::from_micros(wait), self.most.load(Relaxed), now);
+        node.replicas.set_open_lanes(open);
+        self.of_gateway.set_open(open);
+        self.open.set(open as u64);
+    }
+}
+
+/// Decides how many lanes are open. It opens soon and closes slowly, since each change moves connections.
+struct Opener {
+    least: usize,
+    open: usize,
+    judged: Instant,
+    /// Whether the wait was too long in the last interval, and no lane was opened for that.
+    was_long: bool,
+    /// Since when the wait has been short, or since the last lane closed.
+    short_since: Instant,
+}
+
+impl Opener {
+    fn new(least: usize, now: Instant) -> Opener {
+        Opener { least, open: least, judged: now, was_long: false, short_since: now }
+    }
+
+    fn is_due(&self, now: Instant) -> bool {
+        now >= self.judged + INTERVAL
+    }
+
+    /// Takes in the longest `wait` at any lane since it last judged. Returns how many are open.
+    fn judge(&mut self, wait: Duration, most: usize, now: Instant) -> usize {
+        let is_long = wait > OPEN_AT;
+        let opening = usize::from(is_long && self.was_long);
+        if wait >= CLOSE_AT {
+            self.short_since = now;
+        }
+        let closing = (now - self.short_since).div_duration_f64(CLOSE_AFTER) as usize;
+        if closing > 0 {
+            self.short_since = now;
+        }
+        self.open = (self.open + opening).saturating_sub(closing).min(most).max(self.least);
+        (self.judged, self.was_long) = (now, is_long && opening == 0);
+        self.open
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONG: Duration = OPEN_AT.saturating_mul(2);
+    const TO_CLOSE: u128 = CLOSE_AFTER.as_micros().div_ceil(INTERVAL.as_micros());
+
+    /// How many lanes are open after so many intervals with this `wait`.
+    fn open_after(opener: &mut Opener, intervals: u128, wait: Duration, most: usize) -> usize {
+        let judge = |_| opener.judge(wait, most, opener.judged + INTERVAL);
+        (0..intervals).map(judge).fold(0, |_, open| open)
+    }
+
+    #[test]
+    fn lanes_open_for_a_wait_that_lasts_and_close_only_after_a_steady_calm() {
+        let opener = &mut Opener::new(1, Instant::now());
+        for _ in 0..5 {
+            assert_eq!(open_after(opener, 1, LONG, 4), 1);
+            assert_eq!(open_after(opener, 1, OPEN_AT, 4), 1);
+        }
+        assert_eq!([(); 4].map(|()| open_after(opener, 2, LONG, 4)), [2, 3, 4, 4]);
+        for _ in 0..5 {
+            assert_eq!(open_after(opener, TO_CLOSE - 1, Duration::ZERO, 4), 4);
+            assert_eq!(open_after(opener, 1, CLOSE_AT, 4), 4);
+        }
+        assert_eq!([(); 4].map(|()| open_after(opener, TO_CLOSE, Duration::ZERO, 4)), [3, 2, 1, 1]);
+    }
+
+    #[test]
+    fn lanes_follow_the_cores_as_they_come_and_go() {
+        let opener = &mut Opener::new(1, Instant::now());
+        assert_eq!([1, 4, 2].map(|most| open_after(opener, 10, LONG, most)), [1, 4, 2]);
+    }
+
+    #[test]
+    fn an_operators_floor_holds_whatever_the_load_and_the_cores() {
+        let opener = &mut Opener::new(3, Instant::now());
+        assert_eq!([1, 4].map(|most| open_after(opener, 100, Duration::ZERO, most)), [3, 3]);
+    }
+
+    #[test]
+    fn the_first_round_after_a_silence_closes_them() {
+        let opener = &mut Opener::new(1, Instant::now());
+        assert_eq!(open_after(opener, 10, LONG, 4), 4);
+        assert_eq!(opener.judge(Duration::ZERO, 4, opener.judged + 3 * CLOSE_AFTER), 1);
+    }
+}
