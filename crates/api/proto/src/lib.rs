@@ -13,6 +13,7 @@ pub mod limits;
 mod refusals;
 mod replies;
 mod requests;
+mod shared_bytes;
 mod text;
 
 pub use cluster_name::{CLUSTER_HEADER, ClusterName, NODE_HEADER, NamedChannel};
@@ -20,6 +21,7 @@ pub use credentials::{Credentials, Verifier, endpoint};
 pub use generated::*;
 pub use refusals::{DIRECT_MARK, INDIRECT_TRAILER, REFUSAL_TRAILER};
 pub use requests::step_class;
+pub use shared_bytes::shared_copy;
 pub use text::shown;
 
 /// Has `Execute` look for the leader only once, and return a refusal as a reply.

@@ -54,12 +54,12 @@ impl FrameFilter {
 
     /// Gives back `messages` if they may be acted on. If they are only early, they come back from
     /// [`level`](Self::level).
-    pub fn screen(
+    pub fn screen<M: IntoIterator<Item = Envelope>>(
         &self,
         node: NodeId,
         stamp: Stamp,
-        messages: Vec<Envelope>,
-    ) -> Option<Vec<Envelope>> {
+        messages: M,
+    ) -> Option<M> {
         let entries = self.entries.read();
         let entry = entries.get(&node).filter(|entry| entry.admitted == Some(stamp.boot))?;
         if entry.admits(stamp) {
@@ -67,6 +67,7 @@ impl FrameFilter {
         }
         let mut held = entry.held.lock();
         if held.bytes < HELD_BYTES {
+            let messages = Vec::from_iter(messages);
             held.bytes += cost(&messages);
             held.frames.push((stamp, messages));
         }

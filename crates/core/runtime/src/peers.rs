@@ -31,7 +31,12 @@ fn admit(io: &impl Io, view: &View, envelope: &mut Envelope) -> bool {
 }
 
 /// Delivers a peer's messages, if it may be heard. Returns how many were shed at a full queue.
-pub fn receive(io: &impl Io, from: NodeId, stamp: Stamp, messages: Vec<Envelope>) -> u64 {
+pub fn receive(
+    io: &impl Io,
+    from: NodeId,
+    stamp: Stamp,
+    messages: impl IntoIterator<Item = Envelope>,
+) -> u64 {
     let Some(view) = io.view() else { return 0 };
     let Some(messages) = io.frame_filter().screen(from, stamp, messages) else { return 0 };
     let (is_log_full, mut shed_for_log) = (io.is_log_full(), 0);

@@ -39,7 +39,7 @@ pub struct Admitted {
 /// The node, as its client port sees it. The caller's role has been checked before every call.
 pub trait Backend: Send + Sync + 'static {
     /// Starts requests that came together, without blocking. They are all quiet, or all hot.
-    fn submit(&self, batch: Vec<Admitted>);
+    fn submit(&self, batch: impl Iterator<Item = Admitted>);
 
     /// Hears how long the network takes to a client and back, each time that one sends quiet requests.
     fn note_round_trip(&self, _round_trip: Duration) {}

@@ -18,14 +18,13 @@ use tonic::Status;
 pub(crate) struct Front(pub(crate) Arc<Node>);
 
 impl Backend for Front {
-    fn submit(&self, batch: Vec<Admitted>) {
+    fn submit(&self, batch: impl Iterator<Item = Admitted>) {
         self.note_call();
         // The ticket keeps the tag, so it need not take room in the log.
         let untagged = |Admitted { group, request, ticket }| {
             (group, Request { tag: 0, ..request }, Waiter::Client(ticket))
         };
-        let screened =
-            batch.into_iter().filter_map(|it| beginning::statements::screen(&self.0, it));
+        let screened = batch.filter_map(|it| beginning::statements::screen(&self.0, it));
         quillmark_runtime::submit(&*self.0, screened.map(untagged));
     }
 

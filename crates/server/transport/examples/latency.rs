@@ -12,6 +12,7 @@ use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::{Bulk, Inbound, Options, Transport};
 use rustix::time::{ClockId, clock_gettime};
+use std::vec::Drain;
 use std::{
     net::TcpListener,
     path::Path,
@@ -47,9 +48,9 @@ impl Inbound for Delays {
         Stamp { boot: BootId(1), edition: 0 }
     }
 
-    fn messages(&self, _: NodeId, _: Stamp, messages: Vec<Envelope>) {
+    fn messages(&self, _: NodeId, _: Stamp, messages: Drain<'_, Envelope>) {
         let now = micros();
-        let quiet = messages.iter().filter(|message| message.term > 0);
+        let quiet = messages.filter(|message| message.term > 0);
         self.0.lock().extend(quiet.map(|message| now - message.term));
     }
 

@@ -12,6 +12,7 @@ use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::{Bulk, Inbound, Options, Transport};
 use rustix::time::{ClockId, clock_gettime};
+use std::vec::Drain;
 use std::{
     net::TcpListener,
     path::Path,
@@ -33,7 +34,7 @@ impl Inbound for Arrivals {
         Stamp { boot: BootId(1), edition: 0 }
     }
 
-    fn messages(&self, _: NodeId, _: Stamp, messages: Vec<Envelope>) {
+    fn messages(&self, _: NodeId, _: Stamp, messages: Drain<'_, Envelope>) {
         self.0.fetch_add(messages.len(), Relaxed);
     }
 

@@ -3,6 +3,7 @@
 use crate::Bulk;
 use bytes::Bytes;
 use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
+use std::vec::Drain;
 
 /// The node, as its links see it. No method may block.
 pub trait Inbound: Send + Sync + 'static {
@@ -10,7 +11,7 @@ pub trait Inbound: Send + Sync + 'static {
     fn stamp(&self) -> Stamp;
 
     /// The messages that one frame completed. All are from a replica on `from` to one on this node.
-    fn messages(&self, from: NodeId, stamp: Stamp, messages: Vec<Envelope>);
+    fn messages(&self, from: NodeId, stamp: Stamp, messages: Drain<'_, Envelope>);
 
     /// What `from` passed to [`Transport::note`](crate::Transport::note).
     fn note(&self, from: NodeId, note: Bytes);

@@ -46,9 +46,10 @@ pub(crate) async fn read_frames(
         heard_at = Instant::now();
         shared.metrics.bytes_received.add(count as u64);
         while let Some(payload) = deframer.pop()? {
-            let delivery = reassembly.accept(&payload)?;
+            let mut delivery = reassembly.accept(&payload)?;
             heard(delivery.stamp.boot);
-            deliver(from, delivery, shared);
+            deliver(from, &mut delivery, shared);
+            reassembly.reuse(delivery.messages);
         }
         this_turn += count;
         if this_turn >= TURN_BYTES {
@@ -58,10 +59,10 @@ pub(crate) async fn read_frames(
     }
 }
 
-fn deliver(from: NodeId, Delivery { stamp, notes, mut messages }: Delivery, shared: &Shared) {
+fn deliver(from: NodeId, Delivery { stamp, notes, messages }: &mut Delivery, shared: &Shared) {
     let Shared { node, metrics, .. } = shared;
     metrics.frames_received.add(1);
-    for note in notes {
+    for note in notes.drain(..) {
         shared.inbound().note(from, note);
     }
     let arrived = messages.len();
@@ -71,6 +72,6 @@ fn deliver(from: NodeId, Delivery { stamp, notes, mut messages }: Delivery, shar
     }
     if !messages.is_empty() {
         metrics.messages_received.add(messages.len() as u64);
-        shared.inbound().messages(from, stamp, messages);
+        shared.inbound().messages(from, *stamp, messages.drain(..));
     }
 }

@@ -31,8 +31,8 @@ pub(crate) fn serve(
 struct StandIn<F>(F, SocketAddr);
 
 impl<F: Fn(Vec<Admitted>) + Send + Sync + 'static> Backend for StandIn<F> {
-    fn submit(&self, batch: Vec<Admitted>) {
-        self.0(batch);
+    fn submit(&self, batch: impl Iterator<Item = Admitted>) {
+        self.0(batch.collect());
     }
     fn groups(&self) -> u64 {
         80_000

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use std::{fmt::Display, time::Instant};
 
 /// The requests of a light batch, without an allocation.
-pub(crate) type Few<T> = SmallVec<[T; 4]>;
+pub(crate) type Few<T> = SmallVec<[T; 16]>;
 
 /// The time by which a request's deadline is judged.
 #[derive(Clone, Copy)]
@@ -165,9 +165,8 @@ impl<B: Backend> LedgerService<B> {
         arrived: Instant,
         mut destination: impl FnMut() -> Destination,
     ) {
-        let requests = requests.into_iter();
-        let mut batch = Vec::with_capacity(requests.size_hint().1.unwrap_or(0));
-        batch.extend(requests.map(|(grant, request)| {
+        let mut batch = Few::new();
+        batch.extend(requests.into_iter().map(|(grant, request)| {
             let (group, tag, writes) = (grant.group, request.tag, request.writes());
             let open =
                 Open { grant, destination: destination(), tag, writes, arrived: Some(arrived) };
@@ -177,7 +176,7 @@ impl<B: Backend> LedgerService<B> {
         first.ticket.expect_replies(batch.len());
         let (hot, now) = (first.ticket.hot(), Instant::now());
         self.shared.tally.admitted.add(batch.len() as u64);
-        self.backend.submit(batch);
+        self.backend.submit(batch.drain(..));
         self.shared.telemetry.record(Stage::Connection, hot, now - arrived);
         self.shared.telemetry.record(Stage::Admission, hot, now.elapsed());
     }

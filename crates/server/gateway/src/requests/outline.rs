@@ -4,11 +4,11 @@
 
 use crate::admission::Weight;
 use crate::requests::wire::{Field, take_field};
-use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{
     Request,
     limits::{Invalid, LEGS, NAME_BYTES, OPERATIONS, REQUEST_BYTES, STATEMENT_KEYS},
+    shared_copy,
 };
 
 /// A request that has been split from its batch, but not decoded.
@@ -79,7 +79,7 @@ impl<'a> Outline<'a> {
 
     /// The request gets a buffer of its own, since it may long outlive its batch.
     pub(crate) fn decode(&self) -> Result<Request, Undecodable> {
-        Request::decode(Bytes::copy_from_slice(self.bytes)).map_err(|_| Undecodable::Malformed)
+        Request::decode(shared_copy(self.bytes)).map_err(|_| Undecodable::Malformed)
     }
 
     /// The numbers are those of the fields of `Request`.

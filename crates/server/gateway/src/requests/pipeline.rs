@@ -233,8 +233,8 @@ impl<B: Backend> Reader<B> {
         } else {
             self.seat.go_home(HEAVY_STAY);
         }
-        for class in classes.into_iter().filter(|class| !class.is_empty()) {
-            let valid = class.into_iter().filter_map(|(grant, request)| {
+        for class in classes.iter_mut().filter(|class| !class.is_empty()) {
+            let valid = class.drain(..).filter_map(|(grant, request)| {
                 match ingress::check(
                     request,
                     &self.caller,

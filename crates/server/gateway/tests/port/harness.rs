@@ -52,7 +52,7 @@ pub(crate) struct FakeNode {
 }
 
 impl Backend for FakeNode {
-    fn submit(&self, batch: Vec<Admitted>) {
+    fn submit(&self, batch: impl Iterator<Item = Admitted>) {
         std::thread::sleep(*self.submit_time.lock());
         for Admitted { group, request, ticket } in batch {
             assert_eq!(group, group_of(&request.account, GROUPS));

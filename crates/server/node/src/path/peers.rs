@@ -7,6 +7,7 @@ use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
 use quillmark_runtime::{self as wiring, Io};
 use quillmark_transport::{Bulk, Inbound};
 use std::sync::Arc;
+use std::vec::Drain;
 
 pub(crate) struct Peers(pub(crate) Arc<Node>);
 
@@ -15,7 +16,7 @@ impl Inbound for Peers {
         self.0.stamp()
     }
 
-    fn messages(&self, from: NodeId, stamp: Stamp, messages: Vec<Envelope>) {
+    fn messages(&self, from: NodeId, stamp: Stamp, messages: Drain<'_, Envelope>) {
         let shed = wiring::receive(&*self.0, from, stamp, messages);
         if shed > 0 {
             self.0.metrics.messages_shed.add(shed);

@@ -7,7 +7,11 @@ use quillmark_replica::{Effects, Input, Replica, Role, Visit};
 use quillmark_runtime as wiring;
 use quillmark_scheduler::{Duty, Handler, Inbox};
 use quillmark_telemetry::Stage;
-use std::{mem, sync::Arc, time::Instant};
+use std::{
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 pub(crate) struct Worker {
     node: Arc<Node>,
@@ -17,11 +21,20 @@ pub(crate) struct Worker {
     /// Counted over a batch too, since all workers share the node's counters.
     turns: u64,
     mail: u64,
+    /// Whether groups were hot and how long they waited, with the number of those that were delivered together.
+    waits: Vec<((bool, Duration), u64)>,
 }
 
 impl Worker {
     pub(crate) fn new(node: Arc<Node>) -> Worker {
-        Worker { node, inputs: Vec::new(), effects: Effects::default(), turns: 0, mail: 0 }
+        Worker {
+            node,
+            inputs: Vec::new(),
+            effects: Effects::default(),
+            turns: 0,
+            mail: 0,
+            waits: Vec::new(),
+        }
     }
 }
 
@@ -66,7 +79,10 @@ impl Handler for Worker {
         inbox: &mut Inbox<'_, Input<Waiter>>,
     ) -> Option<Instant> {
         let node = &*self.node;
-        node.metrics.telemetry.record(Stage::RunQueue, inbox.hot(), inbox.waited());
+        match self.waits.last_mut() {
+            Some((wait, count)) if *wait == (inbox.hot(), inbox.waited()) => *count += 1,
+            _ => self.waits.push(((inbox.hot(), inbox.waited()), 1)),
+        }
         self.inputs.extend(&mut *inbox);
         self.turns += 1;
         self.mail += self.inputs.len() as u64;
@@ -84,6 +100,9 @@ impl Handler for Worker {
     fn end_batch(&mut self) {
         let (node, effects) = (&*self.node, &mut self.effects);
         wiring::flush(node, effects);
+        for ((is_hot, wait), count) in self.waits.drain(..) {
+            node.metrics.telemetry.record_many(Stage::RunQueue, is_hot, wait, count);
+        }
         node.metrics.turns.add(mem::take(&mut self.turns));
         node.metrics.mail.add(mem::take(&mut self.mail));
         node.metrics.rebuilds.add(mem::take(&mut effects.rebuilds));

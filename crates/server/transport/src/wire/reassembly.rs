@@ -10,6 +10,9 @@ use quillmark_model::{Envelope, Stamp};
 use std::{borrow::Cow, mem, sync::Arc};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+/// A link keeps room for so many messages between its frames.
+const KEPT_MESSAGES: usize = 256;
+
 /// The items that one frame completed. None of them shares memory with the frame.
 #[derive(Debug)]
 pub(crate) struct Delivery {
@@ -24,20 +27,20 @@ pub(crate) struct Reassembly {
     unfinished: [Vec<u8>; Class::ALL.len()],
     /// A permit for each of those bytes, from a budget that all links share.
     held: OwnedSemaphorePermit,
-    /// About the most that a frame has brought lately.
-    usual_messages: usize,
+    /// Empty room for the next frame's messages.
+    spare: Vec<Envelope>,
 }
 
 impl Reassembly {
     pub(crate) fn new(budget: Arc<Semaphore>) -> Reassembly {
         let held = budget.try_acquire_many_owned(0).expect("the budget is never closed");
-        Reassembly { unfinished: Default::default(), held, usual_messages: 0 }
+        Reassembly { unfinished: Default::default(), held, spare: Vec::new() }
     }
 
     /// Takes in the next frame. After an error the link is of no further use.
     pub(crate) fn accept(&mut self, payload: &[u8]) -> Result<Delivery, Violation> {
         let (pieces, stamp) = split(payload)?;
-        let messages = Vec::with_capacity(self.usual_messages);
+        let messages = mem::take(&mut self.spare);
         let mut delivery = Delivery { stamp, notes: Vec::new(), messages };
         for (class, mut piece) in Class::ALL.into_iter().zip(pieces) {
             while let Some(item) = next_item(&mut self.unfinished[class as usize], &mut piece)? {
@@ -48,9 +51,15 @@ impl Reassembly {
                 }
             }
         }
-        self.usual_messages = delivery.messages.len().max(self.usual_messages * 15 / 16);
         self.settle_budget()?;
         Ok(delivery)
+    }
+
+    /// Takes back the vector of a [`Delivery`], for the next.
+    pub(crate) fn reuse(&mut self, mut messages: Vec<Envelope>) {
+        messages.clear();
+        messages.shrink_to(KEPT_MESSAGES);
+        self.spare = messages;
     }
 
     fn settle_budget(&mut self) -> Result<(), Violation> {

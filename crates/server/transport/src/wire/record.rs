@@ -13,10 +13,11 @@
 //! The messages of every write have fields of a fixed width, since the poller reads and writes them all.
 
 use super::{ITEM_LIMIT, Violation, class::PREFIX, rope::Rope};
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{BufMut, BytesMut};
 use quillmark_model::{
     Body, Entries, Entry, EntryKind, Envelope, Opinion, Position, Receipt, ReplicaId,
 };
+use quillmark_proto::shared_copy;
 
 const OTHER: u8 = 0;
 const APPEND: u8 = 1;
@@ -132,7 +133,7 @@ fn read_entry(rest: &mut &[u8]) -> Option<Entry> {
         [1] => EntryKind::Membership,
         _ => return None,
     };
-    Some(Entry { term, kind, data: Bytes::copy_from_slice(rest.split_off(..length as usize)?) })
+    Some(Entry { term, kind, data: shared_copy(rest.split_off(..length as usize)?) })
 }
 
 fn put<const N: usize>(out: &mut BytesMut, words: [u64; N]) {

@@ -245,9 +245,34 @@ fn a_message_that_is_too_large_is_dropped_and_its_neighbours_arrive() {
 
 #[test]
 fn entry_data_is_an_allocation_of_its_own() {
-    let mut outbox = Outbox::default();
-    queue(&mut outbox, &vec![append(Class::Quiet, 1, 100); 2]);
-    let mut delivery = receive(&frames(&drain(&mut outbox)).concat(), 4096).unwrap().remove(0);
-    let Body::Append { mut entries, .. } = delivery.messages.remove(0).body else { panic!() };
-    assert_eq!(entries.remove(0).data.try_into_mut().unwrap().capacity(), 100);
+    for size in [1, 100, 113, 370, 496, 497, 3_000] {
+        let mut outbox = Outbox::default();
+        queue(&mut outbox, &vec![append(Class::Quiet, 1, size); 2]);
+        let (bytes, mut kept) = (frames(&drain(&mut outbox)).concat(), None);
+        let held = allocation_counter::measure(|| {
+            let mut delivery = receive(&bytes, 4096).unwrap().remove(0);
+            let Body::Append { mut entries, .. } = delivery.messages.remove(0).body else {
+                panic!()
+            };
+            kept = Some(entries.remove(0).data);
+        });
+        assert_eq!(held.count_current, 1);
+        assert!(held.bytes_current as usize <= size + 144, "{held:?} for {size} bytes");
+    }
+}
+
+#[test]
+fn a_frame_of_small_appends_allocates_once_for_each_entry_even_if_that_is_shared() {
+    let (mut outbox, mut reassembly) = (Outbox::default(), reassembly());
+    let counts = [(); 2].map(|()| {
+        queue(&mut outbox, &vec![append(Class::Quiet, 1, 200); 50]);
+        let payload = next_payload(&mut outbox);
+        let read = || {
+            let messages = reassembly.accept(&payload).unwrap().messages;
+            messages.iter().for_each(|message| drop(message.clone()));
+            reassembly.reuse(messages);
+        };
+        allocation_counter::measure(read).count_total
+    });
+    assert_eq!(counts[1], 50);
 }

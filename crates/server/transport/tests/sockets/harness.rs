@@ -8,6 +8,7 @@ use quillmark_model::{
 use quillmark_telemetry::Telemetry;
 use quillmark_transport::{Bulk, Inbound, Options, Transport};
 use socket2::{Domain, Socket, Type};
+use std::vec::Drain;
 use std::{
     io::{ErrorKind, Read},
     net::{SocketAddr, TcpListener, TcpStream},
@@ -41,10 +42,10 @@ impl Inbound for Record {
         Stamp { boot: BootId(std::ptr::from_ref(self).addr() as u64), edition: 7 }
     }
 
-    fn messages(&self, _: NodeId, stamp: Stamp, messages: Vec<Envelope>) {
+    fn messages(&self, _: NodeId, stamp: Stamp, messages: Drain<'_, Envelope>) {
         drop(self.gate.lock());
         *self.thread.lock() = std::thread::current().name().unwrap().into();
-        self.messages.lock().extend(messages.into_iter().map(|message| (stamp, message)));
+        self.messages.lock().extend(messages.map(|message| (stamp, message)));
     }
 
     fn note(&self, from: NodeId, note: Bytes) {
