@@ -1,6 +1,7 @@
-//! Prints the steps of a calm posting. `scripts/count-instructions` runs it under callgrind.
+//! Prints the steps of a calm posting, or of a payment if that is its argument.
+//! `scripts/count-instructions` runs it under callgrind.
 
-use quillmark_counts::{Cluster, Counts, GROUPS};
+use quillmark_counts::{Cluster, Counts, GROUPS, Kind};
 use std::{
     hint::black_box,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -22,12 +23,20 @@ fn uncounted(work: &mut dyn FnMut()) {
 }
 
 fn main() {
+    let kind = match std::env::args().nth(1).as_deref() {
+        None | Some("posting") => Kind::Posting,
+        Some("payment") => Kind::Payment,
+        Some(other) => panic!("{other} is neither `posting` nor `payment`"),
+    };
     let mut cluster =
-        Cluster::new(|work| if IS_MEASURING.load(Relaxed) { uncounted(work) } else { work() });
+        Cluster::new(
+            kind,
+            |work| if IS_MEASURING.load(Relaxed) { uncounted(work) } else { work() },
+        );
     IS_MEASURING.store(true, Relaxed);
     let counts = counted(&mut cluster);
-    for (name, each) in counts.for_each_posting() {
+    for (name, each) in counts.for_each_write() {
         println!("{each:10.2} {name}");
     }
-    println!("over {} postings", counts.postings);
+    println!("over {} writes", counts.writes);
 }

@@ -1,6 +1,9 @@
 //! What is to happen, and when, in virtual time.
 
+use crate::manager::Ticket;
 use quillmark_model::{Envelope, GroupId, NodeId, Stamp};
+use quillmark_proto::{Reply, Request};
+use quillmark_transactions::Token;
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
@@ -15,6 +18,11 @@ pub(crate) enum Step {
     Turn(GroupId),
     Apply(GroupId),
     EndSync,
+    /// It is skipped if the manager has had its turn for another reason.
+    Manage,
+    /// A step of a transaction arrives at its group's leader.
+    Call(GroupId, Box<Request>, Ticket),
+    Answer(Token, Box<Reply>),
     Receive(NodeId, Stamp, Vec<Envelope>),
 }
 

@@ -2,6 +2,7 @@
 
 use crate::{
     agenda::{Micros, Step},
+    manager::Ticket,
     node::{Node, Waiter, wait_for},
 };
 use quillmark_control::{Event, FrameFilter, View};
@@ -11,19 +12,19 @@ use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_runtime::{Io, Job, Mail};
 use std::sync::Arc;
 
-const LINK_TIME: Micros = 150;
+pub(crate) const LINK_TIME: Micros = 150;
 /// Each node's takes a little longer than the last one's, so no two answers arrive together.
 const SYNC_TIME: Micros = 1_000;
 const SYNC_TIME_STEP: Micros = 200;
 
 impl Node {
-    fn later(&self, delay: Micros, node: NodeId, step: Step) {
+    pub(crate) fn later(&self, delay: Micros, node: NodeId, step: Step) {
         self.shared.agenda.add(self.shared.agenda.now() + delay, node, step);
     }
 }
 
 impl Io for Node {
-    type Ticket = ();
+    type Ticket = Ticket;
     type View = Arc<View>;
 
     fn now(&self) -> Moment {
@@ -42,19 +43,31 @@ impl Io for Node {
         &self.budget
     }
 
-    fn is_hot((): &()) -> bool {
+    fn is_hot(_: &Ticket) -> bool {
         false
     }
 
-    fn is_withdrawn((): &()) -> bool {
+    fn is_withdrawn(_: &Ticket) -> bool {
         false
     }
 
-    fn reply(&self, replies: impl IntoIterator<Item = ((), Reply)>) {
-        for ((), reply) in replies {
-            assert!(matches!(reply.outcome, Some(Outcome::Done(_))), "{reply:?}");
-            self.shared.count(|counts| counts.postings += 1);
+    fn reply(&self, replies: impl IntoIterator<Item = (Ticket, Reply)>) {
+        for (ticket, reply) in replies {
+            let Some(caller) = ticket else {
+                assert!(reply.outcome.is_some() && reply.refusal().is_none(), "{reply:?}");
+                assert!(!matches!(reply.outcome, Some(Outcome::Aborted(_))), "{reply:?}");
+                self.shared.count(|counts| counts.writes += 1);
+                continue;
+            };
+            self.shared.uncounted(|| {
+                let (node, token) = *caller;
+                self.later(LINK_TIME, node, Step::Answer(token, reply.into()));
+            });
         }
+    }
+
+    fn manage(&self, event: quillmark_transactions::Event<Waiter>) {
+        self.tell_manager(event);
     }
 
     fn post(&self, mail: impl IntoIterator<Item = Mail<Input<Waiter>>>) -> u64 {
@@ -136,6 +149,6 @@ impl Io for Node {
     }
 }
 
-fn not_calm(what: &str) {
-    panic!("a calm posting has needed {what}");
+pub(crate) fn not_calm(what: &str) {
+    panic!("a calm write has needed {what}");
 }

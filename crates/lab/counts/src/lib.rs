@@ -1,29 +1,31 @@
-//! Counts the steps that a calm posting takes through the core, the same on any machine.
+//! Counts the steps that a calm posting or payment takes through the core, the same on any machine.
 //!
-//! Three nodes run the wiring that ships, on one thread and in virtual time, one posting at a time.
+//! Three nodes run the wiring that ships, on one thread and in virtual time, one write at a time.
 //! What stands in for the scheduler, the log, the links and the store is left out of the counts of
 //! allocations and instructions. So are the gateway and the coordinator.
 
 mod agenda;
 mod io;
+mod load;
+mod manager;
 mod node;
 mod store;
 
+pub use load::Kind;
+
 use agenda::{Agenda, Micros};
-use bytes::Bytes;
+use load::{ACCOUNTS, Load};
 use node::Node;
-use quillmark_model::{GroupId, World};
-use quillmark_proto::{Op, Request};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use quillmark_model::GroupId;
+use quillmark_proto::Request;
 use std::{cell::Cell, rc::Rc};
 
-/// Each posting goes to the next, so each is written every 12 s, as a full node's groups are.
+/// Each write goes to the next, so each is written every 12 s, as a full node's groups are.
 pub const GROUPS: u64 = 120;
-const POSTING_INTERVAL: Micros = 100_000;
+const WRITE_INTERVAL: Micros = 100_000;
 const DEADLINE: Micros = 1_000_000;
-const ACCOUNTS: u64 = 4;
 /// Enough to write to every account, and to fill whatever is reused.
-const WARM_UP_POSTINGS: u64 = 2 * ACCOUNTS * GROUPS;
+const WARM_UP_WRITES: u64 = 2 * ACCOUNTS * GROUPS;
 
 /// Calls its argument once, with the caller's counting of allocations or instructions switched off.
 pub type Uncounted = fn(&mut dyn FnMut());
@@ -31,8 +33,8 @@ pub type Uncounted = fn(&mut dyn FnMut());
 /// Totals over the three nodes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Counts {
-    /// Postings that were answered as done.
-    pub postings: u64,
+    /// Writes that were answered as done.
+    pub writes: u64,
     /// Replicas' turns.
     pub turns: u64,
     /// The inputs that those read.
@@ -47,6 +49,10 @@ pub struct Counts {
     pub log_writes: u64,
     /// Gets and scans of the store, whether or not a real one would have them in memory.
     pub store_reads: u64,
+    /// Turns of the managers of transactions.
+    pub manager_turns: u64,
+    /// Steps that those sent to leaders. Each has an answer too.
+    pub calls: u64,
 }
 
 /// What the nodes and their stores share.
@@ -56,17 +62,16 @@ struct Shared {
     uncounted: Uncounted,
 }
 
-/// Three nodes, all of whose groups are parked between postings.
+/// Three nodes, all of whose groups are parked between writes.
 pub struct Cluster {
     nodes: Vec<Node>,
     shared: Rc<Shared>,
-    random: SmallRng,
-    sent: u64,
+    load: Load,
 }
 
 impl Counts {
-    /// Each total's name, and its share for one posting.
-    pub fn for_each_posting(&self) -> [(&'static str, f64); 7] {
+    /// Each total's name, and its share for one write.
+    pub fn for_each_write(&self) -> [(&'static str, f64); 9] {
         let totals = [
             ("turns", self.turns),
             ("pieces of mail", self.mail),
@@ -75,8 +80,10 @@ impl Counts {
             ("messages", self.messages),
             ("log writes", self.log_writes),
             ("store reads", self.store_reads),
+            ("turns of managers", self.manager_turns),
+            ("calls", self.calls),
         ];
-        totals.map(|(name, total)| (name, total as f64 / self.postings as f64))
+        totals.map(|(name, total)| (name, total as f64 / self.writes as f64))
     }
 }
 
@@ -97,57 +104,42 @@ impl Shared {
 
 impl Cluster {
     /// Founds the cluster, and warms it up.
-    pub fn new(uncounted: Uncounted) -> Cluster {
+    pub fn new(kind: Kind, uncounted: Uncounted) -> Cluster {
         let shared =
             Rc::new(Shared { agenda: Agenda::default(), counts: Cell::default(), uncounted });
         let founders = quillmark_sim::found(3, GROUPS).into_iter();
         let nodes = founders.map(|founder| Node::new(founder, shared.clone())).collect();
-        let mut cluster = Cluster { nodes, shared, random: SmallRng::seed_from_u64(0), sent: 0 };
+        let mut cluster = Cluster { nodes, shared, load: Load::new(kind) };
         cluster.rest();
-        cluster.post(WARM_UP_POSTINGS);
+        cluster.post(WARM_UP_WRITES);
         cluster
     }
 
-    /// Sends that many postings. All that follows from one is counted, sweeps of outcomes too.
-    pub fn post(&mut self, postings: u64) -> Counts {
+    /// Sends that many writes. All that follows from one is counted, prunes of outcomes too.
+    pub fn post(&mut self, writes: u64) -> Counts {
         let shared = self.shared.clone();
-        for _ in 0..postings {
-            let (group, leader, request) = shared.uncounted(|| self.next_posting());
-            self.nodes[leader].submit(group, request);
+        for _ in 0..writes {
+            let (group, leader, request) = shared.uncounted(|| self.next_write());
+            self.nodes[leader].submit(group, request, None);
             self.rest();
         }
         let counts = shared.counts.take();
-        assert_eq!(counts.postings, postings, "some postings were not answered");
+        assert_eq!(counts.writes, writes, "some writes were not answered");
         counts
     }
 
-    /// Like the benchmark's. It goes to the node at that position.
-    fn next_posting(&mut self) -> (GroupId, usize, Request) {
-        let (group, account) = (self.sent % GROUPS, self.sent / GROUPS % ACCOUNTS);
-        self.sent += 1;
-        let assignment = self.nodes[0].founder.view.assignment(group).expect("it was founded");
-        let leader = assignment.wanted[0].node() as usize - 1;
-        let key = Bytes::from(format!("entry/{:024x}", self.random.random::<u128>() >> 32));
-        let value = self.random.random::<[u8; 200]>().to_vec();
-        let request = Request {
-            account: format!("{group:08x}{account:08x}").into(),
-            ops: vec![
-                Op::expect_missing(key.clone()),
-                Op::put(key, value),
-                Op::add("balance", 1, None),
-            ],
-            request_id: self.random.random::<[u8; 16]>().to_vec().into(),
-            deadline_unix_micros: quillmark_runtime::Io::unix_micros(&self.nodes[leader])
-                + DEADLINE,
-            ..Request::default()
-        };
-        (group, leader, request)
+    /// It goes to the node at that position.
+    fn next_write(&mut self) -> (GroupId, usize, Request) {
+        let (group, request) = self.load.next();
+        let leader = self.nodes[0].leader_of(group) as usize - 1;
+        let deadline = quillmark_runtime::Io::unix_micros(&self.nodes[leader]) + DEADLINE;
+        (group, leader, Request { deadline_unix_micros: deadline, ..request })
     }
 
-    /// Does all that is due before the next posting.
+    /// Does all that is due before the next write.
     fn rest(&self) {
         let (shared, agenda) = (&self.shared, &self.shared.agenda);
-        let end = agenda.now() + POSTING_INTERVAL;
+        let end = agenda.now() + WRITE_INTERVAL;
         while let Some((node, step)) = shared.uncounted(|| agenda.next_before(end)) {
             self.nodes[node as usize - 1].take(step);
         }

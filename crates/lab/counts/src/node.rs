@@ -3,6 +3,7 @@
 use crate::{
     GROUPS, Shared,
     agenda::{Micros, Step},
+    manager::{ManagerSeat, Ticket},
     store::Store,
 };
 use quillmark_model::{GroupId, Moment, NodeId, Stored, World};
@@ -10,9 +11,10 @@ use quillmark_proto::Request;
 use quillmark_replica::{Applier, Budget, Effects, Input, Limits, Replica, Task};
 use quillmark_runtime::{self as wiring, AfterSync, Handling};
 use quillmark_sim::Founder;
+use quillmark_transactions::Event;
 use std::{cell::RefCell, mem, rc::Rc};
 
-pub(crate) type Waiter = wiring::Waiter<()>;
+pub(crate) type Waiter = wiring::Waiter<Ticket>;
 
 pub(crate) struct Node {
     pub(crate) founder: Founder,
@@ -20,6 +22,7 @@ pub(crate) struct Node {
     pub(crate) budget: Budget,
     pub(crate) store: Store,
     pub(crate) seats: Vec<Seat>,
+    pub(crate) manager: ManagerSeat,
     /// Those who wait for the sync that is under way.
     pub(crate) unsynced: RefCell<Vec<AfterSync>>,
     /// Reused from turn to turn, as a worker's are.
@@ -60,6 +63,7 @@ impl Node {
             tasks: RefCell::default(),
         };
         let node = Node {
+            manager: ManagerSeat::new(founder.view.node()),
             founder,
             budget: Budget::new(Limits::default()),
             store: Store::new(shared.clone()),
@@ -72,7 +76,10 @@ impl Node {
         node.budget
             .leases
             .set(node.founder.view.leaseholders().map(|it| (it, Moment(u64::MAX))).collect());
-        (0..GROUPS).for_each(|group| node.deliver(group, Input::Review, Handling::Prompt));
+        for group in 0..GROUPS {
+            node.budget.led_groups.set(group, node.leader_of(group) == node.id());
+            node.deliver(group, Input::Review, Handling::Prompt);
+        }
         node
     }
 
@@ -80,13 +87,20 @@ impl Node {
         self.founder.view.node()
     }
 
-    pub(crate) fn submit(&self, group: GroupId, request: Request) {
-        wiring::submit(self, [(group, request, Waiter::Client(()))]);
+    pub(crate) fn leader_of(&self, group: GroupId) -> NodeId {
+        self.founder.view.assignment(group).expect("it was founded").wanted[0].node()
+    }
+
+    pub(crate) fn submit(&self, group: GroupId, request: Request, ticket: Ticket) {
+        wiring::submit(self, [(group, request, Waiter::Client(ticket))]);
     }
 
     pub(crate) fn take(&self, step: Step) {
         match step {
             Step::Turn(group) => self.take_turn(group),
+            Step::Manage => self.run_manager(),
+            Step::Call(group, step, ticket) => self.submit(group, *step, ticket),
+            Step::Answer(token, reply) => self.tell_manager(Event::Reply { token, reply: *reply }),
             Step::Apply(group) => self.apply(group),
             Step::EndSync => wiring::synced(self, &mut self.unsynced.take()),
             Step::Receive(from, stamp, messages) => {

@@ -1,41 +1,55 @@
-//! What a calm posting may cost in the core, over its three replicas.
+//! What a calm write may cost in the core, over all its replicas.
 //!
 //! A change that lowers a count lowers its ceiling too, so that no later one can eat the gain.
+//! The ceilings on instructions are in `scripts/count-instructions`.
 
-use quillmark_counts::{Cluster, Counts, GROUPS};
+use quillmark_counts::{Cluster, Counts, GROUPS, Kind};
 
-const CEILINGS: [(&str, f64); 9] = [
-    ("turns", 7.0),
-    ("pieces of mail", 10.0),
-    ("turns in the apply pool", 0.0),
-    ("rebuilds", 0.0),
-    ("messages", 6.0),
-    ("log writes", 3.0),
-    ("store reads", 6.0),
-    ("allocations", 10.5),
-    ("bytes allocated", 2_900.0),
+/// For a posting, and for a payment.
+const CEILINGS: [(&str, [f64; 2]); 11] = [
+    ("turns", [7.0, 0.0]),
+    ("pieces of mail", [10.0, 0.0]),
+    ("turns in the apply pool", [0.0, 0.0]),
+    ("rebuilds", [0.0, 0.0]),
+    ("messages", [6.0, 0.0]),
+    ("log writes", [3.0, 0.0]),
+    ("store reads", [6.0, 0.0]),
+    ("turns of managers", [0.0, 0.0]),
+    ("calls", [0.0, 0.0]),
+    ("allocations", [10.5, 0.0]),
+    ("bytes allocated", [2_900.0, 0.0]),
 ];
 /// A count that falls below this part of its ceiling needs a lower one.
 const LEAST_SHARE: f64 = 0.8;
 
-fn measure() -> Vec<(&'static str, f64)> {
-    let mut cluster = Cluster::new(|work| allocation_counter::opt_out(work));
+fn measure(kind: Kind) -> Vec<(&'static str, f64)> {
+    let mut cluster = Cluster::new(kind, |work| allocation_counter::opt_out(work));
     let mut counts = Counts::default();
     let allocated = allocation_counter::measure(|| counts = cluster.post(4 * GROUPS));
     let memory =
         [("allocations", allocated.count_total), ("bytes allocated", allocated.bytes_total)];
-    let memory = memory.map(|(name, total)| (name, total as f64 / counts.postings as f64));
-    [&counts.for_each_posting()[..], &memory].concat()
+    let memory = memory.map(|(name, total)| (name, total as f64 / counts.writes as f64));
+    [&counts.for_each_write()[..], &memory].concat()
 }
 
-#[test]
-fn a_calm_posting_stays_just_under_its_ceilings() {
-    let measured = measure();
+fn check(kind: Kind) {
+    let measured = measure(kind);
     println!("{measured:.2?}");
     assert_eq!(measured.len(), CEILINGS.len());
-    for ((name, count), (bounded, ceiling)) in measured.into_iter().zip(CEILINGS) {
+    for ((name, count), (bounded, ceilings)) in measured.into_iter().zip(CEILINGS) {
+        let ceiling = ceilings[kind as usize];
         assert_eq!(name, bounded);
         assert!(count <= ceiling, "{count:.2} {name}, for a ceiling of {ceiling}");
         assert!(count >= ceiling * LEAST_SHARE, "only {count:.2} {name}: lower the ceiling");
     }
+}
+
+#[test]
+fn a_calm_posting_stays_just_under_its_ceilings() {
+    check(Kind::Posting);
+}
+
+#[test]
+fn a_calm_payment_stays_just_under_its_ceilings() {
+    check(Kind::Payment);
 }
