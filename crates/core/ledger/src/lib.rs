@@ -51,7 +51,7 @@ pub use promotion::{ColdNumbers, Promotion};
 pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
 pub use transactions::{
-    Answer, Attempt, CREDIT_LIMIT, Counted, Credit, Demand, Deposit, Leftover, Payee, PayerGroups,
-    Payment, Prepare, PrepareId, Role, STANDING_TERM_NANOS, Seen, StandingPrepare, Step, Terms,
-    Unfinished, Verdict, Work, visit_intents, visit_intents_from,
+    Answer, Attempt, CREDIT_LIMIT, Counted, Credit, Demand, Deposit, Encoded, Leftover, Payee,
+    PayerGroups, Payment, Prepare, PrepareId, Role, STANDING_TERM_NANOS, Seen, StandingPrepare,
+    Step, Terms, Unfinished, Verdict, Work, visit_intents, visit_intents_from,
 };

@@ -5,13 +5,13 @@ mod scan;
 pub use scan::SCAN_BYTES;
 
 use crate::{
-    encoding::{OpenField, Writer, string_key},
+    encoding::OpenField,
     entry::OpRef,
     history::{Added, KeyChange, Trail},
     keys::Account,
     numbers::{self, NumberNames},
     overlay::{Overlay, Slot},
-    reply,
+    reply::{self, put_value},
 };
 use bytes::Bytes;
 use quillmark_model::{
@@ -241,12 +241,6 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
             self.names.insert(key);
         }
     }
-}
-
-#[inline]
-fn put_value(result: &mut Vec<u8>, value: &[u8]) {
-    result.push(string_key(1));
-    result.string(value);
 }
 
 #[inline]

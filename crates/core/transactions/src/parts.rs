@@ -42,7 +42,8 @@ impl Part {
 
     /// Its share of the home's `work`, which has `all` these parts, with its [witnesses](Work::witnesses).
     pub(crate) fn share_of(&self, work: &Work, all: &[Part]) -> Work {
-        let mut share = Work { transact: self.cut_from(&work.transact), own: u16::MAX, ..*work };
+        let mut share =
+            Work { transact: self.cut_from(&work.transact).into(), own: u16::MAX, ..*work };
         let (legs, others) = (&work.transact.legs, all.iter().filter(|it| it.group != self.group));
         let witnesses =
             others.filter_map(|it| it.legs.iter().copied().find(|&place| legs[place].writes()));

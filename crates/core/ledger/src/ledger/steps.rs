@@ -225,8 +225,7 @@ impl Books for Ledger<'_> {
     }
 
     fn remember(&mut self, work: &Work, reply: &Reply) {
-        self.encoded.clear();
-        reply.encode_raw(&mut *self.encoded);
+        reply::encode(reply, &mut self.encoded);
         self.keep_outcome(&Identity::of_work(work, self.heading.is_second));
     }
 }

@@ -40,8 +40,8 @@ impl Identity {
 
     /// Of a transaction. Only its home can tell.
     pub(crate) fn of_work(work: &Work, is_strong: bool) -> Identity {
-        let (id, legs) = (work.attempt.id, work.transact.encode_to_vec());
-        let digest = if is_strong { strong_digest(&id, &[], &legs) } else { xxh3_64(&legs) };
+        let (id, legs) = (work.attempt.id, work.transact.bytes());
+        let digest = if is_strong { strong_digest(&id, &[], legs) } else { xxh3_64(legs) };
         Identity { id, deadline: work.deadline, digest, is_strong }
     }
 }

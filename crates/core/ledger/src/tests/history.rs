@@ -30,7 +30,8 @@ fn attempt(id: u128) -> Attempt {
 
 fn prepare(id: u128, leg: Leg) -> Request {
     let transact = Transact { legs: vec![leg], memo: "rent".into() };
-    let work = Work { attempt: attempt(id), deadline: 9, transact, own: 1, accounts: 2 };
+    let work =
+        Work { attempt: attempt(id), deadline: 9, transact: transact.into(), own: 1, accounts: 2 };
     let role = Role::Away { home: "payer".into(), place: 1 };
     Step::Prepare(Prepare { work, role }, Vec::new()).to_request("shop".into())
 }

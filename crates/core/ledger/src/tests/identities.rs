@@ -19,7 +19,7 @@ fn transact(memo: &[u8]) -> Transact {
 
 fn run(transact: Transact) -> Request {
     let attempt = Attempt { born: 1, id: [7; 16], coordinator: 1 };
-    Step::Run(Work { attempt, deadline: 9, transact, own: 1, accounts: 1 })
+    Step::Run(Work { attempt, deadline: 9, transact: transact.into(), own: 1, accounts: 1 })
         .to_request("shop".into())
 }
 

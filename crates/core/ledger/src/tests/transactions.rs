@@ -15,7 +15,7 @@ fn attempt(born: u64) -> Attempt {
 
 fn work(born: u64, ops: impl Into<Vec<Op>>) -> Work {
     let transact = Transact { legs: vec![Leg::new("shop", ops)], memo: "".into() };
-    Work { attempt: attempt(born), deadline: born, transact, own: 1, accounts: 2 }
+    Work { attempt: attempt(born), deadline: born, transact: transact.into(), own: 1, accounts: 2 }
 }
 
 fn prepare(born: u64, ops: impl Into<Vec<Op>>) -> Step {

@@ -9,6 +9,7 @@ mod books;
 mod cohorts;
 mod conflicts;
 mod decide;
+mod encoded;
 mod locks;
 mod prepare;
 mod queries;
@@ -19,6 +20,7 @@ mod step;
 
 pub(crate) use books::{Books, Commit, Records};
 pub(crate) use conflicts::is_held;
+pub use encoded::Encoded;
 pub use queries::{visit_intents, visit_intents_from};
 pub(crate) use records::Tally;
 pub use records::Unfinished;

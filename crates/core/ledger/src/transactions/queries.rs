@@ -136,7 +136,7 @@ pub fn visit_intents_from(
             coordinator: work.attempt.coordinator,
             vote,
             witnesses,
-            transact: Some(work.transact),
+            transact: Some(work.transact.into_inner()),
             others: role.others().to_vec(),
             home: if let Role::Away { home, .. } = role { home } else { <_>::default() },
             is_inherited: Some(vote) <= revived_at,

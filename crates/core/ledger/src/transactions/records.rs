@@ -226,13 +226,23 @@ fn flag_at_end<'de, D: Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
 }
 
 pub(super) fn attempt_key(Attempt { born, id, coordinator }: Attempt) -> Vec<u8> {
-    [&[TRANSACTIONS, ATTEMPTS][..], &born.to_be_bytes(), &id, &coordinator.to_be_bytes()].concat()
+    joined([&[TRANSACTIONS, ATTEMPTS], &born.to_be_bytes(), &id, &coordinator.to_be_bytes()])
 }
 
 /// An account's locks sort as its keys do, and below [`locks_end`].
 pub(super) fn lock_key(account: &[u8], key: &[u8]) -> Vec<u8> {
     let length = (account.len() as u16).to_be_bytes();
-    [&[TRANSACTIONS, LOCKS][..], &length, account, &[0], key].concat()
+    joined([&[TRANSACTIONS, LOCKS], &length, account, &[0], key])
+}
+
+/// Unlike `concat`, it copies the parts of a fixed size without a call.
+#[inline(always)]
+fn joined<const N: usize>(parts: [&[u8]; N]) -> Vec<u8> {
+    let mut whole = Vec::with_capacity(parts.iter().map(|it| it.len()).sum());
+    for part in parts {
+        whole.extend_from_slice(part);
+    }
+    whole
 }
 
 /// The budget of its large legs is kept here.

@@ -128,7 +128,13 @@ impl StandingPrepare {
     /// The work whose locks it holds.
     fn work(&self) -> Work {
         let transact = Transact { legs: vec![self.payee.leg(CREDIT_LIMIT)], ..Transact::default() };
-        Work { attempt: Attempt::default(), deadline: DEADLINE, transact, own: 1, accounts: 0 }
+        Work {
+            attempt: Attempt::default(),
+            deadline: DEADLINE,
+            transact: transact.into(),
+            own: 1,
+            accounts: 0,
+        }
     }
 }
 

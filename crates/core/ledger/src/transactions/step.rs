@@ -1,6 +1,9 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
-use super::{Commit, Demand, Deposit, Payment, PrepareId, StandingPrepare, Terms, records::encode};
+use super::{
+    Commit, Demand, Deposit, Encoded, Payment, PrepareId, StandingPrepare, Terms, encoded,
+    records::encode,
+};
 use crate::{Collection, Errand, Trace, Traced};
 use bytes::Bytes;
 use prost::Message;
@@ -33,8 +36,7 @@ pub struct Work {
     pub deadline: u64,
     /// The memo and the group's legs. At home it has all the others too. Elsewhere it may have
     /// [witnesses](Work::witnesses), as legs without operations.
-    #[serde(with = "encoded")]
-    pub transact: Transact,
+    pub transact: Encoded<Transact>,
     /// A bit for each of those legs that is this group's.
     pub own: u16,
     /// How many accounts the whole transaction changes.
@@ -316,21 +318,5 @@ impl Answer {
     /// The reverse, from a group whose time is `time`.
     pub fn at(&self, time: u64) -> Reply {
         Errand::reply(self, time)
-    }
-}
-
-/// A message of the API, as a field that serde handles.
-mod encoded {
-    use prost::Message;
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    pub(super) fn serialize<S: Serializer>(it: &impl Message, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(&it.encode_to_vec())
-    }
-
-    pub(super) fn deserialize<'de, M: Message + Default, D: Deserializer<'de>>(
-        from: D,
-    ) -> Result<M, D::Error> {
-        M::decode(bytes::Bytes::deserialize(from)?).map_err(D::Error::custom)
     }
 }

@@ -21,8 +21,13 @@ pub(crate) fn take_step(group: &mut Group, step: Step) {
 pub(crate) fn prepare(accounts: &[&'static str]) -> Step {
     let legs = accounts.iter().map(|&it| Leg::new(it, [Op::add("balance", 1, None)])).collect();
     let transact = Transact { legs, ..Transact::default() };
-    let work =
-        Work { attempt: ATTEMPT, deadline: 30_000_000, transact, own: u16::MAX, accounts: 3 };
+    let work = Work {
+        attempt: ATTEMPT,
+        deadline: 30_000_000,
+        transact: transact.into(),
+        own: u16::MAX,
+        accounts: 3,
+    };
     Step::Prepare(Prepare { work, role: Role::Away { home: "payer".into(), place: 1 } }, Vec::new())
 }
 

@@ -101,7 +101,7 @@ fn prepare_deletes(group: &mut Group, account: u8, deadline: u64) {
         Vec::from_iter((0..DOCUMENTS).map(|it| Op::delete(it.to_string()))),
     )];
     let (transact, attempt) = (Transact { legs, ..Transact::default() }, attempt(account));
-    let work = Work { attempt, deadline, transact, own: 1, accounts: 2 };
+    let work = Work { attempt, deadline, transact: transact.into(), own: 1, accounts: 2 };
     let role = Role::Away { home: "home".into(), place: 1 };
     submit(group, Step::Prepare(Prepare { work, role }, Vec::new()).to_request("-".into()));
 }

@@ -68,7 +68,13 @@ impl<T> Desk<T> {
         let task = match request.ops.pop().and_then(|op| op.kind) {
             Some(Kind::Transact(transact)) if writes => {
                 let accounts = transact.legs.iter().filter(|leg| leg.writes()).count() as u32;
-                let work = Work { attempt, deadline, transact, own: parts[0].mask(), accounts };
+                let work = Work {
+                    attempt,
+                    deadline,
+                    transact: transact.into(),
+                    own: parts[0].mask(),
+                    accounts,
+                };
                 if parts.len() == 1 {
                     return self.begin_at_home(
                         group,

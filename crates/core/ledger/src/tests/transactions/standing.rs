@@ -46,7 +46,13 @@ fn payment(number: u64, expiry: u64) -> Step {
     let payer = Leg::new(format!("payer{}", number % 300), [Op::add("balance", -1, None)]);
     let legs = vec![payer, Leg::new("far", [Op::add("balance", 1, None)])];
     let transact = Transact { legs, memo: vec![b'm'; 200].into() };
-    let work = Work { attempt: attempt(number), deadline: 9, transact, own: 1, accounts: 2 };
+    let work = Work {
+        attempt: attempt(number),
+        deadline: 9,
+        transact: transact.into(),
+        own: 1,
+        accounts: 2,
+    };
     Step::Pay(Payment { work, prepares: [ID][..].into(), expiry })
 }
 
