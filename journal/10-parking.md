@@ -1,6 +1,6 @@
 # What an idle replica costs
 
-**Status:** in use. Entries that do not fit in memory now [go to disk](13-catch-up.md) before a snapshot is needed.
+**Status:** in use, though a member now [parks in place](191-parking-in-place.md). Entries that do not fit in memory now [go to disk](13-catch-up.md) before a snapshot is needed.
 
 **Problem.** A node has 240,000 replicas, and at 20,000 replica-writes a second nearly all are idle at any moment. It must
 stay within 2 GiB, and use under 2% of a core when nothing happens. A resident raft-rs group takes 2 KB, and 7 to 10 after a burst.

@@ -1,7 +1,7 @@
 //! One member of one consensus group, free of I/O and of ticks.
 //!
 //! A [`Replica`] takes [`Input`]s in turns and returns [`Effects`]. It asks for a timer only while
-//! it has unfinished work, and between writes it is parked in a few hundred bytes. Its entries and
+//! it has unfinished work, and between writes it is parked in about a kilobyte. Its entries and
 //! reads go, as [`Task`]s, to the group's [`Applier`]. That may block on the disk, and so
 //! runs elsewhere, but for small work that needs only memory.
 //!
