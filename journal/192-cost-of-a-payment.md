@@ -16,5 +16,5 @@ Together with cheaper keys for locks and records, that took a payment to **716,0
 
 ## What is left
 
-A payment still allocates several hundred times, mostly to decode steps and records that are then read once. Reading those in place, as [a posting's operations are](67-ledger-on-borrowed-bytes.md),
+A payment still allocates 484 times, mostly to decode steps and records that are then read once. Reading those in place, as [a posting's operations are](67-ledger-on-borrowed-bytes.md),
 should gain about a fifth. Fewer entries gain more, and that is what a standing prepare gives a busy account.

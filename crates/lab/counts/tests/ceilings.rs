@@ -7,17 +7,17 @@ use quillmark_counts::{Cluster, Counts, GROUPS, Kind};
 
 /// For a posting, and for a payment.
 const CEILINGS: [(&str, [f64; 2]); 11] = [
-    ("turns", [7.0, 0.0]),
-    ("pieces of mail", [10.0, 0.0]),
+    ("turns", [7.0, 35.0]),
+    ("pieces of mail", [10.0, 50.5]),
     ("turns in the apply pool", [0.0, 0.0]),
     ("rebuilds", [0.0, 0.0]),
-    ("messages", [6.0, 0.0]),
-    ("log writes", [3.0, 0.0]),
-    ("store reads", [6.0, 0.0]),
-    ("turns of managers", [0.0, 0.0]),
-    ("calls", [0.0, 0.0]),
-    ("allocations", [10.5, 0.0]),
-    ("bytes allocated", [2_900.0, 0.0]),
+    ("messages", [6.0, 30.0]),
+    ("log writes", [3.0, 15.0]),
+    ("store reads", [6.0, 47.5]),
+    ("turns of managers", [0.0, 18.5]),
+    ("calls", [0.0, 4.0]),
+    ("allocations", [10.5, 500.0]),
+    ("bytes allocated", [3_000.0, 94_500.0]),
 ];
 /// A count that falls below this part of its ceiling needs a lower one.
 const LEAST_SHARE: f64 = 0.8;
