@@ -40,6 +40,7 @@ These are counts for one posting by `scripts/count-instructions`, without link-t
 | Rare cases moved out of line, and lists of members that are not built | 84,464 | 4,800 | 2,089 | 13 |
 | One entry held without a vector | 84,314 | 150 | 2,076 | 10 |
 | Messages passed by reference | 82,831 | 1,500 | 2,059 | 10 |
+| [Fewer searches among a draft's keys](192-cost-of-a-payment.md) | 82,340 | 500 | 2,084 | 10 |
 
 Two things make the gain in a node smaller than this. Link-time optimisation already did some of the inlining, and took 0.3.1 to 112,000.
 And these counts use glibc's allocator, whose calls cost more than those of the node's jemalloc.
@@ -52,7 +53,7 @@ The aims were 60,000 instructions and 1,200 cache lines. **Both are missed.** Th
 of the instructions are hashes that stored formats fix. The profile is flat: no function of ours has 4% of the whole.
 
 Most of the lines that remain are only partly used, since rare branches lie between the usual ones. A compiler profile sorts those out better than hands can.
-With one, the last row became **69,856 instructions in 1,499 lines.** That profile came from the counted loop itself, so it is a best case.
+With one, the 82,831 became **69,856 instructions in 1,499 lines.** That profile came from the counted loop itself, so it is a best case.
 
 ## Options that were not taken
 

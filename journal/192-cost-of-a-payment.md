@@ -14,6 +14,8 @@ Each replica encoded the transaction's legs again for every digest and for every
 The legs now keep their encoding (`Encoded`), which is dropped if they are changed. A step's usual reply is written without prost, and a property test compares the two.
 Together with cheaper keys for locks and records, that took a payment to **716,000 instructions.** No stored byte changes, since only nodes encode steps, and they use prost.
 
+A filter of one word then spared most searches among the keys of an entry, and a draft of under 24 changes lost its own filter. That left **705,000,** and took 500 from a posting.
+
 ## What is left
 
 A payment still allocates 484 times, mostly to decode steps and records that are then read once. Reading those in place, as [a posting's operations are](67-ledger-on-borrowed-bytes.md),

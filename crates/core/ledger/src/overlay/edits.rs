@@ -30,6 +30,8 @@ pub(crate) struct Edits {
     /// The values that were read.
     read: Vec<u8>,
     keys: Vec<Key>,
+    /// A Bloom filter of those, in which each has one bit. It spares most searches for a key that is new.
+    seen: u64,
     /// Finds all but the first few.
     table: HashTable<u32>,
     /// What each change replaced.
@@ -72,6 +74,7 @@ impl Edits {
             return slot;
         }
         let (place, bytes) = (self.keys.len(), start..self.own.len());
+        self.seen |= bit_of(hash);
         self.keys.push(Key { bytes, hash, value: Value::Unknown, old_weight: None });
         if place >= UNHASHED_KEYS {
             self.table.insert_unique(hash, place as u32, |&it| self.keys[it as usize].hash);
@@ -81,6 +84,11 @@ impl Edits {
 
     #[inline]
     pub(super) fn find(&self, key: &[u8], hash: u64) -> Option<Slot> {
+        if self.seen & bit_of(hash) == 0 { None } else { self.search(key, hash) }
+    }
+
+    #[inline(never)]
+    fn search(&self, key: &[u8], hash: u64) -> Option<Slot> {
         let is_it = |it: &Key| it.hash == hash && self.own[it.bytes.clone()] == *key;
         let table = Some(&self.table).filter(|it| !it.is_empty());
         let hashed = || table?.find(hash, |&it| is_it(&self.keys[it as usize])).copied();
@@ -216,6 +224,11 @@ impl Edits {
     }
 }
 
+#[inline]
+fn bit_of(hash: u64) -> u64 {
+    1 << (hash % 64)
+}
+
 /// A number that sorts as the first eight bytes of `key` do.
 #[inline]
 fn front_of(key: &[u8]) -> u64 {
@@ -234,6 +247,7 @@ impl Reusable for Edits {
         self.own.clear();
         self.read.clear();
         self.keys.clear();
+        self.seen = 0;
         self.table.clear();
         self.undo.clear();
         let slots = self.keys.capacity() + self.undo.capacity();

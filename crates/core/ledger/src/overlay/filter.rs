@@ -1,7 +1,7 @@
 //! Spares the search of a large draft for a key that it has not changed.
 
 /// So few changes are searched as quickly.
-pub(super) const MIN_CHANGES: usize = 8;
+pub(super) const MIN_CHANGES: usize = 24;
 const KEYS_PER_WORD: usize = 4;
 
 /// A Bloom filter in which each key has three bits of one word. An empty one may contain anything.
