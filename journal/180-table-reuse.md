@@ -40,12 +40,22 @@ The spool wrote nothing, and checkpoints have no files of their own. A table fro
 | Reuse the largest spare, and cut it to size | A prototype cut a commit's p99 by 34 to 40%. Cutting still freed 0.15 to 0.2 bytes for each one written. |
 | Hold a table in memory until its size is known | Not built. Two dozen writers could hold 32 MiB each, and would then write in bursts. |
 | Pad a table to the size of its spare | Not built. The padding would keep deleted data for as long as the table lives. |
-| **Forecast each table's size, and take the largest spare that it will fill** | Built. |
+| Forecast each table's size, and take the largest spare that it is sure to fill | Built first. Spares then only grow, so the large ones piled up: see below. |
+| **Forecast its size, and take the nearest spare** | Built. |
 
 ## The choice
 
 A `FileSystem` under RocksDB renames a deleted table to a spare. A job's output is forecast from its input, by the ratio of the last few jobs of its kind on its table.
 Spares that nobody wants are freed in steps as before, but only when they are ten minutes old, or exceed the reserve, or the log is quiet. So a storm need free nothing but the ends of a few tables.
+
+Overwrites of 64 full groups ran on a crowded machine, once for each policy. Spares were kept for ten minutes, as beside a busy log.
+
+| Policy | Written, GiB | Spares taken, GiB | Cut off spares, MiB | Spares that waited, in MB every 15 s |
+|---|---|---|---|---|
+| The largest that is filled | 4.0 | 2.8 | 7 | 23, 180, 213, 274, 275, 602, 646, 669 |
+| **The nearest** | 3.3 | 2.8 | 30 | 5, 37, 0, 0, 240, 107, 25, 260 |
+
+The first looked better, but it only put the freeing off: a table that recurs at one size never took a spare of its own kind. The second frees 0.009 bytes for each one written, and its spares keep running out.
 
 Freeing and writing share one token bucket of 128 MB/s, which the governor scales. A freed byte counts as four. Flushes and incoming copies are charged and never wait.
 Freeing waits, and so does a merge with little debt, for 8 ms a request at most. The bucket's own gain has not been measured.

@@ -44,5 +44,5 @@ pub use inbox::Inbox;
 pub use lane::{Lane, current_lane};
 pub use pool::Pool;
 pub use router::Router;
-pub use table::prefetch;
+pub use table::{prefetch, prefetch_from};
 pub use worker::Handler;

@@ -124,10 +124,11 @@ pub(crate) fn prefetch_lines<T>(value: &T) {
     prefetch_from(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
+/// Asks for `bytes` from `start` on, which need not be valid.
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "the standard library has no stable, portable prefetch")]
 #[inline]
-fn prefetch_from(start: *const i8, bytes: usize) {
+pub fn prefetch_from(start: *const i8, bytes: usize) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     for offset in (0..bytes).step_by(CACHE_LINE_BYTES) {
         // SAFETY: every x86-64 processor has the instruction, and it faults on no address.
@@ -137,7 +138,7 @@ fn prefetch_from(start: *const i8, bytes: usize) {
 
 /// Does nothing on this processor.
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch_from(_: *const i8, _: usize) {}
+pub fn prefetch_from(_: *const i8, _: usize) {}
 
 #[cfg(test)]
 mod tests {

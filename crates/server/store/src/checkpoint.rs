@@ -16,13 +16,15 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet, hash_map::Entry as Slot},
-    mem,
+    hint, mem,
     sync::Arc,
     time::Duration,
 };
 
 /// A group's record is pruned each time it has grown by this much.
 const PRUNE_BYTES: usize = 8 << 10;
+/// In the calm they hold a few dozen records.
+const PREFETCHED_COMMITS: usize = 8;
 /// Between two checkpoints, large records that have not grown again are pruned this many times.
 const REVISITS: u64 = 8;
 /// How long a checkpoint waits for a flush that would happen anyway.
@@ -96,8 +98,11 @@ impl Checkpointer {
     pub(crate) fn turn(&mut self, backlog: &Backlog, stream: &Arc<Stream>) -> Option<()> {
         let revisits_before = self.revisits_due();
         let limit = (!self.large.is_empty()).then_some(RELEASE_INTERVAL);
-        for commit in backlog.take(limit)? {
-            self.fold(&commit).expect("a commit decodes as it was encoded");
+        for commits in backlog.take(limit)?.chunks(PREFETCHED_COMMITS) {
+            self.prefetch(commits);
+            for commit in commits {
+                self.fold(commit).expect("a commit decodes as it was encoded");
+            }
         }
         self.state.engine().note_logged(mem::take(&mut self.new_bytes));
         if backlog.take_wish(self.index) || self.bytes >= self.interval {
@@ -108,6 +113,14 @@ impl Checkpointer {
             self.release();
         }
         Some(())
+    }
+
+    /// Each record is of another group, whose progress and ballot are in no cache. Here those waits overlap.
+    fn prefetch(&self, commits: &[Synced<Box<[u8]>>]) {
+        let records = commits.iter().flat_map(|it| Record::all_in(&it.records)).flatten();
+        let groups = Vec::from_iter(records.filter_map(|it| Some(it.outline?.group)));
+        self.state.engine().prefetch_progress(&groups);
+        groups.iter().for_each(|group| _ = hint::black_box(self.ballots.get(group)));
     }
 
     fn revisits_due(&self) -> u64 {

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use quillmark_store::{Options, State, Store};
+use quillmark_telemetry::Telemetry;
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::{
     path::PathBuf,
@@ -101,8 +102,11 @@ fn main() {
     usage::evict(directory);
     let started = Instant::now();
     let options = Options::fitting(1, arguments.memory.as_u64() / 8 * 5, directory);
-    let (store, recovered) =
-        Store::open(directory, options, Arc::default()).unwrap_or_else(|error| panic!("{error}"));
+    // No log runs here, and a real one would be busy.
+    let options = Options { idle_spare_lifetime: Duration::from_secs(600), ..options };
+    let telemetry = Arc::<Telemetry>::default();
+    let (store, recovered) = Store::open(directory, options, telemetry.clone())
+        .unwrap_or_else(|error| panic!("{error}"));
     let present = Vec::from_iter(recovered.groups.keys().copied());
     let groups = present.len() as u64;
     drop(recovered);
@@ -119,6 +123,10 @@ fn main() {
     flush(state);
     let (disk, peak) = (ByteSize(usage::size(directory)), ByteSize(usage::peak_memory()));
     println!("{disk} on disk, peak memory {peak}");
+    for (name, bytes) in telemetry.counters().into_iter().filter(|it| it.0.ends_with("bytes_total"))
+    {
+        println!("{name}: {}", ByteSize(bytes));
+    }
     quillmark_store::exit_at_once(0);
 }
 

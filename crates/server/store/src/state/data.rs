@@ -27,7 +27,7 @@ fn encode_key(group: GroupId, copy: CopyId, key: &[u8]) -> SmallKey {
 impl State {
     /// Begins to bring what these groups' reads and writes look at first into the processor's cache.
     pub fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone) {
-        self.engine().buffer.prefetch(groups);
+        self.engine().buffer.prefetch(groups, true);
     }
 
     fn advance(

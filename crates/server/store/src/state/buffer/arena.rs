@@ -11,7 +11,7 @@ use std::{iter, mem};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// About what a posting takes.
-const USUAL_WRITE_BYTES: usize = 640;
+pub(super) const USUAL_WRITE_BYTES: usize = 640;
 
 /// Where a write is: a chunk's number, and an offset within it. Zero is nowhere.
 pub(super) type Address = u32;
@@ -138,9 +138,8 @@ impl Arena {
         })
     }
 
-    pub(super) fn prefetch_end(&mut self) {
-        let rest = self.open.spare_capacity_mut();
-        prefetch(&rest[..rest.len().min(USUAL_WRITE_BYTES)]);
+    pub(super) fn end(&self) -> *const i8 {
+        self.open.as_ptr_range().end.cast()
     }
 
     pub(super) fn change(&self, place: Place) -> ChangeRef<'_> {

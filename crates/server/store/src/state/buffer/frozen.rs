@@ -9,8 +9,8 @@ use quillmark_model::{PackedChanges, section};
 use quillmark_scheduler::prefetch;
 use std::sync::Arc;
 
-/// Memory is asked for so many changes before it is used.
-const AHEAD: usize = 8;
+/// Memory is asked for so many changes at a time, one such batch before it is used.
+const AHEAD: usize = 16;
 /// Beyond this much of one, the processor reads ahead by itself.
 const FETCHED_BYTES: usize = 512;
 
@@ -81,11 +81,12 @@ impl Share<'_> {
         show(&changes, &mut add);
 
         data.sort_unstable_by_key(|it| u128::from(it.copy) << 32 | u128::from(it.number));
-        let (mut ahead, mut key) = (data.iter().skip(AHEAD), Vec::new());
+        let (mut place, mut key) = (0, Vec::new());
         for copy in data.chunk_by(|one, next| one.copy == next.copy) {
             changes.clear();
             for stretch in copy {
-                ahead.next().into_iter().for_each(|it| fetch(it.packed));
+                fetch_ahead(&data, place, |it| it.packed);
+                place += 1;
                 for change in PackedChanges::new(stretch.packed) {
                     changes.push(Numbered::new(changes.len() as u32, change));
                 }
@@ -125,15 +126,19 @@ fn cancel_out(changes: &[Numbered<'_>]) -> bool {
 }
 
 fn show(changes: &[Numbered<'_>], mut add: impl FnMut(&[u8], Option<&[u8]>)) {
-    let mut ahead = changes.iter().skip(AHEAD).map(|it| it.change);
-    for &Numbered { change: (key, value), .. } in changes {
-        if let Some((key, value)) = ahead.next() {
-            [key, value.unwrap_or(key)].into_iter().for_each(fetch);
-        }
+    for (place, &Numbered { change: (key, value), .. }) in changes.iter().enumerate() {
+        // A key lies just before its value.
+        fetch_ahead(changes, place, |it| it.change.1.unwrap_or(it.change.0));
         add(key, value);
     }
 }
 
-fn fetch(bytes: &[u8]) {
-    prefetch(&bytes[..bytes.len().min(FETCHED_BYTES)]);
+/// Each item is on another page, and the processor waits for a page's address even to prefetch from it.
+/// Those waits overlap only if the requests come one right after another.
+fn fetch_ahead<'a, T>(items: &[T], place: usize, bytes: impl Fn(&T) -> &'a [u8]) {
+    if place.is_multiple_of(AHEAD) {
+        let next = || items.iter().skip(place + AHEAD).take(AHEAD).map(&bytes);
+        next().for_each(|it| prefetch(&it[..0]));
+        next().for_each(|it| prefetch(&it[..it.len().min(FETCHED_BYTES)]));
+    }
 }

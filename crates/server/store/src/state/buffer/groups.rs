@@ -4,8 +4,9 @@
 
 use super::{STRIPES, layer::Chain};
 use quillmark_model::{CopyId, GroupId, ReplicaId};
-use quillmark_scheduler::prefetch;
 use std::{mem, num::NonZeroU64};
+
+pub(super) const SLOT_BYTES: usize = size_of::<Slot>();
 
 /// Open addressing, with at least a quarter of the slots vacant.
 #[derive(Default)]
@@ -44,8 +45,8 @@ impl Groups {
         self.slots.iter_mut().filter(|slot| slot.0 != 0).map(|slot| &mut slot.1)
     }
 
-    pub(super) fn prefetch(&self, id: GroupId) {
-        self.slots.get(self.home(key_of(id))).into_iter().for_each(|slot| prefetch(&slot.1.chains));
+    pub(super) fn place(&self, id: GroupId) -> *const i8 {
+        self.slots.as_ptr().wrapping_add(self.home(key_of(id))).cast()
     }
 
     /// Forgets the groups that have gone, and leaves at least half of the slots vacant.

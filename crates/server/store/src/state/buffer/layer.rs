@@ -107,8 +107,8 @@ impl Layer {
         self.arena.writes()
     }
 
-    pub(super) fn prefetch_end(&mut self) {
-        self.arena.prefetch_end();
+    pub(super) fn end(&self) -> *const i8 {
+        self.arena.end()
     }
 
     pub(super) fn give_back(self, pool: &Pool) {

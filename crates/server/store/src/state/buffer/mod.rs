@@ -24,7 +24,8 @@ use frozen::Frozen;
 use parking_lot::{Mutex, MutexGuard};
 use pool::Pool;
 use quillmark_model::GroupId;
-use quillmark_scheduler::prefetch;
+use quillmark_scheduler::{prefetch, prefetch_from};
+use smallvec::SmallVec;
 use std::sync::{
     Arc,
     atomic::{
@@ -123,10 +124,15 @@ impl Buffer {
         lock_soon(self.lock_of(group))
     }
 
-    pub(super) fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone) {
+    /// Taking a lock waits for every earlier request to memory. So the addresses are all found first, and
+    /// asked for afterwards, which lets those waits overlap.
+    pub(super) fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone, to_write: bool) {
         groups.clone().for_each(|group| prefetch(self.lock_of(group)));
-        for group in groups {
-            self.lock_of(group).try_lock().into_iter().for_each(|mut it| it.prefetch(group));
+        let find = |group| Some(self.lock_of(group).try_lock()?.places(group));
+        let places: SmallVec<[_; 32]> = groups.filter_map(find).collect();
+        places.iter().for_each(|it| prefetch_from(it.0, groups::SLOT_BYTES));
+        for bytes in [1, arena::USUAL_WRITE_BYTES].into_iter().filter(|_| to_write) {
+            places.iter().for_each(|it| prefetch_from(it.1, bytes));
         }
     }
 

@@ -138,10 +138,9 @@ impl Stripe {
         }
     }
 
-    /// Asks for the memory that the group's next write will use.
-    pub(super) fn prefetch(&mut self, group: GroupId) {
-        self.groups.prefetch(group);
-        self.active.prefetch_end();
+    /// Where the group's slot is likely to be, and where the next write will go. They are only for prefetching.
+    pub(super) fn places(&self, group: GroupId) -> (*const i8, *const i8) {
+        (self.groups.place(group), self.active.end())
     }
 
     /// The active one, and the frozen.

@@ -106,6 +106,11 @@ impl Engine {
         })
     }
 
+    /// Begins to bring what [`Engine::progress`] looks at into the processor's cache.
+    pub(crate) fn prefetch_progress(&self, groups: &[GroupId]) {
+        self.buffer.prefetch(groups.iter().copied(), false);
+    }
+
     pub(crate) fn set(&self, key: Key, value: &impl Serialize) {
         self.set_together(key.owner(), [setting(key, value)]);
     }

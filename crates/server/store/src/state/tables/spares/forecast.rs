@@ -7,8 +7,6 @@ use crate::state::keys::TABLES;
 use parking_lot::Mutex;
 use std::cell::Cell;
 
-const PAGE_BYTES: u64 = 4096;
-
 /// What writes tables.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Writer {
@@ -63,12 +61,10 @@ pub(super) fn note_written(bytes: u64) {
         .set(Progress { written_bytes: PROGRESS.get().written_bytes + bytes, ..PROGRESS.get() });
 }
 
-/// The largest spare that this thread's next table is likely to fill, or nearly. A full table is a
-/// little larger than its data, by its index and filter.
+/// About how large this thread's next table will be.
 pub(super) fn next_table_bytes() -> u64 {
     let Progress { expected_bytes, written_bytes, file_bytes } = PROGRESS.get();
-    let left = expected_bytes.saturating_sub(written_bytes) / 16 * 15;
-    left.min(file_bytes.saturating_add(file_bytes / 8)).max(1).next_multiple_of(PAGE_BYTES)
+    expected_bytes.saturating_sub(written_bytes).min(file_bytes)
 }
 
 #[cfg(test)]
@@ -89,8 +85,8 @@ mod tests {
                 expected
             })
         };
-        assert_eq!(forecasts.during(job, write), [PAGE_BYTES; 3]);
-        assert_eq!(forecasts.during(job, write), [9 * MIB, 9 * MIB, 15 * MIB / 4]);
-        assert_eq!(forecasts.during(Job { table: 3, ..job }, write), [PAGE_BYTES; 3]);
+        assert_eq!(forecasts.during(job, write), [0; 3]);
+        assert_eq!(forecasts.during(job, write), [8 * MIB, 8 * MIB, 4 * MIB]);
+        assert_eq!(forecasts.during(Job { table: 3, ..job }, write), [0; 3]);
     }
 }

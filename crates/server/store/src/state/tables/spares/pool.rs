@@ -7,6 +7,7 @@ use std::{
 
 /// Each takes an inode, and a place in every listing of the directory.
 const MAX_SPARES: usize = 2048;
+const PAGE_BYTES: u64 = 4096;
 
 /// Spares are numbered in the order in which they were made.
 pub(crate) type Ticket = u64;
@@ -55,10 +56,12 @@ impl Pool {
         (self.bytes, self.next_ticket) = (self.bytes + bytes, ticket + 1);
     }
 
-    /// The largest that has at most `bytes`. A file grows more cheaply than it shrinks. But one that
-    /// would have to double is left for a smaller table, or the small spares would run out.
+    /// The one that is nearest to `bytes`, unless it would have to double, or lose over an eighth.
+    /// If spares only ever grew, the large ones would pile up, and be freed whole.
     pub(super) fn take_fitting(&mut self, bytes: u64) -> Option<Spare> {
-        let &(size, _) = self.by_size.range((bytes / 2, 0)..=(bytes, Ticket::MAX)).next_back()?;
+        let below = self.by_size.range((bytes / 2, 0)..(bytes, 0)).next_back();
+        let above = self.by_size.range((bytes, 0)..(bytes + bytes / 8 + PAGE_BYTES, 0)).next();
+        let &(size, _) = below.into_iter().chain(above).min_by_key(|it| it.0.abs_diff(bytes))?;
         let &(_, oldest) = self.by_size.range((size, 0)..).next()?;
         self.take(oldest)
     }
@@ -112,10 +115,10 @@ mod tests {
     }
 
     #[test]
-    fn a_table_takes_the_largest_spare_that_it_fills_unless_that_would_double() {
-        let mut pool = pool_of(&[10, 60, 90, 110], Instant::now());
-        let taken = [100, 100, 100, 0].map(|bytes| pool.take_fitting(bytes).map(|it| it.bytes));
-        assert_eq!((taken, pool.bytes()), ([Some(90), Some(60), None, None], 120));
+    fn a_table_takes_the_nearest_spare_unless_that_is_far_off() {
+        let mut pool = pool_of(&[10, 60, 90, 104, 120].map(|it| it << 20), Instant::now());
+        let taken = [(); 4].map(|()| pool.take_fitting(100 << 20).map(|it| it.bytes >> 20));
+        assert_eq!((taken, pool.bytes() >> 20), ([Some(104), Some(90), Some(60), None], 130));
     }
 
     #[test]
