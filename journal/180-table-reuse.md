@@ -62,6 +62,14 @@ Freeing waits, and so does a merge with little debt, for 8 ms a request at most.
 
 Tables are no longer held open a second time, which the old way of freeing them slowly needed.
 
+## The storm afterwards
+
+Three storms ran on a quiet machine, with the first policy. The stressed node's p99 was 4.3 to 4.4 ms in the calm, 5.3 to 6.1 beside the hot groups and 6.0 to 6.1 in the wave. **The cleanup still missed,** at 10.9, 11.3 and 43 ms.
+The disk discarded about 1 MB/s in the two windows before it, and 4.7 to 7.5 in it, where 0.3.1 had discarded 20 on another day.
+
+That is two or three files of the log. The log kept only ten spares, and a checkpoint frees eight at once, as late as the next flush. So on a disk of 32 GiB or more it now keeps 32.
+This cause was read from the code, and has not been confirmed by a trace.
+
 ## What had to stay true
 
 - A file with a second name, in somebody's copy of the directory, is never overwritten or shrunk.

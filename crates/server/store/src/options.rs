@@ -27,6 +27,8 @@ pub struct Options {
     pub merges_per_table: usize,
     /// The size of one log file.
     pub log_file_bytes: u64,
+    /// How many of them may wait to be used again, if that is more than one checkpoint frees.
+    pub spare_log_files: u64,
     /// How much log is written between checkpoints. It bounds the replay at start-up.
     pub checkpoint_bytes: u64,
     /// The memory for the state store's block cache.
@@ -77,6 +79,9 @@ impl Options {
             overlapping_syncs: 3,
             merges_per_table: 5,
             log_file_bytes: checkpoint_bytes / 8,
+            // Under a flood the log's length swings by several checkpoints, as those wait for flushes.
+            // Freeing its files only to make them again would hold up its syncs twice.
+            spare_log_files: if disk_bytes >= 32 << 30 { 32 } else { 0 },
             checkpoint_bytes,
             cache_bytes: memory_bytes.saturating_sub(buffer_bytes).max(16 * MIB) as usize,
             buffer_bytes: buffer_bytes as usize,

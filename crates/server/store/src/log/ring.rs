@@ -20,7 +20,7 @@ use crate::{
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-/// However seldom the checkpoints come.
+/// However seldom the checkpoints come, unless the options allow more.
 const MAX_SPARES: u64 = 10;
 /// Between two requests that fill a spare, while that is ahead of need.
 const FILL_PAUSE: Duration = Duration::from_millis(4);
@@ -46,6 +46,7 @@ impl Sizes {
         let file_bytes = options.log_file_bytes.next_multiple_of(PAGE_BYTES as u64);
         // A checkpoint may come anywhere in a file, and the next may have been made by then.
         let max_spares = (options.checkpoint_bytes.div_ceil(file_bytes) + 2).min(MAX_SPARES);
+        let max_spares = max_spares.max(options.spare_log_files);
         Sizes { file_bytes, max_spares, request_bytes: REQUEST_BYTES as u64 }
     }
 }

@@ -282,3 +282,21 @@ fn a_ring_keeps_no_more_spares_than_it_may() {
         assert!(disk.names().unwrap().len() as u64 <= most + 2, "seed {}", world.seed);
     }
 }
+
+#[test]
+fn a_log_whose_length_swings_by_three_checkpoints_frees_no_file_on_a_large_disk() {
+    let files_after_a_swing = |spare_log_files| {
+        let (log_file_bytes, checkpoint_bytes) = (PAGE, 8 * PAGE);
+        let options = crate::Options::new(1);
+        let options =
+            crate::Options { log_file_bytes, checkpoint_bytes, spare_log_files, ..options };
+        let disk = SimulatedDisk::new(Image::default(), u64::MAX);
+        let ring = Ring::create(Arc::new(disk), Sizes::new(&options));
+        (1..=24).for_each(|index| _ = ring.place(index, PAGE));
+        let before = ring.disk.names().unwrap().len();
+        ring.cut_before(24);
+        while ring.work().is_some() {}
+        (before, ring.disk.names().unwrap().len())
+    };
+    assert_eq!([0, 32].map(files_after_a_swing), [(24, 11), (24, 24)]);
+}
