@@ -15,7 +15,8 @@ use std::{
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A way to damage a copy. One that finds no record to act on does nothing.
+/// A way to damage a copy. One that finds no record to act on does nothing. In a copy that has no entry,
+/// the last number stands in for the last entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
     /// Adds a key that no entry of the log put there.
@@ -71,7 +72,9 @@ impl State {
             Fault::Miscache => section::NUMBERS,
             _ => section::ENTRIES,
         };
-        match (fault, self.last_record(group, section)) {
+        let number =
+            || self.last_record(group, section::NUMBERS).filter(|_| section == section::ENTRIES);
+        match (fault, self.last_record(group, section).or_else(number)) {
             (Fault::Alter, _) => set(&[section, 0xff], Some(encode(&0))),
             (Fault::Stale, _) => _ = faults.losing.lock().insert(group),
             (Fault::Behead, _) => self.behead(group),
