@@ -25,6 +25,21 @@ async fn payments_stay_whole_when_every_node_restarts() {
     pay_through(Cluster::start(3).await, async |cluster| cluster.restart_all().await).await;
 }
 
+#[tokio::test]
+async fn payments_under_standing_prepares_stay_whole_when_their_holder_is_killed() {
+    let mut cluster = Cluster::start(3).await;
+    Payments::sale(&mut cluster, async |cluster, payments| {
+        let count = async || cluster.count(1, "standing_payments_total").await;
+        until("payments take one entry", async || count().await > 100).await;
+        payments.assert_conserved(cluster).await;
+        cluster.kill(1).await;
+    })
+    .await;
+    for node in cluster.nodes.running() {
+        until("all have ended", async || cluster.count(node, "standing_prepares").await == 0).await;
+    }
+}
+
 /// One that prefers the first of `nodes`, and has the others as its followers.
 fn group_on(cluster: &Cluster, nodes: [u32; 3]) -> u64 {
     let map = cluster.client.map();

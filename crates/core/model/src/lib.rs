@@ -2,6 +2,7 @@
 //! traits through which a replica sees everything outside itself.
 
 pub mod account_key;
+mod announcement;
 mod applied;
 mod condition;
 mod cutoffs;
@@ -19,6 +20,7 @@ mod time;
 mod versions;
 mod world;
 
+pub use announcement::{Announcement, Checkpoint};
 pub use applied::{Applied, Change, Data, section};
 pub use condition::{Condition, Strain};
 pub use cutoffs::Cutoffs;

@@ -2,7 +2,7 @@
 //!
 //! This is an allow-list: a peer cannot express a Raft message that is not meant for the wire.
 
-use crate::{Entries, GroupId, Opinion, Position, ReplicaId};
+use crate::{Announcement, BootId, Entries, GroupId, Opinion, Position, ReplicaId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,10 @@ pub enum Body {
     SendSnapshot { to: ReplicaId, least: u64, is_urgent: bool },
     /// How that transfer has ended, or `None` while it goes on.
     SnapshotStatus { to: ReplicaId, ending: Option<Ending> },
+    /// This and the next are for a node, and reach no replica. They go this way because a client waits for them.
+    Announce(Box<Announcement>),
+    /// The sender has noted that `holder`'s announcement, and had this ledger time then.
+    Announced { holder: BootId, serial: u64, time: u64 },
 }
 
 /// How an attempt to send a snapshot has ended.
@@ -86,6 +90,7 @@ impl Envelope {
             Body::Append { entries, .. } => entries.iter().map(|entry| entry.data.len() + 16).sum(),
             Body::Read { requests, .. } => requests.len(),
             Body::ReadChecksums { checksums, .. } => checksums.len() * 8,
+            Body::Announce(it) => it.groups.len() * 8,
             _ => 0,
         };
         64 + payload

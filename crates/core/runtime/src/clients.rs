@@ -1,12 +1,12 @@
 //! Where an admitted request enters its group's mailbox, and where its reply leaves.
 
-use crate::{Handling, Io, Mail, Waiter};
+use crate::{Handling, Io, Mail, Waiter, payments};
 use quillmark_control::Event;
 use quillmark_ledger::{Load, refuse_if_restored};
 use quillmark_model::{GroupId, METADATA_GROUP, World};
-use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
+use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 use quillmark_replica::{Input, redirect};
-use quillmark_transactions::{Event as Managed, is_for_manager};
+use quillmark_transactions::{Event as Managed, is_for_manager, standing::Unbegun};
 
 /// Queueing a request is cheap whatever its size. The work is paced when it is proposed.
 const REQUEST_COST: u32 = 256;
@@ -20,7 +20,7 @@ pub fn submit<I: Io>(
 ) {
     let view = io.view();
     let is_here = |group| view.as_deref().is_some_and(|view| view.own_replica(group).is_some());
-    let mut refused = Vec::new();
+    let (mut refused, mut candidates) = (Vec::new(), Vec::new());
     let for_replicas = requests.into_iter().filter_map(|(group, request, ticket)| {
         if request.restore_epoch != 0 {
             if !may_restore(io, group) {
@@ -36,16 +36,37 @@ pub fn submit<I: Io>(
             refused.push((ticket, refusal.into()));
             return None;
         }
-        if (is_for_manager(&request) || io.is_shut(group) && request.writes()) && is_here(group) {
-            io.manage(Managed::Request { group, request, ticket });
-            return None;
+        if !(is_for_manager(&request) || io.is_shut(group) && request.writes()) {
+            return Some((group, request, ticket));
         }
-        Some((group, request, ticket))
+        match ticket {
+            _ if let Some(answer) = payments::answer_as_neighbour(io, group, &request) => {
+                refused.push((ticket, answer));
+            }
+            _ if !is_here(group) => return Some((group, request, ticket)),
+            Waiter::Client(mut ticket) if may_be_payment(io, group, &request) => {
+                I::leave_untimed(&mut ticket);
+                candidates.push(Unbegun { group, request, ticket });
+            }
+            _ => io.manage(Managed::Request { group, request, ticket }),
+        }
+        None
     });
     submit_to_replicas(io, for_replicas);
+    if !candidates.is_empty() {
+        payments::take(io, candidates);
+    }
     if !refused.is_empty() {
         reply(io, refused);
     }
+}
+
+/// One that would wait for an election, or for a reader, must not keep a busy account's deposits waiting too.
+fn may_be_payment(io: &impl Io, group: GroupId, request: &Request) -> bool {
+    matches!(request.ops[..], [Op { kind: Some(Kind::Transact(_)) }])
+        && io.payments().is_some()
+        && !io.is_shut(group)
+        && io.budget().led_groups.contains(group)
 }
 
 /// A write with a restore epoch can alter the past. No client reaches the metadata group, which has none.
@@ -76,6 +97,7 @@ pub(crate) fn submit_to_replicas<I: Io>(
 pub(crate) fn is_withdrawn<I: Io>(waiter: &Waiter<I::Ticket>) -> bool {
     match waiter {
         Waiter::Client(ticket) => I::is_withdrawn(ticket),
+        Waiter::Payment(it) => I::is_withdrawn(&it.ticket),
         Waiter::Manager(_, caller) => caller.has_left(is_withdrawn::<I>),
         Waiter::ControlPlane(_) | Waiter::Local(_) => false,
     }
@@ -96,7 +118,12 @@ fn mail<I: Io>(
 }
 
 pub(crate) fn reply<I: Io>(io: &I, replies: impl IntoIterator<Item = (Waiter<I::Ticket>, Reply)>) {
+    let mut ended = Vec::new();
     io.reply(replies.into_iter().filter_map(|(waiter, reply)| match waiter {
+        Waiter::Payment(paying) => {
+            ended.push((paying, reply));
+            None
+        }
         Waiter::Client(ticket) => Some((ticket, reply)),
         Waiter::ControlPlane(token) => {
             io.tell(Event::MetadataReply { token, reply });
@@ -111,4 +138,7 @@ pub(crate) fn reply<I: Io>(io: &I, replies: impl IntoIterator<Item = (Waiter<I::
             None
         }
     }));
+    if !ended.is_empty() {
+        payments::end(io, ended);
+    }
 }

@@ -1,6 +1,6 @@
 //! What the wiring needs from the process that runs it.
 
-use crate::{Job, Waiter};
+use crate::{Job, Payments, Waiter};
 use quillmark_control::{Event, FrameFilter, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Stamp, Urgency};
 use quillmark_proto::Reply;
@@ -65,6 +65,14 @@ pub trait Io {
     fn manage(&self, _event: quillmark_transactions::Event<Waiter<Self::Ticket>>) {
         unreachable!("this process takes part in no transaction");
     }
+
+    /// What the node's threads share of standing prepares. Without it, every transaction goes to the manager.
+    fn payments(&self) -> Option<&Payments<Self::Ticket>> {
+        None
+    }
+
+    /// Notes that a client's request may wait for other groups, so that its delay says nothing about this node.
+    fn leave_untimed(_ticket: &mut Self::Ticket) {}
 
     /// Whether the manager wants to see every write to `group`. It is asked for each, and may lag.
     fn is_shut(&self, _group: GroupId) -> bool {

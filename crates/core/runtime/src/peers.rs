@@ -1,6 +1,6 @@
 //! What goes to and arrives from the replicas of other nodes.
 
-use crate::{Handling, Io, Mail};
+use crate::{Handling, Io, Mail, payments};
 use quillmark_control::View;
 use quillmark_model::{Body, EntryKind, Envelope, METADATA_GROUP, NodeId, Stamp, Urgency, World};
 use quillmark_replica::Input;
@@ -39,8 +39,12 @@ pub fn receive(
 ) -> u64 {
     let Some(view) = io.view() else { return 0 };
     let Some(messages) = io.frame_filter().screen(from, stamp, messages) else { return 0 };
-    let (is_log_full, mut shed_for_log) = (io.is_log_full(), 0);
+    let (is_log_full, mut shed_for_log, mut for_node) = (io.is_log_full(), 0, Vec::new());
     let shed_at_mailbox = io.post(messages.into_iter().filter_map(|envelope| {
+        if matches!(envelope.body, Body::Announce(_) | Body::Announced { .. }) {
+            for_node.push(envelope.body);
+            return None;
+        }
         // A mailbox is never freed, so none is made for a group that does not exist.
         let assignment = view.assignment(envelope.group)?;
         if is_log_full && matches!(envelope.body, Body::Append { .. }) {
@@ -61,6 +65,7 @@ pub fn receive(
         };
         Some(Mail { group, message: Input::Message(envelope), cost, handling, is_sheddable: true })
     }));
+    for_node.into_iter().for_each(|body| payments::receive(io, (from, stamp.boot), body));
     shed_for_log + shed_at_mailbox
 }
 

@@ -3,6 +3,7 @@
 use crate::{
     AfterSync, Io, Job, Waiter, Write, appliers,
     clients::{is_withdrawn, reply},
+    payments,
     peers::send_all,
 };
 use quillmark_control::Event;
@@ -82,6 +83,10 @@ fn flush_for_manager<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     for (group, request, ticket, reply) in effects.held.drain(..) {
         io.manage(match ticket {
             Waiter::Manager(token, _) => Managed::Reply { token, reply },
+            Waiter::Payment(paying) => {
+                payments::end(io, vec![(paying, reply)]);
+                continue;
+            }
             ticket => Managed::Held { group, request, ticket },
         });
     }

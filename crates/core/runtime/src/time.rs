@@ -33,7 +33,7 @@ pub fn leaseholders(io: &impl Io) -> Vec<NodeId> {
     io.view().map(|view| view.leaseholders().collect()).unwrap_or_default()
 }
 
-fn steady_unix_micros(io: &impl Io) -> u64 {
+pub(crate) fn steady_unix_micros(io: &impl Io) -> u64 {
     let (time_of_day, now) = (io.view().map(|it| it.time_of_day()).unwrap_or_default(), io.now());
     time_of_day.steady_unix_micros(now, time_of_day.unix_micros(now, io.unix_micros()))
 }

@@ -3,15 +3,16 @@
 use crate::{
     Io, Waiter,
     clients::{is_withdrawn, reply, submit_to_replicas},
+    payments,
     revival::{Log, is_destroyed, own_log, voters},
     time,
 };
 use quillmark_control::{Health, View};
 use quillmark_ledger::Attempt;
 use quillmark_model::{Disk, GroupId, Horizon, Moment, NodeId, ReplicaId, World};
-use quillmark_proto::{Request, limits::check_time};
+use quillmark_proto::{Request, account_hash, limits::check_time};
 use quillmark_transactions::{
-    Action, Event, KnownVoters, MAX_ASKED_GROUPS, Manager, Surroundings, Token, TooFew,
+    Action, Event, KnownVoters, LONGEST_STEP, MAX_ASKED_GROUPS, Manager, Surroundings, Token, TooFew,
     time_for_cut,
 };
 use std::{
@@ -50,11 +51,25 @@ pub fn take_turn<I: Io>(
         groups,
         clock,
         is_stopped: &|group| is_stopped(&view, group),
+        is_lost: &|group| {
+            view.assignment(group).is_some_and(|it| it.replicas().all(|it| is_destroyed(&view, it)))
+        },
+        lacks_room: &|group, account| lacks_room(&view, group, account),
         is_led: &|group| io.budget().led_groups.contains(group),
         is_withdrawn: is_withdrawn::<I>,
     };
     let (mut actions, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+    let mut for_holder = Vec::new();
+    let events = events.into_iter().filter_map(|event| match event {
+        Event::Reply { token, reply } if token.is_for_holder() => {
+            for_holder.push((token, reply));
+            None
+        }
+        other => Some(other),
+    });
     let timer = manager.turn(events, &surroundings, &mut actions);
+    let (calls, holders_timer) = payments::tend(io, for_holder);
+    calls.into_iter().for_each(|(group, step, token)| own.call(group, step, token, LONGEST_STEP));
     for action in actions {
         match action {
             Action::Submit { group, request, token, caller } => {
@@ -70,7 +85,15 @@ pub fn take_turn<I: Io>(
     }
     reply(io, replies);
     submit_to_replicas(io, requests);
-    timer
+    timer.into_iter().chain(holders_timer).min()
+}
+
+fn lacks_room(view: &View, group: GroupId, account: &[u8]) -> bool {
+    let is_full = |id| {
+        view.presence(id).is_some_and(|it| it.is_disk_full)
+            || view.refuses_account(id, account_hash(account))
+    };
+    view.is_room_short() && view.assignment(group).is_some_and(|it| it.replicas().any(is_full))
 }
 
 fn is_stopped(view: &View, group: GroupId) -> bool {

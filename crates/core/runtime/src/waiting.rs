@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quillmark_model::{Envelope, GroupId, LogRecord, Urgency};
 use quillmark_proto::Reply;
-use quillmark_transactions::{Caller, Token};
+use quillmark_transactions::{Caller, Token, standing::Paying};
 
 /// Whoever waits for a request's reply.
 pub enum Waiter<T> {
@@ -13,6 +13,8 @@ pub enum Waiter<T> {
     ControlPlane(u64),
     /// The manager of transactions, and whoever may yet cancel the request.
     Manager(Token, Caller<Waiter<T>>),
+    /// A client whose payment is under standing prepares.
+    Payment(Box<Paying<T>>),
     /// Some other part of the node. This must not block.
     Local(Box<dyn FnOnce(Reply) + Send>),
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 /// How long a step is given whose answer nobody needs, or can wait for.
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_millis(1_200);
 /// How long a step may take at a replica. No group keeps a leader whose commits are that slow.
-pub(crate) const LONGEST_STEP: Duration = Duration::from_secs(10);
+pub const LONGEST_STEP: Duration = Duration::from_secs(10);
 /// A group that has not answered by then is *late*. Its request goes on waiting, but must hold up no other.
 pub const LATE_AFTER: Duration = Duration::from_millis(500);
 /// No deadline is further away.
@@ -29,6 +29,8 @@ pub enum Event<T> {
     Reply { token: Token, reply: Reply },
     /// A group that is led here has run some steps, or begun a term with work left. `time` is its own.
     Progress { group: GroupId, unfinished: Unfinished, time: u64 },
+    /// Nothing but that a turn is due, for the sake of the node's [`Holder`](crate::standing::Holder).
+    Wake,
 }
 
 /// What a manager asks for.
@@ -56,6 +58,20 @@ pub struct Token {
     pub(crate) part: u8,
 }
 
+impl Token {
+    /// No manager's has it.
+    const HOLDERS_PART: u8 = u8::MAX;
+
+    pub(crate) fn for_holder(owner: u64) -> Token {
+        Token { owner, part: Token::HOLDERS_PART }
+    }
+
+    /// Whether its reply is for [`Holder::tend`](crate::standing::Holder::tend), and not for the manager.
+    pub fn is_for_holder(self) -> bool {
+        self.part == Token::HOLDERS_PART
+    }
+}
+
 /// Everything outside a manager, for the length of one turn.
 #[allow(missing_docs)]
 pub struct Surroundings<'a, T> {
@@ -69,6 +85,10 @@ pub struct Surroundings<'a, T> {
     pub clock: &'a Clock,
     /// Whether most of a group's members are down, as far as this node knows.
     pub is_stopped: &'a dyn Fn(GroupId) -> bool,
+    /// Whether all of a group's disks have been declared destroyed.
+    pub is_lost: &'a dyn Fn(GroupId) -> bool,
+    /// Whether some disk of a group has no more room for this account.
+    pub lacks_room: &'a dyn Fn(GroupId, &[u8]) -> bool,
     /// Whether this node's replica of a group takes itself for the leader.
     pub is_led: &'a dyn Fn(GroupId) -> bool,
     /// Whether a request's caller has cancelled it.
@@ -150,6 +170,7 @@ pub(crate) fn accounts_of(step: &Step) -> Vec<Bytes> {
         Step::Look { legs, .. } | Step::LookAgain { legs, .. } => {
             legs.legs.iter().map(|leg| leg.account.clone()).collect()
         }
+        Step::Open(prepare, _) => vec![prepare.payee.account.clone()],
         _ => step.work().iter().flat_map(|it| it.legs()).map(|it| it.1.account.clone()).collect(),
     }
 }

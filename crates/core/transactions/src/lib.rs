@@ -12,6 +12,8 @@
 //! A manager keeps nothing that matters, and repeats no step. If one is lost, or the node dies, an intent
 //! or a decision stays. Its group's leader then finds it in a *search*, and takes the work up from there.
 //! No timer or clock bears on safety.
+//!
+//! A payment to busy accounts skips all this. It goes under [standing] prepares.
 
 mod caller;
 mod calls;
@@ -28,6 +30,7 @@ mod now;
 mod paces;
 mod parts;
 mod results;
+pub mod standing;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -39,7 +42,7 @@ pub use caller::Caller;
 pub use calls::{Calls, Dispatch, Routes};
 pub use clock::Clock;
 pub use holds::{Held, Holds};
-pub use interface::{Action, Event, LATE_AFTER, Surroundings, Token};
+pub use interface::{Action, Event, LATE_AFTER, LONGEST_STEP, Surroundings, Token};
 pub use leases::Leases;
 pub use led_groups::LedGroups;
 pub use manager::{Manager, Thrift, is_for_manager};

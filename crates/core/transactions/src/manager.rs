@@ -13,6 +13,7 @@ use crate::{
     jobs::{Job, Jobs, Weight},
     paces::Paces,
     results::Results,
+    standing,
     tasks::{Coordination, Inquiry, Standing, Task, Tracing},
     watches::{Found, Watches},
     windows::{Arrival, Windows},
@@ -49,14 +50,16 @@ struct Desk<T> {
     gates: Gates<T>,
     watches: Watches,
     confirmations: Confirmations,
+    standing: standing::Watches,
 }
 
 impl<T> Manager<T> {
     /// `name` must differ from that of every other process, so draw it at random.
     pub fn new(name: u64, thrift: Thrift) -> Manager<T> {
         let (jobs, windows, vacated, results, gates, watches, confirmations) = Default::default();
+        let standing = Default::default();
         let desk =
-            Desk { name, thrift, jobs, windows, vacated, results, gates, watches, confirmations };
+            Desk { name, thrift, jobs, windows, vacated, results, gates, watches, confirmations, standing };
         Manager { last_owner: 0, paces: Paces::default(), patience: LATE_AFTER, desk }
     }
 
@@ -81,38 +84,46 @@ impl<T> Manager<T> {
         }
         while let Some(group) = desk.gates.timers.take_due(outside.now) {
             for passage in
-                desk.gates.tend(group, desk.watches.blocked_for(group, outside.now), turn)
+                desk.gates.tend(group, desk.blocked_for(group, outside.now), turn)
             {
                 desk.leave_replica(passage, Refusal::held(true).into(), turn);
             }
         }
         desk.watches.ring(turn);
+        desk.standing.ring(turn);
         desk.inspect_tasks(turn);
         desk.windows.ring(turn);
         desk.fill_room(turn);
         let others = [desk.gates.looks.fill_room(turn), desk.jobs.timer(outside.now)];
-        let timers = [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers];
+        let timers = [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers, &desk.standing.timers];
         timers.into_iter().map(|it| it.next()).chain(others).flatten().min()
     }
 
     /// How many transactions, statements and leftovers it is seeing to.
     pub fn tasks(&self) -> usize {
-        self.desk.jobs.len()
+        self.desk.jobs.len() + self.desk.standing.recoveries()
+    }
+
+    /// How many recoveries of standing prepares it has begun since the last call.
+    pub fn take_recoveries(&mut self) -> u64 {
+        std::mem::take(&mut self.desk.standing.begun)
     }
 
     /// The groups that this node leads or has led, and whose intents have outlasted several inquiries, ascending.
     pub fn stuck_groups(&self) -> impl ExactSizeIterator<Item = GroupId> {
-        self.desk.watches.stuck.iter().copied()
+        let Desk { watches, standing, .. } = &self.desk;
+        Vec::from_iter(watches.stuck.union(&standing.stuck).copied()).into_iter()
     }
 
     /// Whether it holds nothing at all.
     pub fn is_idle(&self) -> bool {
-        let Desk { jobs, windows, results, gates, watches, .. } = &self.desk;
+        let Desk { jobs, windows, results, gates, watches, standing, .. } = &self.desk;
         jobs.is_idle()
             && results.is_idle()
             && windows.is_idle()
             && gates.is_idle()
             && watches.is_idle()
+            && standing.is_idle()
     }
 }
 
@@ -140,8 +151,15 @@ impl<T> Desk<T> {
                     self.gates.note_progress(group, turn);
                 }
                 self.watches.note(group, unfinished, time, turn.outside.now);
+                self.standing.note(group, unfinished.standing_from, turn.outside.now);
             }
+            Event::Wake => {}
         }
+    }
+
+    /// For how long the group has had an intent or a standing prepare that nobody is known to be ending.
+    fn blocked_for(&self, group: GroupId, now: Moment) -> Duration {
+        self.watches.blocked_for(group, now).max(self.standing.blocked_for(group, now))
     }
 
     /// Takes a step, or a write to a group that is shut.
@@ -210,7 +228,8 @@ impl<T> Desk<T> {
     fn leave_replica(&mut self, passage: Passage<T>, reply: Reply, turn: &mut Turn<'_, T>) {
         let reply = passage.explain(reply, turn.outside.unix_micros);
         let took = turn.outside.now - passage.submitted_at;
-        let blocked_for = self.watches.blocked_for(passage.group, turn.outside.now);
+        let blocked_for = self.blocked_for(passage.group, turn.outside.now);
+        let reply = self.gates.add_demand(&passage, reply, blocked_for, turn);
         match self.gates.hear(passage, &reply, blocked_for, turn) {
             Some(Asker::Outside(caller)) => turn.reply(caller.take(), reply),
             Some(Asker::Task(token, _)) => {
@@ -226,6 +245,9 @@ impl<T> Desk<T> {
     }
 
     fn hear(&mut self, token: Token, mut reply: Reply, turn: &mut Turn<'_, T>) {
+        if self.standing.hear(token, &reply, turn) {
+            return;
+        }
         if let Some((group, leftovers)) = self.watches.hear(token, &reply, turn) {
             leftovers.into_iter().for_each(|leftover| self.take_up(group, leftover, turn));
         }

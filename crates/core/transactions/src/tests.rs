@@ -42,6 +42,8 @@ fn turn_amid(
         groups: 1 << 20,
         clock,
         is_stopped,
+        is_lost: &|_| false,
+        lacks_room: &|_, _| false,
         is_led: &|_| true,
         is_withdrawn,
     };

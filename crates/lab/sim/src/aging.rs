@@ -23,7 +23,10 @@ impl Simulation {
         let kept_for = Duration::from_secs(self.rng.pick(&[1, 1, 2, 5, 30, 86_400]));
         match self.rng.within(0..100) {
             0..12 => self.command("commands: keep", Change::KeepHistory(kept_for).into()),
-            12..14 => self.command("commands: expire", Change::ExpireHistory(time).into()),
+            12..14 => {
+ let time = self.may_expire_through(time);
+ self.command("commands: expire", Change::ExpireHistory(time).into())
+}
             14..17 => {
                 let is_taken = self.hold_history(node, time);
                 self.counts.add("aging: holds", is_taken.into());

@@ -58,9 +58,18 @@ impl Simulation {
         }
     }
 
+    /// The server first waits for the feed's watermark, since the payers' history is the outbox of their credits.
+    pub(crate) fn may_expire_through(&mut self, wanted: u64) -> u64 {
+        match self.scenario.trade.as_ref().and_then(|it| it.standing) {
+            Some(_) => wanted.min(self.oracle.watermark(self.scenario.groups)),
+            None => wanted,
+        }
+    }
+
     fn expire_history(&mut self) {
         let [all, plain] =
             [256, 32].map(|ago| self.oracle.books.some_time(self.rng.duration(1..ago)));
+        let all = self.may_expire_through(all);
         self.oracle.books.allow_expiry(all, plain);
         if self.rng.percent(30) {
             self.command("commands: expire", Change::ExpireHistory(all).into());

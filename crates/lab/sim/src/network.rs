@@ -96,7 +96,8 @@ impl Simulation {
     }
 
     pub(crate) fn send(&mut self, node: NodeId, envelope: Envelope, urgency: Urgency) {
-        if !self.is_ghost(node) {
+        let is_for_node = matches!(envelope.body, Body::Announce(_) | Body::Announced { .. });
+        if !self.is_ghost(node) && !is_for_node {
             self.oracle.sent(&envelope);
         }
         // A mark, which follows the fence, must be sure to follow every promise to that disk.

@@ -118,6 +118,11 @@ impl Simulation {
         if SEEDS_WITH_WRONG_CLOCKS.contains(&seed) {
             scenario.add_wrong_clocks(&mut rng);
         }
+        // A third have none, and so try the other path harder. Tests pin two more seeds for bugs of that path.
+        let has_standing = seed % 3 != 2 && ![170_000_128, 175_000_254].contains(&seed);
+        if let Some(trade) = scenario.trade.as_mut().filter(|_| has_standing) {
+            trade.add_standing_prepares(&mut rng);
+        }
         let mut oracle = Oracle::default();
         oracle.history.has_only_probes = scenario.trade.is_some();
         oracle.history.has_scans = scenario.has_damage();
@@ -183,6 +188,8 @@ impl Simulation {
             });
             if stranded != Stranded::NoCopy {
                 self.recover_the_rest(stranded);
+            } else {
+                self.oracle.note_lost_payers(self.scenario.groups);
             }
         }
 

@@ -15,6 +15,8 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use futures::TryStreamExt;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
 
@@ -23,6 +25,8 @@ const CLOCK_LEEWAY_NANOS: u64 = 2_000_000_000;
 /// A node cannot tell a slow consumer from one that reads nothing, since their libraries read ahead. So a stream
 /// that has run this long may have to give way to a newcomer. Only a consumer that still reads comes back.
 const TURN: Duration = Duration::from_secs(60);
+/// Long enough for the groups of a node that has just failed to find new leaders.
+const WATERMARK_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[tonic::async_trait]
 impl<B: Backend> Changes for AdminService<B> {
@@ -73,8 +77,21 @@ impl<B: Backend> Changes for AdminService<B> {
         if through > time {
             return Err(in_the_future(through, time));
         }
+        self.await_watermark(through.max(kept_after.saturating_add(1))).await?;
         self.backend.expire(through).await?;
         Ok(Response::new(NowReply { time, kept_after: kept_after.max(through) }))
+    }
+}
+
+impl<B: Backend> AdminService<B> {
+    /// Waits until every group is final through `time`. Before that, a payer's history may be all that tells of a credit.
+    async fn await_watermark(&self, time: u64) -> Result<(), Status> {
+        let start = Some(Start::After(time - 1));
+        let request = FollowRequest { start, through: time, ..FollowRequest::default() };
+        let batches = self.backend.follow(request, Arc::new(|_| Some(Box::new(()) as _)))?;
+        let why = "a group cannot serve, or has an undecided transaction that is no later than that time";
+        let ended = timeout(WATERMARK_TIMEOUT, batches.try_for_each(async |_| Ok(()))).await;
+        ended.map_err(|_| Status::unavailable(why))?
     }
 }
 

@@ -83,6 +83,7 @@ struct Node {
     vigil: custody::Vigil,
     archive: quillmark_backup::Server,
     manager: Arc<manager::Handle>,
+    payments: quillmark_runtime::Payments<quillmark_gateway::Ticket>,
     control: control::Control,
     calls: calls::Calls,
     client_ports: control::ClientPorts,

@@ -31,6 +31,9 @@ pub(crate) struct Metrics {
     pub(crate) step_links: Gauge,
     pub(crate) step_detours: Counter,
     pub(crate) transactions_open: Gauge,
+    pub(crate) standing_prepares: Gauge,
+    pub(crate) standing_payments: Counter,
+    pub(crate) standing_recoveries: Counter,
     pub(crate) stuck_groups: Gauge,
     pub(crate) first_stuck_group: Gauge,
 }
@@ -82,6 +85,14 @@ impl Metrics {
             transactions_open: telemetry.gauge(
                 "transactions_open",
                 "Transactions and statements that this node is coordinating",
+            ),
+            standing_prepares: telemetry
+                .gauge("standing_prepares", "Standing prepares that this node holds in busy accounts"),
+            standing_payments: telemetry
+                .counter("standing_payments_total", "Payments committed under standing prepares, each in one entry"),
+            standing_recoveries: telemetry.counter(
+                "standing_recoveries_total",
+                "Recoveries begun of standing prepares whose holders have fallen silent",
             ),
             stuck_groups: telemetry
                 .gauge("stuck_groups", "Groups with a transaction that stays undecided"),

@@ -227,6 +227,7 @@ fn assemble(
         frame_filter,
         transport,
         manager: Default::default(),
+        payments: quillmark_runtime::Payments::new(rand::random(), Default::default()),
         control,
         calls: Default::default(),
         client_ports: Default::default(),

@@ -21,6 +21,8 @@ const FUNDS: i64 = 100;
 pub(crate) struct Payments {
     client: Client,
     accounts: Vec<String>,
+    /// Whether credits have no floor, so that they can go under standing prepares.
+    is_sale: bool,
     /// For each account, the time and the amount of each acknowledged payment, by its id.
     acknowledged: RefCell<[HashMap<Bytes, (u64, i64)>; ACCOUNTS]>,
 }
@@ -28,10 +30,20 @@ pub(crate) struct Payments {
 impl Payments {
     /// Makes payments before, during and after `work`. Each must have run once, or not at all.
     pub(crate) async fn around(cluster: &mut Cluster, work: impl AsyncFnOnce(&mut Cluster, &Self)) {
+        Payments::run(false, cluster, work).await;
+    }
+
+    /// The same, but that all pay only the account of fees, many times at once. It now and then pays them back.
+    pub(crate) async fn sale(cluster: &mut Cluster, work: impl AsyncFnOnce(&mut Cluster, &Self)) {
+        Payments::run(true, cluster, work).await;
+    }
+
+    async fn run(is_sale: bool, cluster: &mut Cluster, work: impl AsyncFnOnce(&mut Cluster, &Self)) {
         let account = |place| account_in(place * GROUPS / ACCOUNTS as u64, "account");
         let payments = Payments {
             client: cluster.client.clone(),
             accounts: (0..ACCOUNTS as u64).map(account).collect(),
+            is_sale,
             acknowledged: RefCell::default(),
         };
         payments.make(&Vec::from_iter((0..ACCOUNTS).map(|place| (place, FUNDS)))).await;
@@ -41,10 +53,15 @@ impl Payments {
             for fee in [1, -1].into_iter().cycle().skip(payer).take_while(|_| !is_over.get()) {
                 let payee = (payer + rand::random_range(1..FEES)) % FEES;
                 let price = rand::random_range(1..40);
-                payments.make(&[(payer, -price - fee), (payee, price), (FEES, fee)]).await;
+                match is_sale {
+                    false => payments.make(&[(payer, -price - fee), (payee, price), (FEES, fee)]).await,
+                    true if price == 1 => payments.make(&[(payer, 40), (FEES, -40)]).await,
+                    true => payments.make(&[(payer, -1), (FEES, 1)]).await,
+                }
             }
         };
-        tokio::join!(join_all((0..FEES).map(pay)), async {
+        let payers = (0..FEES).cycle().take(FEES * if is_sale { 6 } else { 1 });
+        tokio::join!(join_all(payers.map(pay)), async {
             payments.advance().await;
             work(cluster, &payments).await;
             payments.advance().await;
@@ -70,7 +87,7 @@ impl Payments {
     }
 
     async fn make(&self, posts: &[(usize, i64)]) {
-        let leg = |&(place, delta): &(usize, i64)| post(&self.accounts[place], delta, Some(0));
+        let leg = |&(place, delta): &(usize, i64)| post(&self.accounts[place], delta, Some(0).filter(|_| delta < 0 || !self.is_sale));
         let request = transact(Vec::from_iter(posts.iter().map(leg)));
         let id = request.request_id.clone();
         let reply = self.client.request(request).await;

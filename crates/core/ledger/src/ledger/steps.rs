@@ -18,6 +18,7 @@ use crate::{
 use prost::Message;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Leg, Refusal, Reply, Request, limits::RESTORE_ACCOUNT, reply::Outcome};
+use std::collections::BTreeSet;
 
 impl Ledger<'_> {
     /// Runs a step of an entry, at a time of its own.
@@ -181,7 +182,18 @@ impl Books for Ledger<'_> {
 
     fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool {
         let (recorder, group) = self.history();
-        recorder.holds(id, time, &group)
+        let mut is_found = false;
+        recorder.visit_unsettled(time, &group, &mut |_, it| is_found |= (it.time, it.id) == (time, id));
+        is_found
+    }
+
+    fn drop_those_made(&mut self, account: &[u8], credits: &mut Vec<Credit<'_>>) {
+        let Some(last) = credits.last() else { return };
+        let ((recorder, group), mut made) = (self.history(), BTreeSet::new());
+        recorder.visit_unsettled(last.time, &group, &mut |name, it| {
+            made.extend(it.id.try_into().ok().filter(|_| name == account).map(|id| (it.time, id)));
+        });
+        credits.retain(|it| !made.contains(&(it.time, *it.id)));
     }
 
     fn expire(&mut self, expiry: &Expiry) -> Reply {

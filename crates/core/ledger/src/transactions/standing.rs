@@ -184,9 +184,13 @@ pub(super) fn deposit(deposit: &Deposit, tally: &mut Tally, books: &mut impl Boo
     }
     // The group's time stays beyond `through`, so that it never seems idle and final while the prepare stands.
     books.raise_time(deposit.clock.max(deposit.through).saturating_add(1));
-    let credits = books.demand(Credit::all_in(&deposit.credits)).unwrap_or_default();
-    let lacking = credits.partition_point(|it| it.time <= terms.through);
-    books.credit(&prepare.payee, &credits[lacking..]);
+    let mut credits = books.demand(Credit::all_in(&deposit.credits)).unwrap_or_default();
+    credits.retain(|it| it.time > terms.through);
+    if terms.is_sealed {
+        // After a revival, a trace may have taken the payment for the commit of an earlier attempt, and made that leg.
+        books.drop_those_made(&prepare.payee.account, &mut credits);
+    }
+    books.credit(&prepare.payee, &credits);
     terms.through = terms.through.max(deposit.through);
     tally.has_released = true;
     if deposit.is_last {

@@ -105,6 +105,7 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
         Body::TimeoutNow => MessageType::MsgTimeoutNow,
         Body::Behind { .. } | Body::AskIfLeading | Body::NotLeading => return None,
         Body::SendSnapshot { .. } | Body::SnapshotStatus { .. } => return None,
+        Body::Announce(_) | Body::Announced { .. } => return None,
         Body::AskReceipt | Body::Receipt | Body::Read { .. } | Body::ReadChecksums { .. } => {
             return None;
         }

@@ -91,9 +91,9 @@ impl<T> Waiting<T> {
         self.known_bytes() - usize::from(self.scans) * SCAN_OVERHEAD_BYTES <= MAX_SMALL_BYTES
     }
 
-    /// Whether it is a small part of a payment, most of whose work falls to its home and is paced there.
+    /// Whether it is a small part of a payment, or a deposit of many, most of whose work falls to their homes and is paced there.
     pub(super) fn is_paced_at_home(&self) -> bool {
-        self.request.follows_work() && self.is_small()
+        self.request.follows_work() && (self.is_small() || Step::is_deposit(&self.request))
     }
 
     pub(super) fn is_bulk(&self) -> bool {

@@ -7,7 +7,7 @@
 use super::Passage;
 use crate::interface::{LONGEST_WAIT, Turn};
 use bytes::Bytes;
-use quillmark_ledger::Attempt;
+use quillmark_ledger::{Attempt, Demand};
 use quillmark_model::Moment;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -208,6 +208,19 @@ impl<T> Gate<T> {
         let changes = self.readers.values().copied().chain([may_open, Some(self.may_shut_at)]);
         let changes = changes.flatten().filter(|&at| at > now);
         self.held.iter().map(|it| it.due(self.progress)).chain(changes).min()
+    }
+
+    /// What its requests need from the standing prepares of `account`. In a blocked group, nothing would help.
+    pub(super) fn demand(&self, account: &Bytes, blocked_for: Duration) -> Demand {
+        let is_wanted = self.wanted.contains_key(account) || !self.readers.is_empty();
+        // Statements want no account.
+        let has_statement = self.waiters.values().sum::<usize>() > self.wanted.values().sum();
+        match self.shut {
+            _ if is_blocked(self.commit, blocked_for) => Demand::None,
+            Some(_) if is_wanted => Demand::End,
+            _ if has_statement => Demand::Hurry,
+            _ => Demand::None,
+        }
     }
 
     pub(super) fn has_waiters(&self) -> bool {

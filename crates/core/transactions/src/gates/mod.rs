@@ -17,7 +17,7 @@ use crate::{
 };
 use gate::Gate;
 use looks::Looks;
-use quillmark_ledger::Attempt;
+use quillmark_ledger::{Answer, Attempt, Demand};
 use quillmark_model::GroupId;
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
 use rustc_hash::FxHashMap;
@@ -136,6 +136,27 @@ impl<T> Gates<T> {
             self.timers.set(group, now);
         }
         Some(passage.asker)
+    }
+
+    /// Adds to the answer to a deposit what is wanted of its standing prepare.
+    pub(crate) fn add_demand(
+        &self,
+        passage: &Passage<T>,
+        reply: Reply,
+        blocked_for: Duration,
+        turn: &Turn<'_, T>,
+    ) -> Reply {
+        let Some(Answer::Standing(terms, _)) = passage.is_deposit.then(|| Answer::of(&reply)).flatten()
+        else {
+            return reply;
+        };
+        let (group, account) = (passage.group, &passage.request.account);
+        let demand = match self.gates.get(&group) {
+            _ if (turn.outside.lacks_room)(group, account) => Demand::End,
+            Some(gate) => gate.demand(account, blocked_for),
+            None => Demand::None,
+        };
+        Answer::Standing(terms, demand).at(reply.time)
     }
 
     pub(crate) fn is_shut(&self, group: GroupId) -> bool {

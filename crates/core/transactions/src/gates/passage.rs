@@ -27,6 +27,8 @@ pub(crate) struct Passage<T> {
     pub(super) born: Option<u64>,
     /// Whether it asks for a vote that its coordinator will not wait long for.
     pub(super) is_perishable: bool,
+    /// Whether it is a deposit, whose answer may bring a [`Demand`](quillmark_ledger::Demand).
+    pub(super) is_deposit: bool,
     /// Whether it is a step that has been sent here. However late that is, each try gets a deadline of its own.
     pub(crate) lacks_deadline: bool,
     /// Present if it wants all writes held back.
@@ -59,7 +61,11 @@ impl<T> Passage<T> {
             None if is_statement => Vec::new(),
             None => vec![request.account.clone()],
         };
-        let born = step.and_then(Step::work).map(|work| work.attempt.born);
+        let born = match step {
+            // It is needed by no transaction that has begun, so it never passes a gate that is shut.
+            Some(Step::Open(..)) => Some(u64::MAX),
+            _ => step.and_then(Step::work).map(|work| work.attempt.born),
+        };
         let (reader, most_result_bytes) = match step {
             Some(Step::Look { reader, legs } | Step::LookAgain { reader, legs, .. }) => {
                 (*reader, most_result_bytes(&legs.legs))
@@ -76,6 +82,7 @@ impl<T> Passage<T> {
                 step,
                 Some(Step::Prepare(Prepare { role: Role::Away { .. }, .. }, _))
             ),
+            is_deposit: matches!(step, Some(Step::Deposit(_))),
             reader,
             most_result_bytes,
             lacks_deadline: false,

@@ -10,7 +10,7 @@ use quillmark_control::{Event, FrameFilter, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
-use quillmark_runtime::{Io, Job, Mail, revival::Log};
+use quillmark_runtime::{Io, Job, Mail, Payments, revival::Log};
 use std::{
     cell::{RefCell, RefMut},
     rc::Rc,
@@ -23,6 +23,7 @@ pub(crate) struct Host<'a> {
     pub(super) node: NodeId,
     budget: Rc<Budget>,
     frame_filter: Arc<FrameFilter>,
+    payments: Option<Rc<Payments<AttemptId>>>,
     /// They wait for the end of the step, by when the oracle has seen what they rest on.
     replies: RefCell<Vec<(AttemptId, Reply)>>,
 }
@@ -32,11 +33,13 @@ impl Simulation {
     pub(crate) fn wire<R>(&mut self, node: NodeId, call: impl FnOnce(&Host<'_>) -> R) -> R {
         let budget = self.process(node).budget.clone();
         let frame_filter = self.process(node).frame_filter.clone();
+        let payments = self.process(node).manager.payments.clone();
         let host = Host {
             simulation: RefCell::new(self),
             node,
             budget,
             frame_filter,
+            payments,
             replies: Vec::new().into(),
         };
         let result = call(&host);
@@ -134,6 +137,10 @@ impl Io for Host<'_> {
 
     fn manage(&self, event: quillmark_transactions::Event<Waiter>) {
         self.simulation().tell_manager(self.node, event);
+    }
+
+    fn payments(&self) -> Option<&Payments<AttemptId>> {
+        self.payments.as_deref()
     }
 
     fn is_shut(&self, group: GroupId) -> bool {

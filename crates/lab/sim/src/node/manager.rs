@@ -6,12 +6,12 @@ use crate::{
     simulation::Simulation,
     world::{CallId, Caller, Event, Packet, Step, StepCall, Waiter},
 };
-use quillmark_ledger::{Answer, Attempt, Traced};
+use quillmark_ledger::{Answer, Attempt, Demand, Traced};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use quillmark_replica::Role;
 use quillmark_runtime::transactions::{ManagerIo, take_turn};
-use quillmark_transactions::{Event as Managed, LATE_AFTER, Manager, Token};
+use quillmark_transactions::{Event as Managed, LATE_AFTER, Manager, Token, standing::addressee};
 use std::{mem, time::Duration};
 
 impl ManagerIo for &Host<'_> {
@@ -97,7 +97,7 @@ impl Simulation {
         // Outside storms a node does not look elsewhere for a group that it leads.
         let leads = self.status(node, group).is_some_and(|it| it.role == Role::Leader);
         let own = (leads && !self.is_raging()).then_some(node);
-        let to = hint.or(own).unwrap_or_else(|| self.guess_leader(group));
+        let to = addressee(group).or(hint).or(own).unwrap_or_else(|| self.guess_leader(group));
         self.carry(node, to, packet);
         if hint.is_none() {
             let silence = self.rng.within(100 * MILLISECOND..400 * MILLISECOND);
@@ -142,8 +142,17 @@ impl Simulation {
     fn end_call(&mut self, node: NodeId, id: CallId, reply: Reply) {
         if let Some(StepCall { token, .. }) = self.payments.calls.remove(&id) {
             trace!(self, "call {id} ends: {:?} {:?}", Answer::of(&reply), reply.refusal());
-            if let Some(Answer::Traced(Traced::Found(_))) = Answer::of(&reply) {
-                self.counts.note("recover: commits traced");
+            match Answer::of(&reply) {
+                Some(Answer::Traced(Traced::Found(_))) => self.counts.note("recover: commits traced"),
+                Some(Answer::Payers(_)) => self.counts.note("standing: payers named by a neighbour"),
+                Some(Answer::Standing(_, Demand::End)) => self.counts.note("standing: ends demanded"),
+                Some(Answer::Credits(credits, _)) if !credits.is_empty() => {
+                    self.counts.note(match token.is_for_holder() {
+                        true => "standing: credits found after an unknown outcome",
+                        false => "standing: credits found by a recovery",
+                    })
+                }
+                _ => {}
             }
             self.tell_manager(node, Managed::Reply { token, reply });
         }

@@ -104,6 +104,7 @@ impl Simulation {
             manager: ManagerSeat::new(
                 boot.0 ^ u64::from(node).reverse_bits(),
                 self.scenario.trade.as_ref().map(|it| it.thrift).unwrap_or_default(),
+                self.scenario.trade.as_ref().and_then(|it| it.standing),
             ),
             log: Log::default(),
             spool: Spool::default(),

@@ -355,9 +355,9 @@ pub(crate) fn decode(entry: &Entry) -> Membership {
 
 /// They are listed here, so that a step which the ledger puts in the wrong class is caught.
 fn begins_nothing(request: &Request) -> bool {
-    use Step::{Decide, Errand, Forget, Inquire, Resolve, Retract};
+    use Step::{Collect, Decide, Deposit, Errand, Forget, Inquire, Resolve, Retract, Seal};
     matches!(
         Step::of(request),
-        Some(Inquire(_) | Retract(_) | Decide(..) | Resolve(..) | Forget(_) | Errand(_))
+        Some(Inquire(_) | Retract(_) | Decide(..) | Resolve(..) | Forget(_) | Errand(_) | Deposit(_) | Seal(_) | Collect(_))
     )
 }

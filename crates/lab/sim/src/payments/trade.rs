@@ -8,7 +8,8 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_proto::{Leg, Op, Statement, Transact, op::Kind};
-use quillmark_transactions::Thrift;
+use quillmark_transactions::{Thrift, standing::Policy};
+use std::time::Duration;
 
 const BALANCE: &str = MONEY[0];
 const HELD: &str = MONEY[1];
@@ -27,11 +28,15 @@ pub(crate) struct Trade {
     /// How many times as long as it should a node waits for a step's reply. No timer bears on safety.
     pub(crate) stretch: u64,
     pub(crate) thrift: Thrift,
+    /// Present if nodes pay under standing prepares.
+    pub(crate) standing: Option<Policy>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Sort {
     Payment,
+    /// A payment to one or both of the first two accounts.
+    Sale,
     /// Sets money aside, or captures it.
     Hold,
     /// Any writes and conditions on the keys that are not money.
@@ -66,7 +71,22 @@ impl Trade {
             stretch: rng.pick(&[1, 1, 10]),
             leaps: rng.pick(&[0, 5, 50]),
             thrift: Thrift::default(),
+            standing: None,
         }
+    }
+
+    /// Clients here pay a thousand times less often than real ones, so any account counts as busy.
+    pub(crate) fn add_standing_prepares(&mut self, rng: &mut Rng) {
+        let mut millis = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
+        self.standing = Some(Policy {
+            busy_credits: 1,
+            period: millis(&[500, 1_500, 1_500]),
+            interval: millis(&[40, 150, 300]),
+            patience: millis(&[60, 150, 600]),
+            has_neighbour: rng.percent(70),
+        });
+        self.sorts.extend(vec![Sort::Sale; rng.pick(&[1, 2, 6]) * self.sorts.len() / 2 + 1]);
+        self.leaps = self.leaps.min(rng.pick(&[0, 5, 5, 50]));
     }
 
     pub(crate) fn any_sort(&self, rng: &mut Rng) -> Sort {
@@ -86,6 +106,15 @@ impl Trade {
                 let (total, floor) = (amount * (legs.len() as i64 - 1), any_floor(rng));
                 let payer = rng.pick(&[0, 0, legs.len() - 1]);
                 legs[payer].ops = vec![Op::add(BALANCE, -total, floor)];
+                legs
+            }
+            Sort::Sale => {
+                let payees = self.accounts[..rng.pick(&[1, 1, 2])].iter().filter(|&it| *it != first);
+                let credit = |it: &Bytes| Leg::new(it.clone(), [Op::add(BALANCE, amount, None)]);
+                let mut legs = Vec::from_iter(payees.map(credit));
+                let floor = any_floor(rng).filter(|_| rng.percent(20));
+                let debit = Op::add(BALANCE, -amount * legs.len() as i64, floor);
+                legs.insert(0, Leg::new(first, [debit]));
                 legs
             }
             Sort::Hold if accounts.len() < 2 || rng.percent(40) => {

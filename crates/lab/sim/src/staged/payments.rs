@@ -6,6 +6,7 @@ mod damage;
 mod progress;
 mod restores;
 mod revivals;
+mod standing;
 
 use super::SEEDS;
 use crate::{

@@ -4,8 +4,8 @@ use super::Waiter;
 use crate::{event_queue::Micros, oracle::AttemptId};
 use quillmark_model::{BootId, GroupId, NodeId};
 use quillmark_proto::Request;
-use quillmark_transactions::{Event, Manager, Thrift, Token};
-use std::collections::{BTreeMap, BTreeSet};
+use quillmark_transactions::{Event, Manager, Thrift, Token, standing::Policy};
+use std::{collections::{BTreeMap, BTreeSet}, rc::Rc};
 
 pub(crate) type CallId = usize;
 
@@ -43,14 +43,17 @@ pub(crate) struct StepCall {
 
 pub(crate) struct ManagerSeat {
     pub(crate) manager: Manager<Waiter>,
+    /// Present if the seed has standing prepares.
+    pub(crate) payments: Option<Rc<quillmark_runtime::Payments<AttemptId>>>,
     pub(crate) events: Vec<Event<Waiter>>,
     pub(crate) timer: Option<Micros>,
     pub(crate) shut: BTreeSet<GroupId>,
 }
 
 impl ManagerSeat {
-    pub(crate) fn new(name: u64, thrift: Thrift) -> ManagerSeat {
+    pub(crate) fn new(name: u64, thrift: Thrift, policy: Option<Policy>) -> ManagerSeat {
+        let payments = policy.map(|it| Rc::new(quillmark_runtime::Payments::new(name, it)));
         let (events, timer, shut) = Default::default();
-        ManagerSeat { manager: Manager::new(name, thrift), events, timer, shut }
+        ManagerSeat { manager: Manager::new(name, thrift), payments, events, timer, shut }
     }
 }

@@ -12,7 +12,7 @@ use quillmark_runtime::{
     submit,
     transactions::{ManagerIo, take_turn},
 };
-use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Thrift, Token};
+use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Thrift, Token, standing::addressee};
 use std::{
     pin::pin,
     sync::Arc,
@@ -133,6 +133,9 @@ impl Driver {
         }
         submit(&**node, steps);
         node.metrics.transactions_open.set(manager.tasks() as u64);
+        node.metrics.standing_prepares.set(node.payments.holder.prepares() as u64);
+        node.metrics.standing_payments.add(node.payments.holder.take_committed());
+        node.metrics.standing_recoveries.add(manager.take_recoveries());
         node.metrics.stuck_groups.set(manager.stuck_groups().len() as u64);
         node.metrics.first_stuck_group.set(manager.stuck_groups().next().unwrap_or(0));
         timer.into_iter().chain(calls.timer()).min()
@@ -197,7 +200,7 @@ impl Routes for Known<'_> {
     }
 
     fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
-        self.0.likely_leaders(group)
+        addressee(group).into_iter().chain(self.0.likely_leaders(group))
     }
 
     fn relays(&self) -> impl Iterator<Item = NodeId> {

@@ -11,7 +11,7 @@ use quillmark_gateway::Ticket;
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
-use quillmark_runtime::{Handling, Io, Job, Mail, Write};
+use quillmark_runtime::{Handling, Io, Job, Mail, Payments, Write};
 use quillmark_scheduler::{Haste, Router};
 use quillmark_store as store;
 use quillmark_transactions::Event as Managed;
@@ -96,6 +96,14 @@ impl Io for Node {
             ticket.leave_untimed();
         }
         self.manager.post(manager::Mail::Event(event));
+    }
+
+    fn payments(&self) -> Option<&Payments<Ticket>> {
+        Some(&self.payments)
+    }
+
+    fn leave_untimed(ticket: &mut Ticket) {
+        ticket.leave_untimed();
     }
 
     fn is_shut(&self, group: GroupId) -> bool {

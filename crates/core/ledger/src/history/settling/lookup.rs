@@ -17,16 +17,18 @@ impl Recorder {
         self.unsettled.iter().filter_map(Unsettled::label).map(|(_, label)| label)
     }
 
-    /// Whether a change with this id and time waits, of this entry or an earlier one.
-    pub(crate) fn holds(&self, id: &[u8], time: u64, group: &Group<'_, '_>) -> bool {
-        let is_it = |label: Label<'_>| label.time == time && label.id == id;
-        let mut is_found = self.unsettled_labels().any(is_it);
-        let [start, end] = keys_through(time);
+    /// Shows the account and label of each change that waits, of this entry or an earlier one, at least `through` a time.
+    pub(crate) fn visit_unsettled(
+        &self,
+        through: u64,
+        group: &Group<'_, '_>,
+        show: &mut dyn FnMut(&[u8], Label<'_>),
+    ) {
+        self.unsettled.iter().filter_map(Unsettled::label).for_each(|(name, label)| show(name, label));
+        let [start, end] = keys_through(through);
         group.overlay.scan(Span::ascending(&start, &end), &mut |_, record| {
-            let read = visit(record, |_, label| is_found |= is_it(label));
-            group.overlay.demand(RECORD, read).is_some() && !is_found
+            group.overlay.demand(RECORD, visit(record, &mut *show)).is_some()
         });
-        is_found
     }
 }
 

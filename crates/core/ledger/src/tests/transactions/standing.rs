@@ -1,6 +1,6 @@
 use super::{attempt, last_result, prepare};
 use crate::{
-    Answer, Collection, Command, Credit, Deposit, Head, Heading, Payee, PayerGroups, Payment,
+    Answer, Collection, Command, Counted, Credit, Deposit, Head, Heading, Payee, PayerGroups, Payment,
     PrepareId, STANDING_TERM_NANOS, StandingPrepare, Step, Terms, Work, tests::Group,
 };
 use quillmark_model::{BootId, Membership, ReplicaId};
@@ -119,6 +119,16 @@ fn a_seal_stops_renewals_and_a_revival_allows_for_those_that_it_has_lost() {
     group.store(&revival.to_entry(1, Heading { ..heading }));
     let terms = terms_in(&group.step(deposit((99, 200), &[], false)));
     assert!(terms.is_sealed && terms.is_inherited && terms.expiry == 900 + STANDING_TERM_NANOS);
+}
+
+#[test]
+fn a_recovery_leaves_out_a_credit_that_an_earlier_attempt_has_made() {
+    let mut group = shop();
+    let vote = group.step(prepare(200, [Op::add("balance", 1, None)])).time;
+    group.step(Step::Resolve(attempt(200), Some(Counted { time: 200, vote })));
+    group.step(Step::Seal(ID));
+    group.step(deposit((99, 300), &[200, 250], true));
+    assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), "12");
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod backups;
+mod credits;
 mod feeds;
 mod legs;
 mod order;
@@ -16,7 +17,7 @@ pub(crate) use backups::Record;
 use super::{Oracle, reference};
 use crate::Counts;
 use bytes::Bytes;
-use quillmark_ledger::{Answer, Attempt, Step};
+use quillmark_ledger::{Answer, Attempt, Head, Payment, Step};
 use quillmark_model::{GroupId, section::TRANSACTIONS};
 use quillmark_proto::{
     Leg, Op, Reply, Request, group_of, limits, op::Kind, refusal::Reason, reply::Outcome,
@@ -158,6 +159,9 @@ impl Books {
                 (Some(Step::Run(work)), _) if is_done(reply) => {
                     Some((number_of(&work.attempt.id)?, reply.time))
                 }
+                (Some(Step::Pay(it)), None) if is_done(reply) => {
+                    Some((number_of(&it.work.attempt.id)?, reply.time))
+                }
                 (Some(Step::Conclude(it, ..)), Some(Answer::Committed(votes))) => {
                     number_of(&it.work.attempt.id).zip(votes.into_iter().max())
                 }
@@ -220,6 +224,18 @@ impl Oracle {
         counts
     }
 
+    /// A time through which the committed logs of so many `groups` are all final.
+    pub(crate) fn watermark(&mut self, groups: u64) -> u64 {
+        if self.maps.latest().is_none() {
+            return 0;
+        }
+        let final_through = |group| {
+            self.follow_log(group);
+            Head::of(&self.copies.references[&group].applied).map_or(0, |it| it.final_through)
+        };
+        (0..groups).map(final_through).min().unwrap_or(0)
+    }
+
     /// Whether the committed log of `group` leaves any record of a transaction.
     pub(crate) fn has_unfinished(&mut self, group: GroupId) -> bool {
         self.follow_log(group);
@@ -245,6 +261,16 @@ fn describe(step: Option<&Step>, answer: Option<&Answer>, reply: &Reply) -> &'st
     match (step, answer) {
         _ if reply.refusal().is_some_and(|it| it.is_outranked()) => "steps: outranked",
         _ if reply.is_held() => "steps: held",
+        (Some(Step::Pay(_)), Some(_)) => "standing: payments after the expiry",
+        (Some(Step::Pay(_)), _) if Payment::has_committed(reply) => "standing: payments",
+        (Some(Step::Pay(_)), _) => "standing: payments resent or aborted",
+        (Some(Step::Open(..)), Some(Answer::Standing(..))) => "standing: prepares",
+        (Some(Step::Open(..)), _) => "standing: prepares refused",
+        (Some(Step::Deposit(_)), _) => "standing: deposits",
+        (Some(Step::Seal(_)), Some(Answer::Sealed(terms, _))) if terms.is_inherited => {
+            "standing: recoveries after a revival"
+        }
+        (Some(Step::Seal(_)), Some(Answer::Sealed(..))) => "standing: recoveries",
         (Some(Step::Run(_)), _) => "steps: whole in one group",
         (Some(Step::Prepare(it, _)), _) if it.work.legs().count() > 1 => {
             "steps: prepares of several legs"

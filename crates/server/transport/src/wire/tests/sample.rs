@@ -4,7 +4,7 @@
 use super::*;
 use crate::wire::hello::Purpose;
 use expect_test::expect_file;
-use quillmark_model::{Ending, Opinion, Receipt, ReplicaId, Versions};
+use quillmark_model::{Announcement, BootId, Checkpoint, Ending, Opinion, Receipt, ReplicaId, Versions};
 
 fn every_message() -> Vec<Envelope> {
     let (early, late) = (Position { index: 300, term: 2 }, Position { index: 70_000, term: 3 });
@@ -31,6 +31,13 @@ fn every_message() -> Vec<Envelope> {
         Body::ReadChecksums { number: 14, checksums: vec![Some(15), None] },
         Body::SendSnapshot { to: ReplicaId::new(4, 2), least: 17, is_urgent: true },
         Body::SnapshotStatus { to: ReplicaId::new(4, 2), ending: Some(Ending::Resumable) },
+        Body::Announce(Box::new(Announcement {
+            neighbour: BootId(18),
+            serial: 19,
+            groups: vec![20],
+            checkpoint: Checkpoint { born_before: 21, through: 22 },
+        })),
+        Body::Announced { holder: BootId(23), serial: 24, time: 25 },
     ];
     let opinion = Some(Opinion { receipt: Receipt { position: late, hash: 16 }, is_agreed: true });
     bodies.map(|body| Envelope { body, opinion, ..append(Class::Quiet, 3, 0) }).into()

@@ -1,0 +1,133 @@
+//! Where payments under standing prepares are begun and ended: on whichever thread has their requests or their replies.
+
+use crate::{
+    Io, Waiter,
+    clients::submit_to_replicas,
+    peers::send,
+    time,
+};
+use quillmark_control::View;
+use quillmark_ledger::{Answer, Step};
+use quillmark_model::{
+    Body, BootId, Envelope, GroupId, Moment, NodeId, ReplicaId, Urgency, World,
+};
+use quillmark_proto::{Reply, Request};
+use quillmark_transactions::{
+    Event, Token,
+    standing::{
+        Context, Holder, Neighbour, Output, Paying, Policy, Process, Unbegun, address_of, addressee,
+    },
+};
+
+/// A node's two parts in standing prepares that its threads share. `T` is whatever it takes to answer a client.
+#[allow(missing_docs)]
+pub struct Payments<T> {
+    pub holder: Holder<T>,
+    neighbour: Neighbour,
+}
+
+impl<T> Payments<T> {
+    /// `name` must differ from that of every other process, so draw it at random.
+    pub fn new(name: u64, policy: Policy) -> Payments<T> {
+        Payments { holder: Holder::new(name, policy), neighbour: Neighbour::default() }
+    }
+}
+
+/// Takes clients' transactions whose first groups are led here.
+pub(crate) fn take<I: Io>(io: &I, requests: Vec<Unbegun<I::Ticket>>) {
+    let payments = io.payments().expect("only then is any request taken for a payment");
+    carry_out(io, with_context(io, |context| payments.holder.take(requests, context)));
+}
+
+/// Takes what their payers' groups have made of some payments.
+pub(crate) fn end<I: Io>(io: &I, ended: Vec<(Box<Paying<I::Ticket>>, Reply)>) {
+    let payments = io.payments().expect("it has begun them");
+    carry_out(io, payments.holder.end(ended, &io.budget().clock));
+}
+
+/// The holder's share of a manager's turn. Returns its calls, and when it wants the next.
+pub(crate) fn tend<I: Io>(
+    io: &I,
+    replies: Vec<(Token, Reply)>,
+) -> (Vec<(GroupId, Request, Token)>, Option<Moment>) {
+    let Some(payments) = io.payments() else { return Default::default() };
+    let (mut output, timer) = with_context(io, |context| payments.holder.tend(replies, context));
+    let calls = std::mem::take(&mut output.calls);
+    carry_out(io, output);
+    (calls, timer)
+}
+
+/// Takes an announcement, or the answer to one.
+pub(crate) fn receive(io: &impl Io, from: Process, body: Body) {
+    let (Some(payments), clock) = (io.payments(), &io.budget().clock) else { return };
+    match body {
+        Body::Announce(announcement) if announcement.neighbour == io.boot() => {
+            let serial = announcement.serial;
+            let time = payments.neighbour.note(from, *announcement, clock);
+            send_to_node(io, from.0, Body::Announced { holder: from.1, serial, time });
+        }
+        Body::Announced { holder, serial, time } if holder == io.boot() => {
+            carry_out(io, payments.holder.hear_neighbour(from, serial, time, clock));
+        }
+        _ => {}
+    }
+}
+
+/// Answers a step that is addressed to a node, and not to a `group`.
+pub(crate) fn answer_as_neighbour(io: &impl Io, group: GroupId, step: &Request) -> Option<Reply> {
+    addressee(group)?;
+    let is_meant = |boot: BootId| boot == io.boot() && io.view().is_some_and(|it| address_of(it.node()) == group);
+    let payers = match (Step::of(step), io.payments()) {
+        (Some(Step::ListPayers { holder, neighbour, terms }), Some(payments)) if is_meant(neighbour) => {
+            payments.neighbour.list(holder, terms, &io.budget().clock)
+        }
+        _ => None,
+    };
+    Some(payers.map_or(Answer::Absent, Answer::Payers).at(0))
+}
+
+fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {
+    let view = io.view().expect("no request is taken before there is a map");
+    let (now, clock) = (io.now(), &io.budget().clock);
+    let present = time::steady_unix_micros(io);
+    call(&Context {
+        now,
+        unix_micros: io.unix_micros(),
+        process: (view.node(), io.boot()),
+        groups: view.map().groups(),
+        clock,
+        next_time: &|| clock.next(present),
+        neighbour_after: &|last| neighbour_after(&view, last),
+    })
+}
+
+fn neighbour_after(view: &View, last: NodeId) -> Option<Process> {
+    let is_fit = |&(node, _): &Process| node != view.node() && !view.unwilling().contains(&node);
+    view.present_nodes().filter(is_fit).min_by_key(|&(node, _)| (node <= last, node))
+}
+
+fn carry_out<I: Io>(io: &I, output: Output<I::Ticket>) {
+    let Output { proposals, declined, replies, announcement, needs_upkeep, .. } = output;
+    if !replies.is_empty() {
+        io.reply(replies);
+    }
+    if let Some((node, announcement)) = announcement {
+        send_to_node(io, node, Body::Announce(announcement.into()));
+    }
+    if !proposals.is_empty() {
+        let steps = proposals.into_iter().map(Paying::with_step);
+        submit_to_replicas(io, steps.map(|(it, step)| (it.group, step, Waiter::Payment(it.into()))));
+    }
+    for Unbegun { group, request, ticket } in declined {
+        io.manage(Event::Request { group, request, ticket: Waiter::Client(ticket) });
+    }
+    if needs_upkeep {
+        io.manage(Event::Wake);
+    }
+}
+
+fn send_to_node(io: &impl Io, node: NodeId, body: Body) {
+    let Some(view) = io.view() else { return };
+    let [from, to] = [view.node(), node].map(|it| ReplicaId::new(it, view.map().version()));
+    send(io, [(Envelope::new(0, from, to, 0, body), Urgency::Quiet)]);
+}

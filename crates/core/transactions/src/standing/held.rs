@@ -1,0 +1,161 @@
+//! One standing prepare, as its holder keeps it.
+
+use super::{Process, TERM, owed::Owed};
+use quillmark_ledger::{CREDIT_LIMIT, Deposit, Payee, PayerGroups, PrepareId, Terms};
+use quillmark_model::{GroupId, Moment};
+use std::collections::VecDeque;
+
+/// Payments wait while it owes this much, which bounds the wait for its end.
+const MOST_OWED_BYTES: usize = 1 << 20;
+
+pub(super) struct Held {
+    pub(super) id: PrepareId,
+    pub(super) payee: Payee,
+    pub(super) group: GroupId,
+    pub(super) neighbour: Option<Process>,
+    pub(super) phase: Phase,
+    /// The group has its credits up to this time. Until it has voted, that is when it was asked.
+    pub(super) through: u64,
+    pub(super) expiry: u64,
+    /// The group's time in its last answer, and when that came.
+    answered: (u64, Moment),
+    /// Those that the group is known to have, and those that the present call brings it.
+    payers: PayerGroups,
+    offered_payers: Option<PayerGroups>,
+    /// The sum of all credits that have been begun.
+    spent: i64,
+    /// When each payment that has been begun was born, ascending, and whether it has ended.
+    under_way: VecDeque<(u64, bool)>,
+    pub(super) owed: Owed,
+    /// How many payments have been begun in this period.
+    pub(super) uses: u32,
+    /// When its next step is to be sent. `None` while one is unanswered.
+    pub(super) due: Option<Moment>,
+    /// Whether the last deposit had no room for all that it could have brought.
+    pub(super) is_behind: bool,
+    /// Whether it was made once all payments had ended for good.
+    pub(super) has_sent_last: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
+    /// Payments wait for it if it takes the place of another.
+    Opening { is_awaited: bool },
+    Open,
+    /// It ends once its payments have.
+    Ending,
+}
+
+/// What a payment may do about one of its credits. The worst comes last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Readiness {
+    Ready,
+    Soon,
+    No,
+}
+
+impl Held {
+    pub(super) fn new(
+        (id, payee, group): (PrepareId, Payee, GroupId),
+        neighbour: Option<Process>,
+        is_awaited: bool,
+        (time, now): (u64, Moment),
+    ) -> Held {
+        Held {
+            id,
+            payee,
+            group,
+            neighbour,
+            phase: Phase::Opening { is_awaited },
+            through: time,
+            expiry: 0,
+            answered: (0, now),
+            payers: PayerGroups::default(),
+            offered_payers: None,
+            spent: 0,
+            under_way: VecDeque::new(),
+            owed: Owed::default(),
+            uses: 0,
+            due: Some(now),
+            is_behind: false,
+            has_sent_last: false,
+        }
+    }
+
+    pub(super) fn readiness(
+        &self,
+        (payee, amount): &(Payee, i64),
+        (payer, groups): (GroupId, u64),
+        now: Moment,
+    ) -> Readiness {
+        match self.phase {
+            _ if *payee != self.payee => Readiness::No,
+            Phase::Opening { is_awaited: true } => Readiness::Soon,
+            Phase::Opening { .. } | Phase::Ending => Readiness::No,
+            // Ledger time may stand still. A group that has lost this prepare must not be paid for long.
+            _ if now - self.answered.1 >= TERM => Readiness::No,
+            _ if !self.payers.contains(payer, groups) => Readiness::No,
+            _ if *amount > CREDIT_LIMIT - self.spent => Readiness::No,
+            _ if self.owed.bytes() < MOST_OWED_BYTES => Readiness::Ready,
+            _ if self.is_behind => Readiness::Soon,
+            _ => Readiness::No,
+        }
+    }
+
+    pub(super) fn is_half_spent(&self) -> bool {
+        self.spent > CREDIT_LIMIT / 2
+    }
+
+    pub(super) fn begin_payment(&mut self, born: u64, amount: i64) {
+        (self.spent, self.uses) = (self.spent + amount, self.uses.saturating_add(1));
+        self.under_way.push_back((born, false));
+    }
+
+    /// Its credit, if it has one, must be owed by now. Returns whether the prepare can now end.
+    pub(super) fn end_payment(&mut self, born: u64) -> bool {
+        let place = self.under_way.partition_point(|it| it.0 < born);
+        self.under_way[place].1 = true;
+        while self.under_way.pop_front_if(|it| it.1).is_some() {}
+        self.is_drained()
+    }
+
+    pub(super) fn is_drained(&self) -> bool {
+        self.phase == Phase::Ending && self.under_way.is_empty()
+    }
+
+    /// When the oldest payment was born that has not ended.
+    pub(super) fn oldest_payment(&self) -> Option<u64> {
+        self.under_way.front().map(|it| it.0)
+    }
+
+    /// Notes that the step which is about to be sent brings these groups.
+    pub(super) fn offer(&mut self, payers: &PayerGroups) -> PayerGroups {
+        self.offered_payers.insert(payers.clone()).clone()
+    }
+
+    /// The next deposit, given a new ledger `time` and the groups that this node pays in.
+    ///
+    /// Its span ends before the time of the group's last answer. So a statement that sees `through` pass some time
+    /// knows that this deposit was made after that, and that the group has heard of all payments answered by then.
+    pub(super) fn deposit(&mut self, time: u64, payers: &PayerGroups) -> Deposit {
+        let before = self.oldest_payment().unwrap_or(time).min(self.answered.0);
+        let (after, is_drained) = (self.through, self.is_drained());
+        let wanted = if is_drained { time } else { before.saturating_sub(1) }.max(after);
+        let (credits, through) = self.owed.encode(after, wanted);
+        self.is_behind = through < wanted;
+        self.offered_payers = None;
+        let lacks_payers = self.phase == Phase::Open && !self.payers.covers(payers);
+        let payers = lacks_payers.then(|| self.offer(payers));
+        let is_last = is_drained && !self.is_behind;
+        Deposit { id: self.id, after, through, clock: time, is_last, payers, credits }
+    }
+
+    /// Takes in the group's answer, which has this `time`.
+    pub(super) fn hear(&mut self, terms: Terms, time: u64, now: Moment) {
+        (self.through, self.expiry, self.answered) = (terms.through, terms.expiry, (time, now));
+        self.owed.forget_through(terms.through);
+        if let Some(payers) = self.offered_payers.take().filter(|_| !terms.is_sealed) {
+            self.payers = payers;
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Begins and ends payments under a node's standing prepares.
+//!
+//! Whichever thread has a request or its reply does that itself, under one lock. All else is [upkeep](super::upkeep).
+
+use super::{
+    Paying, Policy, Process, Unbegun,
+    announcer::Announcer,
+    busy_accounts::BusyAccounts,
+    held::{Held, Phase, Readiness},
+    paying::Credits,
+    upkeep::Upkeep,
+};
+use crate::{Clock, Token};
+use bytes::Bytes;
+use quillmark_ledger::{Answer, Credit, Payee, PayerGroups, Payment, PrepareId, Work};
+use quillmark_model::{Announcement, GroupId, Moment, NodeId};
+use quillmark_proto::{Reply, Request, group_of, refusal::Reason};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use smallvec::SmallVec;
+use std::{
+    hash::BuildHasher,
+    sync::{Mutex, MutexGuard},
+};
+
+/// The most that a node holds. Each costs up to a hundred entries a second.
+const MOST_PREPARES: usize = 256;
+
+/// One node's standing prepares. `T` is whatever it takes to answer a client.
+pub struct Holder<T>(Mutex<State<T>>);
+
+/// What a holder needs to know of its node, for the length of one call.
+#[allow(missing_docs)]
+pub struct Context<'a> {
+    pub now: Moment,
+    pub unix_micros: u64,
+    pub process: Process,
+    /// How many the cluster has.
+    pub groups: u64,
+    pub clock: &'a Clock,
+    /// Returns a new ledger time.
+    pub next_time: &'a dyn Fn() -> u64,
+    /// The first process after this node, going round, that is fit to be a neighbour.
+    pub neighbour_after: &'a dyn Fn(NodeId) -> Option<Process>,
+}
+
+/// What a holder asks for.
+pub struct Output<T> {
+    /// Submit [their steps](Paying::with_step), and give each reply to [`Holder::end`].
+    pub proposals: Vec<Paying<T>>,
+    /// Give these to the manager, as any other transactions.
+    pub declined: Vec<Unbegun<T>>,
+    /// Answer these clients.
+    pub replies: Vec<(T, Reply)>,
+    /// Send this to a node's [`Neighbour`](super::Neighbour), and give its answer to [`Holder::hear_neighbour`].
+    pub announcement: Option<(NodeId, Announcement)>,
+    /// Each is like an [`Action::Call`](crate::Action::Call). Only [`Holder::tend`] makes any, and takes their replies.
+    pub calls: Vec<(GroupId, Request, Token)>,
+    /// Whether [`Holder::tend`] is due now.
+    pub needs_upkeep: bool,
+}
+
+pub(super) struct State<T> {
+    pub(super) policy: Policy,
+    /// Its ids are made of this, and of how many it has asked for.
+    name: u64,
+    asked: u64,
+    /// How many payments have committed, since that was last taken.
+    committed: u64,
+    pub(super) prepares: FxHashMap<PrepareId, Held>,
+    /// Each account's that is not ending.
+    pub(super) current: FxHashMap<Bytes, PrepareId>,
+    pub(super) busy: BusyAccounts,
+    /// The groups in which this node has had payments to busy accounts.
+    pub(super) payers: PayerGroups,
+    /// The payments that wait for a prepare, and since when.
+    pub(super) waiting: Vec<(Unbegun<T>, Credits, Moment)>,
+    pub(super) announcer: Announcer<T>,
+    pub(super) upkeep: Upkeep,
+}
+
+impl<T> Default for Output<T> {
+    fn default() -> Self {
+        let (proposals, declined, replies, announcement, calls, needs_upkeep) = Default::default();
+        Output { proposals, declined, replies, announcement, calls, needs_upkeep }
+    }
+}
+
+impl<T> Holder<T> {
+    /// `name` must differ from that of every other process, so draw it at random.
+    pub fn new(name: u64, policy: Policy) -> Holder<T> {
+        let (prepares, current, busy, payers, waiting, announcer, upkeep) = Default::default();
+        let (asked, committed) = (0, 0);
+        let state =
+            State { policy, name, asked, committed, prepares, current, busy, payers, waiting, announcer, upkeep };
+        Holder(Mutex::new(state))
+    }
+
+    /// Takes valid transactions whose first groups are led here, and begins those that it can.
+    pub fn take(&self, requests: Vec<Unbegun<T>>, context: &Context<'_>) -> Output<T> {
+        let (mut output, mut payments) = (Output::default(), Vec::with_capacity(requests.len()));
+        for request in requests {
+            match request.credits(context.groups) {
+                Some(credits) => payments.push((request, credits, context.now)),
+                None => output.declined.push(request),
+            }
+        }
+        if !payments.is_empty() {
+            self.lock().begin_all(payments, context, &mut output);
+        }
+        output
+    }
+
+    /// Takes a neighbour's answer to the announcement with this `serial` number.
+    pub fn hear_neighbour(&self, from: Process, serial: u64, time: u64, clock: &Clock) -> Output<T> {
+        clock.hear(time);
+        Output { proposals: self.lock().announcer.hear(from, serial), ..Output::default() }
+    }
+
+    /// Takes what their payers' groups have made of some payments.
+    pub fn end(&self, ended: Vec<(Box<Paying<T>>, Reply)>, clock: &Clock) -> Output<T> {
+        let (mut output, mut state) = (Output::default(), self.lock());
+        for (paying, reply) in &ended {
+            clock.hear(reply.time);
+            output.needs_upkeep |= state.end(paying, reply);
+        }
+        drop(state);
+        output.replies.reserve(ended.len());
+        for (paying, reply) in ended {
+            match reply.is_held() || Answer::of(&reply).is_some() {
+                true => output.declined.push(paying.into_unbegun()),
+                false => output.replies.push((paying.ticket, Reply { version: 0, ..reply })),
+            }
+        }
+        output
+    }
+
+    /// How many standing prepares it holds, or has asked for.
+    pub fn prepares(&self) -> usize {
+        self.lock().prepares.len()
+    }
+
+    /// How many payments it has seen commit since the last call.
+    pub fn take_committed(&self) -> u64 {
+        std::mem::take(&mut self.lock().committed)
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, State<T>> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+impl<T> State<T> {
+    pub(super) fn begin_all(
+        &mut self,
+        payments: Vec<(Unbegun<T>, Credits, Moment)>,
+        context: &Context<'_>,
+        output: &mut Output<T>,
+    ) {
+        self.begin_period_if_due(context, output);
+        let mut begun = Vec::with_capacity(payments.len());
+        for (request, credits, since) in payments {
+            let (readiness, prepares) = self.prepares_for(&credits, request.group, context);
+            match readiness {
+                Readiness::Ready => begun.push(self.begin(request, &credits, prepares, context)),
+                Readiness::Soon if context.now - since < self.policy.patience => {
+                    self.waiting.push((request, credits, since));
+                }
+                _ => {
+                    output.needs_upkeep |= self.note_demand(&credits, request.group, context);
+                    output.declined.push(request);
+                }
+            }
+        }
+        match self.announcer.neighbour {
+            Some(to) if !begun.is_empty() => {
+                output.announcement = Some((to.0, self.announcer.announce(to, begun, context.now)));
+            }
+            _ => output.proposals.append(&mut begun),
+        }
+    }
+
+    fn prepares_for(
+        &self,
+        credits: &Credits,
+        payer: GroupId,
+        context: &Context<'_>,
+    ) -> (Readiness, SmallVec<[PrepareId; 2]>) {
+        let (mut worst, mut prepares) = (Readiness::Ready, SmallVec::new());
+        for credit in &credits.each {
+            let Some(id) = self.current.get(&credit.0.account) else {
+                return (Readiness::No, prepares);
+            };
+            let readiness = self.prepares[id].readiness(credit, (payer, context.groups), context.now);
+            worst = worst.max(readiness);
+            prepares.push(*id);
+        }
+        (worst, prepares)
+    }
+
+    fn begin(
+        &mut self,
+        request: Unbegun<T>,
+        credits: &Credits,
+        prepares: SmallVec<[PrepareId; 2]>,
+        context: &Context<'_>,
+    ) -> Paying<T> {
+        let (born, mut expiry) = ((context.next_time)(), u64::MAX);
+        for (id, &(_, amount)) in prepares.iter().zip(&credits.each) {
+            let held = self.prepares.get_mut(id).expect("it is ready");
+            held.begin_payment(born, amount);
+            expiry = expiry.min(held.expiry);
+        }
+        request.begin(credits, prepares, (born, expiry))
+    }
+
+    /// Counts a payment that goes without, and asks for the prepares that it lacks if all its payees are busy.
+    /// Returns whether it has asked for any.
+    fn note_demand(&mut self, credits: &Credits, payer: GroupId, context: &Context<'_>) -> bool {
+        let mut lacking = SmallVec::<[&Payee; 2]>::new();
+        let mut are_busy = true;
+        for (payee, _) in credits.each.iter().filter(|it| !self.current.contains_key(&it.0.account)) {
+            are_busy &= self.busy.count(&payee.account) >= self.policy.busy_credits;
+            lacking.push(payee);
+        }
+        if !are_busy || self.prepares.len() + lacking.len() > MOST_PREPARES {
+            return false;
+        }
+        self.payers.add(payer, context.groups);
+        if self.current.is_empty() {
+            self.choose_neighbour(context.process.0, context);
+        }
+        lacking.iter().for_each(|payee| self.ask_for(payee.detached(), false, context));
+        !lacking.is_empty()
+    }
+
+    /// No prepare may be current.
+    pub(super) fn choose_neighbour(&mut self, after: NodeId, context: &Context<'_>) {
+        let wanted = self.policy.has_neighbour;
+        self.announcer.neighbour = wanted.then(|| (context.neighbour_after)(after)).flatten();
+    }
+
+    pub(super) fn ask_for(&mut self, payee: Payee, is_awaited: bool, context: &Context<'_>) {
+        self.asked += 1;
+        let id = PrepareId(FxBuildHasher.hash_one(self.name).wrapping_add(self.asked));
+        let (group, times) = (group_of(&payee.account, context.groups), ((context.next_time)(), context.now));
+        self.current.insert(payee.account.clone(), id);
+        let mut held = Held::new((id, payee, group), self.announcer.neighbour, is_awaited, times);
+        // Part of its first period is gone.
+        held.uses = self.policy.busy_credits;
+        self.prepares.insert(id, held);
+    }
+
+    /// Returns whether upkeep is due.
+    fn end(&mut self, paying: &Paying<T>, reply: &Reply) -> bool {
+        if reply.refusal().is_some_and(|it| it.reason() == Reason::OutcomeUnknown) {
+            paying.credits().for_each(|(id, _)| self.upkeep.inquire(id, paying.group, paying.born()));
+            return true;
+        }
+        self.committed += u64::from(Payment::has_committed(reply));
+        self.end_at(paying, Payment::has_committed(reply).then_some(reply.time))
+    }
+
+    /// The same for one that has committed at this `time`, or never will.
+    pub(super) fn end_at(&mut self, paying: &Paying<T>, time: Option<u64>) -> bool {
+        let (Work { attempt, accounts, transact, .. }, mut is_due) = (&paying.payment.work, false);
+        for (id, leg) in paying.credits() {
+            // A recovery may have ended it, and has then seen to this credit.
+            let Some(held) = self.prepares.get_mut(&id) else { continue };
+            if let Some((time, (_, amount))) = time.zip(Payee::of(leg)) {
+                let (id, accounts, memo) = (&attempt.id, *accounts, &transact.memo);
+                held.owed.add(Credit { time, id, amount, accounts, memo });
+            }
+            is_due |= held.end_payment(paying.born());
+        }
+        is_due
+    }
+
+    /// Has a prepare take no more payments. If it `is_replaced`, they wait for a new one.
+    pub(super) fn retire(&mut self, id: PrepareId, is_replaced: bool, context: &Context<'_>) {
+        let held = self.prepares.get_mut(&id).expect("it is held");
+        if std::mem::replace(&mut held.phase, Phase::Ending) == Phase::Ending {
+            return;
+        }
+        held.due = held.due.map(|_| context.now);
+        let (payee, uses) = (held.payee.clone(), held.uses);
+        self.current.remove(&payee.account);
+        if is_replaced && self.prepares.len() < MOST_PREPARES {
+            self.ask_for(payee.clone(), true, context);
+            let new = self.prepares.get_mut(&self.current[&payee.account]);
+            new.expect("it has just been asked for").uses = uses;
+        }
+    }
+}

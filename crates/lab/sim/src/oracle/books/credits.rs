@@ -1,0 +1,82 @@
+//! What holds of payments under standing prepares even after `cluster recover` has lost entries.
+//!
+//! No credit is made twice, or at another time than its payment. One is lost only with the entry that opened its prepare,
+//! with a payer's log that is revived or has no copy left, or with history that has expired.
+
+use crate::{
+    Counts,
+    oracle::{Oracle, reference},
+};
+use bytes::Bytes;
+use quillmark_ledger::{Answer, Payment, PrepareId, Step};
+use quillmark_model::GroupId;
+use quillmark_proto::{Request, Statement, group_of, op::Kind, reply::Outcome};
+use std::collections::BTreeMap;
+
+impl Oracle {
+    /// A payment is lost whole with its payer's last copy, unless it was deposited. The rules then no longer hold.
+    pub(crate) fn note_lost_payers(&mut self, groups: u64) {
+        let mut lost = self.copies.references.range(..groups).filter(|it| self.has_no_disk(*it.0));
+        let has_paid = lost.any(|(_, log)| {
+            log.replies.iter().any(|(request, _)| matches!(Step::of(request), Some(Step::Pay(_))))
+        });
+        self.books.is_void |= has_paid;
+    }
+
+    fn has_no_disk(&self, group: GroupId) -> bool {
+        let Some(map) = self.maps.latest() else { return false };
+        let is_destroyed = |id| map.disk_of(id).is_some_and(|it| self.restarts.destroyed.contains(&it));
+        map.assignment(group).is_some_and(|it| it.replicas().all(is_destroyed))
+    }
+
+    pub(super) fn check_credits(&self, groups: u64, counts: &mut Counts) {
+        let (mut opened, mut payments) = (BTreeMap::<PrepareId, u64>::new(), Vec::new());
+        for (&group, log) in self.copies.references.range(..groups) {
+            for (request, reply) in &log.replies {
+                match (Step::of(request), Answer::of(reply)) {
+                    (Some(Step::Open(it, _)), Some(Answer::Standing(..))) => {
+                        opened.entry(it.id).or_insert(reply.time);
+                    }
+                    (Some(Step::Pay(it)), _) if Payment::has_committed(reply) => {
+                        payments.push((group, it, reply.time));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for (payer, Payment { work, prepares, .. }, time) in payments {
+            let is_payer_lost = self.revivals.keys().any(|it| it.0 == payer) || self.has_no_disk(payer);
+            let credits = work.transact.legs.iter().filter(|it| group_of(&it.account, groups) != payer);
+            for (leg, prepare) in credits.zip(prepares) {
+                let payee = (group_of(&leg.account, groups), &leg.account);
+                let Some(made) = self.changes_at(payee, time, &work.attempt.id) else { continue };
+                let is_excused = opened.get(&prepare).is_none_or(|&at| at > time)
+                    || is_payer_lost
+                    || self.books.is_void && time <= self.books.expired.0;
+                assert!(
+                    made == 1 || made == 0 && is_excused,
+                    "{:?} has the credit of {:?} {made} times",
+                    leg.account,
+                    work.attempt
+                );
+                counts.add("recover: credits checked", self.books.is_void.into());
+            }
+        }
+    }
+
+    /// How many changes with this `id` an account has at one time. `None` if they have expired, or are not final.
+    pub(super) fn changes_at(
+        &self,
+        (group, account): (GroupId, &Bytes),
+        time: u64,
+        id: &[u8],
+    ) -> Option<usize> {
+        let span = Statement { after: time - 1, through: time, limit: 1, ..<_>::default() };
+        let (account, ops) = (account.clone(), vec![Kind::Statement(span).into()]);
+        let request = Request { account, ops, ..<_>::default() };
+        let reply = reference::read(group, &self.copies.references[&group].data, &request);
+        let Some(Outcome::Done(done)) = reply.outcome else { return None };
+        let changes = done.results[0].statement.iter().flat_map(|it| &it.changes);
+        Some(changes.filter(|it| it.request_id == id).count())
+    }
+}

@@ -1,0 +1,63 @@
+# 210. Standing prepares
+
+## The problem
+
+Nearly every payment credits one of a few accounts: a fee account, and a popular merchant. As an ordinary [transaction](79-transactions.md) it cost 3.4 log entries, 17.7 Raft messages and 20 events
+on a transaction manager's one thread. A plain write costs 1, 6 and none. Payments peaked at under 30% of the rate of plain writes.
+
+## The decision
+
+It is two-phase commit with escrow, but that a busy account votes once, in advance, for all of one node's credits to it. That vote is a *standing prepare*.
+The payer's group is then the only participant left, so its one entry commits the payment. Its change in history serves as a transactional outbox, and the credits follow in batches.
+[The internals](../docs/internals/transactions.md#standing-prepares) give the steps.
+
+A plain outbox would break four promises. Each is kept by something that ordinary transactions already had.
+
+| Promise | How an outbox breaks it | What keeps it |
+|---|---|---|
+| A later request sees all of a transaction | The payee is read before its credit arrives | The prepare holds a post's lock |
+| Statements are final, and cuts balance | A late credit has an earlier time | The prepare counts as an intent, just after its last deposit |
+| An overflow or a wrong type aborts | The payer has committed already | Escrow for 2^52, and a check when the prepare is opened |
+| History expires safely | The outbox expires undelivered | `history expire` waits for the feed's watermark |
+
+Two limits are new, and [the guarantees](../docs/guarantees.md) state them. One concerns a node that fails together with its neighbour, and the other a payer's group that loses two disks.
+
+## The options
+
+These figures are from a prototype without recovery: three nodes and 102,000 groups on 20 cores of a busy machine, at 20,000 payments a second.
+Two runs are separated by a slash. The second was disturbed, so the CPU figures are better evidence than the latencies. Each row adds to the one before it, but for the last.
+
+| | p50, p99 in ms | µs of CPU each |
+|---|---|---|
+| Ordinary transactions | 33, 100 / 96, 195 | 673 / 676 |
+| Standing prepares, on the manager's thread, ended by each strict read | 4.7, 22 / 13, 56 | 513 / 476 |
+| A strict read only pauses them | 5.6, 27 / 14, 39 | 547 / 483 |
+| Payments skip the manager's thread | 3.0, 13 / 13, 33 | 457 / 441 |
+| The payer's leg is drafted as a plain write | 2.6, 7.2 / 10, 35 | 453 / 440 |
+| One batched vote first, and then the payer | 11, 96 / 8.7, 21 | 606 / 566 |
+
+The batched vote needs no new recovery, but it takes two syncs in a row. The pause gained nothing that could be told from noise, so it was not built: a strict read ends the prepares, as a write does.
+
+Four other designs were judged by reading.
+
+| Design | Why not |
+|---|---|
+| Calvin and Aria | Sequencing in batches adds a wait, and ties all groups together. |
+| Spanner | Its reads without locks rest on bounded clock error. |
+| Chardonnay | Every commit must ask a central service for its epoch. |
+| TigerBeetle | One log needs no votes, but one core then bounds all accounts. |
+
+## Recovery
+
+When a holder dies, some payers' groups have committed credits that nobody will deposit. The account's leader must find them, and must be sure that no more will commit.
+
+- **The expiry makes it sure.** A payer's entry has no effect if it is dated after the expiry. So an entry in that group which is dated later still has seen every payment that will ever commit there.
+- **The neighbour tells it where to look.** Before it pays, the holder tells the next node of the payer's group, and waits for an answer from memory. In a model, sending that in parallel with the payment lost credits.
+  The two messages ride with Raft's, so no manager's thread sees them.
+- **A sweep is for when the neighbour is gone too.** The prepare lists the ranges of groups in which its holder may pay, so the sweep does not depend on who holds them now.
+
+## What went wrong on the way
+
+- The first recovery raised the payers' groups past the expiry at once. That put ledger time up to a second ahead of every clock, and the simulator objected. A recovery now waits for the expiry, by ledger time or for a second by its own clock.
+- [A revived account could be credited twice](bugs/700-credit-after-a-trace.md).
+- The simulator's books assumed that a payment which was answered leaves a trace in some group. One whose payer's group loses every copy within a few milliseconds does not. That is the second of the new limits.
