@@ -115,10 +115,10 @@ fn recover_ends_though_the_first_copies_for_an_empty_voter_are_lost() {
     }
 }
 
-/// Its log names a living majority, and the map lists only one destroyed disk.
+/// Its log names a living majority, and the map lists only one destroyed disk, or none.
 #[test]
 fn recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap() {
-    for seed in 0..SEEDS {
+    for (seed, lost) in (0..SEEDS).flat_map(|seed| [(seed, &[2][..]), (seed, &[])]) {
         let mut simulation = Simulation::calm(seed, 4, 1);
         assert_eq!(simulation.nodes_of(METADATA_GROUP), [1, 2, 3]);
         let copy = simulation.copy_of(1);
@@ -138,7 +138,7 @@ fn recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap() {
         simulation.accidents.clear();
         assert!(simulation.roll_back(1, copy));
         simulation.start(1);
-        simulation.lose(&[2]);
+        simulation.lose(lost);
         simulation.run_for(SECOND);
         simulation.declare_graves();
         simulation.run_for(5 * SECOND);
