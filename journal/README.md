@@ -146,6 +146,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 191. [Parking in place](191-parking-in-place.md). A member stays where it is and borrows its buffers, so a posting allocates 10 times, not 41.
 192. [What a payment costs in the core](192-cost-of-a-payment.md). About nine postings, and its legs are now encoded once.
 183. [Overlapping page walks](183-overlapping-page-walks.md). The store issues its prefetches together, which makes a flush a tenth cheaper.
+210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 182. [Purge deadline](182-purge-deadline.md). Lingering copies count as free, and are purged at the least rate that meets their deadline.
 181. [Hot balances](181-hot-balances.md). A balance stays in memory however it was written, and cold keys are read in parallel.
 201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.

@@ -16,7 +16,7 @@ The recovery of the standing prepare then found the same credit in the payer's o
 
 ## Fix
 
-A deposit under a sealed prepare leaves out the credits that the account's history already has (`drop_those_made`). A holder's own deposits skip that search.
+A deposit under a sealed prepare leaves out the credits that are among the account's unsettled changes already (`drop_those_made`). A holder's own deposits skip that search.
 
 ## Test
 
@@ -24,4 +24,4 @@ A deposit under a sealed prepare leaves out the credits that the account's histo
 
 ## Cost
 
-A recovery reads the account's history once for the span that it deposits.
+A recovery reads the group's unsettled changes once for each deposit.

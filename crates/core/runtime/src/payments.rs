@@ -1,16 +1,9 @@
 //! Where payments under standing prepares are begun and ended: on whichever thread has their requests or their replies.
 
-use crate::{
-    Io, Waiter,
-    clients::submit_to_replicas,
-    peers::send,
-    time,
-};
+use crate::{Io, Waiter, clients::submit_to_replicas, peers::send, time};
 use quillmark_control::View;
 use quillmark_ledger::{Answer, Step};
-use quillmark_model::{
-    Body, BootId, Envelope, GroupId, Moment, NodeId, ReplicaId, Urgency, World,
-};
+use quillmark_model::{Body, BootId, Envelope, GroupId, Moment, NodeId, ReplicaId, Urgency, World};
 use quillmark_proto::{Reply, Request};
 use quillmark_transactions::{
     Event, Token,
@@ -76,9 +69,13 @@ pub(crate) fn receive(io: &impl Io, from: Process, body: Body) {
 /// Answers a step that is addressed to a node, and not to a `group`.
 pub(crate) fn answer_as_neighbour(io: &impl Io, group: GroupId, step: &Request) -> Option<Reply> {
     addressee(group)?;
-    let is_meant = |boot: BootId| boot == io.boot() && io.view().is_some_and(|it| address_of(it.node()) == group);
+    let is_meant = |boot: BootId| {
+        boot == io.boot() && io.view().is_some_and(|it| address_of(it.node()) == group)
+    };
     let payers = match (Step::of(step), io.payments()) {
-        (Some(Step::ListPayers { holder, neighbour, terms }), Some(payments)) if is_meant(neighbour) => {
+        (Some(Step::ListPayers { holder, neighbour, terms }), Some(payments))
+            if is_meant(neighbour) =>
+        {
             payments.neighbour.list(holder, terms, &io.budget().clock)
         }
         _ => None,
@@ -116,7 +113,10 @@ fn carry_out<I: Io>(io: &I, output: Output<I::Ticket>) {
     }
     if !proposals.is_empty() {
         let steps = proposals.into_iter().map(Paying::with_step);
-        submit_to_replicas(io, steps.map(|(it, step)| (it.group, step, Waiter::Payment(it.into()))));
+        submit_to_replicas(
+            io,
+            steps.map(|(it, step)| (it.group, step, Waiter::Payment(it.into()))),
+        );
     }
     for Unbegun { group, request, ticket } in declined {
         io.manage(Event::Request { group, request, ticket: Waiter::Client(ticket) });

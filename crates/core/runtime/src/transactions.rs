@@ -12,8 +12,8 @@ use quillmark_ledger::Attempt;
 use quillmark_model::{Disk, GroupId, Horizon, Moment, NodeId, ReplicaId, World};
 use quillmark_proto::{Request, account_hash, limits::check_time};
 use quillmark_transactions::{
-    Action, Event, KnownVoters, LONGEST_STEP, MAX_ASKED_GROUPS, Manager, Surroundings, Token, TooFew,
-    time_for_cut,
+    Action, Event, KnownVoters, LONGEST_STEP, MAX_ASKED_GROUPS, Manager, Surroundings, Token,
+    TooFew, time_for_cut,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -58,8 +58,18 @@ impl<T> Manager<T> {
     pub fn new(name: u64, thrift: Thrift) -> Manager<T> {
         let (jobs, windows, vacated, results, gates, watches, confirmations) = Default::default();
         let standing = Default::default();
-        let desk =
-            Desk { name, thrift, jobs, windows, vacated, results, gates, watches, confirmations, standing };
+        let desk = Desk {
+            name,
+            thrift,
+            jobs,
+            windows,
+            vacated,
+            results,
+            gates,
+            watches,
+            confirmations,
+            standing,
+        };
         Manager { last_owner: 0, paces: Paces::default(), patience: LATE_AFTER, desk }
     }
 
@@ -83,9 +93,7 @@ impl<T> Manager<T> {
             desk.fill_room(turn);
         }
         while let Some(group) = desk.gates.timers.take_due(outside.now) {
-            for passage in
-                desk.gates.tend(group, desk.blocked_for(group, outside.now), turn)
-            {
+            for passage in desk.gates.tend(group, desk.blocked_for(group, outside.now), turn) {
                 desk.leave_replica(passage, Refusal::held(true).into(), turn);
             }
         }
@@ -95,7 +103,8 @@ impl<T> Manager<T> {
         desk.windows.ring(turn);
         desk.fill_room(turn);
         let others = [desk.gates.looks.fill_room(turn), desk.jobs.timer(outside.now)];
-        let timers = [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers, &desk.standing.timers];
+        let timers =
+            [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers, &desk.standing.timers];
         timers.into_iter().map(|it| it.next()).chain(others).flatten().min()
     }
 

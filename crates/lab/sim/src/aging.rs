@@ -24,9 +24,9 @@ impl Simulation {
         match self.rng.within(0..100) {
             0..12 => self.command("commands: keep", Change::KeepHistory(kept_for).into()),
             12..14 => {
- let time = self.may_expire_through(time);
- self.command("commands: expire", Change::ExpireHistory(time).into())
-}
+                let time = self.may_expire_through(time);
+                self.command("commands: expire", Change::ExpireHistory(time).into())
+            }
             14..17 => {
                 let is_taken = self.hold_history(node, time);
                 self.counts.add("aging: holds", is_taken.into());

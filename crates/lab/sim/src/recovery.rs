@@ -243,7 +243,8 @@ impl Simulation {
             let seat = &process.manager;
             require!(
                 seat.manager.is_idle()
- && seat.shut.is_empty() && seat.payments.as_ref().is_none_or(|it| it.holder.prepares() == 0),
+                    && seat.shut.is_empty()
+                    && seat.payments.as_ref().is_none_or(|it| it.holder.prepares() == 0),
                 "the manager of node {node} is not idle"
             );
             for (&group, seat) in &process.replicas {

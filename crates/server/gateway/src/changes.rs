@@ -4,6 +4,7 @@ use crate::{
     Backend, ChangeBatches, Room, admin::AdminService, connection::caller::Caller,
     shared::eviction::until_evicted,
 };
+use futures::TryStreamExt;
 use quillmark_proto::{
     ExpireRequest, FollowRequest, NowReply, NowRequest,
     changes_server::Changes,
@@ -15,7 +16,6 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use futures::TryStreamExt;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
@@ -89,7 +89,8 @@ impl<B: Backend> AdminService<B> {
         let start = Some(Start::After(time - 1));
         let request = FollowRequest { start, through: time, ..FollowRequest::default() };
         let batches = self.backend.follow(request, Arc::new(|_| Some(Box::new(()) as _)))?;
-        let why = "a group cannot serve, or has an undecided transaction that is no later than that time";
+        let why =
+            "a group cannot serve, or has an undecided transaction that is no later than that time";
         let ended = timeout(WATERMARK_TIMEOUT, batches.try_for_each(async |_| Ok(()))).await;
         ended.map_err(|_| Status::unavailable(why))?
     }

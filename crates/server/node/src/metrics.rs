@@ -86,10 +86,14 @@ impl Metrics {
                 "transactions_open",
                 "Transactions and statements that this node is coordinating",
             ),
-            standing_prepares: telemetry
-                .gauge("standing_prepares", "Standing prepares that this node holds in busy accounts"),
-            standing_payments: telemetry
-                .counter("standing_payments_total", "Payments committed under standing prepares, each in one entry"),
+            standing_prepares: telemetry.gauge(
+                "standing_prepares",
+                "Standing prepares that this node holds in busy accounts",
+            ),
+            standing_payments: telemetry.counter(
+                "standing_payments_total",
+                "Payments committed under standing prepares, each in one entry",
+            ),
             standing_recoveries: telemetry.counter(
                 "standing_recoveries_total",
                 "Recoveries begun of standing prepares whose holders have fallen silent",

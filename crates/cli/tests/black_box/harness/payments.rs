@@ -38,7 +38,11 @@ impl Payments {
         Payments::run(true, cluster, work).await;
     }
 
-    async fn run(is_sale: bool, cluster: &mut Cluster, work: impl AsyncFnOnce(&mut Cluster, &Self)) {
+    async fn run(
+        is_sale: bool,
+        cluster: &mut Cluster,
+        work: impl AsyncFnOnce(&mut Cluster, &Self),
+    ) {
         let account = |place| account_in(place * GROUPS / ACCOUNTS as u64, "account");
         let payments = Payments {
             client: cluster.client.clone(),
@@ -54,7 +58,9 @@ impl Payments {
                 let payee = (payer + rand::random_range(1..FEES)) % FEES;
                 let price = rand::random_range(1..40);
                 match is_sale {
-                    false => payments.make(&[(payer, -price - fee), (payee, price), (FEES, fee)]).await,
+                    false => {
+                        payments.make(&[(payer, -price - fee), (payee, price), (FEES, fee)]).await
+                    }
                     true if price == 1 => payments.make(&[(payer, 40), (FEES, -40)]).await,
                     true => payments.make(&[(payer, -1), (FEES, 1)]).await,
                 }
@@ -87,7 +93,9 @@ impl Payments {
     }
 
     async fn make(&self, posts: &[(usize, i64)]) {
-        let leg = |&(place, delta): &(usize, i64)| post(&self.accounts[place], delta, Some(0).filter(|_| delta < 0 || !self.is_sale));
+        let leg = |&(place, delta): &(usize, i64)| {
+            post(&self.accounts[place], delta, Some(0).filter(|_| delta < 0 || !self.is_sale))
+        };
         let request = transact(Vec::from_iter(posts.iter().map(leg)));
         let id = request.request_id.clone();
         let reply = self.client.request(request).await;

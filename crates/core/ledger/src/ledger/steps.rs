@@ -183,7 +183,8 @@ impl Books for Ledger<'_> {
     fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool {
         let (recorder, group) = self.history();
         let mut is_found = false;
-        recorder.visit_unsettled(time, &group, &mut |_, it| is_found |= (it.time, it.id) == (time, id));
+        recorder
+            .visit_unsettled(time, &group, &mut |_, it| is_found |= (it.time, it.id) == (time, id));
         is_found
     }
 

@@ -146,7 +146,8 @@ impl<T> Gates<T> {
         blocked_for: Duration,
         turn: &Turn<'_, T>,
     ) -> Reply {
-        let Some(Answer::Standing(terms, _)) = passage.is_deposit.then(|| Answer::of(&reply)).flatten()
+        let Some(Answer::Standing(terms, _)) =
+            passage.is_deposit.then(|| Answer::of(&reply)).flatten()
         else {
             return reply;
         };

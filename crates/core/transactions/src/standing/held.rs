@@ -40,7 +40,9 @@ pub(super) struct Held {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Phase {
     /// Payments wait for it if it takes the place of another.
-    Opening { is_awaited: bool },
+    Opening {
+        is_awaited: bool,
+    },
     Open,
     /// It ends once its payments have.
     Ending,

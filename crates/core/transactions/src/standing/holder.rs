@@ -90,8 +90,19 @@ impl<T> Holder<T> {
     pub fn new(name: u64, policy: Policy) -> Holder<T> {
         let (prepares, current, busy, payers, waiting, announcer, upkeep) = Default::default();
         let (asked, committed) = (0, 0);
-        let state =
-            State { policy, name, asked, committed, prepares, current, busy, payers, waiting, announcer, upkeep };
+        let state = State {
+            policy,
+            name,
+            asked,
+            committed,
+            prepares,
+            current,
+            busy,
+            payers,
+            waiting,
+            announcer,
+            upkeep,
+        };
         Holder(Mutex::new(state))
     }
 
@@ -111,7 +122,13 @@ impl<T> Holder<T> {
     }
 
     /// Takes a neighbour's answer to the announcement with this `serial` number.
-    pub fn hear_neighbour(&self, from: Process, serial: u64, time: u64, clock: &Clock) -> Output<T> {
+    pub fn hear_neighbour(
+        &self,
+        from: Process,
+        serial: u64,
+        time: u64,
+        clock: &Clock,
+    ) -> Output<T> {
         clock.hear(time);
         Output { proposals: self.lock().announcer.hear(from, serial), ..Output::default() }
     }
@@ -190,7 +207,8 @@ impl<T> State<T> {
             let Some(id) = self.current.get(&credit.0.account) else {
                 return (Readiness::No, prepares);
             };
-            let readiness = self.prepares[id].readiness(credit, (payer, context.groups), context.now);
+            let readiness =
+                self.prepares[id].readiness(credit, (payer, context.groups), context.now);
             worst = worst.max(readiness);
             prepares.push(*id);
         }
@@ -218,7 +236,8 @@ impl<T> State<T> {
     fn note_demand(&mut self, credits: &Credits, payer: GroupId, context: &Context<'_>) -> bool {
         let mut lacking = SmallVec::<[&Payee; 2]>::new();
         let mut are_busy = true;
-        for (payee, _) in credits.each.iter().filter(|it| !self.current.contains_key(&it.0.account)) {
+        for (payee, _) in credits.each.iter().filter(|it| !self.current.contains_key(&it.0.account))
+        {
             are_busy &= self.busy.count(&payee.account) >= self.policy.busy_credits;
             lacking.push(payee);
         }
@@ -242,7 +261,8 @@ impl<T> State<T> {
     pub(super) fn ask_for(&mut self, payee: Payee, is_awaited: bool, context: &Context<'_>) {
         self.asked += 1;
         let id = PrepareId(FxBuildHasher.hash_one(self.name).wrapping_add(self.asked));
-        let (group, times) = (group_of(&payee.account, context.groups), ((context.next_time)(), context.now));
+        let (group, times) =
+            (group_of(&payee.account, context.groups), ((context.next_time)(), context.now));
         self.current.insert(payee.account.clone(), id);
         let mut held = Held::new((id, payee, group), self.announcer.neighbour, is_awaited, times);
         // Part of its first period is gone.
@@ -253,7 +273,9 @@ impl<T> State<T> {
     /// Returns whether upkeep is due.
     fn end(&mut self, paying: &Paying<T>, reply: &Reply) -> bool {
         if reply.refusal().is_some_and(|it| it.reason() == Reason::OutcomeUnknown) {
-            paying.credits().for_each(|(id, _)| self.upkeep.inquire(id, paying.group, paying.born()));
+            paying
+                .credits()
+                .for_each(|(id, _)| self.upkeep.inquire(id, paying.group, paying.born()));
             return true;
         }
         self.committed += u64::from(Payment::has_committed(reply));

@@ -41,7 +41,8 @@ struct Payers {
 impl Neighbour {
     /// Returns the ledger time for its answer. The payments are dated after that.
     pub fn note(&self, holder: Process, announcement: Announcement, clock: &Clock) -> u64 {
-        let (Announcement { serial, groups, checkpoint, .. }, mut all) = (announcement, self.lock());
+        let (Announcement { serial, groups, checkpoint, .. }, mut all) =
+            (announcement, self.lock());
         if !all.contains_key(&holder) {
             let earlier = all.iter_mut().rev().filter(|(it, _)| it.0 == holder.0);
             earlier.skip(KEPT_BOOTS - 1).for_each(|(_, it)| it.forget_all());

@@ -35,7 +35,8 @@ pub(super) struct Credits {
 impl<T> Unbegun<T> {
     /// `None` unless it could be made under standing prepares, in a cluster of so many `groups`.
     pub(super) fn credits(&self, groups: u64) -> Option<Credits> {
-        let [Op { kind: Some(Kind::Transact(Transact { legs, .. })) }] = &self.request.ops[..] else {
+        let [Op { kind: Some(Kind::Transact(Transact { legs, .. })) }] = &self.request.ops[..]
+        else {
             return None;
         };
         let mut credits = Credits { each: SmallVec::new(), own: 1 };
@@ -61,9 +62,11 @@ impl<T> Unbegun<T> {
             unreachable!("it has credits")
         };
         let id = request.request_id[..].try_into().expect("it has credits");
-        let (attempt, deadline) = (Attempt { born, id, coordinator: 0 }, request.deadline_unix_micros);
+        let (attempt, deadline) =
+            (Attempt { born, id, coordinator: 0 }, request.deadline_unix_micros);
         let accounts = transact.legs.iter().filter(|leg| leg.writes()).count() as u32;
-        let work = Work { attempt, deadline, transact: transact.into(), own: credits.own, accounts };
+        let work =
+            Work { attempt, deadline, transact: transact.into(), own: credits.own, accounts };
         Paying { group, ticket, payment: Payment { work, prepares, expiry } }
     }
 }

@@ -6,7 +6,9 @@
 
 use super::{TERM, address_of, owed::Owed};
 use crate::interface::{LATE_AFTER, Token, Turn};
-use quillmark_ledger::{Answer, Collection, Deposit, PayerGroups, PrepareId, StandingPrepare, Step, Terms};
+use quillmark_ledger::{
+    Answer, Collection, Deposit, PayerGroups, PrepareId, StandingPrepare, Step, Terms,
+};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::Reply;
 
@@ -29,7 +31,10 @@ enum Phase {
     /// With what is swept if the neighbour cannot tell.
     AskingNeighbour(Terms, PayerGroups),
     Collecting(Terms, Sweep),
-    Depositing { terms: Terms, is_sent: bool },
+    Depositing {
+        terms: Terms,
+        is_sent: bool,
+    },
 }
 
 struct Sweep {
@@ -113,7 +118,8 @@ impl Recovery {
     pub(super) fn retry<T>(&mut self, turn: &mut Turn<'_, T>) {
         match &mut self.phase {
             &mut Phase::AwaitingExpiry(terms, ref mut prepare)
-                if turn.ledger_time() > terms.expiry || turn.outside.now - self.renewal.1 >= TERM =>
+                if turn.ledger_time() > terms.expiry
+                    || turn.outside.now - self.renewal.1 >= TERM =>
             {
                 let (payers, groups) = (std::mem::take(&mut prepare.payers), turn.outside.groups);
                 match prepare.neighbour {
@@ -134,7 +140,8 @@ impl Recovery {
                         continue;
                     };
                     let token = Token { owner: self.owner, part };
-                    *slot = (!(turn.outside.is_lost)(group)).then(|| Asked::send(group, step, token, turn));
+                    *slot = (!(turn.outside.is_lost)(group))
+                        .then(|| Asked::send(group, step, token, turn));
                 }
                 self.ask_further_groups(turn);
             }

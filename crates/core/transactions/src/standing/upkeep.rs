@@ -182,13 +182,21 @@ impl<T> State<T> {
             let (id, time) = (held.id, (context.next_time)());
             (held.due, held.has_sent_last) = (None, held.is_drained());
             if let Phase::Opening { .. } = held.phase {
-                let (payee, holder, neighbour) = (held.payee.clone(), context.process, held.neighbour);
-                let prepare = StandingPrepare { id, payee, holder, neighbour, payers: held.offer(payers) };
-                upkeep.ask(held.group, &Step::Open(prepare.into(), time), Question::Open(id), output);
+                let (payee, holder, neighbour) =
+                    (held.payee.clone(), context.process, held.neighbour);
+                let prepare =
+                    StandingPrepare { id, payee, holder, neighbour, payers: held.offer(payers) };
+                upkeep.ask(
+                    held.group,
+                    &Step::Open(prepare.into(), time),
+                    Question::Open(id),
+                    output,
+                );
             } else {
                 let step = Step::Deposit(held.deposit(time, payers));
                 upkeep.ask(held.group, &step, Question::Deposit(id), output);
-                output.calls.last_mut().expect("it has asked").1.account = held.payee.account.clone();
+                output.calls.last_mut().expect("it has asked").1.account =
+                    held.payee.account.clone();
             }
         }
         for (inquiry, at) in mem::take(&mut upkeep.inquiries) {
@@ -205,11 +213,13 @@ impl<T> State<T> {
         let Some(deposited) = self.prepares.values().map(|it| it.through).min() else { return };
         let through = (context.next_time)();
         let oldest = self.prepares.values().filter_map(Held::oldest_payment).min();
-        self.announcer.advance(deposited, Checkpoint { born_before: oldest.unwrap_or(through), through });
+        self.announcer
+            .advance(deposited, Checkpoint { born_before: oldest.unwrap_or(through), through });
     }
 
     fn timer(&self, now: Moment) -> Option<Moment> {
-        let is_idle = self.prepares.is_empty() && self.waiting.is_empty() && self.announcer.is_idle();
+        let is_idle =
+            self.prepares.is_empty() && self.waiting.is_empty() && self.announcer.is_idle();
         let inspection = (!is_idle).then(|| now + self.policy.patience / 3);
         let deposits = self.prepares.values().filter_map(|it| it.due);
         deposits.chain(self.upkeep.inquiries.iter().map(|it| it.1)).chain(inspection).min()

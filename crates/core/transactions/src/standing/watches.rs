@@ -11,7 +11,10 @@ use crate::{
 use quillmark_ledger::{Answer, PrepareId, Step, Terms};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::Reply;
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// Far longer than a round of deposits takes while all goes well. They are listed this often from then on.
 const STALLED_AFTER: Duration = Duration::from_millis(100);
@@ -84,7 +87,9 @@ impl Watches {
                 self.end(group);
                 continue;
             }
-            if now - watch.moved_at >= STALLED_AFTER && !std::mem::replace(&mut watch.is_listing, true) {
+            if now - watch.moved_at >= STALLED_AFTER
+                && !std::mem::replace(&mut watch.is_listing, true)
+            {
                 let token = Token { owner: turn.new_owner(), part: 0 };
                 self.listings.insert(token.owner, group);
                 turn.call(group, &Step::ListStanding, token);
@@ -129,7 +134,8 @@ impl Watches {
             if is_silent && self.recoveries.values().all(|it| it.is_for() != (group, id)) {
                 let owner = turn.new_owner();
                 self.begun += 1;
-                self.recoveries.insert(owner, Recovery::begin((group, id), (expiry, since), owner, turn));
+                self.recoveries
+                    .insert(owner, Recovery::begin((group, id), (expiry, since), owner, turn));
             }
         }
     }

@@ -143,9 +143,15 @@ impl Simulation {
         if let Some(StepCall { token, .. }) = self.payments.calls.remove(&id) {
             trace!(self, "call {id} ends: {:?} {:?}", Answer::of(&reply), reply.refusal());
             match Answer::of(&reply) {
-                Some(Answer::Traced(Traced::Found(_))) => self.counts.note("recover: commits traced"),
-                Some(Answer::Payers(_)) => self.counts.note("standing: payers named by a neighbour"),
-                Some(Answer::Standing(_, Demand::End)) => self.counts.note("standing: ends demanded"),
+                Some(Answer::Traced(Traced::Found(_))) => {
+                    self.counts.note("recover: commits traced")
+                }
+                Some(Answer::Payers(_)) => {
+                    self.counts.note("standing: payers named by a neighbour")
+                }
+                Some(Answer::Standing(_, Demand::End)) => {
+                    self.counts.note("standing: ends demanded")
+                }
                 Some(Answer::Credits(credits, _)) if !credits.is_empty() => {
                     self.counts.note(match token.is_for_holder() {
                         true => "standing: credits found after an unknown outcome",

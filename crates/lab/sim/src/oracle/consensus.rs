@@ -358,6 +358,16 @@ fn begins_nothing(request: &Request) -> bool {
     use Step::{Collect, Decide, Deposit, Errand, Forget, Inquire, Resolve, Retract, Seal};
     matches!(
         Step::of(request),
-        Some(Inquire(_) | Retract(_) | Decide(..) | Resolve(..) | Forget(_) | Errand(_) | Deposit(_) | Seal(_) | Collect(_))
+        Some(
+            Inquire(_)
+                | Retract(_)
+                | Decide(..)
+                | Resolve(..)
+                | Forget(_)
+                | Errand(_)
+                | Deposit(_)
+                | Seal(_)
+                | Collect(_)
+        )
     )
 }

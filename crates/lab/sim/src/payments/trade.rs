@@ -109,7 +109,8 @@ impl Trade {
                 legs
             }
             Sort::Sale => {
-                let payees = self.accounts[..rng.pick(&[1, 1, 2])].iter().filter(|&it| *it != first);
+                let payees =
+                    self.accounts[..rng.pick(&[1, 1, 2])].iter().filter(|&it| *it != first);
                 let credit = |it: &Bytes| Leg::new(it.clone(), [Op::add(BALANCE, amount, None)]);
                 let mut legs = Vec::from_iter(payees.map(credit));
                 let floor = any_floor(rng).filter(|_| rng.percent(20));

@@ -5,7 +5,10 @@ use crate::{event_queue::Micros, oracle::AttemptId};
 use quillmark_model::{BootId, GroupId, NodeId};
 use quillmark_proto::Request;
 use quillmark_transactions::{Event, Manager, Thrift, Token, standing::Policy};
-use std::{collections::{BTreeMap, BTreeSet}, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 pub(crate) type CallId = usize;
 

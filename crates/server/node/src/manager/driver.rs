@@ -12,7 +12,9 @@ use quillmark_runtime::{
     submit,
     transactions::{ManagerIo, take_turn},
 };
-use quillmark_transactions::{Calls, Dispatch, Event, Manager, Routes, Thrift, Token, standing::addressee};
+use quillmark_transactions::{
+    Calls, Dispatch, Event, Manager, Routes, Thrift, Token, standing::addressee,
+};
 use std::{
     pin::pin,
     sync::Arc,

@@ -24,7 +24,10 @@ impl Recorder {
         group: &Group<'_, '_>,
         show: &mut dyn FnMut(&[u8], Label<'_>),
     ) {
-        self.unsettled.iter().filter_map(Unsettled::label).for_each(|(name, label)| show(name, label));
+        self.unsettled
+            .iter()
+            .filter_map(Unsettled::label)
+            .for_each(|(name, label)| show(name, label));
         let [start, end] = keys_through(through);
         group.overlay.scan(Span::ascending(&start, &end), &mut |_, record| {
             group.overlay.demand(RECORD, visit(record, &mut *show)).is_some()

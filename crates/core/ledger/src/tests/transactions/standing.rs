@@ -1,7 +1,7 @@
 use super::{attempt, last_result, prepare};
 use crate::{
-    Answer, Collection, Command, Counted, Credit, Deposit, Head, Heading, Payee, PayerGroups, Payment,
-    PrepareId, STANDING_TERM_NANOS, StandingPrepare, Step, Terms, Work, tests::Group,
+    Answer, Collection, Command, Counted, Credit, Deposit, Head, Heading, Payee, PayerGroups,
+    Payment, PrepareId, STANDING_TERM_NANOS, StandingPrepare, Step, Terms, Work, tests::Group,
 };
 use quillmark_model::{BootId, Membership, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Transact};

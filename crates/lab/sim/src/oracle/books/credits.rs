@@ -25,7 +25,8 @@ impl Oracle {
 
     fn has_no_disk(&self, group: GroupId) -> bool {
         let Some(map) = self.maps.latest() else { return false };
-        let is_destroyed = |id| map.disk_of(id).is_some_and(|it| self.restarts.destroyed.contains(&it));
+        let is_destroyed =
+            |id| map.disk_of(id).is_some_and(|it| self.restarts.destroyed.contains(&it));
         map.assignment(group).is_some_and(|it| it.replicas().all(is_destroyed))
     }
 
@@ -45,8 +46,10 @@ impl Oracle {
             }
         }
         for (payer, Payment { work, prepares, .. }, time) in payments {
-            let is_payer_lost = self.revivals.keys().any(|it| it.0 == payer) || self.has_no_disk(payer);
-            let credits = work.transact.legs.iter().filter(|it| group_of(&it.account, groups) != payer);
+            let is_payer_lost =
+                self.revivals.keys().any(|it| it.0 == payer) || self.has_no_disk(payer);
+            let credits =
+                work.transact.legs.iter().filter(|it| group_of(&it.account, groups) != payer);
             for (leg, prepare) in credits.zip(prepares) {
                 let payee = (group_of(&leg.account, groups), &leg.account);
                 let Some(made) = self.changes_at(payee, time, &work.attempt.id) else { continue };

@@ -164,7 +164,10 @@ fn credits_that_would_overflow_or_find_no_number_are_aborted() {
         let mut simulation = sale(|_| {});
         let (_, [payer, _]) = simulation.far_payers();
         let credit = |amount| {
-            whole(vec![on(payer, Op::add("count", 0, None)), on(0, Op::add("count", amount, None))], "")
+            whole(
+                vec![on(payer, Op::add("count", 0, None)), on(0, Op::add("count", amount, None))],
+                "",
+            )
         };
         simulation.ask(on(0, Op::put("count", held)));
         simulation.run_for(20 * MILLISECOND);

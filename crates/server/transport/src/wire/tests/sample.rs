@@ -4,7 +4,9 @@
 use super::*;
 use crate::wire::hello::Purpose;
 use expect_test::expect_file;
-use quillmark_model::{Announcement, BootId, Checkpoint, Ending, Opinion, Receipt, ReplicaId, Versions};
+use quillmark_model::{
+    Announcement, BootId, Checkpoint, Ending, Opinion, Receipt, ReplicaId, Versions,
+};
 
 fn every_message() -> Vec<Envelope> {
     let (early, late) = (Position { index: 300, term: 2 }, Position { index: 70_000, term: 3 });

@@ -36,6 +36,22 @@ fn the_credits_of_a_holder_that_dies_are_recovered_within_two_seconds() {
 }
 
 #[test]
+fn a_neighbour_remembers_a_payer_until_its_credit_is_deposited() {
+    let mut simulation = sale(|it| it.period = Duration::from_millis(60));
+    let (holder, [payer, other]) = simulation.far_payers();
+    simulation.open_prepares(&[payer, other]);
+    simulation.withhold_deposits_of(holder);
+    simulation.pay_under_prepare(payer, 7);
+    for _ in 0..12 {
+        simulation.pay_under_prepare(other, 1);
+        simulation.run_for(20 * MILLISECOND);
+    }
+    simulation.begin_absence(Absence::Down(holder));
+    assert_eq!(simulation.shops_balance_within(2 * SECOND), 21);
+    simulation.demand_balanced_books();
+}
+
+#[test]
 fn a_neighbour_that_has_restarted_leaves_the_recovery_to_a_sweep() {
     let mut simulation = sale(|_| {});
     let (holder, [payer, _]) = simulation.far_payers();
@@ -57,7 +73,8 @@ fn payments_go_on_under_other_prepares_once_the_neighbour_has_stopped() {
     let neighbour = simulation.neighbour_of(holder);
     simulation.open_prepares(&payers);
     simulation.network.filters.push(Box::new(move |_, to, packet| {
-        to == neighbour && matches!(packet, Packet::Message(_, it) if matches!(it.body, Body::Announce(_)))
+        to == neighbour
+            && matches!(packet, Packet::Message(_, it) if matches!(it.body, Body::Announce(_)))
     }));
     simulation.pay(payers[0], 7);
     simulation.run_for(40 * MILLISECOND);
@@ -74,7 +91,8 @@ fn a_sweep_finds_a_payer_whose_group_has_left_the_holder() {
     simulation.withhold_steps(|_, it| matches!(it, Step::Collect(_)));
     simulation.pay_under_prepare(payer, 7);
     let to = simulation.nodes().find(|it| !simulation.nodes_of(payer).contains(it)).unwrap();
-    simulation.command_at(to, Command::Move { groups: vec![payer], from: holder, to, move_id: None });
+    simulation
+        .command_at(to, Command::Move { groups: vec![payer], from: holder, to, move_id: None });
     simulation.await_state("it has moved", |it| it.latest_membership(holder, payer).is_none());
     simulation.network.filters.pop();
     simulation.begin_absence(Absence::Down(holder));
@@ -97,7 +115,8 @@ fn a_payment_that_commits_late_is_credited_once_though_its_outcome_was_unknown_a
         simulation.run_for(150 * MILLISECOND);
         simulation.release(appends);
         assert_eq!(simulation.shops_balance_within(SECOND), 19);
-        let is_unknown = simulation.counts.get("standing: credits found after an unknown outcome") > 0;
+        let is_unknown =
+            simulation.counts.get("standing: credits found after an unknown outcome") > 0;
         assert_eq!((is_unknown, simulation.counts.get(RECOVERED)), (patience < SECOND, 0));
         simulation.demand_balanced_books();
     }
@@ -128,8 +147,12 @@ fn a_payment_that_is_proposed_just_after_a_recovery_has_looked_for_it_has_no_eff
         let mut simulation = sale(|it| it.patience = Duration::from_secs(5));
         simulation.nodes().for_each(|node| simulation.push_ledger_time(node, FAR_FUTURE));
         let (holder, [payer, other]) = simulation.far_payers();
-        simulation.open_prepares(&[payer, other]);
-        simulation.pay_under_prepare(other, 1);
+        // If the neighbour names no group, then only its own answer tells the holder the time.
+        simulation.open_prepares(&[payer]);
+        if sweeps {
+            simulation.open_prepares(&[other]);
+            simulation.pay_under_prepare(other, 1);
+        }
         simulation.run_for(100 * MILLISECOND);
         simulation.withhold_steps(|_, it| matches!(it, Step::Deposit(_)));
         simulation.withhold_steps(move |_, it| sweeps && matches!(it, Step::ListPayers { .. }));
@@ -147,7 +170,7 @@ fn a_payment_that_is_proposed_just_after_a_recovery_has_looked_for_it_has_no_eff
         assert_eq!(simulation.check_books().get(PAYMENTS), before);
         simulation.network.filters.clear();
         simulation.withhold_deposits_of(holder);
-        assert_eq!(simulation.shops_balance_within(5 * SECOND), 10);
+        assert_eq!(simulation.shops_balance_within(5 * SECOND), if sweeps { 10 } else { 8 });
         simulation.demand_balanced_books();
     }
 }
