@@ -1,6 +1,6 @@
 # 149. One interval, and leases
 
-**Status:** in every node. Leases, and the clocks beyond a node's neighbours, wait for cluster version 10. It replaces [entry 144](144-the-present.md).
+**Status:** replaced by [entry 165](165-three-rules-of-time.md). It was the design of 0.3.1, and replaced [entry 144](144-the-present.md).
 
 ## The problem
 

@@ -155,12 +155,14 @@ Older entries name files and flags as they were then, and `inf` in a table means
 170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.
 161. [No old peers](161-no-old-peers.md). Version 0.4 is installed by stopping every node, so no protocol exists twice.
 162. [Capacity tests run alone](162-capacity-tests-run-alone.md).
+149. [One interval, and leases](149-one-interval.md). Entry 165 has replaced both.
 153. [Searching for the metadata group's leader by lot](153-searches-by-lot.md).
 160. [Thin link-time optimisation](160-build-time.md).
 152. [Proxies that repeat calls](152-repeating-proxies.md). A client marks its HTTP/2 settings, and without the mark a refusal leaves a write in doubt.
 151. [An abort is proved before it is logged](151-aborts-are-proved.md).
 150. [Room to finish what was let in](150-room-to-finish.md).
 175. [Month-end outlasts the expiry of plain changes](175-month-end.md).
+165. [Three rules of time](165-three-rules-of-time.md). Order comes from Raft, dates from one cluster clock, and age from running time.
 
 ## Checks
 

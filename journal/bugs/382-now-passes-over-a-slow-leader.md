@@ -1,6 +1,6 @@
 # 382. `Now` passed over a slow leader
 
-**Status:** open in part. The test is `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now`, with `an_absent_leader_dates_no_write_before_a_time_from_now_whatever_its_clock_shows`. The expected failure is `nor_does_one_whose_monotonic_clock_stood_still`.
+**Status:** fixed. The test is `nor_does_one_whose_monotonic_clock_stood_still`. The last section says what version 0.4 does, and the others describe 0.3.1.
 
 **Found by:** an independent test of the fixes of ledger time.
 
@@ -33,3 +33,7 @@ Writes wait for as long as a majority takes [beyond 2 s](548-slow-links-give-no-
 ## What is left
 
 A lease rests on the monotonic clock. A machine that is frozen together with that [cannot know it](../149-one-interval.md#what-no-rule-can-do), and may date a write before it has read a heartbeat.
+
+## In version 0.4
+
+Leases are gone. Under the [three rules of time](../165-three-rules-of-time.md), `Now` waits until a silent leader has the time or has been replaced, so a frozen one can commit no early write.

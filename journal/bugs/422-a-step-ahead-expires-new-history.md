@@ -1,6 +1,6 @@
 # 422. History that was made just after the clocks stepped ahead expired at once
 
-**Status:** open in part. The test is `so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart`, with `clocks_that_started_far_behind_ledger_time_are_followed_as_soon_as_they_are_set_right`. The expected failure is `so_are_those_that_resumed_where_they_had_stopped`.
+**Status:** fixed as far as any system can. The test is `so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart`. The last section says what version 0.4 does, and the others describe 0.3.1.
 
 **Found by:** independent tests of the promises and of expiry.
 
@@ -26,3 +26,7 @@ Two syncs for each step, and one stored value at version 10. Older plain changes
 - Any other step still leaves a minute of writes with the earlier date. Within that minute a correction looks just like a jump of right clocks that will come back.
   To follow it at once would let such a jump date all later writes in the future. To refuse writes would stop the cluster for each, which is what bug 107's fix ended. [Entry 149](../149-one-interval.md#what-no-rule-can-do) shows that there is no other way.
 - At cluster version 9, those changes still go early if all nodes restart within `history keep`.
+
+## In version 0.4
+
+Under the [three rules of time](../165-three-rules-of-time.md), history ages by running time, whatever its dates. The minute of earlier dates stays, as [it must](../../docs/internals/time.md#what-no-system-can-do).

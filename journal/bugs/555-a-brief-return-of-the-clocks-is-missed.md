@@ -1,6 +1,6 @@
 # 555. A brief return of the clocks is missed
 
-**Status:** open. The expected failure is `two_short_jumps_are_not_one_to_a_node_that_missed_a_few_seconds_between_them`.
+**Status:** no bug. The test is `readings_are_not_in_a_row_if_a_node_was_away_between_them`. The last section says what version 0.4 does, and the others describe 0.3.1.
 
 **Found by:** the developer who fixed [bug 544](544-a-pause-passes-a-short-jump.md).
 
@@ -15,3 +15,7 @@ A probation begins anew only if the step has not been seen for 5 s. To that node
 ## Fix
 
 None was built. A shorter limit narrows the gap without closing it, and a node that often stalls or has slow links would then never follow a correction.
+
+## In version 0.4
+
+[No system](../../docs/internals/time.md#what-no-system-can-do) can see a return that it did not observe. Under the [three rules of time](../165-three-rules-of-time.md) that is the stated assumption of the promise about dates, and the gap is 3 s.

@@ -386,7 +386,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 379 | [A retirement went past a shelved copy while its node restarted](379-retirement-passes-a-silent-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | There, a node that dies while it is being retired holds its moves up for `--repair-after` |
 | 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | fixed, for large clusters only from cluster version 10 on | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | Writes can be refused for 5 s after a start |
 | 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | fixed | `a_sole_survivor_that_has_restarted_has_a_present` | Nothing in speed or format |
-| 382 | [`Now` passed over a slow leader](382-now-passes-over-a-slow-leader.md) | open in part | `a_leader_that_was_slow_to_answer_dates_no_later_write_before_a_time_from_now` | `Now` takes 2 s longer while a node does not answer it, if another has heard that node within 2 s |
+| 382 | [`Now` passed over a slow leader](382-now-passes-over-a-slow-leader.md) | fixed | `nor_does_one_whose_monotonic_clock_stood_still` | The first `Now` after a failure waits for that node's groups to fail over |
 | 383 | [An inherited intent whose third group was lost never ended](383-intent-with-a-lost-witness.md) | fixed | `an_inherited_intent_whose_third_group_is_lost_ends_as_the_payers_leg_did` | The reply to `ListIntents` has one more field |
 | 384 | [During a rolling upgrade, held history expired](384-old-nodes-outvote-a-hold.md) | fixed | `a_node_that_is_too_old_to_speak_of_holds_has_not_said_that_there_are_none` | Upgraded nodes expire nothing until most of the metadata group is upgraded |
 | 385 | [A restart could hide the first payments after an upgrade from 0.2](385-old-clock-hides-payments.md) | fixed | `a_restart_does_not_move_a_stored_beginning_past_recorded_changes` | None in speed or format |
@@ -415,7 +415,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 416 | [A late word of a probation dated writes early](416-late-word-of-a-probation.md) | fixed | `a_late_word_of_a_probation_dates_no_write_early` | A node that has just started refuses writes for up to 5 s after a late word |
 | 417 | [A deposed leader undid its leg of a forgotten commit, and a recovery made that stand](417-deposed-leader-undoes-a-forgotten-commit.md) | fixed | `a_deposed_leader_that_is_told_of_no_decision_keeps_its_intent_for_the_revival` | Undoing an intent that its coordinator has left behind takes one more round, with no sync |
 | 418 | [Nobody stood for election beside a voter that had missed its promotion](418-no-election-beside-a-missed-promotion.md) | fixed | `followers_that_are_cut_off_from_a_former_leader_stand_beside_a_voter_that_missed_its_promotion` | A few small messages every 2 s while that lasts |
-| 422 | [History that was made just after the clocks stepped ahead expired at once](422-a-step-ahead-expires-new-history.md) | open in part | `so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart` | Two syncs for each step, and one stored value at version 10 |
+| 422 | [History that was made just after the clocks stepped ahead expired at once](422-a-step-ahead-expires-new-history.md) | fixed as far as any system can | `so_are_those_of_the_minute_after_all_clocks_are_set_right_though_all_nodes_restart` | Downtime does not count towards `history keep` |
 | 423 | [In a rolling upgrade, no backup succeeded while the upgraded node was cut off](423-no-backup-beside-a-cut-off-new-node.md) | fixed | `a_cluster_of_the_last_release_rolls_forward_and_back_under_payments_a_feed_and_faults` | The command waits up to 7 s longer for a silent new node |
 | 424 | [With syncs of 1.5 s no backup could begin](424-no-backup-on-slow-disks.md) | fixed | `a_backup_begins_though_every_sync_takes_seconds` | None |
 | 425 | [A byte-order mark or a missing newline silently dropped an authority](425-authority-is-silently-dropped.md) | fixed | `no_authority_is_lost_to_the_way_its_file_was_saved` | None |
@@ -521,6 +521,13 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 557 | [`status` found no quorum behind slow links](557-no-quorum-behind-slow-links.md) | fixed | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` | Behind slow links, a real stall is reported later |
 | 558 | [While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early](558-seeds-with-wrong-clocks.md) | open | `the_open_seed_in_which_two_nodes_see_only_each_other_holds` |  |
 | 559 | [The oracle took an aborted attempt for a committed one, and reported a lost leg](559-a-leg-is-lost-in-a-disaster.md) | the oracle's mistake, and fixed | `the_seed_in_which_an_aborted_attempt_ends_by_an_earlier_ones_commit_holds` | None |
+| 553 | [Two slow disks of three excuse each other](553-two-slow-disks-excuse-each-other.md) | open | `two_slow_disks_of_three_are_noticed` |  |
+| 554 | [A short jump of the clocks can move a new node up to a minute ahead](554-a-short-jump-after-a-staggered-start.md) | fixed | `a_short_jump_moves_no_date_however_soon_after_a_start_it_comes` | Writes wait for that majority |
+| 555 | [Two jumps of the clocks under 5 s apart count as one](555-a-brief-return-of-the-clocks-is-missed.md) | no bug | `readings_are_not_in_a_row_if_a_node_was_away_between_them` |  |
+| 556 | [If one node goes just as a fenced one with a wrong clock returns, writes can be dated by wrong clocks](556-an-excuse-passes-within-one-turn.md) | fixed | `a_voter_that_is_not_heard_still_counts` | Without most of those members, dates follow no step |
+| 557 | [At round trips of over 2 s, `status` can say that serving groups have no quorum](557-no-quorum-behind-slow-links.md) | open | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` |  |
+| 558 | [While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early](558-seeds-with-wrong-clocks.md) | fixed | `a_cold_start_guesses_nothing` | After a cold start, writes wait for a majority of the metadata group whose clocks agree |
+| 559 | [Amid the loss of several disks and `cluster recover`, a payment can lose a leg that its group held](559-a-leg-is-lost-in-a-disaster.md) | open | `the_open_seed_in_which_a_disaster_costs_a_leg_holds` |  |
 | 570 | [A program that takes nearly all free space at once stops the node](570-disk-filled-at-once.md) | open | `disk_filled_at_once.py` |  |
 | 571 | [With every disk of a group full, a transaction that deletes megabytes may not commit](571-large-deletes-on-full-disks.md) | open | None |  |
 | 572 | [Under overload, a payment may end as `OUTCOME_UNKNOWN` in place of `BUSY`](572-overload-leaves-payments-in-doubt.md) | open | None |  |
@@ -546,3 +553,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 636 | [A copy from version 0.2 whose values were only in the log was deleted, and not shelved](636-logged-copy-is-not-shelved.md) | fixed | `so_does_one_that_missed_the_upgrade_and_has_its_values_only_in_the_log` | None |
 | 700 | [A revived account was credited twice for one payment](700-credit-after-a-trace.md) | fixed | `a_recovery_leaves_out_a_credit_that_an_earlier_attempt_has_made` | A recovery reads the unsettled changes once |
 | 701 | [`cluster recover` did nothing for a metadata group whose logs lagged behind its repair](701-recover-overlooks-a-repaired-metadata-group.md) | fixed | `recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap` | None |
+| 610 | [A cluster that started with its clocks ahead expired fresh history](610-clocks-ahead-at-a-start-expire-history.md) | fixed | `nothing_expires_early_though_all_nodes_start_with_clocks_that_are_days_ahead` | Downtime does not count towards `history keep` |

@@ -1,6 +1,6 @@
 //! The state machine that ties the parts together.
 
-mod company;
+mod clock;
 mod departure;
 mod heartbeats;
 mod leaving;
@@ -32,6 +32,7 @@ use bytes::Bytes;
 use quillmark_liveness::{Duty, FrameFilter, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, Disk, Horizon, METADATA_GROUP, Moment, NodeId, World};
 use quillmark_placement::{Command, CommandClock, HeatGauge, Refused, Swings};
+use quillmark_time::{ClusterClock, WallTime};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A node's control plane. After each [`handle`](Self::handle), and after
@@ -44,8 +45,8 @@ pub struct ControlPlane {
     ceiling: Option<Horizon>,
     now: Moment,
     unix_micros: u64,
-    /// As they were last handed out.
-    leases: Vec<(NodeId, Moment)>,
+    clock: ClusterClock,
+    next_clock_question: Moment,
     command_clock: CommandClock,
     swings: Swings,
     heat_gauge: HeatGauge,
@@ -112,7 +113,8 @@ impl ControlPlane {
             ceiling,
             now,
             unix_micros: 0,
-            leases: Vec::new(),
+            clock: ClusterClock::new(node, boot, now),
+            next_clock_question: now,
             command_clock: CommandClock::default(),
             swings: Swings::default(),
             heat_gauge: HeatGauge::default(),
@@ -145,10 +147,13 @@ impl ControlPlane {
     }
 
     /// Takes in `event`, and does whatever else is due. The wall clock is compared with
-    /// the neighbours', and otherwise only passed on in deadlines.
+    /// the cluster's, and otherwise only passed on in deadlines.
     pub fn handle(&mut self, event: Event, now: Moment, unix_micros: u64) {
         (self.now, self.unix_micros) = (self.now.max(now), unix_micros);
-        self.monitor.advance(self.now, unix_micros);
+        self.monitor.advance(self.now);
+        if self.clock.advance(self.now, WallTime(unix_micros)) {
+            self.monitor.beat_now();
+        }
         self.dispatch(event);
         if matches!(self.phase, Phase::AwaitingCeiling(until) if until <= self.now) {
             self.phase = Phase::Running;
@@ -389,7 +394,7 @@ impl ControlPlane {
             monitor: &self.monitor,
             outbox: &mut self.outbox,
             now: self.now,
-            unix_micros: self.monitor.time_of_day().unix_micros(self.now, self.unix_micros),
+            unix_micros: self.clock.verdict().for_deadlines(self.now, WallTime(self.unix_micros)).0,
         };
         (&mut self.placement_driver, desk)
     }

@@ -10,6 +10,7 @@ use quillmark_model::{
 };
 use quillmark_placement::{Command, Damage, Location, Space};
 use quillmark_proto::{Reply, Request};
+use quillmark_time::LedgerTime;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// What a coordinator is started with.
@@ -142,10 +143,10 @@ pub enum Action {
     Answer { token: u64, result: Result<Committed, CommandError> },
     /// Raise the node's ledger time to that of a vote floor, since its disk may have forgotten that too.
     Hear(Horizon),
+    /// The same for the time in a heartbeat of that boot of a neighbour.
+    HearFrom(NodeId, BootId, LedgerTime),
     /// Send a heartbeat [with](crate::with_time) the ledger time, as that is once all earlier actions have been begun.
     SendWithTime { to: NodeId, note: Bytes },
-    /// Until then, this node may date writes by what it has heard of each neighbour's ledger time.
-    Leases(Vec<(NodeId, quillmark_model::Moment)>),
     /// This disk has replaced another, which no group lists any more. Comes at most once in a boot.
     Rebuilt,
     /// This node's copy of the metadata group holds a damaged record. Have it replaced, unless it is

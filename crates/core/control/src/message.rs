@@ -5,11 +5,12 @@ use crate::{
     recovery::{Answer, Page},
 };
 use bytes::Bytes;
-use quillmark_liveness::{Heartbeat, Probation, Reading};
+use quillmark_liveness::Heartbeat;
 use quillmark_model::{
     BootId, ClusterId, Disk, DiskId, GroupId, Horizon, MapVersion, NodeId, Versions,
 };
 use quillmark_placement::{Command, Delta, Head, Heat, Location, Outcome, Refused, Space, Sum};
+use quillmark_time::ClockReport;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -41,7 +42,7 @@ pub(crate) struct Header {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// With the sum of the map that the header names.
-    Heartbeat(Heartbeat, Sum),
+    Heartbeat(Heartbeat, Sum, ClockReport),
     /// Nothing but the header. It is never answered in kind.
     Announce,
     /// Asks for whatever is newer than the header's version.
@@ -84,8 +85,6 @@ pub(crate) enum Body {
     /// A node that was given up on asks whether the receiver can be reached.
     Ping,
     Pong,
-    /// The sender's clock has stepped ahead lately.
-    Probation(Probation),
     /// Asks whether the receiver has met these two boots of the sender, and none between them.
     AskWitness([BootId; 2]),
     /// It has, on this disk.
@@ -103,9 +102,9 @@ pub(crate) enum Body {
     /// The sender leads the metadata group, and may have a hot group for the receiver to lead.
     AskHeat,
     Heat(Heat),
-    /// This boot of a node that is no neighbour asks for the time of day.
-    AskClock(BootId, u64),
-    Clock(BootId, Reading),
+    /// A node that gets no cluster clock from its neighbours asks a member of the metadata group.
+    AskClock(ClockReport),
+    Clock(ClockReport),
     /// The receiver has retired. This is all that it is told.
     Retired(Retirement),
     /// The sender has retired, and all its replicas have stopped for good.

@@ -1,12 +1,13 @@
 //! What the rest of the node may know about the cluster.
 
 use crate::recovery::Verdict;
-use quillmark_liveness::{Health, LivenessSnapshot, Sighting, Symptom, TimeOfDay};
+use quillmark_liveness::{Health, LivenessSnapshot, Sighting, Symptom};
 use quillmark_model::{
     Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, Moment,
     NodeId, Presence, ReplicaId, VoteFloor, Willingness, World,
 };
 use quillmark_placement::{Map, NodeState};
+use quillmark_time::TimeOfDay;
 use rustc_hash::FxHashMap;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -39,6 +40,9 @@ pub(crate) struct Facts {
     pub(crate) is_editing: bool,
     pub(crate) has_met_damage: bool,
     pub(crate) current_as_of: Option<Moment>,
+    pub(crate) time_of_day: TimeOfDay,
+    /// It changes only with the map.
+    pub(crate) marks_seen_at: Moment,
 }
 
 impl Facts {
@@ -62,6 +66,7 @@ impl PartialEq for Facts {
             && self.is_editing == other.is_editing
             && self.has_met_damage == other.has_met_damage
             && self.current_as_of == other.current_as_of
+            && self.time_of_day == other.time_of_day
             && (self.enforced, self.ready, &self.liveness_snapshot)
                 == (other.enforced, other.ready, &other.liveness_snapshot)
     }
@@ -155,11 +160,6 @@ impl View {
         self.facts.liveness_snapshot.iter().filter(sees_it).map(|it| it.node)
     }
 
-    /// The neighbours that may date writes by a ledger time that this node told them earlier.
-    pub fn leaseholders(&self) -> impl Iterator<Item = NodeId> {
-        self.facts.liveness_snapshot.iter().filter(|it| it.has_lease).map(|it| it.node)
-    }
-
     /// Whether this node has given up its leaderships for being slower than its neighbours.
     pub fn is_slow(&self) -> bool {
         matches!(self.health(self.disk.node), Health::Slow | Health::Limping)
@@ -192,7 +192,12 @@ impl View {
 
     /// What this node takes the time to be. Every deadline is set and judged by it.
     pub fn time_of_day(&self) -> TimeOfDay {
-        self.facts.liveness_snapshot.time_of_day()
+        self.facts.time_of_day
+    }
+
+    /// When this boot first saw the latest edit of the map's [marks](Map::marks).
+    pub fn marks_seen_at(&self) -> Moment {
+        self.facts.marks_seen_at
     }
 
     /// Whether `replica` is present, or would be but that its log has stalled.

@@ -105,8 +105,6 @@ pub(crate) struct Condition {
     pub(crate) duty: Duty,
     pub(crate) disk: DiskReport,
     pub(crate) is_clock_wrong: bool,
-    /// Whether it can date no write, while a neighbour seems able to.
-    pub(crate) lacks_present: bool,
     pub(crate) client_port: ClientPort,
     pub(crate) limp: Limp,
     lagging_since: Option<Moment>,
@@ -124,7 +122,6 @@ impl Condition {
             duty: Duty::Serving,
             disk: DiskReport::default(),
             is_clock_wrong: false,
-            lacks_present: false,
             client_port: ClientPort::default(),
             limp: Limp::default(),
             lagging_since: None,
@@ -202,7 +199,6 @@ impl Condition {
             _ if self.is_clock_wrong => Fitness::WrongClock,
             Duty::Drained => Fitness::Drained,
             Duty::Serving if self.client_port.is_unreachable => Fitness::Drained,
-            Duty::Serving if self.lacks_present => Fitness::Drained,
             Duty::Serving if now < self.settling_until => Fitness::Settling,
             Duty::Serving => Fitness::Fit,
         }

@@ -1,6 +1,6 @@
 //! What neighbours tell each other about ten times a second.
 
-use crate::{Fitness, Symptom, clocks::Reading, round_trips::Transit};
+use crate::{Fitness, Symptom, round_trips::Transit};
 use quillmark_model::{BootId, DiskId, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -18,7 +18,8 @@ pub struct Heartbeat {
     pub(crate) recent_sync: Duration,
     pub(crate) report: Report,
     pub(crate) echo: Option<Echo>,
-    pub(crate) reading: Reading,
+    /// The sender's monotonic clock.
+    pub(crate) sent_at: u64,
     /// How long the heartbeats of the boot named in `echo` took, since the sender last said.
     pub(crate) transit: Option<Transit>,
 }

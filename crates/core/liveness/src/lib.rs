@@ -1,12 +1,11 @@
 //! Which peers are alive, and on which disks.
 //!
 //! Liveness is judged once per pair of nodes, so that no group needs a tick. The same heartbeats
-//! carry the handshake that tells a peer's present boot from its earlier ones, compare the nodes'
-//! clocks, and show which node limps. Nothing here reads a clock or does I/O.
+//! carry the handshake that tells a peer's present boot from its earlier ones, and show which
+//! node limps. Nothing here reads a clock or does I/O.
 
 mod backoff;
 mod client_port;
-mod clocks;
 mod fitness;
 mod flaps;
 mod frame_filter;
@@ -19,7 +18,6 @@ mod redials;
 mod round_trips;
 mod strain;
 
-pub use clocks::{ClockTrouble, Excused, MAX_SKEW, Probation, Reading, TimeOfDay};
 pub use fitness::{DiskReport, Duty, Fitness};
 pub use frame_filter::FrameFilter;
 pub use heartbeat::Heartbeat;

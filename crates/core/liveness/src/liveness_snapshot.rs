@@ -1,6 +1,6 @@
 //! The verdicts of liveness at one moment.
 
-use crate::{Fitness, Symptom, TimeOfDay};
+use crate::{Fitness, Symptom};
 use quillmark_model::{BootId, DiskId, NodeId, Presence};
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -11,7 +11,6 @@ pub struct LivenessSnapshot {
     /// Ascending by node.
     pub(crate) sightings: Vec<Sighting>,
     pub(crate) is_slow_to_read: bool,
-    pub(crate) time_of_day: TimeOfDay,
     pub(crate) symptom: Option<Symptom>,
 }
 
@@ -24,8 +23,6 @@ pub struct Sighting {
     pub disk: Option<DiskId>,
     pub presence: Option<Presence>,
     pub health: Health,
-    /// Whether it may hold a lease from this node.
-    pub has_lease: bool,
     /// Whether it is present, and says that it still awaits another disk's answer after a restart.
     pub is_waiting: bool,
     /// The hashes of the accounts that its disk has no more room for. Empty unless it is present.
@@ -56,11 +53,6 @@ impl LivenessSnapshot {
     pub fn get(&self, node: NodeId) -> Option<&Sighting> {
         let index = self.sightings.binary_search_by_key(&node, |sighting| sighting.node).ok()?;
         Some(&self.sightings[index])
-    }
-
-    /// What this node takes the time to be.
-    pub fn time_of_day(&self) -> TimeOfDay {
-        self.time_of_day
     }
 
     /// Why this node limps, if it does.

@@ -1,12 +1,10 @@
 //! One node's watch over itself and all its neighbours.
 
 mod symptoms;
-mod time;
 
 use crate::{
     DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot, SUSPICION,
     Sighting,
-    clocks::{Clocks, PeerClock, Sample},
     fitness::{Condition, Fitness, LONGEST_STALL, lags},
     heartbeat::Report,
     peer::Peer,
@@ -32,8 +30,6 @@ pub struct Monitor {
     boot: BootId,
     frame_filter: Arc<FrameFilter>,
     condition: Condition,
-    clocks: Clocks,
-    sample: Sample,
     peers: BTreeMap<NodeId, Peer>,
     map_version: MapVersion,
     now: Moment,
@@ -64,8 +60,6 @@ impl Monitor {
             refused_accounts: Vec::new(),
             frame_filter: Arc::default(),
             condition: Condition::new(),
-            clocks: Clocks::default(),
-            sample: Sample::default(),
             peers: BTreeMap::new(),
             map_version: 0,
             now,
@@ -139,13 +133,9 @@ impl Monitor {
     }
 
     /// Moves time on. Time in which this node did not run is not held against its peers.
-    pub fn advance(&mut self, now: Moment, unix_micros: u64) {
+    pub fn advance(&mut self, now: Moment) {
         let gap = now - self.now;
         self.now = self.now.max(now);
-        if self.clocks.advance(self.now, unix_micros) {
-            self.peers.values_mut().filter_map(Peer::clock_mut).for_each(PeerClock::forget);
-            self.beat_now();
-        }
         self.note_gap(gap);
         if gap >= PAUSE {
             // One interval still counts, so that a node that is always late suspects the dead too.
@@ -175,6 +165,11 @@ impl Monitor {
         if duty == Duty::Leaving {
             self.farewell.get_or_insert(self.counter + 1);
         }
+    }
+
+    /// Says whether this node's wall clock is far from the cluster's.
+    pub fn set_clock_wrong(&mut self, is_wrong: bool) {
+        self.condition.is_clock_wrong = is_wrong;
     }
 
     /// Asks to be handed no leaderships for the next few seconds.
@@ -239,11 +234,6 @@ impl Monitor {
         if let Some(peer) = self.peers.get_mut(&from).filter(|peer| !peer.is_stale(&heartbeat)) {
             self.counter += 1;
             peer.meet(&heartbeat, self.counter, &self.frame_filter);
-            if let Some(clock) = peer.clock_mut() {
-                let sent_after =
-                    clock.hear(heartbeat.reading, heartbeat.echo.is_some(), &self.clocks);
-                self.clocks.confirm(from, sent_after);
-            }
             peer.hear(heartbeat, self.now < self.drowsy_until, &self.frame_filter, self.now);
         }
     }
@@ -291,7 +281,7 @@ impl Monitor {
                     recent_sync: self.condition.disk.latency(),
                     report: report.clone(),
                     echo,
-                    reading: self.clocks.reading(peer.clock()),
+                    sent_at: self.now.0,
                     transit: peer.take_transit(),
                 };
                 heartbeats.push((node, heartbeat));
@@ -348,7 +338,6 @@ impl Monitor {
                 is_store_stalled: self.condition.disk.is_store_stalled,
             }),
             health: fitness.into(),
-            has_lease: false,
             is_waiting,
             refused_accounts: refused_accounts.into(),
             sees,
@@ -358,14 +347,13 @@ impl Monitor {
         sightings.insert(sightings.partition_point(|peer| peer.node < node), own);
         let symptom = self.condition.limp.verdict;
         let is_slow_to_read = self.condition.is_slow_to_read(self.now);
-        LivenessSnapshot { sightings, is_slow_to_read, time_of_day: self.time_of_day(), symptom }
+        LivenessSnapshot { sightings, is_slow_to_read, symptom }
     }
 
     fn judge(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.judge(self.now));
         self.excuse_shared_failures();
         self.judge_own_limp();
-        self.judge_clocks();
         if self.returning {
             self.condition.unsettle(self.now);
             self.returning = self.peers.values().all(|peer| peer.present().is_none());

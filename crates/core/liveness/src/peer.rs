@@ -2,14 +2,13 @@
 
 use crate::{
     Fitness, FrameFilter, Health, Heartbeat, SETTLING, SUSPICION, Sighting, Symptom,
-    clocks::PeerClock,
     fitness::Condition,
     flaps::Flaps,
     heartbeat::Echo,
     limp::{Link, Testimony},
     round_trips::{RoundTrips, Transit},
 };
-use quillmark_model::{BootId, LEASE, Moment, NodeId, Presence, Willingness};
+use quillmark_model::{BootId, Moment, NodeId, Presence, Willingness};
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -22,8 +21,6 @@ pub(crate) struct Peer {
     absent_since: Option<Moment>,
     pub(crate) was_ever_present: bool,
     settling_until: Moment,
-    /// No lease that it has from this node, or from an earlier boot of that, lasts beyond this.
-    leased_until: Moment,
     /// Whether it was stopping when it was last present.
     was_leaving: bool,
     pub(crate) flaps: Flaps,
@@ -44,7 +41,6 @@ struct Session {
     heard_at: Option<Moment>,
     /// When it last said that it listens to this node, unless it has since said otherwise.
     confirmed_at: Option<Moment>,
-    clock: PeerClock,
     round_trips: RoundTrips,
 }
 
@@ -58,7 +54,6 @@ impl Peer {
             absent_since: Some(now),
             was_ever_present: false,
             settling_until: Moment(0),
-            leased_until: now + LEASE,
             was_leaving: false,
             flaps: Flaps::default(),
             is_late: false,
@@ -89,7 +84,6 @@ impl Peer {
             latest: heartbeat.clone(),
             heard_at: None,
             confirmed_at: None,
-            clock: PeerClock::default(),
             round_trips: RoundTrips::default(),
         });
     }
@@ -104,7 +98,7 @@ impl Peer {
         now: Moment,
     ) {
         let session = self.session.as_mut().expect("the peer was met first");
-        (session.heard_at, self.leased_until) = (Some(now), now + LEASE);
+        session.heard_at = Some(now);
         if let Some(echo) = heartbeat.echo {
             session.theirs = Some(echo.session);
             if echo.answers == Some(session.number) && !session.is_admitted {
@@ -119,7 +113,7 @@ impl Peer {
             session.confirmed_at = None;
         }
         let transit = heartbeat.echo.and(heartbeat.transit);
-        session.round_trips.hear(Moment(heartbeat.reading.moment), transit, now);
+        session.round_trips.hear(Moment(heartbeat.sent_at), transit, now);
         session.latest = heartbeat;
     }
 
@@ -190,14 +184,6 @@ impl Peer {
         !self.was_ever_present && self.absent_since.is_some_and(|since| now - since < SUSPICION)
     }
 
-    pub(crate) fn clock(&self) -> Option<&PeerClock> {
-        Some(&self.session.as_ref()?.clock)
-    }
-
-    pub(crate) fn clock_mut(&mut self) -> Option<&mut PeerClock> {
-        Some(&mut self.session.as_mut()?.clock)
-    }
-
     pub(crate) fn absent_since(&self) -> Option<Moment> {
         self.absent_since
     }
@@ -233,12 +219,6 @@ impl Peer {
         self.session.as_ref().map_or(0, |session| session.latest.sequence)
     }
 
-    /// Whether it keeps to a present, or knows the time well enough to call its own clock wrong.
-    pub(crate) fn knows_the_time(&self) -> bool {
-        let is_borne_out = self.clock().is_some_and(|it| it.is_borne_out);
-        self.present().is_some_and(|it| is_borne_out || it.report.fitness == Fitness::WrongClock)
-    }
-
     pub(crate) fn sighting(&self, own: &Condition, now: Moment) -> Sighting {
         let presence = self.present().and_then(|latest| {
             let willingness = match latest.report.fitness.willingness()? {
@@ -250,8 +230,7 @@ impl Peer {
                 willingness,
                 is_disk_full: latest.report.is_disk_full,
                 is_better_reached: own.client_port.is_worse_than_that_of(self.node)
-                    && latest.report.fitness != Fitness::Leaving
-                    || own.lacks_present && latest.report.fitness == Fitness::WrongClock,
+                    && latest.report.fitness != Fitness::Leaving,
                 is_unreachable: false,
                 is_store_stalled: false,
             })
@@ -261,7 +240,6 @@ impl Peer {
             disk: self.session.as_ref().and_then(|it| it.heard_at.and(Some(it.latest.disk))),
             presence,
             health: self.linked().map_or(Health::Down, |latest| latest.report.fitness.into()),
-            has_lease: now < self.leased_until,
             is_waiting: self.present().is_some_and(|latest| latest.report.is_waiting),
             refused_accounts: self
                 .present()

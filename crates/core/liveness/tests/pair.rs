@@ -54,7 +54,7 @@ impl Pair {
     fn run(&mut self, ticks: u32) {
         for _ in 0..ticks {
             self.now = self.now + TICK;
-            self.monitors.iter_mut().for_each(|monitor| monitor.advance(self.now, self.now.0));
+            self.monitors.iter_mut().for_each(|monitor| monitor.advance(self.now));
             self.exchange();
         }
     }
@@ -93,7 +93,7 @@ fn a_one_way_cut_is_noticed_on_both_sides() {
 #[test]
 fn a_heartbeat_sent_before_a_reset_does_not_undo_it() {
     let mut pair = Pair::connected();
-    pair.monitors[1].advance(pair.now + TICK, (pair.now + TICK).0);
+    pair.monitors[1].advance(pair.now + TICK);
     let (_, late) = pair.monitors[1].heartbeats().remove(0);
     pair.monitors[0].link_reset(2);
     pair.monitors[0].receive(2, late);
@@ -108,11 +108,11 @@ fn a_paused_node_does_not_suspect_its_peers_on_waking() {
     let mut pair = Pair::connected();
     for _ in 0..50 {
         pair.now = pair.now + TICK;
-        pair.monitors[1].advance(pair.now, pair.now.0);
+        pair.monitors[1].advance(pair.now);
         pair.recording = pair.monitors[1].heartbeats().into_iter().map(|sent| sent.1).collect();
     }
     assert_eq!(pair.opinion(2), None);
-    pair.monitors[0].advance(pair.now, pair.now.0);
+    pair.monitors[0].advance(pair.now);
     pair.monitors[0].receive(2, pair.recording.remove(0));
     pair.monitors[0].heartbeats();
     assert!(pair.opinion(1).is_some());

@@ -14,7 +14,7 @@ fn verdicts(slow: &[NodeId]) -> [bool; 3] {
     });
     for tenth in 1..300 {
         let now = Moment(tenth * 100_000);
-        nodes.iter_mut().for_each(|it| it.0.advance(now, now.0));
+        nodes.iter_mut().for_each(|it| it.0.advance(now));
         for node in 1..=3 {
             let (monitor, gauge) = &mut nodes[node as usize - 1];
             let reads = Vec::from_iter(slow.contains(&node).then_some((0, tenth / 5)));

@@ -37,6 +37,6 @@ pub use packed::{ChangeRef, PackedChanges};
 pub use position::Position;
 pub use receipt::{Opinion, Receipt};
 pub use stamp::Stamp;
-pub use time::{CEILING_LEAD, FAR_AHEAD, Horizon, LEASE, Moment, STEP_PROBATION};
+pub use time::{CEILING_LEAD, FAR_AHEAD, Horizon, Moment};
 pub use versions::{ClusterVersion, Versions};
 pub use world::{Bootstrap, Presence, Willingness, World};

@@ -7,14 +7,8 @@ use std::{
     time::Duration,
 };
 
-/// How long a step ahead of the time of day must last before groups forget outcomes by it.
-pub const STEP_PROBATION: Duration = Duration::from_secs(60);
-
 /// How far ahead of its ledger time a node stores its ceiling, below which no later boot begins.
 pub const CEILING_LEAD: Duration = Duration::from_secs(1);
-
-/// A leader dates a write only if it knows the ledger times that most of its group had at most this long before the write came.
-pub const LEASE: Duration = Duration::from_secs(2);
 
 /// If ledger time leads a clock by more than this, one of the two is wrong.
 pub const FAR_AHEAD: Duration = Duration::from_secs(60);

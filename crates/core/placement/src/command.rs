@@ -4,6 +4,7 @@ use crate::{CommandId, Heat, Holder, Location, Map, NodeState, Retention, Space}
 use quillmark_model::{
     ClusterVersion, Disk, DiskId, GroupId, MapVersion, NodeId, ReplicaId, Versions,
 };
+use quillmark_time::Aging;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -96,6 +97,8 @@ pub enum Command {
     /// Moves a group off this replica, whose disk has no room for it to catch up. It is refused if the
     /// group can neither begin a move nor get on with the one that it has.
     Evict(GroupId, ReplicaId),
+    /// Counts some running time towards the age of history. A repeat does nothing.
+    Age(Aging),
 }
 
 /// What an operator can ask for, besides a move.

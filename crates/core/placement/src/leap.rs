@@ -33,7 +33,7 @@ impl Map {
         };
         draft.overwrite(self.moving_spans().map(renewed).collect());
         draft.map.metadata.moving = Some(version);
-        draft.map.rebalancer.retention.note_leap();
+        draft.map.rebalancer.note_leap();
         for disk in destroyed {
             draft.destroy(disk.node, disk.id).ok()?;
         }

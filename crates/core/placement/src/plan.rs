@@ -59,7 +59,7 @@ impl Draft<'_> {
                     Change::PreferLeaders(ref zones) => self.prefer_leaders(zones)?,
                     Change::ExpireHistory(through) => self.map.rebalancer.retention.expire(through),
                     Change::KeepHistory(time) => self.map.rebalancer.retention.keep(time, false),
-                    Change::NoteRecovery => self.map.rebalancer.retention.note_recovery(),
+                    Change::NoteRecovery => self.map.rebalancer.note_recovery(),
                     Change::BeginRestore(edits, until) => self.begin_restore(edits, until)?,
                     Change::EndRestore(edits, saved) => self.end_restore(edits, saved)?,
                     Change::BeginAcceptance(group) => self.note_acceptance(group, false)?,
@@ -70,6 +70,10 @@ impl Draft<'_> {
             Command::Unfence(disk) => self.unfence(*disk)?,
             Command::Reserve(node, holder) => self.reserve(*node, *holder)?,
             Command::Evict(group, replica) => self.evict(*group, *replica)?,
+            Command::Age(aging) => {
+                let (keep, version) = (self.map.retention().keep_for(), self.map.version);
+                self.map.rebalancer.marks.edit(*aging, keep, version);
+            }
             Command::Suspect(node) => self.suspect(*node)?,
             Command::GiveUp(node) => self.give_up(*node)?,
             Command::Destroy(disks) => {

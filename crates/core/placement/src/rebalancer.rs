@@ -1,6 +1,7 @@
-//! What the map tells the rebalancer. Its [`Retention`] and [`Rewrites`] are stored in the same record.
+//! What the map tells the rebalancer. Its [`Retention`], [`Rewrites`] and [`Marks`] are stored in the same record.
 
 use crate::{Retention, rewrites::Rewrites};
+use quillmark_time::Marks;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -15,6 +16,21 @@ pub(crate) struct Rebalancer {
     pub(crate) leader_zones: BTreeSet<String>,
     pub(crate) retention: Retention,
     pub(crate) rewrites: Rewrites,
+    pub(crate) marks: Marks,
+}
+
+impl Rebalancer {
+    /// The past may change. That ends the feed's cursors, and all that was known of the age of history.
+    pub(crate) fn note_recovery(&mut self) {
+        self.retention.recoveries = self.retention.recoveries.saturating_add(1);
+        self.marks.clear();
+    }
+
+    /// The map's latest edits may be lost.
+    pub(crate) fn note_leap(&mut self) {
+        self.note_recovery();
+        self.retention.keep(self.retention.keep_for(), true);
+    }
 }
 
 /// Quillmark 0.2 stored two flags. The tags of the first two variants are the bytes of its `paused`.
@@ -40,11 +56,23 @@ enum Encoded {
         retention: Retention,
         rewrites: Rewrites,
     },
+    /// Since cluster version 11.
+    Marked {
+        paused: bool,
+        has_work: bool,
+        leader_zones: BTreeSet<String>,
+        retention: Retention,
+        rewrites: Rewrites,
+        marks: Marks,
+    },
 }
 
 impl From<Rebalancer> for Encoded {
     fn from(rebalancer: Rebalancer) -> Encoded {
-        let Rebalancer { paused, has_work, leader_zones, retention, rewrites } = rebalancer;
+        let Rebalancer { paused, has_work, leader_zones, retention, rewrites, marks } = rebalancer;
+        if marks != Marks::default() {
+            return Encoded::Marked { paused, has_work, leader_zones, retention, rewrites, marks };
+        }
         if rewrites != Rewrites::default() {
             return Encoded::Rewritten { paused, has_work, leader_zones, retention, rewrites };
         }
@@ -65,7 +93,10 @@ impl From<Encoded> for Rebalancer {
                 Rebalancer { paused, has_work, leader_zones, retention, ..<_>::default() }
             }
             Encoded::Rewritten { paused, has_work, leader_zones, retention, rewrites } => {
-                Rebalancer { paused, has_work, leader_zones, retention, rewrites }
+                Rebalancer { paused, has_work, leader_zones, retention, rewrites, ..<_>::default() }
+            }
+            Encoded::Marked { paused, has_work, leader_zones, retention, rewrites, marks } => {
+                Rebalancer { paused, has_work, leader_zones, retention, rewrites, marks }
             }
         }
     }

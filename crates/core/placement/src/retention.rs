@@ -1,6 +1,7 @@
 //! What the map says of history.
 
 use crate::Map;
+use quillmark_time::Marks;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -54,22 +55,17 @@ impl Retention {
         self.expire(saved.expired_through);
         self.keep(self.keep_for().max(saved.keep_for()), self.is_in_doubt() || saved.is_in_doubt());
     }
-
-    pub(crate) fn note_recovery(&mut self) {
-        self.recoveries = self.recoveries.saturating_add(1);
-    }
-
-    /// The map's latest edits may be lost.
-    pub(crate) fn note_leap(&mut self) {
-        self.note_recovery();
-        self.keep(self.keep_for(), true);
-    }
 }
 
 impl Map {
     /// Whether no history may expire, since the setting is in doubt, or a restore is unfinished.
     pub fn is_expiry_suspended(&self) -> bool {
         self.retention().is_in_doubt() || self.is_restoring()
+    }
+
+    /// How old the history is, at least.
+    pub fn marks(&self) -> &Marks {
+        &self.rebalancer.marks
     }
 
     /// What it says of history.

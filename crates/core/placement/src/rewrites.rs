@@ -78,6 +78,6 @@ impl Draft<'_> {
 
     fn rewrite(&mut self, edit: impl FnOnce(&mut Rewrites)) {
         edit(&mut self.map.rebalancer.rewrites);
-        self.map.rebalancer.retention.note_recovery();
+        self.map.rebalancer.note_recovery();
     }
 }

@@ -4,7 +4,8 @@
 use crate::{Bookings, Stalls, headroom::Headroom, line::Line};
 use quillmark_model::{GroupId, Moment, Strain};
 use quillmark_proto::limits::VALUE_BYTES;
-use quillmark_transactions::{Clock, Holds, Leases, LedGroups};
+use quillmark_time::LedgerClock;
+use quillmark_transactions::{Holds, LedGroups};
 use std::{
     sync::{
         Arc,
@@ -191,9 +192,7 @@ pub struct Budget {
     pub(crate) disk: Headroom,
     pub(crate) line: Line,
     /// The node's ledger time.
-    pub clock: Clock,
-    /// Until when that may date writes.
-    pub leases: Leases,
+    pub clock: LedgerClock,
     /// What keeps history from expiring.
     pub holds: Holds,
     /// Whoever gives the replicas their turns keeps this up to date.

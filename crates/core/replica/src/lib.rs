@@ -13,6 +13,7 @@ mod bookings;
 mod budget;
 mod consensus;
 mod headroom;
+mod horizons;
 mod line;
 mod member;
 mod placement;
@@ -30,6 +31,7 @@ pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading,
 pub use bookings::Bookings;
 pub use budget::{Budget, Limits};
 pub use consensus::{Path, is_loadable, memory_of};
+pub use horizons::hear_record;
 pub use member::Spares;
 pub use placement::Placement;
 pub use redirect::redirect;

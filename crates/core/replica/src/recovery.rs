@@ -1,6 +1,11 @@
 //! Works out, from the disk and the bootstrap record, what a group was when this node stopped.
 
-use crate::{Task, Turn, consensus::Consensus, member::Member};
+use crate::{
+    Task, Turn,
+    consensus::Consensus,
+    horizons::{hear_head, hear_record},
+    member::Member,
+};
 use bytes::Bytes;
 use quillmark_model::{
     Applied, Bootstrap, CopyId, Entries, HardState, LogRecord, Membership, Moment, Position,
@@ -16,8 +21,8 @@ pub(crate) enum Recovered<T> {
 }
 
 pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T> {
-    stored.applied.iter().for_each(|head| turn.budget.clock.hear_head(head));
-    stored.record.iter().for_each(|record| turn.budget.clock.hear_record(record));
+    stored.applied.iter().for_each(|head| hear_head(&turn.budget.clock, head));
+    stored.record.iter().for_each(|record| hear_record(&turn.budget.clock, record));
     let mut tail = match stored.record {
         Some(LogRecord::Tombstone(replica)) => {
             if stored.applied.is_some() {

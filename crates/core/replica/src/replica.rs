@@ -159,6 +159,15 @@ impl<T> Replica<T> {
         }
     }
 
+    /// The leader of the occupant's term, if an entry of that term is known to be committed. No earlier leader
+    /// can then commit anything new. Looks without waking.
+    pub fn established_leader(&self) -> Option<ReplicaId> {
+        match &self.occupant {
+            Occupant::Member(member) => member.established_leader(),
+            _ => None,
+        }
+    }
+
     /// The rest of its log from `index` on, committed or not, unless that entry is no longer in memory.
     pub fn entries_from(&self, index: u64) -> Vec<Entry> {
         Vec::from_iter((index..).map_while(|index| self.occupant.member()?.consensus.entry(index)))

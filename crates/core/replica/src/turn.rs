@@ -10,6 +10,7 @@ use quillmark_model::{
     Position, ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
+use quillmark_time::WallTime;
 
 /// Something for a replica to act on.
 pub enum Input<T> {
@@ -203,10 +204,8 @@ pub struct Turn<'a, T> {
     pub now: Moment,
     /// The time of day, as most clocks have it, which only deadlines depend on.
     pub unix_micros: u64,
-    /// The time for entries. It is the same, but for steps that too few clocks have made, or that are on probation.
-    pub steady_unix_micros: u64,
-    /// Whether writes may be dated by that.
-    pub has_present: bool,
+    /// What writes are dated by. A node that lacks the cluster clock has none, and dates no write.
+    pub present: Option<WallTime>,
     /// Must be read after the turn's inputs were taken, or a review could see a stale world.
     pub world: &'a dyn World,
     /// What that says of this group.
@@ -232,7 +231,7 @@ impl<T> Turn<'_, T> {
 
     /// For an entry of `count` writes, which get ledger times that nothing here has had.
     pub(crate) fn heading(&self, count: usize) -> Heading {
-        let time = self.budget.clock.take(count as u64, self.steady_unix_micros);
+        let time = self.budget.clock.take(count as u64, self.present).0;
         Heading { time, is_second: true, is_third: true, ..Heading::default() }
     }
 

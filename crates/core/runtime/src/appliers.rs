@@ -14,10 +14,7 @@ pub fn apply(
     tasks: impl Iterator<Item = Task>,
 ) -> usize {
     let mut reply_bytes = 0;
-    let unix_micros = &|| {
-        let own = io.unix_micros();
-        io.view().map_or(own, |view| view.time_of_day().unix_micros(io.now(), own))
-    };
+    let unix_micros = &|| crate::time::for_deadlines(io).0;
     let context = Context { group, data, budget: io.budget(), unix_micros };
     applier.turn(context, tasks, &mut |outcome| {
         reply_bytes += outcome.reply_bytes();

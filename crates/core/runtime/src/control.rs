@@ -45,7 +45,6 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::SendWithTime { to, note } => {
             control.send_note(to, with_time(note, io.budget().clock.horizon().time));
         }
-        Action::Leases(leases) => io.budget().leases.set(leases),
         Action::Addresses(addresses) => control.set_addresses(addresses),
         Action::Store { token, values, urgency } => {
             let (write, then) = (Write::Values(values), AfterSync::ControlPlane(token));
@@ -70,6 +69,7 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::Compute(job) => control.compute(job),
         Action::Answer { token, result } => control.answer(token, result),
         Action::Hear(horizon) => io.budget().clock.hear_of(horizon),
+        Action::HearFrom(node, boot, time) => io.budget().clock.hear_from(node, boot, time),
         Action::Rebuilt => control.drop_set_aside(),
         Action::CondemnMetadata => control.condemn_metadata(),
         Action::Stop(reason) => return Some(reason),

@@ -178,9 +178,7 @@ pub fn run_errand<I: Io>(
     if !time::accept(io, heard) {
         return reply(io, [(waiter, Refusal::busy(0).into())]);
     }
-    let time_of_day = io.view().map(|view| view.time_of_day()).unwrap_or_default();
     let mut request = errand.into_request();
-    request.deadline_unix_micros =
-        time_of_day.unix_micros(io.now(), io.unix_micros()) + ERRAND_TIMEOUT.as_micros() as u64;
+    request.deadline_unix_micros = time::for_deadlines(io).0 + ERRAND_TIMEOUT.as_micros() as u64;
     submit_to_replicas(io, [(group, request, waiter)]);
 }

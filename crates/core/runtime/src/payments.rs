@@ -86,14 +86,14 @@ pub(crate) fn answer_as_neighbour(io: &impl Io, group: GroupId, step: &Request) 
 fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {
     let view = io.view().expect("no request is taken before there is a map");
     let (now, clock) = (io.now(), &io.budget().clock);
-    let present = time::steady_unix_micros(io);
+    let present = time::present(io);
     call(&Context {
         now,
         unix_micros: io.unix_micros(),
         process: (view.node(), io.boot()),
         groups: view.map().groups(),
         clock,
-        next_time: &|| clock.next(present),
+        next_time: &|| clock.next(present).0,
         neighbour_after: &|last| neighbour_after(&view, last),
     })
 }

@@ -8,7 +8,10 @@ use crate::{
 };
 use quillmark_control::Event;
 use quillmark_model::{GroupId, Moment};
-use quillmark_replica::{Effects, Input, LogWrite, Placement, Replica, Role, Status, Turn};
+use quillmark_replica::{
+    Effects, Input, LogWrite, Placement, Replica, Role, Status, Turn, hear_record,
+};
+use quillmark_time::WallTime;
 use quillmark_transactions::Event as Managed;
 
 /// Has `replica` act on `inputs`, and returns when it wants its next turn, if no mail comes first.
@@ -24,14 +27,12 @@ pub fn take_turn<I: Io>(
 ) -> Option<Moment> {
     let view = io.view().expect("no replica has a turn before there is a map");
     let (now, budget) = (io.now(), io.budget());
-    let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
-    let steady_unix_micros = view.time_of_day().steady_unix_micros(now, unix_micros);
+    let (time_of_day, wall) = (view.time_of_day(), WallTime(io.unix_micros()));
     let mut turn = Turn {
         group,
         now,
-        unix_micros,
-        steady_unix_micros,
-        has_present: view.time_of_day().has_present(),
+        unix_micros: time_of_day.for_deadlines(now, wall).0,
+        present: time_of_day.present(now, wall),
         world: &*view,
         placement: Placement::of(group, &*view),
         budget,
@@ -67,7 +68,7 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
         io.post_tasks(effects.tasks.drain(..).map(appliers::mail));
     }
     if !effects.writes.is_empty() {
-        effects.writes.iter().for_each(|write| io.budget().clock.hear_record(&write.record));
+        effects.writes.iter().for_each(|write| hear_record(&io.budget().clock, &write.record));
         io.write(effects.writes.drain(..).map(job));
     }
     if !effects.messages.is_empty() {

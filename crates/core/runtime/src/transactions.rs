@@ -11,6 +11,7 @@ use quillmark_control::{Health, View};
 use quillmark_ledger::Attempt;
 use quillmark_model::{Disk, GroupId, Horizon, Moment, NodeId, ReplicaId, World};
 use quillmark_proto::{Request, account_hash, limits::check_time};
+use quillmark_time::WallTime;
 use quillmark_transactions::{
     Action, Event, KnownVoters, LONGEST_STEP, MAX_ASKED_GROUPS, Manager, Surroundings, Token,
     TooFew, time_for_cut,
@@ -42,12 +43,11 @@ pub fn take_turn<I: Io>(
 ) -> Option<Moment> {
     let view = io.view().expect("no request is taken before there is a map");
     let (now, groups, clock) = (io.now(), view.map().groups(), &io.budget().clock);
-    let unix_micros = view.time_of_day().unix_micros(now, io.unix_micros());
-    let steady_unix_micros = view.time_of_day().steady_unix_micros(now, unix_micros);
+    let (time_of_day, wall) = (view.time_of_day(), WallTime(io.unix_micros()));
     let surroundings = Surroundings {
         now,
-        unix_micros,
-        steady_unix_micros,
+        unix_micros: time_of_day.for_deadlines(now, wall).0,
+        present: time_of_day.present(now, wall),
         groups,
         clock,
         is_stopped: &|group| is_stopped(&view, group),
@@ -171,7 +171,7 @@ pub fn now(
     io.budget().clock.hear(time_for_cut(map.version(), spans, answer_of, is_destroyed, voters)?);
     // It moves on even if nothing is written.
     let time = time::next(io);
-    // Until its nodes have compared clocks, a new cluster has only counted. A node that is left alone never will.
+    // Until it has a clock, a new cluster has only counted. A node that is left alone may never get one.
     let is_dated = time > 1 && check_time(time).is_ok();
     (is_dated || answers.len() == 1).then_some(time).ok_or_else(TooFew::default)
 }

@@ -1,10 +1,11 @@
 //! What goes into a manager's turn, and what comes out.
 
-use crate::{Caller, Clock, paces::Paces};
+use crate::{Caller, paces::Paces};
 use bytes::Bytes;
 use quillmark_ledger::{Attempt, Step, Unfinished};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{Reply, Request, group_of, limits::DEADLINE_AHEAD_MICROS};
+use quillmark_time::{LedgerClock, WallTime};
 use std::time::Duration;
 
 /// How long a step is given whose answer nobody needs, or can wait for.
@@ -78,11 +79,11 @@ pub struct Surroundings<'a, T> {
     pub now: Moment,
     /// The time of day, which only deadlines depend on.
     pub unix_micros: u64,
-    /// The same, or earlier while a step ahead is on probation.
-    pub steady_unix_micros: u64,
+    /// What writes are dated by, if the node has the cluster clock.
+    pub present: Option<WallTime>,
     /// How many the cluster has.
     pub groups: u64,
-    pub clock: &'a Clock,
+    pub clock: &'a LedgerClock,
     /// Whether most of a group's members are down, as far as this node knows.
     pub is_stopped: &'a dyn Fn(GroupId) -> bool,
     /// Whether all of a group's disks have been declared destroyed.
@@ -114,7 +115,7 @@ impl<T> Turn<'_, T> {
     }
 
     pub(crate) fn ledger_time(&self) -> u64 {
-        self.outside.clock.next(self.outside.steady_unix_micros)
+        self.outside.clock.next(self.outside.present).0
     }
 
     pub(crate) fn group_of(&self, account: &[u8]) -> GroupId {

@@ -17,13 +17,11 @@
 
 mod caller;
 mod calls;
-mod clock;
 mod confirmations;
 mod gates;
 mod holds;
 mod interface;
 mod jobs;
-mod leases;
 mod led_groups;
 mod manager;
 mod now;
@@ -40,10 +38,8 @@ mod windows;
 
 pub use caller::Caller;
 pub use calls::{Calls, Dispatch, Routes};
-pub use clock::Clock;
 pub use holds::{Held, Holds};
 pub use interface::{Action, Event, LATE_AFTER, LONGEST_STEP, Surroundings, Token};
-pub use leases::Leases;
 pub use led_groups::LedGroups;
 pub use manager::{Manager, Thrift, is_for_manager};
 pub use now::{KnownVoters, MAX_ASKED_GROUPS, TooFew, time_for_cut};

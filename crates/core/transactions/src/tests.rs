@@ -1,7 +1,7 @@
 mod large_failures;
 mod large_reads;
 
-use crate::{Action, Clock, Event, Manager, Surroundings, Thrift, time_for_cut};
+use crate::{Action, Event, Manager, Surroundings, Thrift, time_for_cut};
 use quillmark_ledger::{Answer, Step};
 use quillmark_model::{Assignment, Horizon, Moment, ReplicaId};
 use quillmark_proto::{
@@ -33,12 +33,12 @@ fn turn_amid(
     manager: &mut Manager<u32>,
     events: Vec<Event<u32>>,
 ) -> Vec<Action<u32>> {
-    let (clock, mut actions) = (&Clock::default(), Vec::new());
+    let (clock, mut actions) = (&quillmark_time::LedgerClock::default(), Vec::new());
     let is_withdrawn = |&ticket: &u32| ticket == CANCELLED;
     let outside = Surroundings {
         now,
         unix_micros,
-        steady_unix_micros: 0,
+        present: None,
         groups: 1 << 20,
         clock,
         is_stopped,
@@ -170,32 +170,6 @@ fn nothing_is_begun_for_a_caller_that_has_cancelled() {
     };
     assert_eq!(reply.refusal().unwrap().reason(), Reason::Expired);
     assert!(caller.has_left(|&ticket| ticket == CANCELLED));
-}
-
-#[test]
-fn ledger_time_follows_the_clock_and_what_it_hears_but_never_falls() {
-    let clock = Clock::default();
-    assert_eq!(
-        [clock.take(3, 5), clock.next(5), clock.next(4), clock.next(6)],
-        [5_000, 5_003, 5_004, 6_000]
-    );
-    [9_000, 7_000].into_iter().for_each(|time| clock.hear(time));
-    assert_eq!(clock.next(8), 9_001);
-}
-
-#[test]
-fn no_number_of_calls_pushes_ledger_time_far_ahead() {
-    const SECOND: u64 = 1_000_000_000;
-    let (clock, of_day) = (Clock::default(), 5_000_000);
-    assert!(
-        !clock.accept(u64::MAX, of_day, Moment(0)) && clock.accept(6 * SECOND, of_day, Moment(0))
-    );
-    clock.hear(100 * SECOND);
-    assert!(clock.accept(100 * SECOND, of_day, Moment(0)));
-    for millis in 1_000..11_000 {
-        _ = clock.accept(clock.horizon().time + 500_000, of_day, Moment(millis * 1_000));
-    }
-    assert_eq!(clock.horizon().time, 100 * SECOND + 10_000_000);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::{
     manager::{ManagerSeat, Ticket},
     store::Store,
 };
-use quillmark_model::{GroupId, Moment, NodeId, Stored, World};
+use quillmark_model::{GroupId, NodeId, Stored, World};
 use quillmark_proto::Request;
 use quillmark_replica::{Applier, Budget, Effects, Input, Limits, Replica, Task};
 use quillmark_runtime::{self as wiring, AfterSync, Handling};
@@ -72,10 +72,6 @@ impl Node {
             unsynced: RefCell::default(),
             buffers: RefCell::default(),
         };
-        // No coordinator runs to renew them.
-        node.budget
-            .leases
-            .set(node.founder.view.leaseholders().map(|it| (it, Moment(u64::MAX))).collect());
         for group in 0..GROUPS {
             node.budget.led_groups.set(group, node.leader_of(group) == node.id());
             node.deliver(group, Input::Review, Handling::Prompt);

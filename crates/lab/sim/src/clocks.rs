@@ -7,9 +7,10 @@ use crate::{
     world::EPOCH,
 };
 use quillmark_ledger::Command;
-use quillmark_model::{Disk, LogRecord, METADATA_GROUP, Moment, NodeId, ReplicaId, World};
+use quillmark_model::{Disk, LogRecord, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_replica::LogWrite;
 use quillmark_runtime::time;
+use quillmark_time::WallTime;
 
 impl Simulation {
     /// The victim's clock steps, mostly ahead, while that node is down or cut off, or while all are down.
@@ -44,19 +45,27 @@ impl Simulation {
         }
     }
 
-    /// Whether it has no present, keeps the metadata, and has been told that the disks of all its neighbours are destroyed.
-    pub(crate) fn goes_by_own_clock(&self, node: NodeId) -> bool {
-        self.running(node).and_then(|it| it.view.as_ref()).is_some_and(|view| {
-            let disk = |node| Some(Disk { node, id: view.map().node(node)?.disk() });
-            !view.time_of_day().has_present()
-                && view.map().metadata().replicas().any(|it| it.node() == node)
-                && view
-                    .map()
-                    .watched(node)
-                    .into_iter()
-                    .filter_map(disk)
-                    .all(|it| view.is_destroyed(it))
-        })
+    /// Those are the metadata group's. If that has lost its majority for good, they are those of the first five nodes that are left.
+    pub(crate) fn note_clocks_that_count(&mut self, node: NodeId) {
+        let view = self.running(node).and_then(|it| it.view.as_deref());
+        let Some(view) = view.filter(|_| self.oracle.ledger_time.has_errors()) else { return };
+        let (map, members) = (view.map(), &view.map().metadata().wanted);
+        let is_left = |disk: Option<Disk>| disk.is_some_and(|it| !view.is_destroyed(it));
+        let left = members.iter().filter(|&&it| is_left(map.disk_of(it))).count();
+        let has_disk =
+            |&node: &NodeId| is_left(map.node(node).map(|it| Disk { node, id: it.disk() }));
+        let clocks: Vec<_> = match left > 1 && 2 * left > members.len() {
+            true => members.iter().map(|it| it.node()).collect(),
+            false => {
+                self.nodes().filter(|&it| map.is_in_cluster(it)).filter(has_disk).take(5).collect()
+            }
+        };
+        if let [survivor] = clocks[..] {
+            self.oracle.clocks.note_sole(survivor);
+        }
+        if !clocks.is_empty() {
+            self.oracle.ledger_time.note_vote(&clocks);
+        }
     }
 
     pub(crate) fn check_ledger_time(&self, node: NodeId) {
@@ -90,7 +99,8 @@ impl Simulation {
             let process = self.running(node)?;
             let view = process.view.as_ref()?;
             let own = (EPOCH + now).saturating_add_signed(error_of(node));
-            let reckoned = view.time_of_day().unix_micros(Moment(now - process.started_at), own);
+            let reckoned =
+                view.time_of_day().for_deadlines(process.moment_at(now), WallTime(own)).0;
             let hears = |other: NodeId| {
                 let replica = view.map().node(other).map(|it| ReplicaId::new(other, it.since()));
                 other != node

@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
 };
 use quillmark_health::Survey;
-use quillmark_model::{GroupId, Moment, NodeId};
+use quillmark_model::{GroupId, NodeId};
 use quillmark_placement::REPLICAS;
 use quillmark_replica::Replica;
 
@@ -26,7 +26,7 @@ impl Simulation {
             // Until a twin learns that it is superseded, it reports on a copy that no longer counts.
             let process = Some(process).filter(|_| !self.is_superseded_twin(node))?;
             let view = process.view.as_deref().filter(|_| !self.is_frozen(node))?;
-            let now = Moment(self.event_queue.now() - process.started_at);
+            let now = process.moment_at(self.event_queue.now());
             let condition_of =
                 |group| Some(self.replica(node, group)?.condition(group, view, stopping, now));
             Some(quillmark_runtime::census(view, stopping, condition_of))

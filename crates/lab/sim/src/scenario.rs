@@ -68,6 +68,8 @@ pub(crate) struct Scenario {
     pub(crate) ages_history: bool,
     /// Which clocks go wrong together, if any do.
     pub(crate) wrong_clocks: Option<WrongClocks>,
+    /// A third of the monotonic clocks gain so many parts in a million, and a third lose as many.
+    pub(crate) drift_ppm: i64,
     pub(crate) max_absences: usize,
     /// The longest times between faults, between an operator's commands, and between operations.
     pub(crate) fault_gap: Micros,
@@ -337,6 +339,7 @@ impl Scenario {
             expiries: 0,
             ages_history: false,
             wrong_clocks: None,
+            drift_ppm: 0,
             max_absences: rng.pick(&[1, 1, 2, 3]),
             fault_gap: rng.pick(&[400 * MILLISECOND, 1500 * MILLISECOND, 4 * SECOND]),
             command_gap: rng.pick(&[300 * MILLISECOND, 2 * SECOND, 10 * SECOND]),

@@ -117,6 +117,8 @@ impl Simulation {
         }
         if SEEDS_WITH_WRONG_CLOCKS.contains(&seed) {
             scenario.add_wrong_clocks(&mut rng);
+            // That is the most by which NTP slews a clock.
+            scenario.drift_ppm = (seed % 2 * 500) as i64;
         }
         // A third have none, and so try the other path harder. Tests pin two more seeds for bugs of that path.
         let has_standing = seed % 3 != 2 && ![170_000_128, 175_000_254].contains(&seed);

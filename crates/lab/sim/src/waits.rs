@@ -59,9 +59,26 @@ impl Simulation {
         let cliques = self.cliques();
         let must_serve = |&group: &GroupId| {
             let memberships = self.oracle.memberships(group);
-            cliques.iter().any(|clique| self.has_majority(group, clique, &memberships))
+            let can_serve =
+                |it| self.has_majority(group, it, &memberships) && self.can_date(group, it);
+            cliques.iter().any(can_serve)
         };
         self.scenario.all_groups().filter(must_serve).collect()
+    }
+
+    /// Whether one of the group's nodes in `clique` has the cluster clock, or reaches most of the metadata group's nodes.
+    fn can_date(&self, group: GroupId, clique: &Clique) -> bool {
+        let Some(map) = self.oracle.maps.latest() else { return true };
+        let voters = &map.metadata().wanted;
+        let can_date = |node: NodeId| {
+            let view = self.running(node).and_then(|it| it.view.as_ref());
+            let is_reached =
+                |id: &&ReplicaId| self.view_of(**id).is_some() && self.reaches(node, id.node());
+            let reached = voters.iter().filter(is_reached).count();
+            view.is_some_and(|it| it.time_of_day().has_present()) || 2 * reached > voters.len()
+        };
+        let nodes = self.members(group).into_iter().map(ReplicaId::node);
+        group == METADATA_GROUP || nodes.filter(|it| clique.contains(it)).any(can_date)
     }
 
     /// The absent disks without which some group may be unable to serve, or to finish its move.

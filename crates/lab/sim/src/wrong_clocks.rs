@@ -1,15 +1,10 @@
-//! Several clocks that go wrong together, for longer than a probation, and which clocks may then decide a node's present.
+//! Several clocks that go wrong together, for long enough to move the cluster clock if they are most of the metadata group's.
 
 use crate::{
     event_queue::{Micros, SECOND},
     simulation::Simulation,
-    world::EPOCH,
 };
-use quillmark_control::Health;
-use quillmark_model::{NodeId, ReplicaId, World};
-
-/// A boot waits this long for the clocks that it does not hear.
-const ROLL_CALL: Micros = 5 * SECOND;
+use quillmark_model::NodeId;
 
 /// Which clocks they are.
 #[derive(Debug, Clone, Copy)]
@@ -62,38 +57,6 @@ impl Simulation {
                 around.iter().copied().take(around.len().div_ceil(2)).chain([node]).collect()
             }
             _ => Vec::new(),
-        }
-    }
-
-    /// Those are all that are not shut out. A boot that can serve may do with those that it hears.
-    pub(crate) fn note_clocks_that_count(&mut self, node: NodeId) {
-        if self.scenario.wrong_clocks.is_none() {
-            return;
-        }
-        let (now, process) = (self.event_queue.now(), self.running(node).expect("it has a turn"));
-        let Some(view) = process.view.as_deref() else { return };
-        let is_admitted = |other| {
-            let replica = view.map().node(other).map(|it| ReplicaId::new(other, it.since()));
-            replica.is_some_and(|it| !view.is_out_of_bounds(it))
-                && (view.map().is_in_cluster(other) || view.health(other) != Health::Unknown)
-        };
-        let is_linked = |other| !matches!(view.health(other), Health::Down | Health::Unknown);
-        let is_heard = |&other: &NodeId| match view.health(other) {
-            Health::Unknown => is_admitted(other) && self.reaches(node, other),
-            _ => is_linked(other),
-        };
-        let mut sets =
-            vec![Vec::from_iter(self.nodes().filter(|&it| is_admitted(it) || is_linked(it)))];
-        let can_serve = |group| view.own_replica(group).is_some() && view.vouched(group);
-        if !view.time_of_day().has_present()
-            && now >= process.started_at + ROLL_CALL
-            && (0..self.scenario.groups).any(can_serve)
-        {
-            sets.push(self.nodes().filter(is_heard).collect());
-        }
-        let time = process.budget.clock.horizon().time;
-        for set in sets.iter().filter(|it| it.len() > 1) {
-            self.oracle.ledger_time.note_vote(set, time, EPOCH + now);
         }
     }
 }

@@ -32,6 +32,7 @@ pub use admission::Credits;
 pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
 pub use connection::seat::{Lanes, run_ready_connections};
 pub use node_calls::{NodeCalls, Question, WithoutRoute};
+pub use now::Timekeeper;
 pub use options::Options;
 pub use replies::ticket::Ticket;
 
@@ -40,7 +41,6 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use connection::cross_site::{guard_calls, guard_pages};
 use monitoring::health::Readiness;
 use monitoring::surveyor::Surveyor;
-use now::Timekeeper;
 use peers::Peers;
 use quillmark_proto::{
     DESCRIPTORS, accounts_server::AccountsServer, admin_server::AdminServer,

@@ -1,17 +1,14 @@
 //! A time for a cut: every node is asked for the latest that it has heard of, and is then told the greatest.
+//!
+//! A node that does not answer may still lead. So `Now` also waits for the others to vouch that it can commit no earlier write.
 
 use crate::{Backend, NodeCalls, monitoring::coalesce::Coalesced};
-use futures::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, Shared, join_all},
-    stream::FuturesUnordered,
-};
-use quillmark_model::LEASE;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quillmark_proto::{GetHorizonRequest, NodeHorizon, NowReply};
 use std::{future::ready, sync::Arc, time::Duration};
 use tokio::{
     task::{JoinHandle, spawn_blocking},
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 use tonic::Status;
 
@@ -23,27 +20,47 @@ const GRACE: Duration = Duration::from_millis(300);
 /// A round can fail in a sound cluster, on a slow first connection or a new map. Others follow for this long.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long `Now` waits for the groups of a silent node to fail over.
+const FAILOVER_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The time of a round, once no leader can date a write before it. The next round does not wait for that.
-type Past = Shared<BoxFuture<'static, Option<NowReply>>>;
+/// A time that a majority of every group has stored.
+#[derive(Clone)]
+struct Stored {
+    now: NowReply,
+    /// What the nodes that have stored it answered at first.
+    answers: Arc<[NodeHorizon]>,
+    /// All other nodes.
+    silent: Vec<u32>,
+}
 
-pub(crate) struct Timekeeper<B> {
+/// Finds times for cuts.
+pub struct Timekeeper<B> {
     backend: Arc<B>,
     calls: Arc<NodeCalls<B>>,
     /// However many callers there are, one round is under way at a time.
-    round: Coalesced<Result<Past, Status>>,
+    round: Coalesced<Result<Stored, Status>>,
+    /// The same for `Now`, whose wait holds up no such round.
+    past: Coalesced<Result<NowReply, Status>>,
 }
 
 impl<B: Backend> Timekeeper<B> {
-    pub(crate) fn new(backend: Arc<B>, calls: Arc<NodeCalls<B>>) -> Arc<Timekeeper<B>> {
-        Arc::new(Timekeeper { backend, calls, round: Coalesced::new(|_| Duration::ZERO) })
+    /// One that reaches the other nodes by these `calls`.
+    pub fn new(backend: Arc<B>, calls: Arc<NodeCalls<B>>) -> Arc<Timekeeper<B>> {
+        let (round, past) =
+            (Coalesced::new(|_| Duration::ZERO), Coalesced::new(|_| Duration::ZERO));
+        Arc::new(Timekeeper { backend, calls, round, past })
     }
 
-    /// `Changes.Now`.
-    pub(crate) async fn now(self: &Arc<Self>) -> Result<NowReply, Status> {
+    /// `Changes.Now`. No write that is sent after it has returned gets that time, or an earlier one.
+    pub async fn now(self: &Arc<Self>) -> Result<NowReply, Status> {
         let this = self.clone();
-        let round = self.round.get(Duration::ZERO, async move { this.find_time().await });
-        round.await.ok_or_else(stopping)??.await.ok_or_else(stopping)
+        let past = async move { this.await_vouchers(this.store_time().await?).await };
+        self.past.get(Duration::ZERO, past).await.ok_or_else(stopping)?
+    }
+
+    /// The same without that promise, for a cut whose barriers will make the time final in each group.
+    pub(crate) async fn time_for_cut(self: &Arc<Self>) -> Result<NowReply, Status> {
+        Ok(self.store_time().await?.now)
     }
 
     /// Has the cluster keep the changes with times beyond `after`, for a while.
@@ -69,7 +86,13 @@ impl<B: Backend> Timekeeper<B> {
         is_stored.then_some(()).ok_or_else(|| Status::unavailable("this node cannot store a time"))
     }
 
-    async fn find_time(self: &Arc<Self>) -> Result<Past, Status> {
+    async fn store_time(self: &Arc<Self>) -> Result<Stored, Status> {
+        let this = self.clone();
+        let round = self.round.get(Duration::ZERO, async move { this.find_time().await });
+        round.await.ok_or_else(stopping)?
+    }
+
+    async fn find_time(self: &Arc<Self>) -> Result<Stored, Status> {
         let (began, mut voters_of) = (Instant::now(), Vec::new());
         loop {
             let has_asked_for_voters = !voters_of.is_empty();
@@ -89,7 +112,7 @@ impl<B: Backend> Timekeeper<B> {
     }
 
     /// The error is that of [`Backend::now`].
-    async fn go_round(self: &Arc<Self>, voters_of: Vec<u64>) -> Result<Past, Vec<u64>> {
+    async fn go_round(self: &Arc<Self>, voters_of: Vec<u64>) -> Result<Stored, Vec<u64>> {
         let (members, asking) =
             (self.backend.members(), GetHorizonRequest { voters_of, ..<_>::default() });
         let is_enough = |answers| async { self.judge(answers).await.is_ok() };
@@ -99,40 +122,49 @@ impl<B: Backend> Timekeeper<B> {
         // Every node is told, so that no leader takes the time to be ahead. It outlasts restarts once
         // as many have stored it as had to answer.
         let telling = GetHorizonRequest { heard: now.time, ..<_>::default() };
-        let has_answered =
-            |node: &u32| answers.iter().any(|it| it.disk.is_some_and(|it| it.node == *node));
-        let (heard, silent): (Vec<_>, Vec<_>) = members.iter().copied().partition(has_answered);
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            members.iter().partition(|&&it| has_node(&answers, it));
         silent.into_iter().for_each(|node| drop(self.call(node, telling.clone())));
-        let judge = |stored: Vec<NodeHorizon>| {
-            let has_stored = |it: &&NodeHorizon| stored.iter().any(|other| other.disk == it.disk);
-            self.judge(answers.iter().filter(has_stored).cloned().collect())
-        };
-        let stored = self.ask(&heard, telling, |stored| judge(stored).map(|it| it.is_ok())).await;
-        let is_told = |node| stored.iter().any(|it| it.disk.is_some_and(|it| it.node == node));
-        let untold = members.into_iter().filter(|&node| !is_told(node));
-        let holders = untold.filter(|node| stored.iter().any(|it| it.leaseholders.contains(node)));
-        let leased_until = Instant::now() + LEASE;
-        let waits =
-            join_all(holders.map(|node| self.clone().outwait(node, now.time, leased_until)));
-        if stored.len() < answers.len() {
-            judge(stored).await?;
-        }
-        Ok(tokio::spawn(waits).map(move |it| it.ok().and(Some(now))).boxed().shared())
+        let answers = self.narrow(&heard, &answers, telling).await?;
+        let silent = members.into_iter().filter(|&it| !has_node(&answers, it)).collect();
+        Ok(Stored { now, answers: answers.into(), silent })
     }
 
-    /// Returns once `node` has heard of `time`, or its lease has ended.
-    async fn outwait(self: Arc<Self>, node: u32, time: u64, leased_until: Instant) {
-        let told = async {
-            let telling = GetHorizonRequest { heard: time, only_time: true, ..<_>::default() };
-            while !matches!(self.call(node, telling.clone()).await, Ok(Some(_))) {
-                sleep(RETRY_PAUSE).await;
+    /// Returns once the nodes that vouch for the time are a majority of every group.
+    async fn await_vouchers(self: &Arc<Self>, stored: Stored) -> Result<NowReply, Status> {
+        let (Stored { now, answers, silent }, began) = (stored, Instant::now());
+        let nodes = Vec::from_iter(answers.iter().filter_map(|it| Some(it.disk?.node)));
+        let asking = GetHorizonRequest { heard: now.time, silent, ..<_>::default() };
+        while !asking.silent.is_empty()
+            && self.narrow(&nodes, &answers, asking.clone()).await.is_err()
+        {
+            if began.elapsed() >= FAILOVER_PATIENCE {
+                return Err(Status::unavailable(
+                    "a node is silent, and some of its groups have no other leader yet",
+                ));
             }
-        };
-        tokio::select! {
-            biased;
-            () = sleep_until(leased_until) => {}
-            () = told => {}
+            sleep(RETRY_PAUSE).await;
         }
+        Ok(now)
+    }
+
+    /// Those of the earlier `answers` whose `nodes` answer this `request` too, if they are still enough.
+    async fn narrow(
+        self: &Arc<Self>,
+        nodes: &[u32],
+        answers: &[NodeHorizon],
+        request: GetHorizonRequest,
+    ) -> Result<Vec<NodeHorizon>, Vec<u64>> {
+        let narrowed = |again: Vec<NodeHorizon>| {
+            let is_repeated = |it: &&NodeHorizon| again.iter().any(|other| other.disk == it.disk);
+            Vec::from_iter(answers.iter().filter(is_repeated).cloned())
+        };
+        let is_enough = |again| self.judge(narrowed(again)).map(|it| it.is_ok());
+        let left = narrowed(self.ask(nodes, request, is_enough).await);
+        if left.len() < answers.len() {
+            self.judge(left.clone()).await?;
+        }
+        Ok(left)
     }
 
     async fn judge(&self, answers: Vec<NodeHorizon>) -> Result<NowReply, Vec<u64>> {
@@ -177,6 +209,10 @@ impl<B: Backend> Timekeeper<B> {
             this.calls.ask(node, request, patience).await
         })
     }
+}
+
+fn has_node(answers: &[NodeHorizon], node: u32) -> bool {
+    answers.iter().any(|it| it.disk.is_some_and(|it| it.node == node))
 }
 
 fn stopping() -> Status {

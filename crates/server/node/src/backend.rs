@@ -47,7 +47,7 @@ impl Backend for Front {
     }
 
     fn doubts_clock(&self) -> bool {
-        self.0.view.load().as_ref().is_none_or(|view| view.time_of_day().is_doubtful())
+        self.0.view.load().as_ref().is_none_or(|view| view.time_of_day().is_unchecked())
     }
 
     fn cluster(&self) -> String {

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 #[derive(Default)]
 pub(crate) struct Calls {
     polls: OnceLock<NodeCalls<Front>>,
-    others: OnceLock<NodeCalls<Front>>,
+    others: OnceLock<Arc<NodeCalls<Front>>>,
     pub(crate) detours: Detours,
 }
 
@@ -20,8 +20,8 @@ impl Node {
     }
 
     /// For all other work, which would sooner wait for a slow node than do without it.
-    pub(crate) fn calls(&self) -> &NodeCalls<Front> {
-        self.calls.others.get_or_init(|| self.new_calls(WithoutRoute::Wait))
+    pub(crate) fn calls(&self) -> &Arc<NodeCalls<Front>> {
+        self.calls.others.get_or_init(|| self.new_calls(WithoutRoute::Wait).into())
     }
 
     /// Whether `other` is a neighbour whose heartbeats no longer arrive.

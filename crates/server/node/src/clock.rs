@@ -1,8 +1,8 @@
 //! Turns the system's monotonic clock into the moments that decisions take.
 
 use crate::Node;
-use quillmark_control::TimeOfDay;
 use quillmark_model::Moment;
+use quillmark_time::TimeOfDay;
 use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy)]
@@ -31,6 +31,6 @@ impl Node {
 
     /// The time by which deadlines are set and judged.
     pub(crate) fn agreed_unix_micros(&self) -> u64 {
-        self.time_of_day().unix_micros(self.clock.now(), quillmark_proto::unix_micros())
+        quillmark_runtime::time::for_deadlines(self).0
     }
 }

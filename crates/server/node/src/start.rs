@@ -80,7 +80,6 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let links = (0..lanes_among(settings.workers))
         .map(|_| single_threaded("links"))
         .collect::<io::Result<Vec<_>>>()?;
-    let schedule = quillmark_runtime::expiry::Schedule::recover(&recovered.values);
     let (node, coordinator, mailbox) =
         assemble(settings, identity, telemetry, &store, recovered, &links)?;
     let workers = start_workers(&node, links)?;
@@ -90,7 +89,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
     copies::start(&node);
-    feed::start(&node, schedule);
+    feed::start(&node);
     let (runtime, managing) = (single_threaded("manager")?, node.clone());
     let manage = move || runtime.block_on(crate::manager::run(managing));
     thread::Builder::new().name("manager".into()).spawn(manage)?;

@@ -6,7 +6,7 @@ use crate::{
     joining::identity,
     message::{Body, Note},
 };
-use quillmark_model::{ClusterId, Disk, Horizon, MapVersion, NodeId};
+use quillmark_model::{ClusterId, Disk, MapVersion, NodeId};
 use quillmark_placement::Map;
 use std::sync::Arc;
 
@@ -67,7 +67,7 @@ impl ControlPlane {
             return;
         }
         if let Some(time) = time.filter(|_| self.monitor.watches(from)) {
-            self.outbox.push(Action::Hear(Horizon { time, ..Horizon::default() }));
+            self.outbox.push(Action::HearFrom(from, roll.stamp.boot, time.into()));
         }
         self.act_on(Disk { node: from, id: disk }, way, header.version, body);
         if is_member && !had_map && self.map_store.latest().is_some() {
@@ -105,7 +105,8 @@ impl ControlPlane {
             (Body::Retired(retirement), _) => self.hear_of_retirement(from, retirement),
             (_, Some(_)) | (Body::Announce | Body::Blank(_) | Body::LastWord, _) => {}
 
-            (Body::Heartbeat(heartbeat, sum), _) if self.monitor.watches(from) => {
+            (Body::Heartbeat(heartbeat, sum, report), _) if self.monitor.watches(from) => {
+                self.clock.hear(from, &report);
                 self.map_check.hear((from, version, sum), &mut self.map_store, now);
                 self.hear(from, heartbeat);
             }
@@ -114,14 +115,11 @@ impl ControlPlane {
             (Body::Heartbeat(..), _) => {}
             (Body::Superseded(boot), _) => self.hear_of_boot(self.disk.node, boot),
             (Body::Moved(claims), _) => self.addresses.hear(claims, now, outbox),
-            (Body::Probation(probation), _) => self.monitor.hear_of_probation(from, probation),
-            (Body::AskClock(boot, question), _) => {
-                outbox.send(from, Body::Clock(boot, self.monitor.read_clock(question)));
+            (Body::AskClock(report), _) => {
+                self.clock.hear(from, &report);
+                outbox.send(from, Body::Clock(self.clock.report(from)));
             }
-            (Body::Clock(boot, reading), _) if boot == self.settings.boot => {
-                self.monitor.hear_clock(from, reading);
-            }
-            (Body::Clock(..), _) => {}
+            (Body::Clock(report), _) => self.clock.hear(from, &report),
             (Body::Unreached, _) => self.hear_complaint(from),
             (Body::Urge, _) => self.metadata_client.urge(now),
             (Body::Ping, _) => drop(outbox.send(from, Body::Pong)),
@@ -192,7 +190,6 @@ impl ControlPlane {
                 }
             }
             (Body::VoteFloors(page, answer, next, horizon), _) if answer.disk.node == from => {
-                self.monitor.hear_of_ledger_time(horizon.time);
                 outbox.push(Action::Hear(horizon));
                 self.recovery.requester.receive((page, answer, next), (version, way), now, outbox);
             }

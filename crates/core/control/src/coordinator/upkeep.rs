@@ -9,7 +9,7 @@ use crate::{
 };
 use quillmark_liveness::{DiskReport, Duty, LivenessSnapshot, ReadTimes};
 use quillmark_model::GroupId;
-use quillmark_placement::{NodeState, Space};
+use quillmark_placement::{Map, NodeState, Space};
 use std::{sync::Arc, time::Duration};
 
 impl ControlPlane {
@@ -33,24 +33,16 @@ impl ControlPlane {
         let map = self.map_store.durable();
         let destroyed = map.map(|map| self.recovery.destroyed.unrecorded(map)).unwrap_or_default();
         let sum = map.map(|map| map.sum()).unwrap_or_default();
+        self.judge_clocks();
 
         // The view goes out first, so that no peer acts on a heartbeat that it does not reflect.
         let heartbeats = self.monitor.heartbeats();
         let liveness_snapshot = self.monitor.liveness_snapshot();
         self.seek_map(&liveness_snapshot);
         self.part_if_late();
-        if !self.monitor.leases().eq(self.leases.iter().copied()) {
-            self.leases = self.monitor.leases().collect();
-            self.outbox.push(Action::Leases(self.leases.clone()));
-        }
         self.publish(liveness_snapshot);
-        self.excuse_clocks();
-        self.ask_further_clocks();
         for (to, heartbeat) in heartbeats {
-            if let Some(probation) = self.monitor.probation() {
-                self.outbox.send(to, Body::Probation(probation));
-            }
-            self.outbox.send_with_time(to, Body::Heartbeat(heartbeat, sum));
+            self.outbox.send_with_time(to, Body::Heartbeat(heartbeat, sum, self.clock.report(to)));
             if !destroyed.is_empty() {
                 self.outbox.send(to, Body::Destroyed(destroyed.clone()));
             }
@@ -115,6 +107,12 @@ impl ControlPlane {
             self.rebuilt = true;
             self.outbox.push(Action::Rebuilt);
         }
+    }
+
+    pub(super) fn follow_neighbours(&mut self, map: &Map) {
+        let neighbours =
+            if self.is_retired() { Default::default() } else { map.watched(self.disk.node) };
+        self.monitor.follow_map(map.version(), &neighbours);
     }
 
     fn bootstrap(&mut self) {
@@ -183,7 +181,7 @@ impl ControlPlane {
         self.publisher.is_retired = self.is_retired();
         self.publisher.update(
             (map.clone(), liveness_snapshot, verdict, self.has_edit_under_way(), has_met_damage),
-            current_as_of,
+            (current_as_of, self.clock.verdict()),
             self.now,
             &mut self.outbox,
         );

@@ -101,6 +101,11 @@ fn notes_on_the_map() -> Vec<Body> {
     ]
 }
 
+fn clock_report() -> quillmark_time::ClockReport {
+    let fields = ((BOOT, 1_u64), Some(((BOOT, 2_u64), 3_u64)), 4_u64, Some([5_u64, 6, 7]));
+    decode(&encode(&fields)).unwrap()
+}
+
 fn every_body() -> Vec<Body> {
     let mut monitor = Monitor::new(DISK, BOOT, false, Moment(0));
     monitor.follow_map(2, &[2].into());
@@ -108,7 +113,7 @@ fn every_body() -> Vec<Body> {
     let floor = VoteFloor { term: 4, last: Position { index: 300, term: 2 } };
     let answer = Answer { floors: vec![(3, floor)], ..Answer::empty(DISK, 2) };
     let others = [
-        Body::Heartbeat(monitor.heartbeats().remove(0).1, Sum::default()),
+        Body::Heartbeat(monitor.heartbeats().remove(0).1, Sum::default(), clock_report()),
         Body::Announce,
         Body::Survey(BOOT, Terms { groups: 1, roster: 2 }),
         Body::Blank(Blank {
@@ -137,7 +142,6 @@ fn every_body() -> Vec<Body> {
         Body::Urge,
         Body::Ping,
         Body::Pong,
-        Body::Probation(decode(&encode(&(1_u64, (2_u64, 3_u32)))).unwrap()),
         Body::AskWitness([BOOT; 2]),
         Body::Witness(DISK, [BOOT; 2]),
         Body::RelayedReport(2, PENDING, MetadataRequest::Confirm(Versions::only(Versions::BASE))),
@@ -166,14 +170,20 @@ fn the_wire_sample_of_every_note_is_current() {
 
 #[test]
 fn the_wire_sample_of_clocks_and_ledger_time_is_current() {
-    let reading = decode(&encode(&(1_u64, 2_u64, true, Some((3_u64, 0_u64))))).unwrap();
+    let aging = quillmark_time::Aging {
+        after: 2,
+        elapsed: std::time::Duration::from_secs(3),
+        mark: Some(4.into()),
+    };
+    let aging = Body::MetadataRequest(PENDING, MetadataRequest::Command(Command::Age(aging)));
     let line = |body| {
         let bytes = crate::with_time(encode(&body), 5);
         let (read, time) = crate::codec::decode_with_time::<Body>(&bytes).unwrap();
         assert_eq!((encode(&read), time), (encode(&body), Some(5)));
         format!("{bytes:x}\n")
     };
-    let lines = [Body::AskClock(BOOT, 3), Body::Clock(BOOT, reading)].map(line).concat();
+    let lines =
+        [Body::AskClock(clock_report()), Body::Clock(clock_report()), aging].map(line).concat();
     expect_file!["../../tests/samples/clocks-11.hex"].assert_eq(&lines);
 }
 

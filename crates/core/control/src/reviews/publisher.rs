@@ -7,6 +7,7 @@ use crate::{
 use quillmark_liveness::LivenessSnapshot;
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, World};
 use quillmark_placement::{DiskState, Map};
+use quillmark_time::TimeOfDay;
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
@@ -94,7 +95,7 @@ impl Publisher {
             bool,
             bool,
         ),
-        current_as_of: Option<Moment>,
+        (current_as_of, time_of_day): (Option<Moment>, TimeOfDay),
         now: Moment,
         outbox: &mut Actions,
     ) {
@@ -108,6 +109,9 @@ impl Publisher {
         }
         let ready = now >= *warm_at;
         let enforced = self.enforced_version(&map);
+        let is_same_edit =
+            |it: &&Arc<View>| it.map().marks().edited_in() == map.marks().edited_in();
+        let marks_seen_at = self.view().filter(is_same_edit).map_or(now, |it| it.marks_seen_at());
         let facts = Facts {
             map,
             liveness_snapshot,
@@ -118,6 +122,8 @@ impl Publisher {
             is_editing,
             has_met_damage,
             current_as_of,
+            time_of_day,
+            marks_seen_at,
         };
         if self.view().is_none_or(|view| view.facts != facts) {
             self.publish(View::new(self.disk, facts), outbox);

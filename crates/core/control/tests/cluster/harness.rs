@@ -362,7 +362,7 @@ impl Cluster {
             Action::Answer { token, result } => {
                 assert!(self.answers.insert(token, result).is_none())
             }
-            Action::Hear(_) | Action::Leases(_) => {}
+            Action::Hear(_) | Action::HearFrom(..) => {}
             Action::Rebuilt => assert!(!std::mem::replace(&mut process.rebuilt, true)),
             // A learner's copy can replace none.
             Action::CondemnMetadata if self.learners_metadata.is_some() => {}

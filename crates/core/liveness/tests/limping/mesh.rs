@@ -82,7 +82,7 @@ impl Mesh {
             if mail.is_empty() && clock < monitor.next_wake() {
                 continue;
             }
-            monitor.advance(clock, now * 1_000);
+            monitor.advance(clock);
             mail.into_iter().for_each(|(_, (from, heartbeat))| monitor.receive(from, heartbeat));
             for (to, heartbeat) in monitor.heartbeats() {
                 let Some(delay) = (faults.delay)(node, to, now) else { continue };

@@ -3,7 +3,7 @@
 //! With one exception in `could_win`, none of this bears on safety. It only decides when to try.
 
 use super::earliest;
-use crate::{Placement, Turn, budget::BackgroundTask, consensus::Consensus};
+use crate::{Placement, Role, Status, Turn, budget::BackgroundTask, consensus::Consensus};
 use quillmark_model::{
     Body, BootId, METADATA_GROUP, Moment, NodeId, Presence, ReplicaId, Replicas, Urgency,
     Willingness, World,
@@ -99,6 +99,14 @@ impl Election {
     /// Whether it has no leader, and no election of its own could give it one.
     pub(super) fn is_hopeless<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> bool {
         !self.has_leader() && !self.could_win(consensus, turn)
+    }
+
+    /// The leader of this term as the member with this `status` knows it, whether or not that is present.
+    pub(super) fn known_leader(&self, status: Status) -> Option<ReplicaId> {
+        match status.role {
+            Role::Leader => status.id,
+            _ => self.leader.map(|it| it.0),
+        }
     }
 
     pub(super) fn live_leader(&self, world: &dyn World) -> Option<ReplicaId> {

@@ -141,6 +141,11 @@ impl<T> Member<T> {
         self.consensus.status()
     }
 
+    pub(crate) fn established_leader(&self) -> Option<ReplicaId> {
+        let leader = self.lasting.election.known_leader(self.status());
+        leader.filter(|_| self.consensus.has_committed_in_term())
+    }
+
     pub(crate) fn summary(&self) -> LogSummary {
         self.consensus.summary()
     }

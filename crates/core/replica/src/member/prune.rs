@@ -14,8 +14,9 @@
 use super::{Member, earliest, pace::Pace, room};
 use crate::Turn;
 use quillmark_ledger::{Batch, Command, Errand, Findings, RoomToSettle};
-use quillmark_model::{Moment, STEP_PROBATION, Urgency};
+use quillmark_model::{Moment, Urgency};
 use quillmark_proto::limits::DEADLINE_AHEAD_MICROS;
+use quillmark_time::HOLD_DOWN;
 use std::{mem, num::NonZero, time::Duration};
 
 /// How far an entry's time is behind the clock. After a jump, a group that forgets an outcome refuses
@@ -32,7 +33,7 @@ const ROOM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// It is never ahead of the one that deadlines are judged by.
 fn time_to_forget_by<T>(turn: &Turn<'_, T>) -> u64 {
-    turn.steady_unix_micros.min(turn.unix_micros)
+    turn.present.unwrap_or_default().0.min(turn.unix_micros)
 }
 
 /// The time for an entry of writes. Outcomes that are kept through a jump ahead stay for as long as the
@@ -53,8 +54,8 @@ impl<T> Member<T> {
         if self.work.requests.has_proposals() || !self.consensus.has_committed_in_term() {
             self.lasting.vigil_until = turn.now + VIGIL;
             // The applier plans nothing for deadlines that are far from the entry's time.
-            if turn.steady_unix_micros < turn.unix_micros && self.consensus.is_leader() {
-                self.lasting.prune_at.get_or_insert(turn.now + STEP_PROBATION + GRACE);
+            if time_to_forget_by(turn) < turn.unix_micros && self.consensus.is_leader() {
+                self.lasting.prune_at.get_or_insert(turn.now + HOLD_DOWN + GRACE);
             }
         }
     }

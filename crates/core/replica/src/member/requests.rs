@@ -43,8 +43,6 @@ const SPARSE_IN_FLIGHT: usize = 2;
 const WORTH_AN_ENTRY: usize = 48;
 /// The longest gap between looks at deadlines, since the wall clock may jump.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(200);
-/// How often writes that wait for a lease look again.
-const LEASE_POLL: Duration = Duration::from_millis(20);
 /// Entries that may be drafted and not yet stored.
 const UNSTORED: u64 = 16;
 /// A leader transfer waits no longer for a second copy, since it may be the cure for a store that is stuck.
@@ -177,11 +175,7 @@ impl<T> Requests<T> {
         retention: &mut Retention,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        let leased = self.leased_through(asking.consensus, turn);
-        if let Some(until) = followers
-            .slowed_until(turn.now)
-            .or_else(|| leased.is_none().then(|| turn.now + LEASE_POLL))
-        {
+        if let Some(until) = followers.slowed_until(turn.now) {
             let resume = self.serve_only_reads(asking, pace, retention, turn);
             return earliest([resume, (!self.queue.is_empty()).then_some(until)]);
         }
@@ -195,7 +189,7 @@ impl<T> Requests<T> {
         if turn.budget.clock.is_spent() && turn.group != METADATA_GROUP {
             self.refuse_writes("ledger time has run out, so no write can get a time", turn);
         }
-        if !turn.has_present && turn.group != METADATA_GROUP {
+        if turn.present.is_none() && turn.group != METADATA_GROUP {
             self.refuse_writes("too few clocks agree on the time for a write to be dated", turn);
         }
         let uncommitted = (consensus.last_index() - consensus.handed()) as usize;
@@ -218,10 +212,8 @@ impl<T> Requests<T> {
             (mem::take(&mut self.taken), Vec::new(), 0, 0);
         // So the number in flight does not cap a group whose pace allows more.
         let quantum = QUANTUM_BYTES * if uncommitted >= IN_FLIGHT / 2 { 2 } else { 1 };
-        let lacks_leases = |it: &Waiting<T>| Some(it.arrived_by) > leased && it.request.writes();
         while weight < quantum
-            && let Some(waiting) =
-                self.queue.pop_front_if(|it| (may_read || it.request.writes()) && !lacks_leases(it))
+            && let Some(waiting) = self.queue.pop_front_if(|it| may_read || it.request.writes())
         {
             if waiting.request.deadline_unix_micros <= turn.unix_micros {
                 turn.refuse(waiting.ticket, expired());
@@ -262,31 +254,8 @@ impl<T> Requests<T> {
             self.rounds.begin(reads, (is_revived, pace.urgency(turn.now)), asking, turn);
         }
         pace.spend_sparing(bytes, spared, turn);
-        // The next turn lets reads pass a write that lacks leases.
-        self.queue
-            .front()
-            .is_some_and(|it| weight >= quantum || lacks_leases(it))
+        (weight >= quantum && !self.queue.is_empty())
             .then(|| pace.held_until(turn.now).unwrap_or(turn.now))
-    }
-
-    /// Writes that arrived up to this moment may be dated. `None` if all must wait for leases.
-    ///
-    /// A write must be dated after every time that was given out as past before it was sent. So it needs leases
-    /// that end after its arrival, and those come however slow the links are.
-    #[inline]
-    fn leased_through(&mut self, consensus: &Consensus, turn: &Turn<'_, T>) -> Option<Moment> {
-        let leases = &turn.budget.leases;
-        let covers = |at| leases.cover(consensus.membership(), turn.world.node(), at);
-        if leases.are_all_held(turn.now)
-            || turn.group == METADATA_GROUP
-            || !self.queue.iter().any(|it| it.request.writes())
-            || covers(turn.now)
-        {
-            return Some(Moment(u64::MAX));
-        }
-        self.queue.iter_mut().for_each(|it| it.arrived_by = it.arrived_by.min(turn.now));
-        let writes = self.queue.iter().filter(|it| it.request.writes());
-        writes.map(|it| it.arrived_by).take_while(|&at| covers(at)).last()
     }
 
     /// They add nothing to what a follower lacks, and so pass the writes that wait for its sake.

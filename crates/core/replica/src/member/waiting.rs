@@ -4,7 +4,6 @@ use super::requests::Privilege;
 use crate::budget::HeldBytes;
 use prost::Message;
 use quillmark_ledger::{Batch, Oversized, Step};
-use quillmark_model::Moment;
 use quillmark_proto::{Op, Request, limits::VALUE_BYTES, op::Kind};
 
 /// What handling a request costs besides its bytes, and what seeking for a scan does.
@@ -18,8 +17,6 @@ const MIN_BULK_BYTES: usize = 2 << 10;
 pub(super) struct Waiting<T> {
     pub(super) request: Request,
     pub(super) ticket: T,
-    /// It had arrived by then. That is noted only while leases are lacking.
-    pub(super) arrived_by: Moment,
     /// The work of starting it. That of a large reply is charged once it is known.
     pub(super) cost: usize,
     /// Their part of `cost` takes time, and no memory.
@@ -48,7 +45,6 @@ impl<T> Waiting<T> {
         Waiting {
             request,
             ticket,
-            arrived_by: Moment(u64::MAX),
             cost,
             scans: scans as u16,
             allowance,

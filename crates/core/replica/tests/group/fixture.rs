@@ -167,7 +167,6 @@ impl World for Surroundings<'_> {
 impl Node {
     fn new(limits: Limits, data: MemoryData, record: Option<LogRecord>) -> Node {
         let budget = Budget::new(limits);
-        budget.leases.set((1..=NODES).map(|node| (node, Moment(u64::MAX))).collect());
         Node {
             replica: Replica::new(Stored {
                 applied: data.applied(GROUP),
@@ -396,8 +395,7 @@ impl Group {
             group: GROUP,
             now,
             unix_micros: now.0 + self.step_micros,
-            steady_unix_micros: now.0,
-            has_present: true,
+            present: Some(quillmark_time::WallTime(now.0)),
             world,
             placement: quillmark_replica::Placement::of(GROUP, world),
             budget,

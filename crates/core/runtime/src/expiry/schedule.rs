@@ -1,12 +1,11 @@
 //! When a node looks for the groups whose history is due.
 
-use super::{aged, doubt::Doubt, due_here};
+use super::due_here;
 use crate::Io;
-use bytes::Bytes;
 use quillmark_control::View;
 use quillmark_ledger::Thresholds;
 use quillmark_model::{METADATA_GROUP, Moment, World};
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 /// Groups that are led elsewhere, or that fail, are looked at again, less and less often. So are new arrivals.
 const FIRST_RETRY: Duration = Duration::from_secs(5);
@@ -14,7 +13,7 @@ const LAST_RETRY: Duration = Duration::from_secs(3600);
 /// While any disk refuses data.
 const LAST_URGENT_RETRY: Duration = Duration::from_secs(5);
 /// Plain changes may outstay their time by one part in so many, so that one entry takes many.
-const SLACK_PART: u32 = 4;
+const SLACK_PART: u32 = 16;
 
 /// A node's rounds. Each reads the heads of all its groups.
 #[derive(Debug, Default)]
@@ -25,26 +24,15 @@ pub struct Schedule {
     /// Whether it has left any group that was due.
     is_partial: bool,
     retry: Duration,
-    doubt: Doubt,
 }
 
 impl Schedule {
-    /// That of a node which has started with these stored `values`.
-    pub fn recover(values: &BTreeMap<String, Bytes>) -> Schedule {
-        Schedule { doubt: Doubt::recover(values), ..Schedule::default() }
-    }
-
     /// Must be called about once a second, from the end of the [`loading`](crate::loading) on. If it is time for a
     /// round, it returns what that should go for.
     pub fn tick(&mut self, io: &impl Io) -> Option<Thresholds> {
         let view = io.view()?;
         note_missed_holds(io, &view);
-        self.doubt.tick(io, &view);
         let due = due_here(io, &view)?;
-        if let Some(time) = view.time_of_day().agreed_unix_micros(io.now()) {
-            // The clocks may have come back from a jump.
-            self.through.plain = self.through.plain.min(aged(Duration::from_micros(time), &view));
-        }
         let slack = (view.map().retention().keep_for() / SLACK_PART).as_nanos();
         let is_new = due.all > self.through.all
             || u128::from(due.plain) > u128::from(self.through.plain) + slack;
@@ -56,11 +44,6 @@ impl Schedule {
             self.through = due;
             due
         })
-    }
-
-    /// Takes the place of that during a round, which may outlast a step of the clocks.
-    pub fn watch_clocks(&mut self, io: &impl Io) {
-        io.view().inspect(|view| self.doubt.tick(io, view));
     }
 
     /// Ends a round. It `is_partial` if it has left any group that was due.

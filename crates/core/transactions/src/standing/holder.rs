@@ -10,11 +10,12 @@ use super::{
     paying::Credits,
     upkeep::Upkeep,
 };
-use crate::{Clock, Token};
+use crate::Token;
 use bytes::Bytes;
 use quillmark_ledger::{Answer, Credit, Payee, PayerGroups, Payment, PrepareId, Work};
 use quillmark_model::{Announcement, GroupId, Moment, NodeId};
 use quillmark_proto::{Reply, Request, group_of, refusal::Reason};
+use quillmark_time::LedgerClock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use std::{
@@ -36,7 +37,7 @@ pub struct Context<'a> {
     pub process: Process,
     /// How many the cluster has.
     pub groups: u64,
-    pub clock: &'a Clock,
+    pub clock: &'a LedgerClock,
     /// Returns a new ledger time.
     pub next_time: &'a dyn Fn() -> u64,
     /// The first process after this node, going round, that is fit to be a neighbour.
@@ -127,14 +128,14 @@ impl<T> Holder<T> {
         from: Process,
         serial: u64,
         time: u64,
-        clock: &Clock,
+        clock: &LedgerClock,
     ) -> Output<T> {
         clock.hear(time);
         Output { proposals: self.lock().announcer.hear(from, serial), ..Output::default() }
     }
 
     /// Takes what their payers' groups have made of some payments.
-    pub fn end(&self, ended: Vec<(Box<Paying<T>>, Reply)>, clock: &Clock) -> Output<T> {
+    pub fn end(&self, ended: Vec<(Box<Paying<T>>, Reply)>, clock: &LedgerClock) -> Output<T> {
         let (mut output, mut state) = (Output::default(), self.lock());
         for (paying, reply) in &ended {
             clock.hear(reply.time);

@@ -3,9 +3,9 @@
 //! It keeps that in memory. A recovery that finds it restarted, out of reach or too forgetful sweeps instead.
 
 use super::Process;
-use crate::Clock;
 use quillmark_ledger::Terms;
 use quillmark_model::{Announcement, Checkpoint, GroupId, NodeId};
+use quillmark_time::LedgerClock;
 use rustc_hash::FxHashMap;
 use std::{
     collections::BTreeMap,
@@ -40,7 +40,7 @@ struct Payers {
 
 impl Neighbour {
     /// Returns the ledger time for its answer. The payments are dated after that.
-    pub fn note(&self, holder: Process, announcement: Announcement, clock: &Clock) -> u64 {
+    pub fn note(&self, holder: Process, announcement: Announcement, clock: &LedgerClock) -> u64 {
         let (Announcement { serial, groups, checkpoint, .. }, mut all) =
             (announcement, self.lock());
         if !all.contains_key(&holder) {
@@ -62,7 +62,7 @@ impl Neighbour {
     /// The only groups that may have credits which a sealed prepare has yet to deposit. `None` if it cannot tell.
     ///
     /// A payment that is announced afterwards is dated beyond the expiry, and so has no effect.
-    pub fn list(&self, holder: Process, terms: Terms, clock: &Clock) -> Option<Vec<GroupId>> {
+    pub fn list(&self, holder: Process, terms: Terms, clock: &LedgerClock) -> Option<Vec<GroupId>> {
         clock.hear(terms.expiry);
         let all = self.lock();
         let Some(Payers { groups, forgotten }) = all.get(&holder) else { return Some(Vec::new()) };

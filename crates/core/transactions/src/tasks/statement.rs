@@ -67,7 +67,7 @@ impl<T> Stating<T> {
             (_, None) if is_undated && check_time(turn.ledger_time()).is_ok() => {
                 return self.await_entry();
             }
-            (_, None) if is_undated && turn.outside.steady_unix_micros == 0 => {
+            (_, None) if is_undated && turn.outside.present.is_none() => {
                 let message = "too few clocks agree on the time for a statement to be dated".into();
                 Refusal { message, ..Refusal::busy(100_000) }.into()
             }

@@ -7,7 +7,7 @@ use crate::{
     world::Step,
 };
 use quillmark_control::StoreReport;
-use quillmark_model::{Data, GroupId, Moment, NodeId, Strain};
+use quillmark_model::{Data, GroupId, NodeId, Strain};
 use quillmark_replica::{Applier, Task};
 use quillmark_runtime as wiring;
 use std::mem;
@@ -57,7 +57,7 @@ impl Simulation {
         let read = read.filter(|_| process.appliers.values().any(|it| !it.tasks.is_empty()));
         let reads = Vec::from_iter(read.map(|number| (0, number)));
         let report = StoreReport { reads, ..StoreReport::default() };
-        let strain = process.gauge.observe(report, Moment(time - process.started_at));
+        let strain = process.gauge.observe(report, process.moment_at(time));
         process.budget.set_strain(strain);
         strain
     }

@@ -104,9 +104,10 @@ impl Simulation {
                 return;
             }
         }
+        self.note_clocks_that_count(node);
         let now = self.event_queue.now();
         let process = self.process(node);
-        let wake = (process.started_at + process.coordinator.next_wake().0).max(now + MAIL_DELAY);
+        let wake = process.time_of(process.coordinator.next_wake()).max(now + MAIL_DELAY);
         if process.tick_at.is_none_or(|at| wake < at) {
             process.tick_at = Some(wake);
             self.later(node, wake - now, Step::Tick);

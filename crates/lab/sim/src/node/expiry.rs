@@ -6,9 +6,10 @@ use crate::{
     world::{Caller, Expirer, Step},
 };
 use quillmark_ledger::{Errand, Expiry, Head, Thresholds};
-use quillmark_model::{Data, Disk, GroupId, NodeId};
+use quillmark_model::{Data, Disk, GroupId, METADATA_GROUP, NodeId};
+use quillmark_placement::Command;
 use quillmark_replica::Role;
-use quillmark_runtime::expiry::Permit;
+use quillmark_runtime::expiry::{Permit, due_aging};
 use std::mem;
 
 const TICK: Micros = 250 * MILLISECOND;
@@ -25,6 +26,9 @@ impl Simulation {
         // Between storms, the cluster must come to rest.
         let is_at_work = self.is_raging();
         let mut expirer = mem::take(&mut self.process(node).expirer);
+        if is_at_work {
+            self.count_age(node, &mut expirer);
+        }
         if let Some(through) = self.wire(node, |io| expirer.schedule.tick(io)) {
             expirer.round.get_or_insert_with(|| (through, self.due_groups(node, through)));
         }
@@ -41,6 +45,28 @@ impl Simulation {
             None => {}
         }
         self.process(node).expirer = expirer;
+    }
+
+    fn count_age(&mut self, node: NodeId, expirer: &mut Expirer) {
+        let leads =
+            self.replica(node, METADATA_GROUP).is_some_and(|it| it.status().role == Role::Leader);
+        if expirer.aging.is_none() {
+            let Some((aging, wants_mark)) = self.wire(node, |io| due_aging(io, |_| leads)) else {
+                return;
+            };
+            let mut nodes = self.nodes_with_times();
+            nodes.retain(|&other| self.disk_that_answers(node, other).is_some());
+            let call = wants_mark.then(|| self.begin_telling(&nodes)).flatten();
+            expirer.aging = Some((aging, call));
+        }
+        let Some((aging, call)) = &mut expirer.aging else { return };
+        if let Some(call) = call {
+            let Some(is_past) = self.tell_on(call) else { return };
+            aging.mark = is_past.then_some(call.time.into());
+        }
+        self.counts.add("aging: marks", aging.mark.is_some().into());
+        self.command_at(node, Command::Age(*aging));
+        expirer.aging = None;
     }
 
     fn due_groups(&mut self, node: NodeId, through: Thresholds) -> Vec<GroupId> {

@@ -85,6 +85,6 @@ impl Simulation {
             self.later(node, timeout, Step::GiveUpQuestion(id));
             self.carry(node, token.node, Packet::Question(id, question.into()));
         }
-        Ok(timer.map(|at| self.process(node).started_at + at.0))
+        Ok(timer.map(|at| self.process(node).time_of(at)))
     }
 }

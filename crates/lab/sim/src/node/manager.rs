@@ -62,7 +62,7 @@ impl Simulation {
         manager.set_patience(LATE_AFTER * stretch as u32);
         let timer = self.wire(node, |mut io| take_turn(io, &mut io, &mut manager, events));
         let process = self.process(node);
-        let timer = timer.map(|at| process.started_at + at.0);
+        let timer = timer.map(|at| process.time_of(at));
         process.manager.manager = manager;
         if mem::replace(&mut process.manager.timer, timer) != timer
             && let Some(at) = timer

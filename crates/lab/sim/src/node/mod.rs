@@ -70,7 +70,6 @@ impl Simulation {
             Err(StartError::Barred(StopReason::Destroyed)) => return self.replace_disk(node),
             started => started.expect("a node starts on its own disk"),
         };
-        let schedule = quillmark_runtime::expiry::Schedule::recover(&disk.values);
         let (data, unloaded) = disk.recover(self.scenario.all_groups());
         if self.scenario.has_damage() {
             data.allow_malformed();
@@ -85,6 +84,7 @@ impl Simulation {
             spares: <_>::default(),
             boot,
             started_at: self.event_queue.now(),
+            drift_ppm: self.scenario.drift_ppm * (i64::from(node % 3) - 1),
             paused_until: 0,
             frame_filter: coordinator.frame_filter(),
             coordinator,
@@ -111,7 +111,7 @@ impl Simulation {
             is_catching_up: false,
             unanswered: BTreeMap::new(),
             leaving: false,
-            expirer: Expirer { schedule, ..Expirer::default() },
+            expirer: Expirer::default(),
         });
         trace!(self, "node {node} starts");
         self.later(node, SECOND, Step::Flush);
@@ -185,13 +185,7 @@ impl Simulation {
         let error = self.machine(node).clock_error;
         self.oracle.clocks.note(node, error);
         self.oracle.ledger_time.note_error(node, error);
-        self.note_clocks_that_count(node);
-        if self.goes_by_own_clock(node) {
-            let process = self.process(node);
-            let (boot, time) = ((node, process.started_at), process.budget.clock.horizon().time);
-            self.oracle.ledger_time.note_last_clock(boot, error, time, EPOCH + now);
-        }
         let wall = (EPOCH + now).saturating_add_signed(error);
-        (Moment(now - self.process(node).started_at), wall)
+        (self.process(node).moment_at(now), wall)
     }
 }

@@ -57,7 +57,9 @@ impl Simulation {
     pub(super) fn take_turn(&mut self, node: NodeId, group: GroupId) {
         let (now, own) = self.clocks(node);
         let view = self.process(node).view.as_ref();
-        let unix_micros = view.map_or(own, |view| view.time_of_day().unix_micros(now, own));
+        let unix_micros = view.map_or(own, |view| {
+            view.time_of_day().for_deadlines(now, quillmark_time::WallTime(own)).0
+        });
         self.oracle.clocks.check(node, unix_micros, own, EPOCH + self.event_queue.now());
         self.check_ledger_time(node);
         let most_inputs = self.rng.pick(&[1, 3, usize::MAX, usize::MAX]);
@@ -78,7 +80,7 @@ impl Simulation {
         assert!(replica.answers_needed() <= 1 || timer.is_some(), "an answer could wait for ever");
         let process = self.process(node);
         mem::swap(&mut effects.spares, &mut process.spares);
-        let timer = timer.map(|at| process.started_at + at.0);
+        let timer = timer.map(|at| process.time_of(at));
         let status = replica.status();
         let seat = self.seat(node, group);
         (seat.replica, seat.woken, seat.has_had_turn) = (replica, !seat.mailbox.is_empty(), true);

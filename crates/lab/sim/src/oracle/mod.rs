@@ -83,6 +83,7 @@ impl Oracle {
     /// A replica in `term` takes these entries to be committed.
     pub(crate) fn handed(&mut self, group: GroupId, term: u64, entries: &[(u64, Entry)]) {
         for (index, entry) in entries {
+            self.past.check_commit(group, *index, entry.term);
             if self.group(group).commit(*index, entry, term)
                 && let Some(batch) = requests_in(group, entry)
             {

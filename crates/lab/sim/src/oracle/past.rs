@@ -1,4 +1,4 @@
-//! A write is dated after every time that `Now` had given when its replica first took it from the mailbox.
+//! A write that commits is dated after every time that `Now` had given when its replica first took it from the mailbox.
 
 use prost::Message;
 use quillmark_ledger::Command;
@@ -6,7 +6,7 @@ use quillmark_model::{BootId, GroupId, LogRecord, METADATA_GROUP, NodeId};
 use quillmark_proto::Request;
 use quillmark_replica::LogWrite;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
 };
 
@@ -16,6 +16,8 @@ pub(crate) struct Past {
     time: u64,
     /// What that was as each write arrived, by [`key`].
     on_arrival: BTreeMap<u64, u64>,
+    /// The entries that were dated earlier, by group, index and term. None may commit.
+    pub(crate) doomed: BTreeSet<(GroupId, u64, u64)>,
 }
 
 impl Past {
@@ -35,21 +37,27 @@ impl Past {
     }
 
     /// A leader has proposed these. Steps that only end some work date nothing.
-    pub(crate) fn check(&self, boot: (NodeId, BootId), writes: &[LogWrite]) {
+    pub(crate) fn check(&mut self, boot: (NodeId, BootId), writes: &[LogWrite]) {
         for write in writes.iter().filter(|it| it.group != METADATA_GROUP) {
             let LogRecord::Tail(tail) = &write.record else { continue };
-            for entry in tail.entries.iter().filter_map(Command::decode) {
+            for (index, raw) in (tail.first_index..).zip(&tail.entries) {
+                let Some(entry) = Command::decode(raw) else { continue };
                 let Command::Writes(batch) = entry.command else { continue };
                 for request in batch.requests.iter().filter(|it| !it.ends_work()) {
                     let past = self.on_arrival.get(&key(boot, write.group, request));
-                    assert!(
-                        entry.heading.time > *past.unwrap_or(&self.time),
-                        "node {} has dated a write before a time from `Now`",
-                        boot.0
-                    );
+                    if entry.heading.time <= *past.unwrap_or(&self.time) {
+                        self.doomed.insert((write.group, index, raw.term));
+                    }
                 }
             }
         }
+    }
+
+    pub(crate) fn check_commit(&self, group: GroupId, index: u64, term: u64) {
+        assert!(
+            !self.doomed.contains(&(group, index, term)),
+            "group {group} has committed a write that is dated before a time from `Now`"
+        );
     }
 }
 

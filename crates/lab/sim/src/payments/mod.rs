@@ -142,18 +142,24 @@ impl Simulation {
         }
     }
 
-    fn make_cut(&mut self, trade: &Trade) {
-        let may_answer = |it: &Simulation, node| {
-            it.is_awake(node)
-                && !it.is_ghost(node)
-                && it.running(node).is_some_and(has_read_its_heads)
+    /// The nodes that would answer a call of `Now`.
+    pub(crate) fn nodes_with_times(&self) -> Vec<NodeId> {
+        let may_answer = |&node: &NodeId| {
+            self.is_awake(node)
+                && !self.is_ghost(node)
+                && self.running(node).is_some_and(has_read_its_heads)
         };
-        let mut nodes: Vec<_> = self.nodes().filter(|&node| may_answer(self, node)).collect();
+        self.nodes().filter(may_answer).collect()
+    }
+
+    fn make_cut(&mut self, trade: &Trade) {
+        let mut nodes = self.nodes_with_times();
         self.try_every_few(&nodes);
         nodes.retain(|_| self.rng.percent(80));
-        let Some(through) = self.ask_for_time(&nodes) else { return };
-        if self.scenario.wrong_clocks.is_some() && !self.scenario.has_disaster {
-            self.begin_telling(through, &nodes);
+        let Some(call) = self.begin_telling(&nodes) else { return };
+        let through = call.time;
+        if !self.scenario.has_disaster {
+            self.telling.get_or_insert(call);
         }
         if self.rng.percent(15) {
             self.begin_backup(through);

@@ -8,7 +8,7 @@ use quillmark_runtime::transactions::{horizon, known_voters, now};
 use quillmark_transactions::{KnownVoters, time_for_cut};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-type Answers = BTreeMap<Disk, Horizon>;
+pub(super) type Answers = BTreeMap<Disk, Horizon>;
 
 /// Beyond so many replicas, the rest always answer.
 const MOST_VARIED: usize = 7;
@@ -18,15 +18,20 @@ impl Simulation {
     pub(crate) fn ask_for_time(&mut self, nodes: &[NodeId]) -> Option<u64> {
         let answers = self.answers_of(nodes);
         let asker = self.rng.pick_from(nodes.iter().copied())?;
-        let time = self.wire(asker, |io| now(io, &answers, &KnownVoters::new())).or_else(|few| {
-            let voters = self.voters_of(&answers, &few.moving);
-            let time = self.wire(asker, |io| now(io, &answers, &voters));
-            time.inspect(|_| self.counts.note("payments: times for a cut that took voters"))
-        });
-        let (time, view) = (time.ok()?, self.process(asker).view.clone()?);
+        let (time, view) =
+            (self.judge_answers(asker, &answers)?, self.process(asker).view.clone()?);
         self.counts.note("payments: times for a cut");
         self.check_cut(&view, time, 0..self.scenario.groups);
         Some(time)
+    }
+
+    pub(super) fn judge_answers(&mut self, asker: NodeId, answers: &Answers) -> Option<u64> {
+        let time = self.wire(asker, |io| now(io, answers, &KnownVoters::new())).or_else(|few| {
+            let voters = self.voters_of(answers, &few.moving);
+            let time = self.wire(asker, |io| now(io, answers, &voters));
+            time.inspect(|_| self.counts.note("payments: times for a cut that took voters"))
+        });
+        time.ok()
     }
 
     /// For each group that is moving, has the oracle judge the time that every subset of its replicas on `nodes`
@@ -68,7 +73,7 @@ impl Simulation {
         views.max_by_key(|it| it.map().version())
     }
 
-    fn answers_of(&mut self, nodes: &[NodeId]) -> Answers {
+    pub(super) fn answers_of(&mut self, nodes: &[NodeId]) -> Answers {
         nodes.iter().filter_map(|&node| self.wire(node, |io| horizon(io))).collect()
     }
 

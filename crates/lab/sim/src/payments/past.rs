@@ -1,51 +1,86 @@
-//! The second half of `Now`: the nodes that answered store its time, and the leases of the others run out.
+//! The second half of `Now`: the nodes that answered store its time, and vouch for the leaders of their groups.
 
-use crate::{event_queue::Micros, simulation::Simulation};
-use quillmark_model::{BootId, LEASE, NodeId};
-use quillmark_runtime::{feed::closing, time::leaseholders};
+use super::now::Answers;
+use crate::{
+    event_queue::{Micros, SECOND},
+    simulation::Simulation,
+};
+use quillmark_model::{BootId, NodeId};
+use quillmark_runtime::{
+    feed::closing,
+    time::{Leadership, vouches},
+};
 
-/// A call that has chosen its time.
+/// After this the call has failed.
+const PATIENCE: Micros = 5 * SECOND;
+
+/// A call that has chosen its time. The other nodes never hear from it.
 pub(crate) struct Telling {
-    time: u64,
-    told: Vec<NodeId>,
-    storing: Vec<(NodeId, BootId)>,
-    leased_until: Micros,
+    pub(crate) time: u64,
+    answers: Answers,
+    told: Vec<(NodeId, BootId)>,
+    storing: Vec<NodeId>,
+    /// The nodes that have yet to vouch.
+    unvouched: Vec<NodeId>,
+    began: Micros,
 }
 
 impl Simulation {
-    /// The other nodes never hear from that call. One is followed at a time.
-    pub(crate) fn begin_telling(&mut self, time: u64, nodes: &[NodeId]) {
-        let storing = nodes.iter().map(|&node| (node, self.process(node).boot)).collect();
-        self.telling.get_or_insert(Telling {
-            time,
-            told: nodes.to_vec(),
-            storing,
-            leased_until: 0,
-        });
+    /// Begins a call of `Now`, if the answers of `nodes` are enough.
+    pub(crate) fn begin_telling(&mut self, nodes: &[NodeId]) -> Option<Telling> {
+        let (time, answers) = (self.ask_for_time(nodes)?, self.answers_of(nodes));
+        let nodes = Vec::from_iter(answers.keys().map(|it| it.node));
+        let told = nodes.iter().map(|&node| (node, self.process(node).boot)).collect();
+        let began = self.event_queue.now();
+        Some(Telling { time, answers, told, storing: nodes.clone(), unvouched: nodes, began })
     }
 
+    /// Takes the next step of the clients' call. One is followed at a time.
     pub(crate) fn go_on_telling(&mut self) {
-        let Some(mut call) = self.telling.take() else { return };
-        let now = self.event_queue.now();
-        for (node, boot) in std::mem::take(&mut call.storing) {
-            if !self.is_awake(node) || self.process(node).boot != boot {
-                return;
-            }
-            self.reach_time(node, call.time);
-            if self.wire(node, |io| closing(io, call.time)) < Some(call.time) {
-                call.storing.push((node, boot));
-                continue;
-            }
-            let holders = self.wire(node, |io| leaseholders(io));
-            if holders.iter().any(|it| !call.told.contains(it)) {
-                call.leased_until = now + LEASE.as_micros() as Micros;
-            }
-        }
-        if call.storing.is_empty() && call.leased_until <= now {
-            self.counts.note("payments: times given out as past");
-            self.oracle.past.note(call.time);
-        } else {
+        if let Some(mut call) = self.telling.take()
+            && self.tell_on(&mut call).is_none()
+        {
             self.telling = Some(call);
         }
+    }
+
+    /// Once the `call` has ended, returns whether it has succeeded.
+    pub(crate) fn tell_on(&mut self, call: &mut Telling) -> Option<bool> {
+        let waited = self.event_queue.now() - call.began;
+        let is_gone = |&(node, boot): &(NodeId, BootId)| {
+            !self.is_awake(node) || self.running(node).is_none_or(|it| it.boot != boot)
+        };
+        if waited >= PATIENCE || call.told.iter().any(is_gone) {
+            self.counts.note("payments: times that were not vouched for");
+            return Some(false);
+        }
+        call.storing.retain(|&node| {
+            self.reach_time(node, call.time);
+            self.wire(node, |io| closing(io, call.time)) < Some(call.time)
+        });
+        if !call.storing.is_empty() || !self.is_vouched_for(call) {
+            return None;
+        }
+        self.counts.note("payments: times given out as past");
+        self.oracle.past.note(call.time);
+        Some(true)
+    }
+
+    fn is_vouched_for(&mut self, call: &mut Telling) -> bool {
+        let is_told = |&node: &NodeId| call.told.iter().any(|it| it.0 == node);
+        let silent = Vec::from_iter(self.nodes().filter(|it| !is_told(it)));
+        let before = call.unvouched.len();
+        call.unvouched.retain(|&node| {
+            let of = |group| self.replica(node, group).map_or(Leadership::Vacant, Leadership::of);
+            let leaderships = Vec::from_iter((0..self.scenario.groups).map(of));
+            !self.wire(node, |io| {
+                vouches(io, call.time.into(), &silent, |it| leaderships[it as usize])
+            })
+        });
+        let mut answers = call.answers.clone();
+        answers.retain(|disk, _| !call.unvouched.contains(&disk.node));
+        call.unvouched.is_empty()
+            || call.unvouched.len() < before
+                && self.judge_answers(call.told[0].0, &answers).is_some()
     }
 }

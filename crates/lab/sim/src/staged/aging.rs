@@ -79,34 +79,23 @@ fn a_clock_that_starts_far_ahead_expires_nothing() {
 }
 
 #[test]
-fn changes_that_a_clock_has_dated_too_early_are_kept_for_their_full_time() {
-    let mut simulation = written();
-    simulation.keep_for(30 * SECOND);
-    // It goes on from where it stopped.
-    simulation.start_two_after(40 * SECOND, -39 * SECOND as i64);
-    simulation.run_for(2 * SECOND);
-    simulation.write_everywhere();
-    simulation.end_absence(&Absence::Down(3));
-    simulation.demand_expiry_within(80 * SECOND);
-}
-
-/// The node whose clock was right would hold them too, but stays down.
-#[test]
-fn they_are_though_that_clock_is_set_right_in_a_restart() {
-    let mut simulation = written();
-    simulation.keep_for(HOLD + 40 * SECOND);
-    simulation.start_two_after(40 * SECOND, -39 * SECOND as i64);
-    simulation.run_for(2 * SECOND);
-    simulation.write_everywhere();
-    simulation.end_absence(&Absence::Down(3));
-    simulation.nodes().for_each(|node| simulation.begin_absence(Absence::Down(node)));
-    simulation.machine(2).clock_error = 0;
-    [2, 3].into_iter().for_each(|node| simulation.end_absence(&Absence::Down(node)));
-    simulation.run_for(5 * SECOND);
-    simulation.trust_disks();
-    simulation.run_for(HOLD + 30 * SECOND);
-    simulation.end_absence(&Absence::Down(1));
-    simulation.demand_expiry_within(300 * SECOND);
+fn changes_that_clocks_have_dated_too_early_are_kept_for_their_full_time() {
+    for is_set_while_down in [false, true] {
+        let mut simulation = written();
+        simulation.keep_for(HOLD + 40 * SECOND);
+        simulation.nodes().for_each(|node| simulation.halt(node));
+        simulation.run_for(40 * SECOND);
+        // They go on from where they stopped.
+        simulation.set_all_clocks(-39 * SECOND as i64);
+        simulation.nodes().for_each(|node| simulation.start(node));
+        simulation.run_for(7 * SECOND);
+        simulation.write_everywhere();
+        simulation.set_all_clocks(0);
+        if is_set_while_down {
+            simulation.restart_all_but(&[]);
+        }
+        simulation.demand_expiry_within(80 * SECOND);
+    }
 }
 
 #[test]
@@ -163,19 +152,20 @@ fn changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_retu
     simulation.set_all_clocks(DAY as i64 / 2);
     simulation.run_for(66 * SECOND);
     simulation.set_all_clocks(0);
-    simulation.run_for(5 * SECOND);
+    // Dates follow the return as late as they followed the jump.
+    simulation.run_for(70 * SECOND);
     simulation.keep_for(20 * SECOND);
     simulation.write_everywhere();
     simulation.demand_expiry_within(2 * HOLD + 60 * SECOND);
 }
 
 #[test]
-fn they_do_so_even_if_a_round_of_expiry_went_by_the_jump() {
+fn they_do_so_after_a_short_jump_during_which_marks_were_made() {
     let mut simulation = written();
     simulation.keep_for(20 * SECOND);
     simulation.demand_expiry_within(HOLD + 60 * SECOND);
     simulation.set_all_clocks(DAY as i64 / 2);
-    simulation.run_for(HOLD + 120 * SECOND);
+    simulation.run_for(55 * SECOND);
     simulation.set_all_clocks(0);
     simulation.run_for(5 * SECOND);
     simulation.write_everywhere();
@@ -216,7 +206,8 @@ fn nothing_expires_while_no_node_can_tell_that_its_setting_is_the_latest() {
         simulation.nodes().all(|node| simulation.extents_on(node).all(|it| it.kept_after == 0))
     );
     simulation.network.filters.clear();
-    simulation.demand_expiry_within(20 * SECOND);
+    // Only the time in which that group has a leader counts.
+    simulation.demand_expiry_within((20 + 20) * SECOND);
 }
 
 #[test]
@@ -240,4 +231,32 @@ fn a_hold_that_reaches_no_majority_fails() {
     let mut simulation = written();
     simulation.begin_absence(Absence::partition(&[1], simulation.nodes()));
     assert!(!simulation.hold_history(1, 0));
+}
+
+#[test]
+fn nothing_expires_early_though_all_nodes_start_with_clocks_that_are_days_ahead() {
+    let mut simulation = written();
+    simulation.keep_for(300 * SECOND);
+    simulation.run_for(30 * SECOND);
+    simulation.nodes().for_each(|node| simulation.halt(node));
+    simulation.set_all_clocks(3 * DAY as i64);
+    simulation.nodes().for_each(|node| simulation.start(node));
+    simulation.run_for(240 * SECOND);
+    assert!(simulation.extents_on(1).all(|it| it.kept_after == 0), "changes have expired early");
+    simulation.demand_expiry_within(200 * SECOND);
+}
+
+#[test]
+fn nor_does_it_if_they_step_ahead_for_good_and_the_leader_of_the_metadata_group_changes() {
+    let mut simulation = written();
+    simulation.keep_for(300 * SECOND);
+    simulation.set_all_clocks(3 * DAY as i64);
+    for node in [1, 2, 3, 1] {
+        simulation.begin_absence(Absence::Paused(node));
+        simulation.run_for(30 * SECOND);
+        simulation.end_absence(&Absence::Paused(node));
+        simulation.run_for(40 * SECOND);
+    }
+    assert!(simulation.extents_on(1).all(|it| it.kept_after == 0), "changes have expired early");
+    simulation.demand_expiry_within(200 * SECOND);
 }

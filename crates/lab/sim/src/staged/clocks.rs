@@ -15,7 +15,7 @@ const DAY: Micros = 86_400 * SECOND;
 
 impl Simulation {
     /// Sends every node a write for each group, 20 s after its deadline, and demands that none runs.
-    fn demand_no_late_writes(&mut self) {
+    pub(super) fn demand_no_late_writes(&mut self) {
         self.clients.clock_error -= 25 * SECOND as i64;
         let deposit = Deposit { amount: 1, padding: 0, has_id: false };
         let mut writes = Vec::new();
@@ -66,6 +66,21 @@ fn a_node_that_starts_with_a_wrong_clock_runs_nothing_late() {
         (0..10).for_each(|_| simulation.demand_no_late_writes());
         simulation.demand_writes(0);
         simulation.recover_unaided();
+    }
+}
+
+/// Its monotonic clock stood still. Its clients are heard before its neighbours.
+#[test]
+fn a_machine_that_wakes_runs_nothing_late() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm(seed, 3, 6);
+        let group = simulation.group_where(|nodes| nodes[0] == 2);
+        let write = simulation.begin_operation(group, None, 5 * SECOND);
+        // To every node, that is as if all had been frozen for a minute.
+        simulation.set_all_clocks(60 * SECOND as i64);
+        simulation.attempt(write, 2);
+        simulation.run_for(SECOND);
+        assert!(!simulation.oracle.history.is_complete(write), "it ran late");
     }
 }
 

@@ -17,7 +17,7 @@ const LEADER: NodeId = 1;
 /// A note's format, its header and its kind.
 type Start = (u8, Option<ClusterId>, MapVersion, Option<String>, bool, u32);
 const ASK_VOTE_FLOORS: u32 = 15;
-const RELAYED: u32 = 27;
+const RELAYED: u32 = 26;
 
 /// Whether it is a note that carries a question for vote floors.
 pub(super) fn is_relayed_question(packet: &Packet) -> bool {

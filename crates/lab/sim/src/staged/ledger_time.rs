@@ -25,9 +25,8 @@ impl Simulation {
         }
     }
 
-    fn give_time_as_past(&mut self, nodes: &[NodeId]) {
-        let time = self.ask_for_time(nodes).unwrap();
-        self.begin_telling(time, nodes);
+    pub(super) fn give_time_as_past(&mut self, nodes: &[NodeId]) {
+        self.telling = self.begin_telling(nodes);
         while self.telling.is_some() {
             self.go_on_telling();
             self.run_for(MILLISECOND);
@@ -90,7 +89,7 @@ fn so_does_a_clock_that_steps_while_its_node_is_cut_off_for_minutes() {
 }
 
 #[test]
-fn two_nodes_that_start_by_themselves_keep_the_true_time_though_one_clock_is_wrong() {
+fn two_nodes_that_start_by_themselves_guess_no_time_and_take_that_of_the_third() {
     for (seed, error) in (0..SEEDS).zip([YEAR, -YEAR].into_iter().cycle()) {
         let mut simulation = Simulation::calm(seed, 3, 6);
         simulation.begin_absence(Absence::Down(3));
@@ -100,7 +99,10 @@ fn two_nodes_that_start_by_themselves_keep_the_true_time_though_one_clock_is_wro
         simulation.machine(1).clock_error = error;
         [1, 2].into_iter().for_each(|node| simulation.start(node));
         simulation.poll_for(70);
-        simulation.demand_true_time(2);
+        assert!(!(1..=2).any(|node| simulation.time_of_day(node).has_present()), "it has guessed");
+        simulation.end_absence(&Absence::Down(3));
+        simulation.poll_for(3);
+        (1..=3).for_each(|node| simulation.demand_true_time(node));
     }
 }
 
@@ -164,7 +166,7 @@ fn two_clocks_of_five_that_step_while_they_are_cut_off_leave_ledger_time_alone()
 }
 
 #[test]
-fn two_of_five_have_a_present_without_the_others_and_get_it_back_after_an_outage() {
+fn two_of_five_keep_the_clock_without_the_others_and_after_an_outage_wait_for_a_third() {
     let mut simulation = Simulation::calm(0, 5, 24);
     (1..=3).for_each(|node| simulation.begin_absence(Absence::Down(node)));
     simulation.poll_for(5);
@@ -176,6 +178,8 @@ fn two_of_five_have_a_present_without_the_others_and_get_it_back_after_an_outage
     // Until then they serve nothing.
     simulation.trust_disks();
     let group = simulation.group_where(|nodes| nodes.contains(&4) && nodes.contains(&5));
+    assert!(!simulation.takes_write(group, 0, 5 * SECOND), "a minority has made up a clock");
+    simulation.end_absence(&Absence::Down(1));
     assert!(simulation.takes_write(group, 0, 5 * SECOND), "a majority takes no write");
     simulation.poll_for(1);
     simulation.demand_true_time(4);
@@ -191,7 +195,8 @@ fn a_new_cluster_dates_its_first_writes_rightly_though_some_nodes_hear_only_one_
         }
         simulation.separate(&[4, 5], simulation.event_queue.now() + 20 * SECOND);
         let group = simulation.group_where(|nodes| nodes.contains(&4) && nodes.contains(&5));
-        assert!(simulation.takes_write(group, 0, 15 * SECOND), "a majority takes no write");
+        // They may have been cut off before they had the clock. The oracle judges the date.
+        assert!(simulation.takes_write(group, 0, 25 * SECOND), "a majority takes no write");
     }
 }
 
@@ -250,26 +255,29 @@ fn an_absent_leader_dates_no_write_before_a_time_from_now_whatever_its_clock_sho
     }
 }
 
-/// Nothing tells it that it has been away.
+/// Nothing tells it that it has been away. `Now` is called at once, before any failover, and its clock was behind already.
 #[test]
-#[should_panic(expected = "before a time from `Now`")]
 fn nor_does_one_whose_monotonic_clock_stood_still() {
-    for seed in 0..2 * SEEDS {
+    let mut doomed = 0;
+    for (seed, wait) in (0..4 * SEEDS).zip([0, SECOND].into_iter().cycle()) {
         let mut simulation = Simulation::calm(seed, 3, 6);
         let group = simulation.group_where(|nodes| nodes[0] == 2);
         let began = simulation.event_queue.now();
         simulation.begin_absence(Absence::Paused(2));
-        simulation.run_for(SECOND);
+        simulation.run_for(wait);
+        simulation.push_ledger_time(1, 1_000 * (EPOCH + 3_600 * SECOND));
         simulation.give_time_as_past(&[1, 3]);
         let lost = simulation.event_queue.now() - began;
         simulation.process(2).started_at += lost;
         simulation.machine(2).clock_error = -(lost as i64);
         simulation.wake_the_second_to_a_write(group);
+        doomed += simulation.oracle.past.doomed.len();
     }
+    assert!(doomed > 0, "the leader never dated a write before it had read a heartbeat");
 }
 
 #[test]
-fn now_does_not_wait_for_a_node_whose_leases_have_run_out() {
+fn now_does_not_wait_for_a_node_whose_groups_have_other_leaders() {
     let mut simulation = Simulation::calm(0, 3, 6);
     simulation.begin_absence(Absence::Down(2));
     simulation.run_for(3 * SECOND);
@@ -279,23 +287,17 @@ fn now_does_not_wait_for_a_node_whose_leases_have_run_out() {
     assert!(simulation.event_queue.now() - began < 100 * MILLISECOND);
 }
 
-fn demand_true_time_once_set_right(error: i64) {
-    let mut simulation = Simulation::calm(0, 3, 6);
-    simulation.set_right_after_an_hour(error);
-    simulation.demand_writes(0);
-    simulation.demand_true_time(1);
-}
-
-#[test]
-fn clocks_that_started_far_behind_ledger_time_are_followed_as_soon_as_they_are_set_right() {
-    demand_true_time_once_set_right(-YEAR);
-}
-
 /// For a minute that looks just like a jump ahead of right clocks.
 #[test]
-#[should_panic(expected = "node 1 has")]
-fn so_are_those_that_resumed_where_they_had_stopped() {
-    demand_true_time_once_set_right(-3_600 * SECOND as i64);
+fn clocks_that_started_behind_are_followed_a_minute_after_they_are_set_right() {
+    for error in [-YEAR, -3_600 * SECOND as i64] {
+        let mut simulation = Simulation::calm(0, 3, 6);
+        simulation.set_right_after_an_hour(error);
+        simulation.demand_writes(0);
+        simulation.run_for(64 * SECOND);
+        simulation.demand_writes(0);
+        simulation.demand_true_time(1);
+    }
 }
 
 #[test]

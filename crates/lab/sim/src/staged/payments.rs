@@ -130,13 +130,18 @@ fn a_hot_account_can_be_read_and_written_and_no_payment_is_refused_for_that() {
 
 #[test]
 fn a_hot_account_that_is_offered_far_more_than_it_can_take_still_takes_all_that_it_can() {
-    let mut simulation = market_where(0, |it| it.limits.hot_bytes_per_second = 100_000);
-    let payments = simulation.pay_hot_account(2 * SECOND);
-    simulation.run_for(2 * SECOND);
-    // It takes about 400 a second. These were offered in the last second, behind a full queue.
-    let done = payments[2_000..].iter().filter_map(|&it| simulation.oracle.books.reply(it)).count();
-    assert!((300..900).contains(&done), "{done}");
-    simulation.demand_balanced_books();
+    let done = super::side_by_side(0..SEEDS, |seed| {
+        let mut simulation = market_where(seed, |it| it.limits.hot_bytes_per_second = 100_000);
+        let payments = simulation.pay_hot_account(2 * SECOND);
+        simulation.run_for(2 * SECOND);
+        // These were offered in the last second, behind a full queue.
+        let done =
+            payments[2_000..].iter().filter_map(|&it| simulation.oracle.books.reply(it)).count();
+        simulation.demand_balanced_books();
+        done
+    });
+    // It takes about 400 a second. One run's count varies by a fifth, so the mean is judged.
+    assert!((300..900).contains(&(done.iter().sum::<usize>() / done.len())), "{done:?}");
 }
 
 #[test]

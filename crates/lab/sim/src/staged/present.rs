@@ -2,12 +2,20 @@
 
 use super::{SEEDS, ledger_time::YEAR};
 use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};
-use quillmark_control::TimeOfDay;
-use quillmark_model::NodeId;
+use quillmark_model::{METADATA_GROUP, NodeId};
+use quillmark_placement::{Change, Command};
+use quillmark_time::{ClockTrouble, TimeOfDay};
 
 impl Simulation {
-    fn time_of_day(&self, node: NodeId) -> TimeOfDay {
+    pub(super) fn time_of_day(&self, node: NodeId) -> TimeOfDay {
         self.running(node).and_then(|it| it.view.as_ref()).unwrap().time_of_day()
+    }
+
+    /// The nodes of the metadata group, ascending.
+    fn voters(&self) -> Vec<NodeId> {
+        let mut voters = self.nodes_of(METADATA_GROUP);
+        voters.sort_unstable();
+        voters
     }
 
     fn start_all_after_an_hour(&mut self, errors: &[i64]) {
@@ -37,7 +45,7 @@ fn four_nodes_that_start_in_turn_take_writes_though_two_clocks_are_behind() {
 }
 
 #[test]
-fn a_node_that_gets_no_present_gives_way_to_one_that_has_kept_it_beside_a_wrong_clock() {
+fn a_node_that_restarts_takes_the_time_from_one_that_has_kept_it_beside_a_wrong_clock() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 3, 9);
         simulation.machine(1).clock_error = 600 * SECOND as i64;
@@ -114,36 +122,96 @@ fn three_nodes_that_start_with_three_times_go_by_the_middle_one() {
 }
 
 #[test]
-fn two_halves_that_start_far_apart_are_not_said_to_serve_and_say_why() {
-    let mut simulation = Simulation::calm(0, 4, 12);
-    simulation.start_all_after_an_hour(&[0, 0, YEAR, YEAR]);
-    assert!(!(0..12).any(|group| simulation.survey().serves(group)), "one is said to serve");
-    assert!((1..=4).all(|node| simulation.time_of_day(node).want_of_present().is_some()));
-    simulation.machine(3).clock_error = 0;
+fn two_nodes_that_start_far_apart_are_not_said_to_serve_and_say_why() {
+    let mut simulation = Simulation::calm(0, 3, 6);
+    simulation.begin_absence(Absence::Down(3));
+    (1..=2).for_each(|node| simulation.halt(node));
+    simulation.machine(2).clock_error = YEAR;
+    (1..=2).for_each(|node| simulation.start(node));
+    simulation.run_for(5 * SECOND);
+    simulation.trust_disks();
+    simulation.run_for(10 * SECOND);
+    assert!(!(0..6).any(|group| simulation.survey().serves(group)), "one is said to serve");
+    for time_of_day in [1, 2].map(|node| simulation.time_of_day(node)) {
+        assert!(time_of_day.want_of_present().is_some());
+        assert_eq!(time_of_day.trouble(), Some(ClockTrouble::Disputed));
+    }
+    simulation.machine(2).clock_error = 0;
     simulation.run_for(6 * SECOND);
     simulation.demand_writes(0);
-    assert!((0..12).all(|group| simulation.survey().serves(group)));
-    assert!((1..=4).all(|node| simulation.time_of_day(node).want_of_present().is_none()));
+    assert!((0..6).all(|group| simulation.survey().serves(group)));
+    assert!((1..=2).all(|node| simulation.time_of_day(node).want_of_present().is_none()));
 }
 
 #[test]
-fn no_node_of_them_calls_its_clock_wrong_for_having_heard_the_other_half_first() {
+fn a_cut_between_two_halves_that_start_far_apart_gives_only_the_right_one_a_present() {
     let mut simulation = Simulation::calm(0, 4, 12);
-    simulation.separate(&[2], simulation.event_queue.now() + 3_602 * SECOND);
+    assert_eq!(simulation.voters(), [1, 2, 3]);
+    simulation.separate(&[3, 4], simulation.event_queue.now() + 3_700 * SECOND);
     simulation.start_all_after_an_hour(&[0, 0, YEAR, YEAR]);
-    for node in 1..=4 {
-        let complaint = simulation.time_of_day(node).trouble().map(|it| it.complaint());
-        assert!(complaint.is_some_and(|it| it.contains("no majority agrees")), "{complaint:?}");
-    }
-}
-
-#[test]
-fn a_cut_between_them_gives_neither_a_present() {
-    let mut simulation = Simulation::calm(0, 4, 12);
-    simulation.start_all_after_an_hour(&[0, 0, YEAR, YEAR]);
-    simulation.separate(&[3, 4], simulation.event_queue.now() + 80 * SECOND);
     simulation.poll_for(70);
-    assert!(!(1..=4).any(|node| simulation.time_of_day(node).has_present()));
+    let have_one = [1, 2, 3, 4].map(|node| simulation.time_of_day(node).has_present());
+    assert_eq!(have_one, [true, true, false, false]);
+}
+
+#[test]
+fn the_clock_outlasts_every_member_of_the_metadata_group_and_then_follows_the_new_ones() {
+    let mut simulation = Simulation::calm(0, 10, 10);
+    let old = simulation.voters();
+    // Had any of the new members a cold start, it would be a year ahead.
+    simulation.set_all_clocks(YEAR);
+    old.iter().for_each(|&node| _ = simulation.command_at(1, Change::Retire(node).into()));
+    let are_replaced = |it: &Simulation| it.voters().iter().all(|node| !old.contains(node));
+    assert!(simulation.run_until(50 * SECOND, are_replaced), "the members have not changed");
+    let new = simulation.voters();
+    simulation.poll_for(2);
+    new.iter().for_each(|&node| simulation.demand_true_time(node));
+
+    simulation.set_all_clocks(0);
+    old.iter().for_each(|&node| simulation.machine(node).clock_error = YEAR);
+    simulation.poll_for(70);
+    new.iter().for_each(|&node| simulation.demand_true_time(node));
+    simulation.set_all_clocks(100 * SECOND as i64);
+    simulation.run_for(66 * SECOND);
+    simulation.demand_writes(0);
+    assert!(
+        simulation.process(new[0]).budget.clock.horizon().time / 1_000
+            > simulation.clocks(new[0]).1 - SECOND
+    );
+}
+
+#[test]
+fn nodes_that_share_no_group_with_the_metadata_group_ask_it_for_the_clock() {
+    let mut simulation = Simulation::calm(0, 8, 1);
+    let voters = simulation.voters();
+    simulation.command_at(1, Change::PauseRebalancer(true).into());
+    while let Some(&from) = simulation.nodes_of(0).iter().find(|it| voters.contains(it)) {
+        let holders = simulation.nodes_of(0);
+        let to =
+            simulation.nodes().find(|it| !voters.contains(it) && !holders.contains(it)).unwrap();
+        simulation.command_at(1, Command::Move { groups: vec![0], from, to, move_id: None });
+        simulation.await_state("it has moved", |it| {
+            it.latest_map().assignment(0).unwrap().replicas().all(|it| it.node() != from)
+        });
+    }
+    assert!(
+        simulation.nodes_of(0).iter().all(|&it| simulation.latest_map().watched(it).len() == 2)
+    );
+    simulation.start_all_after_an_hour(&[0; 8]);
+    simulation.demand_writes(0);
+}
+
+/// In ten minutes the slowest and the fastest are 12 s apart.
+#[test]
+fn monotonic_clocks_that_drift_misdate_nothing_on_a_node_whose_wall_clock_is_wrong() {
+    let mut simulation = Simulation::calm_with(0, 3, 3, |it| it.drift_ppm = 10_000);
+    for node in [2, 3] {
+        simulation.machine(node).clock_error = YEAR;
+        simulation.poll_for(300);
+        (1..=3).for_each(|node| simulation.demand_true_time(node));
+        simulation.demand_no_late_writes();
+        simulation.machine(node).clock_error = 0;
+    }
 }
 
 #[test]
@@ -209,7 +277,7 @@ fn a_sole_survivor_follows_no_jump_of_its_clock_that_lasts_under_a_minute() {
 
 #[test]
 fn a_sole_survivor_follows_the_correction_of_a_clock_that_was_far_behind_ledger_time() {
-    demand_true_time_of_a_sole_survivor(-YEAR, 0, 2);
+    demand_true_time_of_a_sole_survivor(-YEAR, 0, 70);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Links whose round trip outlasts a lease, but not the patience of a leader that waits for its followers.
+//! Links whose round trip takes seconds, but is within the patience of a leader that waits for its followers.
 
 use super::SEEDS;
 use crate::{
@@ -39,7 +39,7 @@ fn demand_writes_behind_slow_links(nodes: &[NodeId]) {
 }
 
 #[test]
-fn a_leader_whose_leases_end_before_they_reach_it_takes_writes() {
+fn a_leader_whose_links_take_seconds_takes_writes() {
     demand_writes_behind_slow_links(&[1]);
 }
 
@@ -48,7 +48,7 @@ fn so_do_all_leaders_if_all_links_are_that_slow() {
     demand_writes_behind_slow_links(&[1, 2, 3]);
 }
 
-/// The time takes longer to reach it than `Now` waits, and earlier writes get their leases meanwhile. The oracle judges.
+/// It never fails over, and only its heartbeats can show that it has the time. The oracle judges.
 #[test]
 fn such_a_leader_dates_no_later_write_before_a_time_from_now() {
     for seed in 0..SEEDS {
@@ -57,13 +57,7 @@ fn such_a_leader_dates_no_later_write_before_a_time_from_now() {
         simulation.begin_write(group, 2);
         simulation.run_for(520 * MILLISECOND);
         simulation.push_ledger_time(1, 1_000 * (EPOCH + 3_600 * SECOND));
-        let time = simulation.ask_for_time(&[1, 3]).unwrap();
-        simulation.begin_telling(time, &[1, 3]);
-        while simulation.telling.is_some() {
-            simulation.go_on_telling();
-            simulation.run_for(MILLISECOND);
-        }
-        assert_eq!(simulation.counts.get("payments: times given out as past"), 1);
+        simulation.give_time_as_past(&[1, 3]);
         let write = simulation.begin_write(group, 2);
         assert!(simulation.run_until(20 * SECOND, |it| it.oracle.history.is_complete(write)));
     }

@@ -4,13 +4,15 @@ use super::{ApplierSeat, Event, Log, ManagerSeat, Seat, Spool, Ticket};
 use crate::{
     disk::Disk,
     event_queue::{Micros, SECOND},
+    payments::past::Telling,
 };
 use quillmark_config::ClusterFile;
 use quillmark_control::{ControlPlane, FrameFilter, RemovalAck, StrainGauge, View};
 use quillmark_ledger::{MemoryData, Thresholds};
-use quillmark_model::{self as model, BootId, CopyId, GroupId, NodeId, Stamp, Stored};
+use quillmark_model::{self as model, BootId, CopyId, GroupId, Moment, NodeId, Stamp, Stored};
 use quillmark_replica::Budget;
 use quillmark_runtime::expiry::{Permit, Schedule};
+use quillmark_time::Aging;
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 /// The true wall clock when a simulation begins.
@@ -54,6 +56,8 @@ pub(crate) struct Process {
     pub(crate) spares: quillmark_replica::Spares<super::Waiter>,
     pub(crate) boot: BootId,
     pub(crate) started_at: Micros,
+    /// How many parts in a million its monotonic clock gains.
+    pub(crate) drift_ppm: i64,
     pub(crate) paused_until: Micros,
     pub(crate) coordinator: ControlPlane,
     pub(crate) tick_at: Option<Micros>,
@@ -89,6 +93,8 @@ pub(crate) struct Expirer {
     /// What the round that is under way goes for, and the groups that it has yet to come to.
     pub(crate) round: Option<(Thresholds, Vec<GroupId>)>,
     pub(crate) permit: Option<Permit>,
+    /// An edit of the marks, while it waits for `Now`.
+    pub(crate) aging: Option<(Aging, Option<Telling>)>,
 }
 
 /// What a process knows of a copy that may be damaged.
@@ -110,6 +116,21 @@ pub(crate) struct Twin {
 }
 
 impl Process {
+    /// What its monotonic clock shows at that true `time`.
+    pub(crate) fn moment_at(&self, time: Micros) -> Moment {
+        Moment((time - self.started_at) * self.rate() / SECOND)
+    }
+
+    /// The true time at which that reaches `moment`.
+    pub(crate) fn time_of(&self, moment: Moment) -> Micros {
+        let elapsed = (u128::from(moment.0) * u128::from(SECOND)).div_ceil(self.rate().into());
+        self.started_at + elapsed as Micros
+    }
+
+    fn rate(&self) -> Micros {
+        SECOND.saturating_add_signed(self.drift_ppm)
+    }
+
     pub(crate) fn stamp(&self) -> Stamp {
         Stamp { boot: self.boot, edition: self.frame_filter.edition() }
     }

@@ -8,7 +8,8 @@ use quillmark_runtime::{
     Io,
     expiry::{Held, is_hold_taken},
     revival::Log,
-    time, transactions,
+    time::{self, Leadership},
+    transactions,
 };
 use quillmark_transactions::MAX_ASKED_GROUPS;
 use std::sync::atomic::Ordering::SeqCst;
@@ -25,10 +26,14 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
     let (disk, Horizon { time, map_version, kept_after }) = transactions::horizon(node)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
     let Held { after: held_after, is_incomplete } = node.budget.holds.held(node.now());
-    let leaseholders = time::leaseholders(node);
-    (is_loaded && bad_heads.len() <= MAX_ASKED_GROUPS).then(|| NodeHorizon {
+    let leadership_of =
+        |group| node.replicas.inspect(group, Leadership::of).unwrap_or(Leadership::Vacant);
+    let vouches = || {
+        request.silent.is_empty()
+            || time::vouches(node, request.heard.into(), &request.silent, leadership_of)
+    };
+    (is_loaded && bad_heads.len() <= MAX_ASKED_GROUPS && vouches()).then(|| NodeHorizon {
         bad_heads,
-        leaseholders,
         voters: voters(node, &request.voters_of),
         disk,
         time,

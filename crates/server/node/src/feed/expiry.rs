@@ -9,14 +9,10 @@ use quillmark_model::{Data, GroupId};
 use quillmark_replica::Role;
 use quillmark_runtime::expiry::Schedule;
 use std::{
-    pin::pin,
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
-use tokio::{
-    task::spawn_blocking,
-    time::{sleep, timeout},
-};
+use tokio::{task::spawn_blocking, time::sleep};
 
 const TICK: Duration = Duration::from_secs(1);
 /// Nothing is freed until the cutoffs are flushed.
@@ -34,21 +30,15 @@ enum Outcome {
 
 struct NoPermit;
 
-pub(super) async fn run(node: Arc<Node>, mut schedule: Schedule) {
+pub(super) async fn run(node: Arc<Node>) {
+    let mut schedule = Schedule::default();
     loop {
         sleep(TICK).await;
         node.budget.bulletin.rest(node.clock.now());
         if node.loaded.load(SeqCst)
             && let Some(through) = schedule.tick(&*node)
         {
-            let mut round = pin!(go_round(&node, through));
-            let outcome = loop {
-                match timeout(TICK, &mut round).await {
-                    Ok(outcome) => break outcome,
-                    Err(_) => schedule.watch_clocks(&*node),
-                }
-            };
-            match outcome {
+            match go_round(&node, through).await {
                 Ok(is_partial) => schedule.end_round(is_partial, node.clock.now()),
                 Err(NoPermit) => schedule.break_off_round(node.clock.now()),
             }

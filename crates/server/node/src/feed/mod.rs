@@ -1,5 +1,6 @@
 //! The threads of the feed and of expiry. The crate `feed` decides.
 
+mod aging;
 mod answers;
 mod cuts;
 mod expiry;
@@ -66,8 +67,9 @@ impl Feed {
     }
 }
 
-pub(crate) fn start(node: &Arc<Node>, schedule: quillmark_runtime::expiry::Schedule) {
-    node.feed.runtime.spawn(expiry::run(node.clone(), schedule));
+pub(crate) fn start(node: &Arc<Node>) {
+    node.feed.runtime.spawn(expiry::run(node.clone()));
+    node.feed.runtime.spawn(aging::run(node.clone()));
 }
 
 fn encode(message: &impl Serialize) -> FeedMessage {

@@ -122,7 +122,11 @@ impl Books {
             assert!(reply.time == 0, "a refusal of request {number} has a time");
             return order.unrefused -= usize::from(refusal.reason() != Reason::OutcomeUnknown);
         }
-        self.times.push(reply.time);
+        // A leap can take a counter that has no date yet among the times that no call may name. A plain read shows that as it is.
+        let must_be_dated = order.request.writes() || matches!(order.kind(), Kind::Statement(_));
+        if must_be_dated || limits::check_time(reply.time).is_ok() {
+            self.times.push(reply.time);
+        }
         let (_, first) = order.answer.get_or_insert((self.instant, reply.clone()));
         assert!(
             *first == reply || self.is_void,

@@ -1,54 +1,63 @@
 //! A node's ledger time.
 
-use quillmark_ledger::{Command, Head};
-use quillmark_model::{Applied, Horizon, LogRecord, Moment};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use crate::{LedgerTime, WallTime};
+use quillmark_model::{BootId, Horizon, Moment, NodeId};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
 
-const NANOS_PER_MICRO: u64 = 1_000;
-/// How far a caller may be ahead of the time of day, since clocks that agree may differ by so much.
+/// How far a caller may be ahead of the present, since clocks that agree may differ by so much.
 const LEEWAY_NANOS: u64 = 1_000_000_000;
 /// How far callers may push ledger time in a second while it is further ahead. It then rises by one for each write.
 const CREEP_NANOS: u64 = 1_000_000;
 /// Times beyond this are left for the work that has begun.
 const END: u64 = u64::MAX - (1 << 40);
 
-/// A counter that never falls. It follows the time of day, and rises to any time that the node hears of.
+/// A counter that never falls. It follows the present, and rises to any time that the node hears of.
 ///
 /// It is not stored. A node that starts hears the times of its logs and copies, those of its vote floors,
 /// and the ceiling that it has stored.
 #[derive(Debug, Default)]
-pub struct Clock {
+pub struct LedgerClock {
     time: AtomicU64,
     map_version: AtomicU64,
     kept_after: AtomicU64,
     /// What callers may push it to, and the second of the monotonic clock from which that is worked out again.
     creep_limit: AtomicU64,
     creep_due: AtomicU64,
+    /// The greatest time in the heartbeats of each neighbour's latest boot.
+    shown: Mutex<BTreeMap<NodeId, (BootId, LedgerTime)>>,
 }
 
-impl Clock {
+impl LedgerClock {
     /// A time that is later than any that this has given or heard.
-    pub fn next(&self, steady_unix_micros: u64) -> u64 {
-        self.take(1, steady_unix_micros)
+    #[inline]
+    pub fn next(&self, present: Option<WallTime>) -> LedgerTime {
+        self.take(1, present)
     }
 
     /// The first of `count` such times in a row.
-    pub fn take(&self, count: u64, steady_unix_micros: u64) -> u64 {
-        let least = steady_unix_micros.saturating_mul(NANOS_PER_MICRO);
+    #[inline]
+    pub fn take(&self, count: u64, present: Option<WallTime>) -> LedgerTime {
+        let LedgerTime(least) = present.unwrap_or_default().as_date();
         let after = |last: u64| last.saturating_add(1).max(least);
-        after(self.time.update(SeqCst, SeqCst, |last| after(last).saturating_add(count - 1)))
+        let last = self.time.update(SeqCst, SeqCst, |last| after(last).saturating_add(count - 1));
+        LedgerTime(after(last))
     }
 
     /// Rises to a time that a caller names, and returns whether it has. That is only if it is nearly there.
     #[must_use]
-    pub fn accept(&self, time: u64, steady_unix_micros: u64, now: Moment) -> bool {
+    pub fn accept(&self, time: LedgerTime, present: Option<WallTime>, now: Moment) -> bool {
         let (own, second) = (self.time.load(SeqCst), now.0 / 1_000_000);
         if self.creep_due.fetch_max(second + 1, SeqCst) <= second {
             raise(&self.creep_limit, own.saturating_add(CREEP_NANOS));
         }
-        let of_day =
-            steady_unix_micros.saturating_mul(NANOS_PER_MICRO).saturating_add(LEEWAY_NANOS);
-        let is_near = time <= own.max(of_day).max(self.creep_limit.load(SeqCst));
+        let of_day = present.unwrap_or_default().as_date().0.saturating_add(LEEWAY_NANOS);
+        let is_near = time.0 <= own.max(of_day).max(self.creep_limit.load(SeqCst));
         if is_near {
             self.hear(time);
         }
@@ -62,11 +71,30 @@ impl Clock {
     }
 
     /// Rises to `time`, which must come from a disk, from a node's link, or from a node that this one has called.
-    pub fn hear(&self, time: u64) {
-        raise(&self.time, time);
+    #[inline]
+    pub fn hear(&self, time: impl Into<LedgerTime>) {
+        raise(&self.time, time.into().0);
+    }
+
+    /// The same for the time in a neighbour's heartbeat.
+    pub fn hear_from(&self, node: NodeId, boot: BootId, time: LedgerTime) {
+        self.hear(time);
+        let mut shown = self.shown();
+        let latest = shown.entry(node).or_insert((boot, time));
+        *latest = (boot, time).max(*latest);
+    }
+
+    /// A time that the latest boot of `node` is known to have reached.
+    pub fn shown_by(&self, node: NodeId) -> LedgerTime {
+        self.shown().get(&node).map(|&(_, time)| time).unwrap_or_default()
+    }
+
+    fn shown(&self) -> MutexGuard<'_, BTreeMap<NodeId, (BootId, LedgerTime)>> {
+        self.shown.lock().expect("nothing panics")
     }
 
     /// The same for all that is in `horizon`.
+    #[inline]
     pub fn hear_of(&self, horizon: Horizon) {
         raise(&self.time, horizon.time);
         raise(&self.map_version, horizon.map_version);
@@ -77,25 +105,6 @@ impl Clock {
     #[inline]
     pub fn hear_of_loss(&self, kept_after: u64) {
         raise(&self.kept_after, kept_after);
-    }
-
-    /// The same for a record of the log. That must be done before anyone is told that this node has it.
-    pub fn hear_record(&self, record: &LogRecord) {
-        if let LogRecord::Tail(tail) = record {
-            tail.restore.iter().for_each(|head| self.hear_head(head));
-            tail.entries.iter().for_each(|entry| self.hear_of(Command::horizon_of(entry)));
-        }
-    }
-
-    /// The same for a copy's head, unless that is bad.
-    pub fn hear_head(&self, applied: &Applied) {
-        if let Some(Head { time, extent, .. }) = Head::of(applied) {
-            self.hear_of(Horizon {
-                time,
-                map_version: applied.membership.epoch,
-                kept_after: extent.kept_after,
-            });
-        }
     }
 
     /// The latest that it has given or heard.
