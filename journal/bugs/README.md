@@ -554,3 +554,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 700 | [A revived account was credited twice for one payment](700-credit-after-a-trace.md) | fixed | `a_recovery_leaves_out_a_credit_that_an_earlier_attempt_has_made` | A recovery reads the unsettled changes once |
 | 701 | [`cluster recover` did nothing for a metadata group whose logs lagged behind its repair](701-recover-overlooks-a-repaired-metadata-group.md) | fixed | `recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap` | None |
 | 610 | [A cluster that started with its clocks ahead expired fresh history](610-clocks-ahead-at-a-start-expire-history.md) | fixed | `nothing_expires_early_though_all_nodes_start_with_clocks_that_are_days_ahead` | Downtime does not count towards `history keep` |
+| 611 | [A slow log that kept syncing was taken to have stalled](611-a-slow-log-was-taken-to-have-stalled.md) | fixed in part | `a_log_that_is_slow_has_not_stalled_and_one_that_hangs_has` | A slow log that hangs is noticed half a sync later |

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 /// A write that has waited this long means that the log has stalled.
 const STALL: Duration = Duration::from_millis(700);
-/// Unless it has waited for fewer syncs than this, at the pace of the recent ones. A disk that is
+/// Unless it has waited for fewer half syncs than this, at the pace of the recent ones. One that is held back
+/// once waits for just over three whole ones. A disk that is
 /// merely slow must keep its vote: elections would only write more, and make others look stalled too.
-const STALL_SYNCS: u32 = 3;
+const STALL_HALF_SYNCS: u32 = 7;
 /// However slow they have been.
 pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(10);
 /// Syncs faster than this are never slow, however fast the peers' are.
@@ -187,7 +188,7 @@ impl Condition {
 
     /// How long a write may wait before the log counts as stalled.
     fn stall(&self) -> Duration {
-        self.disk.recent_sync.saturating_mul(STALL_SYNCS).clamp(STALL, LONGEST_STALL)
+        (self.disk.recent_sync.saturating_mul(STALL_HALF_SYNCS) / 2).clamp(STALL, LONGEST_STALL)
     }
 
     pub(crate) fn fitness(&self, now: Moment) -> Fitness {
@@ -249,7 +250,9 @@ mod tests {
             condition.fitness(Moment(1))
         };
         assert_eq!([judge(800, 1600, 800), judge(800, 1600, 1)], [Fitness::Fit, Fitness::Slow]);
-        let hung = [judge(1, 701, 800), judge(800, 2401, 800), judge(60_000, 10_001, 60_000)];
+        // It has waited for one sync, been held back from the next, and needs its own.
+        assert_eq!(judge(800, 2401, 800), Fitness::Fit);
+        let hung = [judge(1, 701, 800), judge(800, 2801, 800), judge(60_000, 10_001, 60_000)];
         assert_eq!(hung, [Fitness::Stalled; 3]);
     }
 
