@@ -8,7 +8,7 @@ use crate::{
     ready::Class,
     shared::{Ready, ReadyGroups},
     slot::SlotId,
-    table::prefetch_lines,
+    table::{prefetch, prefetch_lines},
     time::Time,
 };
 use smallvec::SmallVec;
@@ -119,15 +119,19 @@ impl<H: Handler> Worker<H> {
             let slots = groups.iter().map(|ready| shared.groups.slot(ready.id));
             slots.clone().for_each(prefetch_lines);
             handler.expect(slots.clone().map(|slot| slot.key()));
-            let mut states = SmallVec::<[_; FETCHED_TOGETHER]>::new();
-            states.extend(slots.map(|slot| (slot, slot.state.lock())));
+            let mut held = SmallVec::<[_; FETCHED_TOGETHER]>::new();
+            held.extend(
+                slots.map(|slot| (slot, slot.state.lock(), slot.head.change(Mailbox::begin_turn))),
+            );
             for pointers in [1, 2] {
-                for (slot, state) in &states {
+                for (slot, state, mail) in &held {
+                    mail.iter().for_each(|mail| prefetch_mail(mail, pointers));
                     state.iter().for_each(|state| handler.prefetch(slot.key(), state, pointers));
                 }
             }
-            for (&Ready { id, class, since, .. }, (slot, mut state)) in groups.iter().zip(states) {
-                let mail = slot.head.change(Mailbox::begin_turn);
+            for (&Ready { id, class, since, .. }, (slot, mut state, mail)) in
+                groups.iter().zip(held.drain(..))
+            {
                 let mut inbox =
                     Inbox::new(mail, &shared.config, class != Class::Quiet, began - since);
                 let state = state.get_or_insert_with(|| handler.create(slot.key()));
@@ -168,5 +172,13 @@ impl<H: Handler> Worker<H> {
             shared.timers.check(checks);
             checks.clear();
         }
+    }
+}
+
+/// Asks for a buffer, and then for its first messages. They may have waited long, or come from another core.
+fn prefetch_mail<M>(mail: &Buffer<M>, pointers: usize) {
+    match pointers {
+        1 => prefetch_lines(&**mail),
+        _ => mail.iter().take(3).for_each(prefetch),
     }
 }

@@ -29,7 +29,7 @@ const OPEN_AT: Duration = Duration::from_micros(300);
 /// One closes once the wait at all has been under this for a whole [`CLOSE_AFTER`].
 const CLOSE_AT: Duration = Duration::from_micros(110);
 const CLOSE_AFTER: Duration = Duration::from_millis(500);
-/// A round counts for no more than this, since a longer one was mostly a stall.
+/// Whatever arrives during a longer round counts as if it had met one of this length, so that a stall weighs little.
 const LONGEST_ROUND: Duration = Duration::from_micros(1500);
 /// How often the cores are counted.
 const RECOUNT: Duration = Duration::from_secs(1);
@@ -80,17 +80,25 @@ impl Lanes {
     /// Counts a round of `lane`, and opens or closes lanes if that is due.
     pub(super) fn note_round(&self, node: &Node, lane: usize, length: Duration, now: Instant) {
         self.rounds.add(1);
-        let micros = length.min(LONGEST_ROUND).as_micros() as u64;
-        self.ports[lane].squared_rounds.fetch_add(micros * micros, Relaxed);
+        self.ports[lane].squared_rounds.fetch_add(square(length), Relaxed);
         let Some(mut opener) = self.opener.try_lock().filter(|it| it.is_due(now)) else { return };
-        // Renewal theory's mean residual time.
         let squares = self.ports.iter().map(|port| port.squared_rounds.swap(0, Relaxed));
-        let wait = squares.fold(0, u64::max) / 2 / (now - opener.judged).as_micros() as u64;
-        let open = opener.judge(Duration::from_micros(wait), self.most.load(Relaxed), now);
+        let wait = mean_wait(squares.fold(0, u64::max), now - opener.judged);
+        let open = opener.judge(wait, self.most.load(Relaxed), now);
         node.replicas.set_open_lanes(open);
         self.of_gateway.set_open(open);
         self.open.set(open as u64);
     }
+}
+
+/// What a round adds to [`Port::squared_rounds`].
+fn square(length: Duration) -> u64 {
+    (length.as_micros() * length.min(LONGEST_ROUND).as_micros()) as u64
+}
+
+/// Renewal theory's mean residual time, for a lane whose rounds came to `squares` in this `time`.
+fn mean_wait(squares: u64, time: Duration) -> Duration {
+    Duration::from_micros(squares / 2 / time.as_micros() as u64)
 }
 
 /// Decides how many lanes are open. It opens soon and closes slowly, since each change moves connections.
@@ -156,6 +164,14 @@ mod tests {
             assert_eq!(open_after(opener, 1, CLOSE_AT, 4), 4);
         }
         assert_eq!([(); 4].map(|()| open_after(opener, TO_CLOSE, Duration::ZERO, 4)), [3, 2, 1, 1]);
+    }
+
+    #[test]
+    fn a_lane_that_never_rests_is_too_slow_however_long_its_rounds_are_but_one_stall_is_not() {
+        for length in [1, 2, 5, 40, 1_000].map(Duration::from_millis) {
+            assert!(mean_wait(100 * square(length), 100 * length) > OPEN_AT);
+        }
+        assert!(mean_wait(square(Duration::from_millis(5)), INTERVAL) < CLOSE_AT);
     }
 
     #[test]
