@@ -1,6 +1,6 @@
 # How often the poller goes round
 
-**Status:** in use in its simplest form (8373664). It replaces `--linger` and the log's fixed stagger of 450 µs.
+**Status:** in use, and since [lanes](201-lanes.md) it follows the whole round. It replaces `--linger` and the log's fixed stagger of 450 µs.
 
 ## The problem
 

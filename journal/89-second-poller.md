@@ -1,6 +1,6 @@
 # A second poller
 
-**Status:** in use. It buys latency and headroom with CPU. **The aims for the wave, for CPU and for the peak are still missed.**
+**Status:** replaced by [lanes](201-lanes.md), which keep its deferred turns. It bought latency and headroom with CPU, and missed the aims for the wave, for CPU and for the peak.
 
 ## The problem
 

@@ -149,6 +149,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 182. [Purge deadline](182-purge-deadline.md). Lingering copies count as free, and are purged at the least rate that meets their deadline.
 181. [Hot balances](181-hot-balances.md). A balance stays in memory however it was written, and cold keys are read in parallel.
+200. [Flat mailboxes](200-flat-mailboxes.md). Slots that never move, pooled buffers, and timers that cost nothing to cancel.
 201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.
 180. [Table reuse](180-table-reuse.md). New tables overwrite the files of deleted ones, and all bulk work shares one budget.
 171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.

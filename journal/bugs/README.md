@@ -551,6 +551,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 658 | [A deleted and expired value stayed in the logs of idle nodes](658-expired-value-stays-in-the-log.md) | fixed | `entries_leave_an_idle_log_each_time_that_history_expires` | A quiet node whose history keeps expiring writes a new log file every hour |
 | 635 | [A group whose reads timed out was counted as serving once it was idle](635-idle-group-hides-a-timeout.md) | fixed | `a_group_whose_only_read_timed_out_is_not_taken_for_sound_once_it_is_idle` | A leader stays awake until its probe has an answer |
 | 636 | [A copy from version 0.2 whose values were only in the log was deleted, and not shelved](636-logged-copy-is-not-shelved.md) | fixed | `so_does_one_that_missed_the_upgrade_and_has_its_values_only_in_the_log` | None |
+| 690 | [A poller never took up cores that its cpuset had gained](690-pollers-keep-their-old-cores.md) | fixed | `lanes_follow_the_cores_as_they_come_and_go` | |
 | 700 | [A revived account was credited twice for one payment](700-credit-after-a-trace.md) | fixed | `a_recovery_leaves_out_a_credit_that_an_earlier_attempt_has_made` | A recovery reads the unsettled changes once |
 | 701 | [`cluster recover` did nothing for a metadata group whose logs lagged behind its repair](701-recover-overlooks-a-repaired-metadata-group.md) | fixed | `recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap` | None |
 | 610 | [A cluster that started with its clocks ahead expired fresh history](610-clocks-ahead-at-a-start-expire-history.md) | fixed | `nothing_expires_early_though_all_nodes_start_with_clocks_that_are_days_ahead` | Downtime does not count towards `history keep` |

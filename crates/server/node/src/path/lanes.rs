@@ -27,7 +27,7 @@ const INTERVAL: Duration = Duration::from_millis(40);
 /// Another lane opens once the wait at any is longer than this, in two intervals in a row.
 const OPEN_AT: Duration = Duration::from_micros(300);
 /// One closes once the wait at all has been under this for a whole [`CLOSE_AFTER`].
-const CLOSE_AT: Duration = Duration::from_micros(110);
+const CLOSE_AT: Duration = Duration::from_micros(130);
 const CLOSE_AFTER: Duration = Duration::from_millis(500);
 /// Whatever arrives during a longer round counts as if it had met one of this length, so that a stall weighs little.
 const LONGEST_ROUND: Duration = Duration::from_micros(1500);
