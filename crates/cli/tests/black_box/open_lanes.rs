@@ -43,6 +43,7 @@ async fn no_write_is_lost_or_repeated_as_nodes_with_unlike_lanes_come_and_go() {
     add_on_every_lane().await;
     load.advance().await;
     assert_eq!(cluster.count(2, "lanes_open").await, 1);
+    cluster.await_votes(2, GROUPS).await;
     cluster.kill(3).await;
     add_on_every_lane().await;
     load.finish().await;
