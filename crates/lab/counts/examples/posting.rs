@@ -1,4 +1,4 @@
-//! Prints the steps of a calm posting, or of a payment if that is its argument.
+//! Prints the steps of a calm posting, or of a `payment` or a `sale` if that is its argument.
 //! `scripts/count-instructions` runs it under callgrind.
 
 use quillmark_counts::{Cluster, Counts, GROUPS, Kind};
@@ -26,7 +26,8 @@ fn main() {
     let kind = match std::env::args().nth(1).as_deref() {
         None | Some("posting") => Kind::Posting,
         Some("payment") => Kind::Payment,
-        Some(other) => panic!("{other} is neither `posting` nor `payment`"),
+        Some("sale") => Kind::Sale,
+        Some(other) => panic!("{other} is not `posting`, `payment` or `sale`"),
     };
     let mut cluster =
         Cluster::new(

@@ -9,7 +9,7 @@ use quillmark_control::{Event, FrameFilter, View};
 use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
 use quillmark_proto::{Reply, reply::Outcome};
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
-use quillmark_runtime::{Io, Job, Mail};
+use quillmark_runtime::{Io, Job, Mail, Payments};
 use std::sync::Arc;
 
 pub(crate) const LINK_TIME: Micros = 150;
@@ -68,6 +68,10 @@ impl Io for Node {
 
     fn manage(&self, event: quillmark_transactions::Event<Waiter>) {
         self.tell_manager(event);
+    }
+
+    fn payments(&self) -> Option<&Payments<Ticket>> {
+        Some(&self.manager.payments)
     }
 
     fn post(&self, mail: impl IntoIterator<Item = Mail<Input<Waiter>>>) -> u64 {

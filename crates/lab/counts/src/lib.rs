@@ -23,6 +23,7 @@ use std::{cell::Cell, rc::Rc};
 /// Each write goes to the next, so each is written every 12 s, as a full node's groups are.
 pub const GROUPS: u64 = 120;
 const WRITE_INTERVAL: Micros = 100_000;
+const SALE_INTERVAL: Micros = 500;
 const DEADLINE: Micros = 1_000_000;
 /// Enough to write to every account, and to fill whatever is reused.
 const WARM_UP_WRITES: u64 = 2 * ACCOUNTS * GROUPS;
@@ -110,7 +111,7 @@ impl Cluster {
         let founders = quillmark_sim::found(3, GROUPS).into_iter();
         let nodes = founders.map(|founder| Node::new(founder, shared.clone())).collect();
         let mut cluster = Cluster { nodes, shared, load: Load::new(kind) };
-        cluster.rest();
+        cluster.rest(WRITE_INTERVAL);
         cluster.post(WARM_UP_WRITES);
         cluster
     }
@@ -118,11 +119,14 @@ impl Cluster {
     /// Sends that many writes. All that follows from one is counted, prunes of outcomes too.
     pub fn post(&mut self, writes: u64) -> Counts {
         let shared = self.shared.clone();
+        let interval = if self.load.kind == Kind::Sale { SALE_INTERVAL } else { WRITE_INTERVAL };
         for _ in 0..writes {
             let (group, leader, request) = shared.uncounted(|| self.next_write());
             self.nodes[leader].submit(group, request, None);
-            self.rest();
+            self.rest(interval);
         }
+        // The last sales are still under way.
+        self.rest(if interval == SALE_INTERVAL { 20 * interval } else { 0 });
         let counts = shared.counts.take();
         assert_eq!(counts.writes, writes, "some writes were not answered");
         counts
@@ -137,9 +141,9 @@ impl Cluster {
     }
 
     /// Does all that is due before the next write.
-    fn rest(&self) {
+    fn rest(&self, interval: Micros) {
         let (shared, agenda) = (&self.shared, &self.shared.agenda);
-        let end = agenda.now() + WRITE_INTERVAL;
+        let end = agenda.now() + interval;
         while let Some((node, step)) = shared.uncounted(|| agenda.next_before(end)) {
             self.nodes[node as usize - 1].take(step);
         }

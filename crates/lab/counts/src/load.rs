@@ -16,10 +16,12 @@ pub enum Kind {
     Posting,
     /// It moves money between accounts of two groups, neither of which is busy.
     Payment,
+    /// The same to one busy account, 2,000 times a second, and so under standing prepares.
+    Sale,
 }
 
 pub(crate) struct Load {
-    kind: Kind,
+    pub(crate) kind: Kind,
     random: SmallRng,
     sent: u64,
 }
@@ -41,11 +43,12 @@ impl Load {
                 let account = format!("{group:08x}{number:08x}").into();
                 (account, vec![guard, put, Op::add("balance", 1, None)])
             }
-            Kind::Payment => {
+            Kind::Payment | Kind::Sale => {
                 let [guard, put] = guarded(self.random.random::<[u8; 24]>().to_vec());
                 // Half a round away, so that its group is as quiet. Mostly another node leads it.
-                let [payer, payee] =
-                    [group, (group + GROUPS / 2 + 1) % GROUPS].map(|it| account_in(it, number));
+                let far = ((group + GROUPS / 2 + 1) % GROUPS, number);
+                let (to, number_there) = if self.kind == Kind::Sale { (0, ACCOUNTS) } else { far };
+                let (payer, payee) = (account_in(group, number), account_in(to, number_there));
                 let debit = Op::add("balance", -1, Some(-1_000_000));
                 let legs = [
                     Leg::new(payer.clone(), [guard, put, debit]),

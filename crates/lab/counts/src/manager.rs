@@ -9,10 +9,10 @@ use quillmark_ledger::Attempt;
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::Request;
 use quillmark_runtime::{
-    Handling,
+    Handling, Payments,
     transactions::{ManagerIo, take_turn},
 };
-use quillmark_transactions::{Event, Manager, Thrift, Token};
+use quillmark_transactions::{Event, Manager, Thrift, Token, standing::Policy};
 use std::{
     cell::{Cell, RefCell},
     time::Duration,
@@ -25,6 +25,7 @@ pub(crate) struct ManagerSeat {
     manager: RefCell<Manager<Waiter>>,
     events: RefCell<Vec<Event<Waiter>>>,
     next_turn: Cell<Option<u64>>,
+    pub(crate) payments: Payments<Ticket>,
 }
 
 impl ManagerSeat {
@@ -34,6 +35,7 @@ impl ManagerSeat {
             manager: manager.into(),
             events: RefCell::default(),
             next_turn: Cell::new(None),
+            payments: Payments::new(u64::from(node) << 32, Policy::default()),
         }
     }
 }

@@ -5,19 +5,19 @@
 
 use quillmark_counts::{Cluster, Counts, GROUPS, Kind};
 
-/// For a posting, and for a payment.
-const CEILINGS: [(&str, [f64; 2]); 11] = [
-    ("turns", [7.0, 35.0]),
-    ("pieces of mail", [10.0, 50.5]),
-    ("turns in the apply pool", [0.0, 0.0]),
-    ("rebuilds", [0.0, 0.0]),
-    ("messages", [6.0, 30.0]),
-    ("log writes", [3.0, 15.0]),
-    ("store reads", [6.0, 47.5]),
-    ("turns of managers", [0.0, 18.5]),
-    ("calls", [0.0, 4.0]),
-    ("allocations", [10.5, 500.0]),
-    ("bytes allocated", [3_000.0, 94_500.0]),
+/// For a posting, a payment and a sale.
+const CEILINGS: [(&str, [f64; 3]); 11] = [
+    ("turns", [7.0, 35.0, 8.0]),
+    ("pieces of mail", [10.0, 50.5, 11.5]),
+    ("turns in the apply pool", [0.0, 0.0, 0.06]),
+    ("rebuilds", [0.0, 0.0, 0.0]),
+    ("messages", [6.0, 30.0, 9.0]),
+    ("log writes", [3.0, 15.0, 3.5]),
+    ("store reads", [6.0, 47.5, 8.0]),
+    ("turns of managers", [0.0, 18.5, 0.48]),
+    ("calls", [0.0, 4.0, 0.18]),
+    ("allocations", [10.5, 500.0, 80.0]),
+    ("bytes allocated", [3_000.0, 96_500.0, 16_500.0]),
 ];
 /// A count that falls below this part of its ceiling needs a lower one.
 const LEAST_SHARE: f64 = 0.8;
@@ -52,4 +52,9 @@ fn a_calm_posting_stays_just_under_its_ceilings() {
 #[test]
 fn a_calm_payment_stays_just_under_its_ceilings() {
     check(Kind::Payment);
+}
+
+#[test]
+fn a_payment_to_a_busy_account_stays_just_under_its_ceilings() {
+    check(Kind::Sale);
 }
