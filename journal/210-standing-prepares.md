@@ -36,7 +36,7 @@ Two runs are separated by a slash. The second was disturbed, so the CPU figures 
 | The payer's leg is drafted as a plain write | 2.6, 7.2 / 10, 35 | 453 / 440 |
 | One batched vote first, and then the payer | 11, 96 / 8.7, 21 | 606 / 566 |
 
-The batched vote needs no new recovery, but it takes two syncs in a row. The pause gained nothing that could be told from noise, so it was not built: a strict read ends the prepares, as a write does.
+The batched vote needs no new recovery, but it takes two syncs in a row. The pause gained nothing that could be told from noise, so it was not built. A strict read ends the prepares, as a write does.
 
 Four other designs were judged by reading.
 
@@ -46,6 +46,24 @@ Four other designs were judged by reading.
 | Spanner | Its reads without locks rest on bounded clock error. |
 | Chardonnay | Every commit must ask a central service for its epoch. |
 | TigerBeetle | One log needs no votes, but one core then bounds all accounts. |
+
+## What was built
+
+These are exact counts for one write, over three replicas in the core (`lab/counts`). Each payment has two legs. The one under a standing prepare is among 2,000 a second to one account, and bears its share of the deposits.
+
+| | Plain write | Ordinary payment | Under a standing prepare |
+|---|---|---|---|
+| Turns of replicas | 7 | 34.0 | 7.3 |
+| Messages | 6 | 29.0 | 8.3 |
+| Log writes | 3 | 15 | 3.2 |
+| Turns of managers | 0 | 17.8 | 0.4 |
+| Allocations | 10 | 485 | 72 |
+
+Two of its messages are the neighbour's. The payer's entry is still a step that carries the whole transaction, and its legs run twice: once to check them, and once to commit. Credits settle one by one.
+
+There is only one timing, and the host was so crowded that 16 to 30% of the CPU was stolen. Payments peaked at 37,000 a second and 411 µs each. Version 0.3.1 had reached 27,000 at 789 µs on a quiet host.
+**When the CPU is saturated, ending the prepares is slow.** The fee account's group is hot, so its turns waited for 110 ms at p99. Its strict reads took 244 ms at the median, and its statements 156 ms.
+Beside quiet writes, which were all served, only 7,600 of 20,000 payments a second were. The likely cause is that each read takes several of those turns, while payments wait and then fall back on the ordinary steps. That makes the pause worth trying again.
 
 ## Recovery
 
@@ -61,3 +79,8 @@ When a holder dies, some payers' groups have committed credits that nobody will 
 - The first recovery raised the payers' groups past the expiry at once. That put ledger time up to a second ahead of every clock, and the simulator objected. A recovery now waits for the expiry, by ledger time or for a second by its own clock.
 - [A revived account could be credited twice](bugs/700-credit-after-a-trace.md).
 - The simulator's books assumed that a payment which was answered leaves a trace in some group. One whose payer's group loses every copy within a few milliseconds does not. That is the second of the new limits.
+
+## The checks
+
+Two thirds of the simulator's seeds with payments use standing prepares, amid moves, deadlines, full disks, revivals, reads of several accounts and expiry. Its oracle demands that each committed payment is credited once, at its own time.
+Staged tests place the failures that seeds seldom reach. Twenty-four mistakes are planted, 22 for the simulator and two for the ledger's own tests. Two of the 22 escaped at first: a neighbour that forgets too early, and a holder that ignores the time in its neighbour's answer. Each now has a staged test.

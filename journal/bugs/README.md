@@ -556,3 +556,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 701 | [`cluster recover` did nothing for a metadata group whose logs lagged behind its repair](701-recover-overlooks-a-repaired-metadata-group.md) | fixed | `recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap` | None |
 | 610 | [A cluster that started with its clocks ahead expired fresh history](610-clocks-ahead-at-a-start-expire-history.md) | fixed | `nothing_expires_early_though_all_nodes_start_with_clocks_that_are_days_ahead` | Downtime does not count towards `history keep` |
 | 611 | [A slow log that kept syncing was taken to have stalled](611-a-slow-log-was-taken-to-have-stalled.md) | fixed in part | `a_log_that_is_slow_has_not_stalled_and_one_that_hangs_has` | A slow log that hangs is noticed half a sync later |
+| 702 | [A retired node held up `cluster recover` for ever](702-retired-node-holds-up-recover.md) | fixed | `a_node_with_an_old_map_is_waited_for_unless_it_has_retired` | None |

@@ -36,7 +36,7 @@ pub enum Obstacle {
 }
 
 pub(crate) struct Survey<'a> {
-    /// Those of the disks that are not destroyed.
+    /// Those of the disks that are not destroyed, nor retired with an old map.
     pub(crate) answers: BTreeMap<Disk, &'a Survivors>,
     /// One with the newest map.
     pub(crate) newest: &'a Survivors,
@@ -50,7 +50,14 @@ impl<'a> Survey<'a> {
         let known = all.iter().flat_map(|answer| &answer.disks);
         let destroyed: BTreeSet<_> = known.filter(|it| it.destroyed).map(disk_of).collect();
         let (mut answers, mut groups) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for answer in all.iter().filter(|it| !destroyed.contains(&named(it.disk))) {
+        let living = || all.iter().filter(|it| !destroyed.contains(&named(it.disk)));
+        let latest = living().max_by_key(|it| it.map_version).ok_or(Obstacle::Silence)?;
+        // A retired node is given no later map. It holds nothing, so it counts as if it had exited already.
+        let is_left_behind = |answer: &Survivors| {
+            let has_retired = |it: &KnownDisk| it.name == answer.disk && !it.current && !it.listed;
+            answer.map_version < latest.map_version && latest.disks.iter().any(has_retired)
+        };
+        for answer in living().filter(|it| !is_left_behind(it)) {
             let disk = named(answer.disk);
             match answers.insert(disk, answer) {
                 Some(other) if other.boot != answer.boot => return Err(Obstacle::Twins(disk)),
@@ -109,4 +116,25 @@ fn disk_of(known: &KnownDisk) -> Disk {
 fn named(name: Option<DiskName>) -> Disk {
     let DiskName { node, id } = name.unwrap_or_default();
     Disk { node, id: DiskId(id) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_with_an_old_map_is_waited_for_unless_it_has_retired() {
+        for (current, listed) in [(true, true), (true, false), (false, true), (false, false)] {
+            let name = |node| Some(DiskName { node, id: 1 });
+            let known = KnownDisk { name: name(2), current, listed, ..KnownDisk::default() };
+            let answers = [
+                Survivors { disk: name(1), map_version: 19, disks: vec![known], ..<_>::default() },
+                Survivors { disk: name(2), map_version: 17, ..<_>::default() },
+            ];
+            let survey = Survey::new(&answers).unwrap();
+            let obstacle = (current || listed).then_some(Obstacle::Behind(2));
+            assert_eq!(survey.require_informed(19).err(), obstacle);
+            assert_eq!(survey.require_agreement().err(), obstacle);
+        }
+    }
 }

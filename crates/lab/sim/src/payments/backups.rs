@@ -79,7 +79,7 @@ impl Simulation {
         let is_closed = is_closed(reports, group, &applied, time);
         // Few cuts fall within a spell of damage, so after the first any reading may go wrong.
         let is_flaky = !self.damages.in_transit.is_empty();
-        if self.strikes(node, Cargo::Snapshot) || is_flaky && self.rng.percent(20) {
+        if self.strikes(node, Cargo::Snapshot) || is_flaky && self.rng.percent(60) {
             self.damage_reading(node, group, &mut applied, &mut contents);
         }
         let mut head = Head::of(&applied).filter(Head::is_whole)?;
