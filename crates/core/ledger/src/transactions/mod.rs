@@ -50,7 +50,7 @@ pub(crate) fn run(
     }
     let answer = match step {
         Some(Step::Pay(payment)) => return standing::payment::pay(&payment, tally, books),
-        Some(Step::Open(prepare, _)) => standing::open(&prepare, tally, books),
+        Some(Step::Open(prepare, asked_at)) => standing::open(&prepare, asked_at, tally, books),
         Some(Step::Deposit(deposit)) => standing::deposit(&deposit, tally, books),
         Some(Step::Seal(id)) => standing::seal(id, tally, books),
         Some(Step::Collect(collection)) => {

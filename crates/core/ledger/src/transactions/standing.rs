@@ -145,10 +145,19 @@ fn key_of(PrepareId(id): PrepareId) -> Vec<u8> {
 /// Votes, unless a credit could fail or an intent is in the way.
 ///
 /// The key must exist, since listings and scans take its presence for granted without waiting for deposits.
-pub(super) fn open(asked: &StandingPrepare, tally: &mut Tally, books: &mut impl Books) -> Answer {
+pub(super) fn open(
+    asked: &StandingPrepare,
+    asked_at: u64,
+    tally: &mut Tally,
+    books: &mut impl Books,
+) -> Answer {
     let (mut list, work, time) = (List::read(tally, books), asked.work(), books.time());
     if let Some(place) = list.place_of(asked.id) {
         return Answer::Standing(list.all[place], Demand::None);
+    }
+    // This may be a late copy of the step, for a prepare that has been recovered since. That takes a whole term.
+    if time > asked_at.saturating_add(STANDING_TERM_NANOS) {
+        return Answer::Absent;
     }
     let claims = Claim::all(&work, false, tally, books);
     if list.all.len() >= MOST_IN_GROUP

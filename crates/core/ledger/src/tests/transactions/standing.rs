@@ -122,6 +122,14 @@ fn a_seal_stops_renewals_and_a_revival_allows_for_those_that_it_has_lost() {
 }
 
 #[test]
+fn a_late_copy_of_its_opening_does_not_bring_back_a_prepare_that_was_recovered() {
+    let mut group = shop();
+    let expiry = terms_in(&group.step(Step::Seal(ID))).expiry;
+    group.step(deposit((99, expiry), &[], true));
+    assert_eq!(Answer::of(&group.step(open())), Some(Answer::Absent));
+}
+
+#[test]
 fn a_recovery_leaves_out_a_credit_that_an_earlier_attempt_has_made() {
     let mut group = shop();
     let vote = group.step(prepare(200, [Op::add("balance", 1, None)])).time;

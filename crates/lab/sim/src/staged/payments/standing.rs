@@ -10,7 +10,7 @@ use crate::{
     simulation::Simulation,
     world::Packet,
 };
-use quillmark_ledger::{CREDIT_LIMIT, Step};
+use quillmark_ledger::{CREDIT_LIMIT, STANDING_TERM_NANOS, Step};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_proto::{Op, Statement, aborted::Reason, op::Kind, reply::Outcome};
 use quillmark_runtime::Payments;
@@ -187,6 +187,7 @@ fn credits_that_would_overflow_or_find_no_number_are_aborted() {
 #[test]
 fn a_payment_is_dated_after_a_read_that_came_before_its_prepare() {
     let mut simulation = sale(|it| it.has_neighbour = false);
+    simulation.nodes().for_each(|node| simulation.push_ledger_time(node, FAR_FUTURE));
     let (holder, [payer, _]) = simulation.far_payers();
     let is_opening = |it: &Packet| matches!(it, Packet::Step(.., step) if matches!(Step::of(step), Some(Step::Open(..))));
     let opening = simulation.capture(is_opening);
@@ -194,7 +195,7 @@ fn a_payment_is_dated_after_a_read_that_came_before_its_prepare() {
     simulation.run_for(20 * MILLISECOND);
     // Heartbeats would tell the holder of the time too.
     let heartbeats = simulation.capture(|it| matches!(it, Packet::ControlMessage(_)));
-    simulation.push_ledger_time(simulation.nodes_of(0)[0], FAR_FUTURE);
+    simulation.push_ledger_time(simulation.nodes_of(0)[0], FAR_FUTURE + STANDING_TERM_NANOS / 2);
     simulation.ask(on(0, Op::add("balance", 0, None)));
     simulation.run_for(10 * MILLISECOND);
     simulation.withhold_steps(move |from, it| from == holder && matches!(it, Step::Deposit(_)));
