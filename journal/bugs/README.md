@@ -557,3 +557,6 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 610 | [A cluster that started with its clocks ahead expired fresh history](610-clocks-ahead-at-a-start-expire-history.md) | fixed | `nothing_expires_early_though_all_nodes_start_with_clocks_that_are_days_ahead` | Downtime does not count towards `history keep` |
 | 611 | [A slow log that kept syncing was taken to have stalled](611-a-slow-log-was-taken-to-have-stalled.md) | fixed in part | `a_log_that_is_slow_has_not_stalled_and_one_that_hangs_has` | A slow log that hangs is noticed half a sync later |
 | 702 | [A retired node held up `cluster recover` for ever](702-retired-node-holds-up-recover.md) | fixed | `a_node_with_an_old_map_is_waited_for_unless_it_has_retired` | None |
+| 703 | [A late copy of `Open` brought back a standing prepare that had been recovered](703-late-opening.md) | fixed | `a_late_copy_of_its_opening_does_not_bring_back_a_prepare_that_was_recovered` | A group that takes over a second for a step gives none |
+| 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | open | None | |
+| 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | open | None | |
