@@ -199,6 +199,11 @@ impl ControlPlane {
         self.monitor.round_trips()
     }
 
+    /// The delays that stand in the apply pools of the neighbours that are fit.
+    pub fn backlogs(&self) -> BTreeMap<NodeId, Duration> {
+        self.monitor.backlogs()
+    }
+
     /// The frame filter for the network threads.
     pub fn frame_filter(&self) -> Arc<FrameFilter> {
         self.monitor.frame_filter().clone()

@@ -37,6 +37,8 @@ pub struct DiskReport {
     pub recent_sync: Duration,
     /// And recent reads of the state store.
     pub reads: ReadTimes,
+    /// The delay that stands in the apply pool.
+    pub backlog: Duration,
     /// Whether the disk is too full to take more data.
     pub is_full: bool,
     /// Whether it has taken entries that it had missed since the last report, or has yet to read its filters.

@@ -16,6 +16,8 @@ pub struct Heartbeat {
     pub(crate) acknowledged: u64,
     /// Or the longest recent read, if that took longer.
     pub(crate) recent_sync: Duration,
+    /// The delay that stands in the sender's apply pool.
+    pub(crate) backlog: Duration,
     pub(crate) report: Report,
     pub(crate) echo: Option<Echo>,
     /// The sender's monotonic clock.

@@ -218,6 +218,12 @@ impl Monitor {
         self.peers.values().filter_map(Peer::link).map(|it| (it.node, it.timing.base)).collect()
     }
 
+    /// The delays that stand in the apply pools of the neighbours that are fit. Nobody waits for the others.
+    pub fn backlogs(&self) -> BTreeMap<NodeId, Duration> {
+        let counts = |it: &Heartbeat| it.report.fitness == Fitness::Fit && !it.backlog.is_zero();
+        self.present().filter(|(_, it)| counts(it)).map(|(node, it)| (node, it.backlog)).collect()
+    }
+
     /// The hashes of the accounts that the local disk has no more room for.
     pub fn refused_accounts(&self) -> &[u64] {
         &self.refused_accounts
@@ -279,6 +285,7 @@ impl Monitor {
                     sequence: self.counter,
                     acknowledged: peer.acknowledged(),
                     recent_sync: self.condition.disk.latency(),
+                    backlog: self.condition.disk.backlog,
                     report: report.clone(),
                     echo,
                     sent_at: self.now.0,

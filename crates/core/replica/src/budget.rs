@@ -174,6 +174,8 @@ pub struct Budget {
     pub bookings: Bookings,
     /// How long work has had to wait.
     pub stalls: Stalls,
+    /// How long work waits for the apply pool, here and on the neighbours.
+    pub backlogs: quillmark_admission::Backlogs,
     /// What the feed is told.
     pub bulletin: quillmark_feed::Bulletin,
     /// The last group to book a large slot.

@@ -81,6 +81,10 @@ impl<T> Dispatcher<T> {
         }
     }
 
+    pub(crate) fn waiting(&self) -> usize {
+        self.shared.lock().ready.waiting()
+    }
+
     pub(crate) fn has_work_for_lane(&self) -> bool {
         self.ring_lane.get().is_some() && self.shared.lock().ready.workers_wanted() > 0
     }

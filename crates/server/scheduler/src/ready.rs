@@ -94,6 +94,11 @@ impl<T> ReadyQueue<T> {
         (0..2).for_each(|_| self.take_others(batch));
     }
 
+    /// The unhurried groups are left out, since they wait on purpose.
+    pub(crate) fn waiting(&self) -> usize {
+        self.quiet.len() + self.hot.len()
+    }
+
     /// How many workers it would be worth waking for what is queued.
     pub(crate) fn workers_wanted(&self) -> usize {
         self.wanted_for_quiet() + self.wanted_for_others()

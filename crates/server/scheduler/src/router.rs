@@ -55,6 +55,11 @@ impl<S, M: Send> Router<S, M> {
         self.delivery().update(self.0.groups.find_or_add(key), Mailbox::wake);
     }
 
+    /// How many groups wait for one of the pool's workers.
+    pub fn waiting_groups(&self) -> usize {
+        self.0.dispatcher.waiting()
+    }
+
     /// Looks at a group's state between turns; `None` if it has never had one.
     /// This waits for a turn under way, so a handler must not call it on its own pool.
     pub fn inspect<R>(&self, key: u64, look: impl FnOnce(&S) -> R) -> Option<R> {

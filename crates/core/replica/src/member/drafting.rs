@@ -204,7 +204,10 @@ impl<T> Member<T> {
         let is_next = self.drafted() + 1 == order.index;
         let draft =
             |applier: &mut Applier, context: Context<'_>| applier.draft_in_memory(context, &order);
-        match (is_next && !order.is_careful).then(|| self.in_place(bytes, draft, turn)).flatten() {
+        let may_try = is_next && !order.is_careful;
+        let drafted = may_try.then(|| self.in_place(bytes, draft, turn)).flatten();
+        self.lasting.needs_pool = drafted.is_none();
+        match drafted {
             Some(drafted) => self.take_draft(drafted, turn),
             None => turn.hand_to_applier(Task::Draft(order)),
         }

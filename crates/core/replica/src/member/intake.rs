@@ -47,10 +47,22 @@ impl<T> Member<T> {
             let message = format!("the leader cannot take this now: {complaint}");
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }
+        if self.lasting.needs_pool && !self.pools_admit(&waiting, turn) {
+            return turn.refuse(waiting.ticket, Refusal::busy(10_000));
+        }
         match rank.filter(|_| self.lacks_memory_for(&waiting, turn)) {
             Some(rank) => self.work.requests.defer(waiting, rank, turn),
             None => self.work.requests.enqueue(waiting),
         }
+    }
+
+    /// Once a write is in the log, every member must draft it, however late. So this is the last chance to refuse.
+    fn pools_admit(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> bool {
+        let members = self.consensus.membership().members().map(|it| it.node());
+        turn.group == METADATA_GROUP
+            || !self.consensus.is_leader()
+            || waiting.request.ends_work()
+            || turn.budget.backlogs.admit(members, turn.now)
     }
 
     /// What keeps the state store from a request. Nothing could answer one that waited there.

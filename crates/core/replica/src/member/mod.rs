@@ -95,6 +95,8 @@ struct Lasting {
     salvaged: Option<Box<[Receipt; 2]>>,
     /// Whether its copy is damaged, and waits to be replaced.
     is_condemned: bool,
+    /// Whether its latest draft or read needed the apply pool, as the next then probably will.
+    needs_pool: bool,
 }
 
 impl<T> Member<T> {

@@ -87,7 +87,9 @@ impl<T> Member<T> {
     fn run(&mut self, reading: Reading, turn: &mut Turn<'_, T>) {
         let read =
             |applier: &mut Applier, context: Context<'_>| applier.read_in_memory(context, &reading);
-        match self.in_place(reading.cost(), read, turn) {
+        let readout = self.in_place(reading.cost(), read, turn);
+        self.lasting.needs_pool = readout.is_none();
+        match readout {
             Some(readout) => self.take_readout(readout, turn),
             None => {
                 turn.budget.begin_applying(reading.cost());

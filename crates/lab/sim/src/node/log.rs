@@ -97,6 +97,8 @@ impl Simulation {
             is_store_strained: strain != Strain::None,
             is_store_stalled: strain == Strain::Stalled,
             has_given_way,
+            // Its appliers share no queue.
+            backlog: Duration::ZERO,
             reads: self.process(node).gauge.read_times(),
             oldest_unsynced: Duration::from_micros(now - oldest),
             recent_sync: Duration::from_micros(*recent.select_nth_unstable(RECENT_SYNCS / 2).1),

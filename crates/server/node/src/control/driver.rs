@@ -103,6 +103,7 @@ impl Driver {
             oldest_unsynced: health.oldest_unsynced,
             recent_sync: health.recent_sync,
             reads: self.gauge.read_times(),
+            backlog: self.node.budget.backlogs.own(self.node.clock.now()),
             is_full: room.is_full,
             is_catching_up: self.node.snapshots.was_catching_up()
                 || self.node.state.warming().is_warming(),
@@ -113,6 +114,7 @@ impl Driver {
         let Node { budget, transport, .. } = &*self.node;
         budget.stalls.set_syncs(self.coordinator.recent_syncs());
         budget.stalls.set_round_trips(self.coordinator.round_trips());
+        budget.backlogs.set_neighbours(self.coordinator.backlogs(), self.node.clock.now());
         budget.stalls.take_doubted().into_iter().for_each(|peer| transport.drop_side_links(peer));
         self.node.budget.set_disk_headroom(headroom_bytes);
         self.node.budget.set_last_disk_room(self.node.state.last_room_bytes());

@@ -31,6 +31,7 @@ impl Handler for ApplyWorker {
     ) -> Option<Instant> {
         let node = &*self.0;
         node.metrics.applier_turns.add(1);
+        node.budget.backlogs.observe(node.appliers.waiting_groups(), node.clock.now());
         let started = Instant::now();
         let reply_bytes = wiring::apply(node, &node.state, group, applier, &mut *inbox);
         if reply_bytes > 0 {
