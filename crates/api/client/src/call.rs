@@ -2,17 +2,21 @@
 
 use crate::{
     fresh_ids,
+    places::{Company, Place},
+    throttle,
     wire::{self, Tagged},
 };
 use bytes::Bytes;
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
 use std::time::Duration;
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::time::Instant;
 
 /// How often a call asks again while its group has no leader within reach, before jitter.
 const POLL: Duration = Duration::from_millis(25);
 /// The poll slows to this as an outage drags on.
 const SLOWEST_POLL: Duration = Duration::from_millis(250);
+/// A call that has had to wait is not sent in the last quarter of its time, or this if it is less.
+const TIME_TO_ANSWER: Duration = Duration::from_millis(500);
 const FIRST_BACKOFF: Duration = Duration::from_millis(1);
 
 /// On the wire a tag names the call and the copy, so that a late refusal is not mistaken for the
@@ -45,6 +49,8 @@ pub(crate) struct Flight {
     pub(crate) since: Instant,
     /// Whether it counts against its group's window on that node.
     pub(crate) has_credit: bool,
+    /// When it was sent, while it counts against its node's throttle.
+    pub(crate) throttled_since: Option<Instant>,
     pub(crate) is_relayed: bool,
 }
 
@@ -58,13 +64,15 @@ pub(crate) struct Call {
     /// Whether this client chose the id, and so knows of every copy that has it.
     has_chosen_id: bool,
     callback: Box<dyn FnOnce(Reply) + Send>,
-    permit: OwnedSemaphorePermit,
+    place: Place,
     began: Instant,
     pub(crate) group: u64,
     pub(crate) deadline: Instant,
     pub(crate) flight: Option<Flight>,
     /// Whether it waits for room in a window.
     pub(crate) is_held: bool,
+    /// The node in whose throttle it waits.
+    pub(crate) throttled_at: Option<u32>,
     /// Redirects followed since the last pause.
     pub(crate) hops: u8,
     /// Whether the latest refusal of any copy was BUSY, leaving aside redirects and the deadline.
@@ -89,7 +97,7 @@ impl Call {
         has_chosen_id: bool,
         group: u64,
         time_left: Duration,
-        permit: OwnedSemaphorePermit,
+        place: Place,
         callback: Box<dyn FnOnce(Reply) + Send>,
     ) -> Call {
         let began = Instant::now();
@@ -100,12 +108,13 @@ impl Call {
             postponed: None,
             has_chosen_id,
             callback,
-            permit,
+            place,
             began,
             group,
             deadline: began + time_left,
             flight: None,
             is_held: false,
+            throttled_at: None,
             hops: 0,
             found_busy: false,
             misunderstood: 0,
@@ -184,6 +193,19 @@ impl Call {
         self.times_forgotten += u8::from(is_forgotten);
     }
 
+    pub(crate) fn company(&self) -> Company {
+        self.place.company
+    }
+
+    pub(crate) fn throttle(&self, node: u32) -> throttle::Key {
+        (node, self.company() == Company::Crowd)
+    }
+
+    /// A copy that went to an overloaded node after this would only put the outcome in doubt.
+    pub(crate) fn last_chance(&self) -> Instant {
+        self.deadline - TIME_TO_ANSWER.min((self.deadline - self.began) / 4)
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.untagged.len()
     }
@@ -214,7 +236,7 @@ impl Call {
 
     pub(crate) fn answer(self, reply: Reply) {
         // Released first, so that the callback may submit the next request.
-        drop(self.permit);
+        drop(self.place);
         (self.callback)(Reply { tag: self.tag, ..reply });
     }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     Committed, ConnectError, Error, Map, NodeConnection, Options, Page, Transacted, call::Call,
-    driver, refresh::SharedMap, seeds::Seeds,
+    driver, places::{Counters, Place, Places}, refresh::SharedMap, seeds::Seeds,
 };
 use bytes::Bytes;
 use quillmark_proto::{
@@ -10,7 +10,7 @@ use quillmark_proto::{
     Reply, Request, limits, refusal::Reason,
 };
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 /// Nodes refuse a deadline over 60 s ahead. This leaves room for their clocks to be behind.
 pub(crate) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(55);
@@ -21,7 +21,7 @@ const NOW_HEAD_START: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Client {
     drivers: Arc<[mpsc::UnboundedSender<Call>]>,
-    in_flight: Arc<Semaphore>,
+    places: Arc<Places>,
     map: SharedMap,
     seeds: Seeds,
     pub(crate) options: Arc<Options>,
@@ -42,7 +42,7 @@ impl Client {
         let driver = |_| driver::spawn(seeds.clone(), map.clone(), options.clone());
         Ok(Client {
             drivers: (0..options.connections_per_node).map(driver).collect(),
-            in_flight: Arc::new(Semaphore::new(options.max_in_flight)),
+            places: Arc::new(Places::new(options.max_in_flight)),
             map,
             seeds,
             options,
@@ -200,10 +200,11 @@ impl Client {
     /// Like [`submit`](Client::submit), but waits: for room among those in flight, then the reply.
     pub async fn request(&self, mut request: Request) -> Reply {
         let time_left = self.settle_deadline(&mut request, self.options.clock.0());
-        let room = tokio::time::timeout(time_left, self.in_flight.clone().acquire_owned()).await;
+        let counters = Counters::of(&request, self.map.load().groups());
+        let room = tokio::time::timeout(time_left, self.places.take(&counters)).await;
         let writes = request.writes();
         let (sender, reply) = oneshot::channel();
-        self.start(request, room.ok().and_then(Result::ok), |reply| drop(sender.send(reply)));
+        self.start(request, room.ok(), |reply| drop(sender.send(reply)));
         let stopped = |_| Refusal::unanswered(writes, "the runtime stopped").into();
         reply.await.unwrap_or_else(stopped)
     }
@@ -219,17 +220,18 @@ impl Client {
     /// `done` must be quick: it runs on the client's task, or at once on this thread if the request
     /// is invalid or [`Options::max_in_flight`] is reached, which is `BUSY`.
     pub fn submit(&self, request: Request, done: impl FnOnce(Reply) + Send + 'static) {
-        self.start(request, self.in_flight.clone().try_acquire_owned().ok(), done);
+        let place = self.places.try_take(&Counters::of(&request, self.map.load().groups()));
+        self.start(request, place, done);
     }
 
     fn start(
         &self,
         mut request: Request,
-        permit: Option<OwnedSemaphorePermit>,
+        place: Option<Place>,
         done: impl FnOnce(Reply) + Send + 'static,
     ) {
         let tag = request.tag;
-        let Some(permit) = permit else {
+        let Some(place) = place else {
             return done(Reply { tag, ..Refusal::busy(0).into() });
         };
         let now = self.options.clock.0();
@@ -247,7 +249,7 @@ impl Client {
         }
         let group = self.map.load().group_of(&request.account);
         let driver = &self.drivers[(group % self.drivers.len() as u64) as usize];
-        let call = Call::new(request, chooses_id, group, time_left, permit, Box::new(done));
+        let call = Call::new(request, chooses_id, group, time_left, place, Box::new(done));
         if let Err(unsent) = driver.send(call) {
             unsent.0.give_up();
         }

@@ -1,5 +1,7 @@
 //! Where each call goes next, and when.
 
+mod throttling;
+
 use crate::{
     Options,
     answer::OTHER_CLUSTER,
@@ -12,6 +14,7 @@ use crate::{
     refresh::SharedMap,
     route::Route,
     seeds::Seeds,
+    throttle::{self, Throttle},
     windows::{Key, Windows},
 };
 use quillmark_proto::{Refusal, Reply, ReplyBatch, refusal::Reason, reply::Outcome};
@@ -24,7 +27,7 @@ const HOPS: u8 = 2;
 /// That an operation is of no known kind is final only when it has been said this many times in a row.
 const OPINIONS: u8 = 3;
 
-/// Every open call is in flight, paused, or held by a window.
+/// Every open call is in flight, paused, or held by a window or a throttle.
 pub(crate) struct Dispatcher {
     calls: FxHashMap<u64, Call>,
     last_id: u64,
@@ -35,6 +38,7 @@ pub(crate) struct Dispatcher {
     links: Links,
     map: SharedMap,
     windows: Windows,
+    throttles: FxHashMap<throttle::Key, Throttle>,
     offers: Offers,
     options: Arc<Options>,
 }
@@ -51,6 +55,7 @@ impl Dispatcher {
             links,
             map,
             windows: Windows::default(),
+            throttles: FxHashMap::default(),
             offers: Offers::default(),
             options,
         }
@@ -92,6 +97,7 @@ impl Dispatcher {
             }
             Event::Closed(closure) => self.handle_closure(node, &closure, now),
         }
+        [false, true].into_iter().for_each(|crowds| self.send_throttled((node, crowds), now));
     }
 
     pub(crate) fn handle_time(&mut self, now: Instant) {
@@ -115,6 +121,11 @@ impl Dispatcher {
         let Some(mut call) = self.calls.remove(&id) else { return };
         if let Some(flight) = call.flight.filter(|_| call.awaits(copy)) {
             self.links.answered(flight);
+            self.note_answer(&call, flight, &reply, now);
+        }
+        // A late refusal of an earlier copy leaves it waiting.
+        if reply.refusal().is_none_or(|it| call.is_asking_for_id() && !it.fresh_id.is_empty()) {
+            self.leave_throttle(id, &mut call);
         }
         match reply.refusal() {
             Some(refusal) => self.offers.note(refusal, now),
@@ -166,7 +177,7 @@ impl Dispatcher {
             Reason::NotLeader => self.redirect(node, &why, id, call, now),
             Reason::Busy if self.waits_out_busy(&call) => {
                 let asked = Duration::from_micros(why.retry_after_micros.into());
-                let pause = call.next_backoff(now).max(asked);
+                let pause = self.pause_after_busy(node, &mut call, asked, now);
                 self.pause(id, call, Route::Leader, pause, now);
             }
             Reason::OutcomeUnknown | Reason::Unspecified => {
@@ -251,9 +262,11 @@ impl Dispatcher {
         let held_too_long = self.calls.extract_if(|_, call| call.is_held && now >= call.deadline);
         held_too_long.for_each(|(_, call)| call.give_up());
         self.windows.tick(now).into_iter().for_each(|key| self.send_held(key, now));
+        self.tick_throttles(now);
     }
 
     fn return_credit(&mut self, call: &mut Call) {
+        self.return_room(call);
         if let Some(flight) = &mut call.flight
             && mem::take(&mut flight.has_credit)
         {
@@ -296,13 +309,32 @@ impl Dispatcher {
                 self.calls.insert(id, call);
                 return;
             }
+            let is_throttled = route == Route::Leader
+                && !is_relayed
+                && window.is_none()
+                && self.options.follow_windows
+                && self.options.retry_busy
+                && !call.may_have_written();
+            let key = call.throttle(node);
+            let mut throttle =
+                is_throttled.then(|| self.throttles.entry(key).or_insert_with(|| Throttle::new(now)));
+            if let Some(full) = throttle.as_mut().filter(|it| !it.limit.has_room()) {
+                full.hold(id, call.company());
+                (call.flight, call.throttled_at) = (None, Some(node));
+                self.calls.insert(id, call);
+                return;
+            }
             self.last_flight += 1;
             let (number, has_credit) = (self.last_flight, window.is_some());
-            let flight = Flight { node, number, since: now, has_credit, is_relayed };
+            let throttled_since = is_throttled.then_some(now);
+            let flight = Flight { node, number, since: now, has_credit, throttled_since, is_relayed };
             let is_unhurried = window.as_ref().is_some_and(|window| window.is_deep());
             if self.links.send(node, call.launch(id, flight, is_unhurried), is_relayed) {
                 if let Some(window) = window {
                     window.take_credit();
+                }
+                if let Some(throttle) = throttle {
+                    throttle.limit.open(now);
                 }
                 self.calls.insert(id, call);
                 return;

@@ -21,6 +21,7 @@
 //! to each node it has needed. The driver's *dispatcher* picks the node, and sends further copies of
 //! the request until one is answered or the deadline passes. It keeps to the *window* that a node gives
 //! for a busy group, so requests that would only be refused never leave this process.
+//! A *throttle* for each node does the same when the whole node has too much work.
 //! If the leader stays out of this process's reach, the copies are *relayed* by another node,
 //! or by a seed. So one forwarded port is enough for requests.
 
@@ -34,6 +35,7 @@ mod feed;
 mod fresh_ids;
 mod hints;
 mod init;
+mod limit;
 mod link;
 mod links;
 mod map;
@@ -41,11 +43,13 @@ mod node;
 mod options;
 mod overdue;
 mod patience;
+mod places;
 mod refresh;
 mod relay;
 mod route;
 mod seeds;
 mod statement;
+mod throttle;
 mod transfer;
 mod windows;
 mod wire;

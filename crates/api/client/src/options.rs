@@ -10,9 +10,11 @@ pub struct Options {
     pub timeout: Duration,
     /// Each is served by its own task. One group's requests always share a connection.
     pub connections_per_node: usize,
-    /// The most requests that may await an answer at once.
+    /// The most requests that may await an answer at once. An eighth as many again are allowed to
+    /// groups that have hardly any open, so that one busy account cannot shut the others out.
     pub max_in_flight: usize,
-    /// Whether to back off and try again when a node is busy, rather than say so at once.
+    /// Whether to back off and try again when a node is busy, rather than say so at once. With
+    /// this, requests also wait here while a node has more from this client than it serves promptly.
     pub retry_busy: bool,
     /// Whether to keep to the windows that nodes give for busy groups. Requests beyond one wait
     /// here, or without `retry_busy` are refused here. Turn it off only to test a node.

@@ -119,8 +119,9 @@ impl Connections {
     async fn open(address: Address) -> Result<Connections> {
         Ok(match address {
             Address::Quillmark { seeds, options, is_unary, retries_busy: retry_busy } => {
-                // Every BUSY comes from a node or its windows. Deadlines bound what waits.
-                let options = Options { retry_busy, max_in_flight: 1 << 24, ..*options };
+                // A load that ignores windows tests the node, so every BUSY must come from there.
+                let max_in_flight = if options.follow_windows { options.max_in_flight } else { 1 << 24 };
+                let options = Options { retry_busy, max_in_flight, ..*options };
                 let client = Client::connect(seeds, options).await?;
                 match is_unary {
                     true => Connections::Unary(Unary::connect(client).await?),

@@ -1,0 +1,200 @@
+//! How many calls to keep open at one node. Free of I/O and clocks.
+//!
+//! This is congestion control, by delay and by `BUSY`. A call that waits here costs the cluster nothing, and can
+//! always be refused. One that waits in a socket or a node takes memory, and may end with an unknown outcome.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Before anything is known, and after a second in which the limit held nothing back.
+const INITIAL: u32 = 1_024;
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+/// The limit is reviewed once an interval has lasted this long, and has so many answers.
+const INTERVAL: Duration = Duration::from_millis(20);
+const LEAST_ANSWERS: u32 = 8;
+/// For so long after it has fallen, it rises only slowly.
+const CAUTION: Duration = Duration::from_millis(200);
+/// It falls if more than one answer in so many is `BUSY`.
+const TOLERATED_BUSY: u32 = 8;
+
+/// What the limit aims for.
+#[derive(Clone, Copy)]
+pub(crate) struct Aim {
+    /// It falls no further.
+    least: u32,
+    /// How much longer than on an empty node a call may take.
+    queueing: Duration,
+}
+
+impl Aim {
+    /// While every call can be served in time, only deadlines need guarding.
+    pub(crate) const THROUGHPUT: Aim = Aim { least: 64, queueing: Duration::from_millis(200) };
+    /// Once calls must be refused anyway, a longer queue serves no more of them.
+    pub(crate) const LATENCY: Aim = Aim { least: 8, queueing: Duration::from_millis(30) };
+}
+
+pub(crate) struct Limit {
+    size: u32,
+    open: u32,
+    /// The mean latency when few calls were open, or any lower one since.
+    unloaded: Option<Duration>,
+    /// Answers to what was sent before this say nothing of the present size.
+    lowered_at: Instant,
+    reached_at: Instant,
+    was_slow: bool,
+    interval: Interval,
+}
+
+struct Interval {
+    began: Instant,
+    most_open: u32,
+    served: u32,
+    latencies: Duration,
+    busy: u32,
+}
+
+impl Interval {
+    fn new(began: Instant, most_open: u32) -> Interval {
+        Interval { began, most_open, served: 0, latencies: Duration::ZERO, busy: 0 }
+    }
+}
+
+impl Limit {
+    pub(crate) fn new(now: Instant) -> Limit {
+        Limit {
+            size: INITIAL,
+            open: 0,
+            unloaded: None,
+            lowered_at: now,
+            reached_at: now,
+            was_slow: false,
+            interval: Interval::new(now, 0),
+        }
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.open < self.size
+    }
+
+    pub(crate) fn open(&mut self, now: Instant) {
+        if now - self.reached_at >= FORGOTTEN_AFTER {
+            self.size = INITIAL.max(self.open * 2);
+            self.reached_at = now;
+        }
+        self.open += 1;
+        self.interval.most_open = self.interval.most_open.max(self.open);
+        if !self.has_room() {
+            self.reached_at = now;
+        }
+    }
+
+    pub(crate) fn close(&mut self) {
+        self.open -= 1;
+    }
+
+    /// Notes that a copy has been served, or refused as `BUSY`.
+    pub(crate) fn observe(&mut self, sent_at: Instant, is_busy: bool, aim: Aim, now: Instant) {
+        if sent_at < self.lowered_at {
+            return;
+        }
+        let it = &mut self.interval;
+        match is_busy {
+            true => it.busy += 1,
+            false => (it.served, it.latencies) = (it.served + 1, it.latencies + (now - sent_at)),
+        }
+        // Refusals come back at once, so a limit that is a little too high would bring a great many in an interval.
+        let is_urgent = it.busy > it.served && it.busy * TOLERATED_BUSY > self.size;
+        if (is_urgent || now - it.began >= INTERVAL) && it.served + it.busy >= LEAST_ANSWERS {
+            self.review(aim, now);
+        }
+    }
+
+    fn review(&mut self, aim: Aim, now: Instant) {
+        let Interval { most_open, served, latencies, busy, .. } = self.interval;
+        self.interval = Interval::new(now, self.open);
+        let latency = latencies.checked_div(served);
+        if let Some(latency) = latency {
+            let earlier = self.unloaded.filter(|_| most_open > aim.least);
+            self.unloaded = Some(earlier.map_or(latency, |it| it.min(latency)));
+        }
+        let (latency, unloaded) = (latency.unwrap_or_default(), self.unloaded.unwrap_or_default());
+        let allowed = aim.queueing.max(unloaded / 2);
+        let (queueing, was_slow) = (latency.saturating_sub(unloaded), self.was_slow);
+        self.was_slow = queueing > allowed;
+        let kept = if busy * TOLERATED_BUSY > served + busy {
+            0.8
+        } else if queueing <= allowed {
+            if most_open >= self.size {
+                let is_far_off = queueing < allowed / 4 && now - self.lowered_at >= CAUTION;
+                self.size += 1 + self.size / if is_far_off { 2 } else { 16 };
+            }
+            return;
+        } else if was_slow {
+            (unloaded + allowed).div_duration_f64(latency).clamp(0.5, 0.9)
+        } else {
+            return; // One stall makes one interval slow.
+        };
+        self.size = aim.least.max((f64::from(self.size.min(most_open)) * kept) as u32);
+        (self.lowered_at, self.reached_at) = (now, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::VecDeque;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// A node that serves 20 calls a millisecond, each after at least `millis`, and refuses what it has no `room` for.
+    /// Returns how many it served and refused in the last 5 s of 15, and their median latency.
+    fn flood(clients: usize, millis: impl Fn(u32) -> u32, room: usize) -> (usize, usize, Duration) {
+        let mut now = Instant::now();
+        let mut limits = Vec::from_iter((0..clients).map(|_| Limit::new(now)));
+        let (mut queue, mut latencies, mut refused) = (VecDeque::new(), Vec::new(), 0);
+        for tick in 0..15_000 {
+            if tick == 10_000 {
+                (latencies, refused) = (Vec::new(), 0);
+            }
+            let mut turned_away = Vec::new();
+            for client in (0..clients).map(|it| (it + tick as usize) % clients) {
+                while limits[client].has_room() {
+                    limits[client].open(now);
+                    match queue.len() < room {
+                        true => queue.push_back((client, now)),
+                        false => turned_away.push((client, now)),
+                    }
+                }
+            }
+            now += MILLISECOND;
+            refused += turned_away.len();
+            let least = millis(tick) * MILLISECOND;
+            let served = (0..20).map_while(|_| queue.pop_front_if(|it| now - it.1 >= least));
+            let answers = served.map(|it| (it, false));
+            for ((client, sent_at), is_busy) in
+                answers.chain(turned_away.into_iter().map(|it| (it, true)))
+            {
+                limits[client].close();
+                limits[client].observe(sent_at, is_busy, Aim::LATENCY, now);
+                latencies.extend((!is_busy).then(|| now - sent_at));
+            }
+        }
+        latencies.sort();
+        (latencies.len(), refused, latencies[latencies.len() / 2])
+    }
+
+    #[test]
+    fn floods_keep_a_node_full_and_its_queue_short() {
+        for (clients, room) in [(1, usize::MAX), (1, 448), (12, 448), (12, 2_000)] {
+            let outcome @ (served, refused, median) = flood(clients, |_| 3, room);
+            assert!(served >= 95_000 && refused < served / 2, "{clients}, {room}: {outcome:?}");
+            assert!(median <= 100 * MILLISECOND, "{clients}, {room}: {outcome:?}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_has_become_slow_without_being_full_is_filled_again() {
+        let (served, ..) = flood(1, |tick| if tick < 1_000 { 3 } else { 100 }, usize::MAX);
+        assert!(served >= 85_000, "{served}");
+    }
+}

@@ -1,0 +1,125 @@
+//! The calls that wait for room at one node, and the order in which they go. Free of I/O and clocks.
+//!
+//! They go oldest first for as long as that serves them all. Once many run out of time, the newest go
+//! first (adaptive LIFO), so that as many are served, and those have hardly waited.
+
+use crate::{
+    limit::{Aim, Limit},
+    places::Company,
+};
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::Instant;
+
+/// Calls are being shed while more than one in so many runs out of time here.
+const TOLERATED_DROPS: f32 = 6.0;
+/// The time in which the counts of those fall to 1/e.
+const MEMORY: Duration = Duration::from_millis(250);
+/// The retry budget: a prompt retry costs this many calls that were served, and so many can be saved up.
+const RETRY_PRICE: u32 = 5;
+const SAVED_RETRIES: u32 = 256;
+
+/// A node, and whether the calls are those of crowded groups. Their delays and refusals must not hold the rest back.
+pub(crate) type Key = (u32, bool);
+
+pub(crate) struct Throttle {
+    pub(crate) limit: Limit,
+    /// The ids of the calls that are alone in their groups, and of the rest. Ids rise with time.
+    waiting: [BTreeSet<u64>; 2],
+    sent: f32,
+    dropped: f32,
+    faded_at: Instant,
+    retry_credit: u32,
+}
+
+impl Throttle {
+    pub(crate) fn new(now: Instant) -> Throttle {
+        Throttle {
+            limit: Limit::new(now),
+            waiting: Default::default(),
+            sent: 0.0,
+            dropped: 0.0,
+            faded_at: now,
+            retry_credit: SAVED_RETRIES * RETRY_PRICE,
+        }
+    }
+
+    pub(crate) fn hold(&mut self, call: u64, company: Company) {
+        self.line(company).insert(call);
+    }
+
+    /// Takes out a call that has waited for as long as it can.
+    pub(crate) fn shed(&mut self, call: u64, company: Company) {
+        self.dropped += f32::from(self.line(company).remove(&call));
+    }
+
+    /// Takes out a call that an earlier copy has ended.
+    pub(crate) fn withdraw(&mut self, call: u64, company: Company) {
+        self.line(company).remove(&call);
+    }
+
+    /// The next call, if there is room for one.
+    pub(crate) fn release(&mut self) -> Option<u64> {
+        let (has_room, is_shedding) = (self.limit.has_room(), self.is_shedding());
+        let [alone, others] = &mut self.waiting;
+        // Until calls are shed, none may be starved by those that are alone.
+        let is_overtaken = !is_shedding && others.first().is_some_and(|it| Some(it) < alone.first());
+        let line = if alone.is_empty() || is_overtaken { others } else { alone };
+        has_room.then(|| if is_shedding { line.pop_last() } else { line.pop_first() })?
+    }
+
+    /// Notes that a copy has been served, or refused as `BUSY`.
+    pub(crate) fn observe(&mut self, sent_at: Instant, is_busy: bool, now: Instant) {
+        if !is_busy {
+            self.sent += 1.0;
+            self.retry_credit = (self.retry_credit + 1).min(SAVED_RETRIES * RETRY_PRICE);
+        }
+        let aim = if self.is_shedding() { Aim::LATENCY } else { Aim::THROUGHPUT };
+        self.limit.observe(sent_at, is_busy, aim, now);
+    }
+
+    /// Pays for a prompt retry after `BUSY`, if the budget allows one.
+    pub(crate) fn pay_for_retry(&mut self) -> bool {
+        self.retry_credit.checked_sub(RETRY_PRICE).map(|left| self.retry_credit = left).is_some()
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant) {
+        let kept = (-(now - self.faded_at).div_duration_f32(MEMORY)).exp();
+        (self.sent, self.dropped, self.faded_at) = (self.sent * kept, self.dropped * kept, now);
+    }
+
+    fn is_shedding(&self) -> bool {
+        self.dropped >= 1.0 && self.dropped * TOLERATED_DROPS > self.sent + self.dropped
+    }
+
+    fn line(&mut self, company: Company) -> &mut BTreeSet<u64> {
+        &mut self.waiting[usize::from(company != Company::Alone)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_go_first_unless_calls_are_being_shed() {
+        let now = Instant::now();
+        let mut throttle = Throttle::new(now);
+        (1..=9).for_each(|call| throttle.hold(call, Company::Some));
+        (10..=11).for_each(|call| throttle.hold(call, Company::Alone));
+        throttle.hold(12, Company::Some);
+        assert_eq!([(); 2].map(|()| throttle.release()), [Some(1), Some(2)]);
+        throttle.shed(3, Company::Some);
+        assert_eq!([(); 4].map(|()| throttle.release().unwrap()), [11, 10, 12, 9]);
+        throttle.tick(now + Duration::from_secs(1));
+        assert_eq!(throttle.release(), Some(4));
+    }
+
+    #[test]
+    fn prompt_retries_are_earned_by_calls_that_are_served() {
+        let now = Instant::now();
+        let mut throttle = Throttle::new(now);
+        assert_eq!((0..1_000).filter(|_| throttle.pay_for_retry()).count(), 256);
+        (0..100).for_each(|_| throttle.observe(now, false, now));
+        assert_eq!((0..1_000).filter(|_| throttle.pay_for_retry()).count(), 20);
+    }
+}
