@@ -37,6 +37,7 @@ var final = map[wire.Refusal_Reason]error{
 // All have one id and one deadline. So at most one runs, and any answer is that of all.
 type call struct {
 	cluster *cluster
+	retries *retryBudget
 	request *wire.Request
 	writes  bool
 	// If this is a request for an id, the write that is to have it. That has not been sent.
@@ -81,11 +82,17 @@ func (c *Client) send(ctx context.Context, account string, ops ...Op) (*wire.Rep
 	if proto.Size(request) > maxRequestBytes {
 		return nil, because(ErrInvalid, "a request may take 256 KiB at most")
 	}
+	giveBack, err := c.places.take(ctx, request, end.Add(-allowed/4), c.closed)
+	if err != nil {
+		return nil, err
+	}
+	defer giveBack()
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
 	newCall := func(request *wire.Request) *call {
 		return &call{
 			cluster:    c.cluster,
+			retries:    &c.retries,
 			request:    request,
 			lastChance: end.Add(-2 * grace),
 			patience:   shorter(maxPatience, longer(minPatience, allowed/3)),
@@ -147,6 +154,7 @@ func (c *call) run(ctx context.Context, closed <-chan struct{}) (*wire.Reply, er
 		if it.node == nil {
 			wait = 0
 		} else if it.refused == nil {
+			c.retries.earn()
 			return it.reply, nil
 		} else if c.postponed != nil && it.refused.freshID != nil {
 			c.closeCopy(it)
@@ -204,6 +212,8 @@ func (c *call) noteRefusal(it outcome) error {
 	case c.mayHaveRun():
 	case final[refused.reason] != nil:
 		return because(final[refused.reason], refused.message)
+	case refused.reason == wire.Refusal_BUSY && !c.retries.pay():
+		c.pause = longestPause
 	case refused.freshID != nil:
 		c.request = proto.Clone(c.request).(*wire.Request)
 		c.request.RequestId = refused.freshID

@@ -28,6 +28,8 @@ type Options struct {
 type Client struct {
 	cluster *cluster
 	timeout time.Duration
+	places  *places
+	retries retryBudget
 	closed  chan struct{}
 	closing sync.Once
 }
@@ -35,7 +37,7 @@ type Client struct {
 // Connect waits until any of the addresses, each a host:port, answers.
 // The client uses no others, and belongs for good to the cluster that it first reaches.
 func Connect(ctx context.Context, addresses []string, options Options) (*Client, error) {
-	c := &Client{timeout: options.Timeout, closed: make(chan struct{})}
+	c := &Client{timeout: options.Timeout, places: newPlaces(), closed: make(chan struct{})}
 	if c.timeout == 0 {
 		c.timeout = 5 * time.Second
 	}

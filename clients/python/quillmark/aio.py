@@ -1,6 +1,7 @@
 """The client for asyncio."""
 
 import asyncio
+import functools
 import os
 import random
 import time
@@ -22,6 +23,7 @@ from .history import Time
 from .links import Links
 from .node import M, Node, has_inherited_grpc
 from .ops import Send
+from .places import Places, RetryBudget
 from .routing import Map
 
 REFRESH_SECONDS, LONGEST_REFRESH_SECONDS = 2.0, 10.0
@@ -30,6 +32,8 @@ VERDICT_SECONDS = 5.0
 MAX_TIMEOUT_SECONDS = 55.0
 # A node that has not told the time by then may be stopped, so the next is asked too.
 NOW_HEAD_START_SECONDS = 0.5
+# The least pause after BUSY once the retry budget is spent.
+SLOW_RETRY_SECONDS = 0.1
 MAX_REQUEST_BYTES = 256 << 10
 
 
@@ -63,6 +67,7 @@ class AsyncClient(Calls):
         self._links = Links(addresses, credentials)
         self._ration = Ration()
         self._offers = Offers()
+        self._places, self._retries = Places(), RetryBudget()
         self._refresh: asyncio.Task[None] | None = None
         self._lookout: asyncio.Task[None] | None = None
 
@@ -111,8 +116,14 @@ class AsyncClient(Calls):
             raise errors.Invalid("a request may take 256 KiB at most")
 
         call = Call(timeout)
+        run = functools.partial(self._run, request, call, is_write, timeout)
+        return await self._places.run(request, call.last_chance, run)
+
+    async def _run(
+        self, request: wire.Request, call: Call, is_write: bool, timeout: float
+    ) -> wire.Reply:
         if is_write and self._offers.are_expected():
-            await self._ask_for_id(request, timeout)
+            await self._ask_for_id(request, call.end - time.monotonic())
         try:
             return await self._see_through(request, call, is_write, timeout)
         finally:
@@ -137,6 +148,7 @@ class AsyncClient(Calls):
             raise RuntimeError("this client is in use on another event loop: make one for each")
         self._loop, self._refresh, self._lookout = loop, None, None
         self._links.clear()
+        self._places = Places()
         self._keep_looking()
 
     def _keep_looking(self) -> None:
@@ -196,6 +208,8 @@ class AsyncClient(Calls):
             if call.was_held and not may_have_run and time.monotonic() > call.last_chance:
                 break
             backoff = random.uniform(0, min(0.001 * 2**tries, 0.1)) if tries else 0
+            if refusal.reason == refusal.BUSY and not may_have_run and not self._retries.pay():
+                backoff = SLOW_RETRY_SECONDS * random.uniform(1, 2)
             if has_no_room and tries > 1:
                 backoff = max(backoff, self._links.busy_seconds(self._candidates(request)))
             await asyncio.sleep(min(max(backoff, refusal.retry_after_micros / 1e6), left))
@@ -203,6 +217,7 @@ class AsyncClient(Calls):
                 break
             tries = min(tries + 1, 10)
         if call.answer:
+            self._retries.earn()
             if call.answer.HasField("aborted"):
                 raise _aborted(call.answer)
             return call.answer

@@ -7,6 +7,7 @@ import * as errors from "./errors.js";
 import { requestForId } from "./fresh-ids.js";
 import { ReplySchema, type Request, RequestSchema } from "./generated/quillmark_pb.js";
 import type { Node, Refusal } from "./node.js";
+import type { RetryBudget } from "./places.js";
 import { aborted, buffer, type Done, writes } from "./requests.js";
 
 /** The deadline is this long before the call ends, so that a node's last word can still arrive. */
@@ -30,6 +31,7 @@ const FINAL: Partial<Record<Refusal["reason"], typeof errors.QuillmarkError>> = 
 /** All copies have one id and one deadline. So at most one runs, and any answer is that of all. */
 export class Call {
   readonly #cluster: Cluster;
+  readonly #retries: RetryBudget;
   readonly #request: Request;
   readonly #isWrite: boolean;
   readonly #graceMs: number;
@@ -51,11 +53,13 @@ export class Call {
 
   constructor(
     cluster: Cluster,
+    retries: RetryBudget,
     request: Request,
     timeoutMs: number,
     settle: (outcome: Done | Error) => void,
   ) {
     this.#cluster = cluster;
+    this.#retries = retries;
     this.#request = request;
     this.#settle = settle;
     this.#isWrite = request.ops.some(writes);
@@ -72,8 +76,15 @@ export class Call {
     if (this.#isAskingForId) this.#bytes = encode(requestForId(request));
   }
 
+  /** Ends it as `Busy` unless it is sent within `ms`. */
+  expireUnsent(ms: number): void {
+    const why = "this client had more calls than it could send in time: this one was not sent";
+    this.#timer = setTimeout(() => this.#fail(errors.Busy, why), ms);
+  }
+
   /** Sends a copy, and sees to it that more follow until the call has ended. */
   send(): void {
+    clearTimeout(this.#timer);
     if (this.#timeToSend() <= 0) {
       this.#awaitLastWords();
       return;
@@ -91,6 +102,7 @@ export class Call {
       if (!(read instanceof Error || "results" in read)) this.#refused(node, read);
       else if (asksForId) this.#stopAskingForId();
       else this.#end(read);
+      if (!("reason" in outcome)) this.#retries.earn();
     });
     this.#open.set(node, cancel);
     const sentAt = performance.now();
@@ -156,6 +168,7 @@ export class Call {
       const advice = "check that this machine's clock is not behind the nodes' clocks";
       this.#fail(errors.NotRun, `the cluster says that the deadline has passed: ${advice}`);
     } else {
+      if (reason === "BUSY" && !this.#retries.pay()) this.#pauseMs = LONGEST_PAUSE_MS;
       if (freshId) this.#bytes = encode({ ...this.#request, requestId: freshId });
       this.#sendLater();
     }

@@ -11,6 +11,7 @@ import { type Change, changes, type Period, pastValue } from "./history.js";
 import { Node } from "./node.js";
 import * as ops from "./ops.js";
 import { Pacer } from "./pacer.js";
+import { Places, RetryBudget } from "./places.js";
 import type { Committed, Entry, Leg, Send, Transacted } from "./requests.js";
 import { request, result, runOne, soleResult, transaction } from "./requests.js";
 import { type Paid, pay, type Transfer } from "./transfer.js";
@@ -35,6 +36,8 @@ export class Client {
   readonly #timeoutMs: number;
   readonly #calls = new Set<Call>();
   readonly #pacer = new Pacer();
+  readonly #places = new Places();
+  readonly #retries = new RetryBudget();
   #isClosed = false;
 
   private constructor(cluster: Cluster, timeoutMs: number) {
@@ -150,13 +153,20 @@ export class Client {
     return (request) =>
       new Promise((resolve, reject) => {
         if (this.#isClosed) throw new Closed("the client is closed");
-        const call = new Call(this.#cluster, request, allowedMs, (outcome) => {
+        const call = new Call(this.#cluster, this.#retries, request, allowedMs, (outcome) => {
           this.#calls.delete(call);
+          // Later, since a call may end as it starts, and so may each that gets its place.
+          queueMicrotask(() => leave());
           if (outcome instanceof Error) reject(outcome);
           else resolve(outcome);
         });
         this.#calls.add(call);
-        this.#pacer.run(() => this.#calls.has(call) && call.send());
+        let hasPlace = false;
+        const leave = this.#places.enter(request, () => {
+          hasPlace = true;
+          this.#pacer.run(() => this.#calls.has(call) && call.send());
+        });
+        if (!hasPlace) call.expireUnsent(allowedMs * 0.7);
       });
   }
 }

@@ -117,3 +117,13 @@ test("a lost socket is freed", async (context) => {
   }
   assert.ok(kept() <= 3, `${kept()} sockets are kept`);
 });
+
+test("calls beyond one account's bound wait unsent, and hold up no other account", async (context) => {
+  const { client, node, requests } = await connect(context);
+  const put = (account: string) => client.put(account, "k", "v").catch((error) => error);
+  const calls = [...Array.from({ length: 600 }, () => put("merchant")), put("alice")];
+  while (requests.length < 513) await once(node, "execute");
+  client.close();
+  const wereSent = (await Promise.all(calls)).map((it) => it instanceof OutcomeUnknown);
+  assert.deepEqual(wereSent, [...Array(512).fill(true), ...Array(88).fill(false), true]);
+});

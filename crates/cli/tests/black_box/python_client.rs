@@ -301,6 +301,11 @@ async fn a_fresh_id_is_taken_unless_the_write_may_have_run() {
 }
 
 #[tokio::test]
+async fn calls_beyond_the_bounds_wait_unsent_and_hold_up_no_other_account() {
+    run(&mut python("clients/python/tests/many_calls.py")).await.succeeds();
+}
+
+#[tokio::test]
 async fn calls_that_queue_behind_a_window_are_done_or_busy() {
     run(&mut python("clients/python/tests/queue_behind_a_window.py")).await.succeeds();
 }
