@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Before anything is known, and after a second in which the limit held nothing back.
-const INITIAL: u32 = 1_024;
+const INITIAL: u32 = 128;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 /// The limit is reviewed once an interval has lasted this long, and has so many answers.
 const INTERVAL: Duration = Duration::from_millis(20);
@@ -19,25 +19,34 @@ const TOLERATED_BUSY: u32 = 8;
 
 /// What the limit aims for.
 #[derive(Clone, Copy)]
-pub(crate) struct Aim {
-    /// It falls no further.
-    least: u32,
-    /// How much longer than on an empty node a call may take.
-    queueing: Duration,
+pub(crate) enum Aim {
+    /// While every call can be served in time, only deadlines need guarding.
+    Throughput,
+    /// Once calls must be refused anyway, a longer queue serves no more of them.
+    Latency,
 }
 
 impl Aim {
-    /// While every call can be served in time, only deadlines need guarding.
-    pub(crate) const THROUGHPUT: Aim = Aim { least: 64, queueing: Duration::from_millis(200) };
-    /// Once calls must be refused anyway, a longer queue serves no more of them.
-    pub(crate) const LATENCY: Aim = Aim { least: 8, queueing: Duration::from_millis(30) };
+    /// The limit falls no further.
+    fn least(self) -> u32 {
+        [64, 8][self as usize]
+    }
+
+    /// How much longer than on an empty node a call may take.
+    fn queueing(self) -> Duration {
+        Duration::from_millis([200, 40][self as usize])
+    }
 }
 
 pub(crate) struct Limit {
     size: u32,
     open: u32,
-    /// The mean latency when few calls were open, or any lower one since.
-    unloaded: Option<Duration>,
+    /// For each aim, the mean latency when no more than its least were open, or any lower one since.
+    unloaded: Option<[Duration; 2]>,
+    /// A moving average.
+    latency: Duration,
+    /// Until the limit first falls, it doubles in each round trip.
+    is_starting: bool,
     /// Answers to what was sent before this say nothing of the present size.
     lowered_at: Instant,
     reached_at: Instant,
@@ -65,6 +74,8 @@ impl Limit {
             size: INITIAL,
             open: 0,
             unloaded: None,
+            latency: Duration::ZERO,
+            is_starting: true,
             lowered_at: now,
             reached_at: now,
             was_slow: false,
@@ -79,7 +90,7 @@ impl Limit {
     pub(crate) fn open(&mut self, now: Instant) {
         if now - self.reached_at >= FORGOTTEN_AFTER {
             self.size = INITIAL.max(self.open * 2);
-            self.reached_at = now;
+            (self.reached_at, self.is_starting) = (now, true);
         }
         self.open += 1;
         self.interval.most_open = self.interval.most_open.max(self.open);
@@ -88,12 +99,24 @@ impl Limit {
         }
     }
 
+    /// How long calls have lately taken.
+    pub(crate) fn latency(&self) -> Duration {
+        self.latency
+    }
+
     pub(crate) fn close(&mut self) {
         self.open -= 1;
     }
 
     /// Notes that a copy has been served, or refused as `BUSY`.
     pub(crate) fn observe(&mut self, sent_at: Instant, is_busy: bool, aim: Aim, now: Instant) {
+        if !is_busy {
+            let latency = now - sent_at;
+            self.latency = (self.latency * 15 + latency) / 16;
+            let unloaded = self.unloaded.get_or_insert([latency; 2])[aim as usize];
+            let is_prompt = latency <= unloaded + Aim::Latency.queueing().max(unloaded / 2);
+            self.size += u32::from(self.is_starting && is_prompt && self.open * 2 > self.size);
+        }
         if sent_at < self.lowered_at {
             return;
         }
@@ -113,12 +136,14 @@ impl Limit {
         let Interval { most_open, served, latencies, busy, .. } = self.interval;
         self.interval = Interval::new(now, self.open);
         let latency = latencies.checked_div(served);
-        if let Some(latency) = latency {
-            let earlier = self.unloaded.filter(|_| most_open > aim.least);
-            self.unloaded = Some(earlier.map_or(latency, |it| it.min(latency)));
+        if let (Some(latency), Some(unloaded)) = (latency, &mut self.unloaded) {
+            for (aim, it) in [Aim::Throughput, Aim::Latency].into_iter().zip(unloaded) {
+                *it = if most_open <= aim.least() { latency } else { latency.min(*it) };
+            }
         }
-        let (latency, unloaded) = (latency.unwrap_or_default(), self.unloaded.unwrap_or_default());
-        let allowed = aim.queueing.max(unloaded / 2);
+        let latency = latency.unwrap_or_default();
+        let unloaded = self.unloaded.unwrap_or_default()[aim as usize];
+        let allowed = aim.queueing().max(unloaded / 2);
         let (queueing, was_slow) = (latency.saturating_sub(unloaded), self.was_slow);
         self.was_slow = queueing > allowed;
         let kept = if busy * TOLERATED_BUSY > served + busy {
@@ -130,12 +155,12 @@ impl Limit {
             }
             return;
         } else if was_slow {
-            (unloaded + allowed).div_duration_f64(latency).clamp(0.5, 0.9)
+            (unloaded + allowed).div_duration_f64(latency).clamp(0.3, 0.9)
         } else {
             return; // One stall makes one interval slow.
         };
-        self.size = aim.least.max((f64::from(self.size.min(most_open)) * kept) as u32);
-        (self.lowered_at, self.reached_at) = (now, now);
+        self.size = aim.least().max((f64::from(self.size.min(most_open)) * kept) as u32);
+        (self.lowered_at, self.reached_at, self.is_starting) = (now, now, false);
     }
 }
 
@@ -175,7 +200,7 @@ mod tests {
                 answers.chain(turned_away.into_iter().map(|it| (it, true)))
             {
                 limits[client].close();
-                limits[client].observe(sent_at, is_busy, Aim::LATENCY, now);
+                limits[client].observe(sent_at, is_busy, Aim::Latency, now);
                 latencies.extend((!is_busy).then(|| now - sent_at));
             }
         }

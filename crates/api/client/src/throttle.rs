@@ -73,7 +73,7 @@ impl Throttle {
             self.sent += 1.0;
             self.retry_credit = (self.retry_credit + 1).min(SAVED_RETRIES * RETRY_PRICE);
         }
-        let aim = if self.is_shedding() { Aim::LATENCY } else { Aim::THROUGHPUT };
+        let aim = if self.is_shedding() { Aim::Latency } else { Aim::Throughput };
         self.limit.observe(sent_at, is_busy, aim, now);
     }
 

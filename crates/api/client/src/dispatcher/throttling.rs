@@ -13,6 +13,8 @@ use tokio::time::Instant;
 /// A copy stops counting once it has been awaited for this long, if later ones have been answered.
 /// Its group is stuck, which must not hold up the node's others.
 const STUCK_AFTER: Duration = Duration::from_millis(250);
+/// And for this many times as long as those take.
+const STUCK_LATENCIES: u32 = 8;
 /// The least pause after `BUSY` once the retry budget is spent.
 const SLOW_RETRY: Duration = Duration::from_millis(100);
 
@@ -76,13 +78,15 @@ impl Dispatcher {
         let Dispatcher { calls, throttles, links, .. } = self;
         throttles.values_mut().for_each(|it| it.tick(now));
         let shed = calls.extract_if(|&id, call| {
-            if let Some(flight) = &mut call.flight
-                && flight.throttled_since.is_some_and(|at| now - at >= STUCK_AFTER)
+            if let Some(flight) = call.flight
+                && let Some(waited) = flight.throttled_since.map(|at| now - at)
+                && waited >= STUCK_AFTER
                 && flight.number < links.progress(flight.node).latest_answered
+                && let Some(throttle) = throttles.get_mut(&call.throttle(flight.node))
+                && waited >= throttle.limit.latency() * STUCK_LATENCIES
             {
-                let node = flight.node;
-                flight.throttled_since = None;
-                throttles.get_mut(&call.throttle(node)).expect("none is removed").limit.close();
+                call.flight = Some(Flight { throttled_since: None, ..flight });
+                throttle.limit.close();
             }
             let late_at = call.throttled_at.filter(|_| now >= call.last_chance());
             let throttle = late_at.and_then(|node| throttles.get_mut(&call.throttle(node)));
