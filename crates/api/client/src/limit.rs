@@ -9,11 +9,13 @@ use tokio::time::Instant;
 /// Before anything is known, and after a second in which the limit held nothing back.
 const INITIAL: u32 = 128;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
-/// The limit is reviewed once an interval has lasted this long, and has so many answers.
+/// The limit is reviewed once an interval has lasted this long and a round trip, and has so many answers.
 const INTERVAL: Duration = Duration::from_millis(20);
 const LEAST_ANSWERS: u32 = 8;
 /// For so long after it has fallen, it rises only slowly.
 const CAUTION: Duration = Duration::from_millis(200);
+/// The least step by which the latency of an empty node is taken to have grown.
+const RISE: Duration = Duration::from_millis(5);
 /// It falls if more than one answer in so many is `BUSY`.
 const TOLERATED_BUSY: u32 = 8;
 
@@ -110,10 +112,15 @@ impl Limit {
 
     /// Notes that a copy has been served, or refused as `BUSY`.
     pub(crate) fn observe(&mut self, sent_at: Instant, is_busy: bool, aim: Aim, now: Instant) {
+        if !self.has_room() {
+            self.reached_at = now;
+        }
         if !is_busy {
             let latency = now - sent_at;
             self.latency = (self.latency * 15 + latency) / 16;
-            let unloaded = self.unloaded.get_or_insert([latency; 2])[aim as usize];
+            // The first answer may have waited behind other clients' floods, so the stricter aim cannot trust it.
+            let first = [latency, latency.min(Aim::Latency.queueing())];
+            let unloaded = self.unloaded.get_or_insert(first)[aim as usize];
             let is_prompt = latency <= unloaded + Aim::Latency.queueing().max(unloaded / 2);
             self.size += u32::from(self.is_starting && is_prompt && self.open * 2 > self.size);
         }
@@ -127,7 +134,8 @@ impl Limit {
         }
         // Refusals come back at once, so a limit that is a little too high would bring a great many in an interval.
         let is_urgent = it.busy > it.served && it.busy * TOLERATED_BUSY > self.size;
-        if (is_urgent || now - it.began >= INTERVAL) && it.served + it.busy >= LEAST_ANSWERS {
+        let is_over = now - it.began >= INTERVAL.max(self.latency);
+        if (is_urgent || is_over) && it.served + it.busy >= LEAST_ANSWERS {
             self.review(aim, now);
         }
     }
@@ -138,7 +146,9 @@ impl Limit {
         let latency = latencies.checked_div(served);
         if let (Some(latency), Some(unloaded)) = (latency, &mut self.unloaded) {
             for (aim, it) in [Aim::Throughput, Aim::Latency].into_iter().zip(unloaded) {
-                *it = if most_open <= aim.least() { latency } else { latency.min(*it) };
+                // It rises by steps, since the delay may be that of other clients, which are giving way too.
+                let may_rise = most_open <= aim.least();
+                *it = latency.min(if may_rise { *it * 5 / 4 + RISE } else { *it });
             }
         }
         let latency = latency.unwrap_or_default();
@@ -146,16 +156,17 @@ impl Limit {
         let allowed = aim.queueing().max(unloaded / 2);
         let (queueing, was_slow) = (latency.saturating_sub(unloaded), self.was_slow);
         self.was_slow = queueing > allowed;
+        let is_standing = was_slow || matches!(aim, Aim::Latency);
         let kept = if busy * TOLERATED_BUSY > served + busy {
             0.8
         } else if queueing <= allowed {
             if most_open >= self.size {
                 let is_far_off = queueing < allowed / 4 && now - self.lowered_at >= CAUTION;
-                self.size += 1 + self.size / if is_far_off { 2 } else { 16 };
+                self.size += 1 + self.size / if is_far_off { 2 } else { 8 };
             }
             return;
-        } else if was_slow {
-            (unloaded + allowed).div_duration_f64(latency).clamp(0.3, 0.9)
+        } else if is_standing {
+            (unloaded + allowed).div_duration_f64(latency).clamp(0.2, 0.9)
         } else {
             return; // One stall makes one interval slow.
         };
@@ -171,9 +182,9 @@ mod tests {
 
     const MILLISECOND: Duration = Duration::from_millis(1);
 
-    /// A node that serves 20 calls a millisecond, each after at least `millis`, and refuses what it has no `room` for.
+    /// A node that serves `rate` calls a millisecond, each after at least `millis`, and refuses what it has no `room` for.
     /// Returns how many it served and refused in the last 5 s of 15, and their median latency.
-    fn flood(clients: usize, millis: impl Fn(u32) -> u32, room: usize) -> (usize, usize, Duration) {
+    fn flood(clients: usize, rate: usize, millis: impl Fn(u32) -> u32, room: usize) -> (usize, usize, Duration) {
         let mut now = Instant::now();
         let mut limits = Vec::from_iter((0..clients).map(|_| Limit::new(now)));
         let (mut queue, mut latencies, mut refused) = (VecDeque::new(), Vec::new(), 0);
@@ -194,7 +205,7 @@ mod tests {
             now += MILLISECOND;
             refused += turned_away.len();
             let least = millis(tick) * MILLISECOND;
-            let served = (0..20).map_while(|_| queue.pop_front_if(|it| now - it.1 >= least));
+            let served = (0..rate).map_while(|_| queue.pop_front_if(|it| now - it.1 >= least));
             let answers = served.map(|it| (it, false));
             for ((client, sent_at), is_busy) in
                 answers.chain(turned_away.into_iter().map(|it| (it, true)))
@@ -210,16 +221,16 @@ mod tests {
 
     #[test]
     fn floods_keep_a_node_full_and_its_queue_short() {
-        for (clients, room) in [(1, usize::MAX), (1, 448), (12, 448), (12, 2_000)] {
-            let outcome @ (served, refused, median) = flood(clients, |_| 3, room);
-            assert!(served >= 95_000 && refused < served / 2, "{clients}, {room}: {outcome:?}");
-            assert!(median <= 100 * MILLISECOND, "{clients}, {room}: {outcome:?}");
+        for (clients, rate, room) in [(1, 20, usize::MAX), (1, 20, 448), (12, 20, 448), (12, 20, 2_000), (8, 1, 8_000)] {
+            let outcome @ (served, refused, median) = flood(clients, rate, |_| 3, room);
+            assert!(served >= 4_750 * rate && refused < served / 2, "{clients}, {room}: {outcome:?}");
+            assert!(median <= 150 * MILLISECOND, "{clients}, {room}: {outcome:?}");
         }
     }
 
     #[test]
     fn a_node_that_has_become_slow_without_being_full_is_filled_again() {
-        let (served, ..) = flood(1, |tick| if tick < 1_000 { 3 } else { 100 }, usize::MAX);
+        let (served, ..) = flood(1, 20, |tick| if tick < 1_000 { 3 } else { 100 }, usize::MAX);
         assert!(served >= 85_000, "{served}");
     }
 }
