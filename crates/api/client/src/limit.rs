@@ -153,7 +153,7 @@ impl Limit {
         }
         let latency = latency.unwrap_or_default();
         let unloaded = self.unloaded.unwrap_or_default()[aim as usize];
-        let allowed = aim.queueing().max(unloaded / 2);
+        let allowed = aim.queueing().max(unloaded / 4);
         let (queueing, was_slow) = (latency.saturating_sub(unloaded), self.was_slow);
         self.was_slow = queueing > allowed;
         let is_standing = was_slow || matches!(aim, Aim::Latency);
@@ -224,7 +224,9 @@ mod tests {
         for (clients, rate, room) in [(1, 20, usize::MAX), (1, 20, 448), (12, 20, 448), (12, 20, 2_000), (8, 1, 8_000)] {
             let outcome @ (served, refused, median) = flood(clients, rate, |_| 3, room);
             assert!(served >= 4_750 * rate && refused < served / 2, "{clients}, {room}: {outcome:?}");
-            assert!(median <= 150 * MILLISECOND, "{clients}, {room}: {outcome:?}");
+            // On the slow node, the least limits alone make a queue of 64 ms.
+            let most = if rate == 1 { 300 } else { 100 };
+            assert!(median <= most * MILLISECOND, "{clients}, {room}: {outcome:?}");
         }
     }
 

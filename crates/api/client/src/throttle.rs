@@ -10,8 +10,9 @@ use crate::{
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::Instant;
 
-/// Calls are being shed while more than one in so many runs out of time here.
+/// Calls are being shed once more than one in so many runs out of time here, and for a while after.
 const TOLERATED_DROPS: f32 = 6.0;
+const SHEDDING_LASTS: Duration = Duration::from_secs(2);
 /// The time in which the counts of those fall to 1/e.
 const MEMORY: Duration = Duration::from_millis(250);
 /// The retry budget: a prompt retry costs this many calls that were served, and so many can be saved up.
@@ -28,6 +29,7 @@ pub(crate) struct Throttle {
     sent: f32,
     dropped: f32,
     faded_at: Instant,
+    shedding_until: Instant,
     retry_credit: u32,
 }
 
@@ -39,6 +41,7 @@ impl Throttle {
             sent: 0.0,
             dropped: 0.0,
             faded_at: now,
+            shedding_until: now,
             retry_credit: SAVED_RETRIES * RETRY_PRICE,
         }
     }
@@ -50,6 +53,9 @@ impl Throttle {
     /// Takes out a call that has waited for as long as it can.
     pub(crate) fn shed(&mut self, call: u64, company: Company) {
         self.dropped += f32::from(self.line(company).remove(&call));
+        if self.dropped * TOLERATED_DROPS > self.sent + self.dropped {
+            self.shedding_until = self.faded_at + SHEDDING_LASTS;
+        }
     }
 
     /// Takes out a call that an earlier copy has ended.
@@ -88,7 +94,7 @@ impl Throttle {
     }
 
     fn is_shedding(&self) -> bool {
-        self.dropped >= 1.0 && self.dropped * TOLERATED_DROPS > self.sent + self.dropped
+        self.faded_at < self.shedding_until
     }
 
     fn line(&mut self, company: Company) -> &mut BTreeSet<u64> {
@@ -110,7 +116,7 @@ mod tests {
         assert_eq!([(); 2].map(|()| throttle.release()), [Some(1), Some(2)]);
         throttle.shed(3, Company::Some);
         assert_eq!([(); 4].map(|()| throttle.release().unwrap()), [11, 10, 12, 9]);
-        throttle.tick(now + Duration::from_secs(1));
+        throttle.tick(now + SHEDDING_LASTS);
         assert_eq!(throttle.release(), Some(4));
     }
 
