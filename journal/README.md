@@ -151,6 +151,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 181. [Hot balances](181-hot-balances.md). A balance stays in memory however it was written, and cold keys are read in parallel.
 200. [Flat mailboxes](200-flat-mailboxes.md). Slots that never move, pooled buffers, and timers that cost nothing to cancel.
 201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.
+220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.
 180. [Table reuse](180-table-reuse.md). New tables overwrite the files of deleted ones, and all bulk work shares one budget.
 171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
 170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.
