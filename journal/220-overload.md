@@ -33,6 +33,8 @@ The median wait of those served was 170 ms. Before the flood, at 2,000 a second,
 
 Shares over 100% mean that the machine was less disturbed than in the window that measured capacity, or that its 512 open calls did not fill the nodes.
 
+The Python client paid none of 40,000 transfers that were gathered at once. It now paid 19,811 and said `Busy` for the rest, where 500 workers paid 12,691 in 5 s. At a load of 150 it still paid none, since starting the tasks took all their time.
+
 ## What failed
 
 - **Timing each wait as it ends, as CoDel does.** That signal is a whole wait old. In a model with ten times too much work, median waits swung to 130 to 830 ms, and the settings with the shortest waits left the pool idle a seventh of the time. The queue's length over its pace has no such lag, and keeps the pool full.

@@ -177,8 +177,10 @@ impl Dispatcher {
             Reason::NotLeader => self.redirect(node, &why, id, call, now),
             Reason::Busy if self.waits_out_busy(&call) => {
                 let asked = Duration::from_micros(why.retry_after_micros.into());
-                let pause = self.pause_after_busy(node, &mut call, asked, now);
-                self.pause(id, call, Route::Leader, pause, now);
+                match self.pause_after_busy(node, &mut call, asked, now) {
+                    Some(pause) => self.pause(id, call, Route::Leader, pause, now),
+                    None => call.refuse(why),
+                }
             }
             Reason::OutcomeUnknown | Reason::Unspecified => {
                 let pause = call.next_backoff(now);

@@ -29,21 +29,21 @@ impl Dispatcher {
     }
 
     /// A call whose budget is spent still waits its `BUSY` out, but asks seldom, and not at the last moment.
+    /// `None` if it should give up.
     pub(super) fn pause_after_busy(
         &mut self,
         node: u32,
         call: &mut Call,
         asked: Duration,
         now: Instant,
-    ) -> Duration {
+    ) -> Option<Duration> {
         let prompt = call.next_backoff(now).max(asked);
         // A group's window bounds its retries, and a write in doubt must learn its outcome.
         let is_exempt = call.may_have_written() || self.windows.get((node, call.group)).is_some();
         let throttle = self.throttles.get_mut(&call.throttle(node)).filter(|_| !is_exempt);
-        match prompt.max(SLOW_RETRY) {
-            _ if throttle.is_none_or(|it| it.pay_for_retry()) => prompt,
-            slow if now + slow < call.last_chance() => slow,
-            _ => call.deadline - now,
+        match throttle.is_none_or(|it| it.pay_for_retry()) {
+            true => Some(prompt),
+            false => Some(prompt.max(SLOW_RETRY)).filter(|&it| now + it < call.last_chance()),
         }
     }
 
