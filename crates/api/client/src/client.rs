@@ -1,8 +1,12 @@
 //! The handle that callers hold.
 
 use crate::{
-    Committed, ConnectError, Error, Map, NodeConnection, Options, Page, Transacted, call::Call,
-    driver, places::{Counters, Place, Places}, refresh::SharedMap, seeds::Seeds,
+    Committed, ConnectError, Error, Map, NodeConnection, Options, Page, Transacted,
+    call::Call,
+    driver,
+    places::{Counters, Place, Places},
+    refresh::SharedMap,
+    seeds::Seeds,
 };
 use bytes::Bytes;
 use quillmark_proto::{

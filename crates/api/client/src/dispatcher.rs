@@ -318,8 +318,8 @@ impl Dispatcher {
                 && self.options.retry_busy
                 && !call.may_have_written();
             let key = call.throttle(node);
-            let mut throttle =
-                is_throttled.then(|| self.throttles.entry(key).or_insert_with(|| Throttle::new(now)));
+            let mut throttle = is_throttled
+                .then(|| self.throttles.entry(key).or_insert_with(|| Throttle::new(now)));
             if let Some(full) = throttle.as_mut().filter(|it| !it.limit.has_room()) {
                 full.hold(id, call.company());
                 (call.flight, call.throttled_at) = (None, Some(node));
@@ -329,7 +329,8 @@ impl Dispatcher {
             self.last_flight += 1;
             let (number, has_credit) = (self.last_flight, window.is_some());
             let throttled_since = is_throttled.then_some(now);
-            let flight = Flight { node, number, since: now, has_credit, throttled_since, is_relayed };
+            let flight =
+                Flight { node, number, since: now, has_credit, throttled_since, is_relayed };
             let is_unhurried = window.as_ref().is_some_and(|window| window.is_deep());
             if self.links.send(node, call.launch(id, flight, is_unhurried), is_relayed) {
                 if let Some(window) = window {

@@ -184,7 +184,12 @@ mod tests {
 
     /// A node that serves `rate` calls a millisecond, each after at least `millis`, and refuses what it has no `room` for.
     /// Returns how many it served and refused in the last 5 s of 15, and their median latency.
-    fn flood(clients: usize, rate: usize, millis: impl Fn(u32) -> u32, room: usize) -> (usize, usize, Duration) {
+    fn flood(
+        clients: usize,
+        rate: usize,
+        millis: impl Fn(u32) -> u32,
+        room: usize,
+    ) -> (usize, usize, Duration) {
         let mut now = Instant::now();
         let mut limits = Vec::from_iter((0..clients).map(|_| Limit::new(now)));
         let (mut queue, mut latencies, mut refused) = (VecDeque::new(), Vec::new(), 0);
@@ -221,9 +226,14 @@ mod tests {
 
     #[test]
     fn floods_keep_a_node_full_and_its_queue_short() {
-        for (clients, rate, room) in [(1, 20, usize::MAX), (1, 20, 448), (12, 20, 448), (12, 20, 2_000), (8, 1, 8_000)] {
+        for (clients, rate, room) in
+            [(1, 20, usize::MAX), (1, 20, 448), (12, 20, 448), (12, 20, 2_000), (8, 1, 8_000)]
+        {
             let outcome @ (served, refused, median) = flood(clients, rate, |_| 3, room);
-            assert!(served >= 4_750 * rate && refused < served / 2, "{clients}, {room}: {outcome:?}");
+            assert!(
+                served >= 4_750 * rate && refused < served / 2,
+                "{clients}, {room}: {outcome:?}"
+            );
             // On the slow node, the least limits alone make a queue of 64 ms.
             let most = if rate == 1 { 300 } else { 100 };
             assert!(median <= most * MILLISECOND, "{clients}, {room}: {outcome:?}");

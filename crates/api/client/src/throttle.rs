@@ -68,7 +68,8 @@ impl Throttle {
         let (has_room, is_shedding) = (self.limit.has_room(), self.is_shedding());
         let [alone, others] = &mut self.waiting;
         // Until calls are shed, none may be starved by those that are alone.
-        let is_overtaken = !is_shedding && others.first().is_some_and(|it| Some(it) < alone.first());
+        let is_overtaken =
+            !is_shedding && others.first().is_some_and(|it| Some(it) < alone.first());
         let line = if alone.is_empty() || is_overtaken { others } else { alone };
         has_room.then(|| if is_shedding { line.pop_last() } else { line.pop_first() })?
     }

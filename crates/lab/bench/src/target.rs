@@ -120,7 +120,8 @@ impl Connections {
         Ok(match address {
             Address::Quillmark { seeds, options, is_unary, retries_busy: retry_busy } => {
                 // A load that ignores windows tests the node, so every BUSY must come from there.
-                let max_in_flight = if options.follow_windows { options.max_in_flight } else { 1 << 24 };
+                let max_in_flight =
+                    if options.follow_windows { options.max_in_flight } else { 1 << 24 };
                 let options = Options { retry_busy, max_in_flight, ..*options };
                 let client = Client::connect(seeds, options).await?;
                 match is_unary {

@@ -53,7 +53,11 @@ fn a_flood_is_served_at_capacity_with_short_waits_and_then_forgotten() {
         pair.run(3_000, 10 * times, [10, 10]);
         let [_, waits] = pair.run(10_000, 10 * times, [10, 10]).waits;
         assert!(waits.len() >= 99_000, "{times}: {}", waits.len());
-        assert!(waits[waits.len() / 2] < 100 * MILLISECOND, "{times}: {:?}", waits[waits.len() / 2]);
+        assert!(
+            waits[waits.len() / 2] < 100 * MILLISECOND,
+            "{times}: {:?}",
+            waits[waits.len() / 2]
+        );
         pair.run(1_000, 5, [10, 10]);
         assert_eq!(pair.run(1_000, 5, [10, 10]).refused, 0);
     }

@@ -104,7 +104,8 @@ fn deliver(closing: &mut Vec<Closing>) {
     let mut admission = shared.admission.lock();
     for Closing { grant, answer, .. } in closing.iter_mut() {
         // One that ran out of time is the slowest sample of all, and must not pass for spare room.
-        let is_late = |it: &Refusal| matches!(it.reason(), Reason::Expired | Reason::OutcomeUnknown);
+        let is_late =
+            |it: &Refusal| matches!(it.reason(), Reason::Expired | Reason::OutcomeUnknown);
         let counts = answer.reply.refusal().is_none_or(|it| !answer.hot && is_late(it));
         let ran = answer.times.filter(|_| counts);
         let grant = grant.take().expect("credits are returned once");
