@@ -2011,16 +2011,6 @@ It now excuses them only if the other's commit was logged first. A second reader
 - The other conditions are unchanged: the group did not commit that attempt itself, and every group that did was revived. A leg that is made twice still fails.
 - If two commits were logged with one time, neither is excused. That could raise a false alarm, but hides nothing.
 
-## A retirement without a version of the map
-
-The control plane's harness demanded that a view which removes a replica has not enforced its own map yet. A node that is only told of its retirement removes its replicas under the same map ([bug 500](../bugs/500-retired-node-reads-the-map.md)), so such a view is excused.
-What that demand guards is now checked directly: the harness holds back the replicas' answers for 30 s, and the node's word must not reach the map meanwhile.
-
-## Owners of a series of backups
-
-Three tests in `backup_series.rs` staged a take-over by the files of the earlier rule ([bug 577](../bugs/577-replaced-cluster-takes-the-series-back.md)). They now use `owners/N`, and demand the same refusals.
-In `a_confirmed_backup_is_not_hidden_by_that_of_a_drill_which_ran_beside_it`, the real cluster's backup must now begin before the drill takes over, since it is refused at once afterwards.
-
 ## Ties of very many legs
 
 The expected failure `so_can_very_many_small_ones` demanded that no page be too large for one request. [The tests of bug 485](../bugs/485-page-of-ties-cannot-be-restored.md) replace it, and demand that such a page is restored whole.
@@ -2039,3 +2029,92 @@ Both seeds now pass with the strict oracle. The first failure of 170000349 could
 ## Deleting transactions and the cluster version
 
 `a_full_disk_takes_a_step_that_only_deletes_while_a_majority_has_headroom` and its neighbour for many intents now set cluster version 10, which that rule waits for since bug 482. Their assertions are unchanged.
+
+## Version 0.4
+
+These are the changes from 9c258c6e, the last release, to dc1903ce. The verdicts are a model's reading of that difference and of the code around it. The model wrote none of the changes, and nothing was run.
+Figures from runs are the authors'. Seven changes are weaker than they have to be, and three tests can fail by chance. None of that had been mended when this was written.
+
+### Time in the simulator
+
+The intended change is [the three rules of time](../165-three-rules-of-time.md).
+
+| Change | Verdict |
+|---|---|
+| An entry that is dated before a time from `Now` may be logged, but must never commit. Before, it could not be logged. | It is justified, since order now rests on Raft and not on leases. `Now` is also followed in more seeds, and a staged test demands that such an entry does arise. |
+| Ledger time is bounded by most of the metadata group's clocks, and not by any two clocks or most of the cluster's. | It is justified, since those clocks now decide. The bound now holds in every seed, and several excuses are gone. |
+| Every error of a sole survivor's clock is excused at once. Before, a later error had to last a minute. | **It is weaker.** Only one staged test would notice a survivor that follows a short jump. The oracle should count a later error only once it has lasted. |
+| Other nodes may judge deadlines by a sole survivor's clock. | It is justified, since that clock is then the cluster's. |
+| A group is owed no service if none of its nodes has the clock or reaches most of the metadata group. | **It is weaker.** The excuse is intended for a cold start, but it asks the node whether it has the clock. One that wrongly loses the clock, or fails to inherit it, excuses itself. The simulator should remember that a boot has had it. |
+| Clients no longer name the time of a plain read if it lies among the times of other units. | **It is weaker.** It was changed for a leap in seed 203000615, but applies in every seed, so a read that gives a time in the wrong unit passes. It should apply only after a leap. |
+| Two nodes that start by themselves, and two of five after an outage, must guess no time and must recover with a third. | It is justified, since a cold start no longer guesses. Both halves are asserted. |
+| A new cluster's first write has 25 s and not 15 s. | It is justified for the same reason, since the cut lasts 20 s. The oracle still judges the date. |
+| Clocks that started far behind, and a sole survivor's, are followed after a minute and not at once. | It is justified, since every lasting step now takes a minute. An expected failure became an ordinary case. |
+| Three tests of two halves of four nodes became two. | It is justified, since four nodes have three voters and cannot tie. The refusal to serve and its reason are still asserted. |
+| Two tests of changes that were dated too early became one, in which all clocks resume late. | It is justified, since two nodes no longer guess. The case of a restart stays, and has less time. |
+| Expiry has 20 s more once the metadata group has a leader again. | It is justified, since only the time with a leader counts towards age. The 20 s are the time for which history is kept. |
+| One test of expiry waits 70 s after a jump has returned, and not 5 s. Another's jump lasts 55 s, and not 126 s. | **It is weaker.** Both now avoid the case that they staged: a write just after a jump that was followed, and expiry during such a jump. History that then outstays its time would pass. The old stagings should stay, as expected failures if need be. |
+| The frozen leader's test, the test of `status` behind slow links and the seeds of bug 558 are no longer expected failures. | They are stricter, and each has more cases. |
+| The test of passing over a silent node is deleted. | Its subject, cluster version 9, is gone. |
+| The tests of clocks in `liveness` and the test of stored doubtful dates are deleted. The crate `time` has new tests, and two that moved from `transactions`. | Their subject is gone. The moved tests assert the same. The old random mix of delays, pauses and restarts has no successor but the simulator's seeds. |
+| The planted bugs `age-misdated-changes`, `date-without-lease` and `expire-by-own-clock` are deleted. | Their code is gone, and new planted bugs cover each of the three rules. |
+| Half of the seeds with wrong clocks have drift, and the seeds of aging must reach marks. | That is stricter. |
+
+### Payments in the simulator
+
+The intended change is [standing prepares](../210-standing-prepares.md).
+
+| Change | Verdict |
+|---|---|
+| Two thirds of the seeds with payments use standing prepares and a workload of sales. | It is justified, and the seeds must reach eight new counts. The older path has fewer seeds to itself. A seed that was pinned for a bug may have changed its course, and then no longer shows that bug. |
+| The books are not checked if a group that has logged such a payment has no copy left. | **It is weaker.** The loss is an accepted limit, but all checks of order, reads and feeds go with it, even if every payment had aborted or been deposited. It should apply only if a committed payment's credit is missing. |
+| `Deposit`, `Seal` and `Collect` count as steps that begin nothing. Announcements are not shown to the oracle of consensus. | It is justified. They are all new, the steps only finish work, and the announcements belong to no group. |
+| The simulated operator's expiry waits for the watermark in seeds with standing prepares. | It is justified, since the server now waits too. The simulator takes the watermark from its oracle, so it does not test the server's own wait. |
+| The oracle of legs excuses an attempt only if another's commit was logged first. | It is justified by bug 559, for [the reasons above](#the-oracle-of-legs-and-attempts-that-end-by-anothers-commit). |
+| The oracle checks each credit, demands that no prepare is left at rest, and demands `delta_sum`. | That is stricter. |
+| The test of a hot account that is offered too much judges the mean of eight seeds, and not one seed. | **It is weaker.** One seed was too noisy for the floor, but now two seeds could take nothing and it would pass. Each seed should also have a floor, such as 200. |
+| A cut's reading goes wrong 60% of the time, and not 20%, in a seed with damage in transit. | It is as strict. Sales had made cuts rarer, so the fault is injected more often, and the demand is unchanged. |
+| A new test of a payment's date puts the shop half a term ahead, and not for ever ahead. | It is justified, since a group now refuses an opening that is over a term old. Its assertions are unchanged. |
+| The test of `recover` after a leap has a second case, and the tag of a relayed note is 26. | The first is stricter, and the second follows the wire. |
+
+### Versions
+
+The intended change is that [no old peer is supported](../161-no-old-peers.md).
+
+| Change | Verdict |
+|---|---|
+| Three staged tests and one test of the map that ran at cluster version 9 are deleted. The test of a leap runs at one version, and a full disk's test keeps only its second half. | Their subject is gone. Two of them alone caught a planted bug. A direct assertion on the vote now stands for one, though its patch was not run against it, and the ledger's sample for the other. |
+| The replica's fixture runs at the current version. | It is as strict, and tests what is shipped. |
+| The rolling upgrade from 0.3.0 and two backups of nodes of 0.3.0 are deleted. | Their subject is gone. Four tests of a stop and a start replace them, with the same checks of payments, the feed and the copies. |
+| The test of the disks of 0.3.0 has no `cluster upgrade`. | It is stricter, since it also audits, pays from each payer and compares all copies. |
+| A node with a bad head must name it, where it had to be silent. | It is justified, since the silence was for callers of 0.3.0. The exact group is asserted. |
+| Numbers of versions and formats, and the samples of the wire, have moved on. | They are as strict. Versions on both sides are still refused. |
+
+### Everything else
+
+| Change | Verdict |
+|---|---|
+| The control plane's harness excuses a retired view that removes a replica under the same map. | It is justified by [bug 500](../bugs/500-retired-node-reads-the-map.md). A direct test holds back the replicas' answers for 30 s, and the node's word must not reach the map meanwhile. |
+| Three tests of a series of backups use `owners/N`. In one, the real cluster's backup begins before the drill takes over. | It is justified by [bug 577](../bugs/577-replaced-cluster-takes-the-series-back.md). They demand the same refusals, and new tests try the other orders. |
+| The expected failures of bugs 485, 500, 553, 559 and 577 must now pass. The scripts of bugs 495 and 502 became black-box tests. | They are as strict or stricter. |
+| The client port's tests allow writes without ids. `chaos`, the verifier and the outside clients mark their connections as direct. | It is justified, since such writes are now refused by default. Three new tests cover the default. |
+| Commands that overdraw have `--no-floor`, and bare dates have a time of day. | It is justified by the new defaults, whose refusals are tested. |
+| A write that must expire by age also deletes a key, in the simulator and in three black-box tests. | It is justified, since a change that only makes keys is now spared. That rule has its own tests. |
+| Alerts are expected with `job`, and `cluster_info` with its label. | They are as strict, and there are more cases. |
+| A slow log counts as stalled after three and a half syncs, and not three. | It is justified by [bug 611](../bugs/611-a-slow-log-was-taken-to-have-stalled.md). The product's limit moved, and the test checks both sides of it. |
+| The old reclaimer's test is deleted. | Its subject is gone. The budget, the limit on spares and a full disk are tested in its place. |
+| The fault injector damages the last number of a copy that has no entry. | It is as strict. Without that it would damage nothing. |
+| One test of the poller is deleted, and three of append links became four of lane links. Tests of mailboxes, tables and the beat follow their new rules. | It is justified by [lanes](../201-lanes.md). One test lost a loop of retries, and is stricter. |
+| A received entry must hold one allocation of at most its size and 144 bytes, and not exactly its size. | It is justified, since the count of references now shares that allocation. An entry that kept its frame alive would still fail. |
+| A thread that leaves its core may also give up the disk's, and the test no longer asks which core it left. | **It is weaker.** The allowance is intended, but a thread that avoided the wrong core would pass. The test should pin the thread first, and demand that this core is given up. |
+| Three tests of capacity run alone, and a test that skips itself fails in CI. | The first is [justified](../162-capacity-tests-run-alone.md), and keeps every limit. The second is stricter. |
+| The ceilings of a posting are lower, and a payment has its own. `storm-full` has a further load and a further promise. | They are stricter than in the last release. The new ceiling on a payment's bytes rose by 2% when the counted nodes gained a holder of standing prepares. |
+| The harness of payments has a second shape. Other tests follow new names and types, or only gain assertions. | They are as strict. |
+
+### Tests that can fail by chance
+
+| Test | Why, and the remedy |
+|---|---|
+| `files_are_rewritten_a_few_at_a_time_and_only_in_the_second_half` | It counts the files that each call rewrites, while the store's own thread makes the same call at its start and every 5 s. The test should keep that thread out. |
+| `payments_under_standing_prepares_stay_whole_when_their_holder_is_killed` | It needs 32 credits through one node within 400 ms, which a crowded machine may not give. It should run alone. |
+| `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | It is unchanged, and gives the same result in each run. But it passed only by the luck of its seed, as bug 611 records, so any change can flip it. The product needs the remedy. |
