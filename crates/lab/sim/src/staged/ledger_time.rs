@@ -7,7 +7,7 @@ use crate::{
     world::{Absence, EPOCH},
 };
 use quillmark_feed::Question;
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{Body, GroupId, NodeId};
 
 pub(super) const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 
@@ -274,6 +274,22 @@ fn nor_does_one_whose_monotonic_clock_stood_still() {
         doomed += simulation.oracle.past.doomed.len();
     }
     assert!(doomed > 0, "the leader never dated a write before it had read a heartbeat");
+}
+
+/// The others have given up on it, and may yet follow it again.
+#[test]
+fn now_waits_while_a_group_of_a_silent_node_has_no_other_leader() {
+    let mut simulation = Simulation::calm(0, 3, 6);
+    let group = simulation.group_where(|nodes| nodes[0] == 2);
+    simulation.withhold(group, |it| matches!(it.body, Body::Append { .. }));
+    simulation.begin_absence(Absence::Paused(2));
+    simulation.run_for(2 * SECOND);
+    simulation.telling = simulation.begin_telling(&[1, 3]);
+    assert!(simulation.run_until(10 * SECOND, |it| it.telling.is_none()));
+    assert_eq!(simulation.counts.get("payments: times that were not vouched for"), 1);
+    simulation.network.filters.clear();
+    assert!(simulation.takes_write(group, 0, 5 * SECOND));
+    simulation.give_time_as_past(&[1, 3]);
 }
 
 #[test]
