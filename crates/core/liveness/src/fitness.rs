@@ -7,10 +7,9 @@ use std::time::Duration;
 
 /// A write that has waited this long means that the log has stalled.
 const STALL: Duration = Duration::from_millis(700);
-/// Unless it has waited for fewer half syncs than this, at the pace of the recent ones. One that is held back
-/// once waits for just over three whole ones. A disk that is
+/// Unless it has waited for fewer syncs than this, at the pace of the recent ones. A disk that is
 /// merely slow must keep its vote: elections would only write more, and make others look stalled too.
-const STALL_HALF_SYNCS: u32 = 7;
+const STALL_SYNCS: u32 = 3;
 /// However slow they have been.
 pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(10);
 /// Syncs faster than this are never slow, however fast the peers' are.
@@ -31,7 +30,7 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 /// The state of the local log.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct DiskReport {
-    /// How long the oldest write that is not yet synced has waited. Zero if there is none.
+    /// How long the oldest write that is not yet synced has waited since the last sync ended. Zero if there is none.
     pub oldest_unsynced: Duration,
     /// How long recent syncs took.
     pub recent_sync: Duration,
@@ -190,7 +189,7 @@ impl Condition {
 
     /// How long a write may wait before the log counts as stalled.
     fn stall(&self) -> Duration {
-        (self.disk.recent_sync.saturating_mul(STALL_HALF_SYNCS) / 2).clamp(STALL, LONGEST_STALL)
+        self.disk.recent_sync.saturating_mul(STALL_SYNCS).clamp(STALL, LONGEST_STALL)
     }
 
     pub(crate) fn fitness(&self, now: Moment) -> Fitness {
@@ -252,9 +251,7 @@ mod tests {
             condition.fitness(Moment(1))
         };
         assert_eq!([judge(800, 1600, 800), judge(800, 1600, 1)], [Fitness::Fit, Fitness::Slow]);
-        // It has waited for one sync, been held back from the next, and needs its own.
-        assert_eq!(judge(800, 2401, 800), Fitness::Fit);
-        let hung = [judge(1, 701, 800), judge(800, 2801, 800), judge(60_000, 10_001, 60_000)];
+        let hung = [judge(1, 701, 800), judge(800, 2401, 800), judge(60_000, 10_001, 60_000)];
         assert_eq!(hung, [Fitness::Stalled; 3]);
     }
 

@@ -60,7 +60,7 @@ impl Simulation {
         let now = self.event_queue.now();
         let log = &mut self.process(node).log;
         log.recent.rotate_left(1);
-        log.recent[0] = now - log.began;
+        (log.recent[0], log.ended) = (now - log.began, now);
         if log.syncing.iter().any(|job| job.owner().is_some()) {
             self.meet_doom(node);
         }
@@ -90,7 +90,7 @@ impl Simulation {
         let has_given_way = self.process(node).budget.stalls.take_giving_way();
         let log = &self.process(node).log;
         let oldest = log.syncing.first().or(log.waiting.first()).map_or(now, |job| job.submitted);
-        let mut recent = log.recent;
+        let (waiting_since, mut recent) = (oldest.max(log.ended), log.recent);
         DiskReport {
             is_full: self.space_of(node).is_full,
             is_catching_up,
@@ -100,7 +100,7 @@ impl Simulation {
             // Its appliers share no queue.
             backlog: Duration::ZERO,
             reads: self.process(node).gauge.read_times(),
-            oldest_unsynced: Duration::from_micros(now - oldest),
+            oldest_unsynced: Duration::from_micros(now - waiting_since),
             recent_sync: Duration::from_micros(*recent.select_nth_unstable(RECENT_SYNCS / 2).1),
         }
     }

@@ -69,6 +69,8 @@ pub(crate) struct Log {
     /// The sync under way.
     pub(crate) syncing: Vec<Job>,
     pub(crate) began: Micros,
+    /// When the last sync ended.
+    pub(crate) ended: Micros,
     /// How long the last few took.
     pub(crate) recent: [Micros; RECENT_SYNCS],
 }

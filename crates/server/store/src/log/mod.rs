@@ -47,7 +47,7 @@ pub trait Sink<T>: Send + Sync + 'static {
 /// How well the log's disk is doing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Health {
-    /// How long the oldest unfinished job has waited. Zero if there is none.
+    /// How long the oldest unfinished job has waited since the last sync ended. Zero if there is none.
     pub oldest_unsynced: Duration,
     /// The median of the last few syncs.
     pub recent_sync: Duration,

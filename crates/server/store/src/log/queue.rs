@@ -40,6 +40,8 @@ pub(super) struct Queue<T> {
     lazy_deadline: Option<Instant>,
     /// When the oldest job of each sync under way was submitted.
     syncing: VecDeque<Instant>,
+    /// When the last sync ended.
+    synced_at: Instant,
     /// The last commit that was begun.
     index: u64,
     /// While a sync is under way, no other begins before this. Unless they are evenly spread, they
@@ -69,6 +71,7 @@ impl<T> Queue<T> {
             is_urgent: false,
             lazy_deadline: None,
             syncing: VecDeque::new(),
+            synced_at: Instant::now(),
             index,
             not_before: Instant::now(),
             idle: Vec::new(),
@@ -170,11 +173,14 @@ impl<T> Queue<T> {
     /// Ends the oldest sync.
     pub(super) fn end_sync(&mut self) {
         self.syncing.pop_front();
+        self.synced_at = Instant::now();
     }
 
+    /// Since when some job has waited with no sync ending. One that is held back for others' sake shows no stall.
     pub(super) fn oldest_unsynced(&self) -> Option<Instant> {
         let waiting = self.waiting.first().map(|waiting| waiting.submitted);
-        self.syncing.front().copied().or(self.filling.oldest()).or(waiting)
+        let oldest = self.syncing.front().copied().or(self.filling.oldest()).or(waiting)?;
+        Some(oldest.max(self.synced_at))
     }
 }
 

@@ -60,3 +60,17 @@ fn a_lazy_job_wakes_nobody_while_a_sync_is_under_way() {
     assert_eq!(submit(&mut queue, Urgency::Quiet, now), [3]);
     assert_eq!(begin(&mut queue, 3, now), 2);
 }
+
+#[test]
+fn a_job_counts_towards_a_stall_only_from_the_end_of_the_last_sync() {
+    let (mut queue, now) = (with_idle_threads(), Instant::now());
+    submit(&mut queue, Urgency::Quiet, now);
+    begin(&mut queue, 3, now);
+    submit(&mut queue, Urgency::Hot, now);
+    assert_eq!(queue.oldest_unsynced(), Some(now));
+    while Instant::now() == now {
+        std::hint::spin_loop();
+    }
+    queue.end_sync();
+    assert!(queue.oldest_unsynced() > Some(now));
+}
