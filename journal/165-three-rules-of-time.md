@@ -49,3 +49,8 @@ In all, the source of the core and the server lost 1,644 lines and gained 1,198.
 - **A lost metadata group.** Once most of its disks are declared destroyed, the first five nodes that are left are the voters. The first try took each node's own neighbours, so a survivor that had lost them all could have spread its one clock.
 - **Cut links.** At first only the members took readings. In seed 900000566 one was dead and the link between the other two was cut, so after a restart a group with a connected majority had no clock. The node between them now reads both.
 - **Drift and changes of membership** needed no rule. Half of the simulator's seeds with wrong clocks have monotonic clocks that drift by 500 parts in a million, and a staged test has 1%. Another replaces every member during a jump.
+
+## Checks
+
+The eight seeds of bug 558 pass, and so did 576 new seeds with wrong clocks, from 177,000,000 on. Eleven planted bugs break these rules, and a staged test catches each.
+The first `Now` after a failure has not been timed on a large cluster.

@@ -1,8 +1,8 @@
 # 611. A slow log that kept syncing was taken to have stalled
 
-**Status:** fixed in part. The test is `a_log_that_is_slow_has_not_stalled_and_one_that_hangs_has`.
+**Status:** fixed. The test is `a_job_counts_towards_a_stall_only_from_the_end_of_the_last_sync`, with `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace`.
 
-**Found by:** `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace`, once a change to heartbeats had shifted the course of its one seed.
+**Found by:** that second test, once a change to heartbeats had shifted the course of its one seed.
 
 ## How it showed
 
@@ -10,13 +10,24 @@ With syncs of 600 ms and a hot account, a node now and then counted as stalled f
 
 ## Cause
 
-A write may wait for the sync under way, be held back from the next for the sake of quiet writes, and then need its own. That is three syncs and a little more, and the limit was three.
+A log counted as stalled once its oldest write had waited for three syncs. But a hot write can be held back from any number of syncs, for the sake of others.
 
 ## Fix
 
-The limit is three and a half usual syncs. It is still 700 ms where a sync takes up to 200 ms.
+Only the time since the last sync ended counts. The body of that test was run at that pace on other seeds:
+
+| Rule | Seeds that pass |
+|---|---|
+| The oldest write has waited for three syncs | 6 of 16 |
+| For three and a half | 3 of 12 |
+| For four | 11 of 16 |
+| **No sync has ended for three** | 30 of 36 |
+| The same, with 16 entries in flight in place of 8 | 31 of 36 |
+| The same, with twice the patience for a vote | 27 of 36 |
+
+On 12 seeds, nothing was gained by a longer life for intents, a smoothed time for commits, or a shorter rest for gates.
 
 ## What is left
 
-The test's body at that pace was run on 16 seeds. It passed in 6 before, and in 11 with a limit of four syncs, which was tried first. The other five were not traced. In the one trace that was read, a leg also waited 18 s at a hot account's gate, was given up as late, and had to be begun again.
-So the test, which runs one seed, can still fail when an unrelated change shifts its course.
+About one seed in six still takes over 40 commits for some request, and those were not traced. In an earlier trace a leg waited 18 s at a hot account's gate, which rests for as long as it was shut. It was then given up as late, and begun again.
+So that test can still fail when an unrelated change shifts its course.

@@ -560,3 +560,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 703 | [A late copy of `Open` brought back a standing prepare that had been recovered](703-late-opening.md) | fixed | `a_late_copy_of_its_opening_does_not_bring_back_a_prepare_that_was_recovered` | A group that takes over a second for a step gives none |
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | open | None | |
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | open | None | |
+| 611 | [A slow log that kept syncing was taken to have stalled](611-a-slow-log-was-taken-to-have-stalled.md) | fixed | `a_job_counts_towards_a_stall_only_from_the_end_of_the_last_sync` | None |
+| 612 | [A seat in the metadata group went back to a node that had restarted, and the move never ended](612-a-seat-went-back-to-a-node-that-had-restarted.md) | fixed | `one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second` | None |

@@ -101,9 +101,8 @@ impl Draft<'_> {
         let is_stuck = self.conditions.is_metadata_stuck && metadata.leaving.len() < MAX_LEAVING;
         let is_doubtful = match wanted_on(metadata, node) {
             Some(_) => self.has_new_seat(node) && (is_stuck || self.is_unwilling(node)),
-            None => {
-                self.is_unwilling(node) || is_stuck && self.leaving_on(metadata, node).is_some()
-            }
+            // One that has lost its seat may have restarted since. Its replica then waits for that very fence.
+            None => self.is_unwilling(node) || self.leaving_on(metadata, node).is_some(),
         };
         let retires = |id: ReplicaId| self.standing(id.node()) == Ok(NodeState::Retiring);
         is_doubtful && (self.holds_up_a_fence() || metadata.replicas().any(retires))
