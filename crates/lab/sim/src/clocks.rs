@@ -76,14 +76,16 @@ impl Simulation {
     }
 
     /// The leader of a group has proposed these. Steps that only end some work date nothing.
-    pub(crate) fn check_dates(&self, node: NodeId, writes: &[LogWrite]) {
+    pub(crate) fn check_dates(&mut self, node: NodeId, writes: &[LogWrite]) {
         for write in writes.iter().filter(|it| it.group != METADATA_GROUP) {
             let LogRecord::Tail(tail) = &write.record else { continue };
+            let truth = EPOCH + self.event_queue.now();
+            let bytes = tail.entries.iter().map(|it| it.data.len() as u64).sum();
+            self.oracle.ledger_time.note_proposed(bytes, truth);
             for entry in tail.entries.iter().filter_map(Command::decode) {
                 if let Command::Writes(batch) = entry.command
                     && batch.requests.iter().any(|it| !it.ends_work())
                 {
-                    let truth = EPOCH + self.event_queue.now();
                     self.oracle.ledger_time.check_date(node, entry.heading.time, truth);
                 }
             }

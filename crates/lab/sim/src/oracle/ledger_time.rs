@@ -13,6 +13,8 @@ pub(crate) struct LedgerTime {
     errors: BTreeMap<NodeId, (i64, i64)>,
     /// The greatest lead that it was given outright, as by a restore.
     pushed: i64,
+    /// How far the bytes of entries alone can have taken it. A node that hears one rises by a nanosecond for each.
+    by_bytes: u64,
     /// Each begins at a ceiling, up to a second further on.
     boots: i64,
     /// The least and the greatest error that most of the clocks which counted have had.
@@ -29,6 +31,10 @@ impl LedgerTime {
 
     pub(crate) fn note_boot(&mut self) {
         self.boots += 1;
+    }
+
+    pub(crate) fn note_proposed(&mut self, bytes: u64, truth: u64) {
+        self.by_bytes = self.by_bytes.max(truth * 1_000) + bytes;
     }
 
     pub(crate) fn has_errors(&self) -> bool {
@@ -57,8 +63,8 @@ impl LedgerTime {
 
     /// `node` may give out `time`, while right clocks show `truth`.
     pub(crate) fn check(&self, node: NodeId, time: u64, truth: u64) {
-        let lead = lead(time, truth);
-        if lead > MILLISECOND as i64 {
+        let (lead, by_bytes) = (lead(time, truth), lead(self.by_bytes, truth).max(0));
+        if lead > by_bytes + MILLISECOND as i64 {
             assert!(
                 self.has_errors() || self.pushed > 0,
                 "the ledger time of node {node} is ahead, though every clock has been right"
