@@ -531,7 +531,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 570 | [A program that takes nearly all free space at once stops the node](570-disk-filled-at-once.md) | open | `disk_filled_at_once.py` |  |
 | 571 | [With every disk of a group full, a transaction that deletes megabytes may not commit](571-large-deletes-on-full-disks.md) | open | None |  |
 | 572 | [Under overload, a payment may end as `OUTCOME_UNKNOWN` in place of `BUSY`](572-overload-leaves-payments-in-doubt.md) | open | None |  |
-| 573 | [A group that waits for `mend --accept` can keep its leader's node from leading sound groups](573-stranded-group-keeps-a-node-from-leading.md) | open | None |  |
+| 573 | [A group that waits for `mend --accept` can keep its leader's node from leading sound groups](573-stranded-group-keeps-a-node-from-leading.md) | fixed | A seed |  |
 | 577 | [Until the first backup after `restore --take-over`, the replaced cluster can take the series back](577-replaced-cluster-takes-the-series-back.md) | open | `a_replaced_cluster_is_refused_before_its_heirs_first_backup` |  |
 | 650 | [The command overdrew an account on a payment that a client had declined](650-command-overdraws.md) | fixed | `the_commands_pay_and_show_what_was_paid` | A script that pays from an account which may go below 0 must add `--no-floor` |
 | 651 | [A payroll that was run again with Windows line ends paid twice](651-line-end-pays-twice.md) | fixed | `no_command_takes_a_name_with_a_line_end_unless_it_is_escaped` | Such names need `--escaped` |

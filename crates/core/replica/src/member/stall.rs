@@ -205,8 +205,12 @@ impl<T> Member<T> {
                 turn.send(consensus.id(), to, consensus.term(), body, Urgency::Quiet);
             }
         }
+        // If every follower needs a snapshot, none could have led in this one's place. The obstacle may
+        // then be this copy alone, so the node goes on leading its other groups.
+        if !voters.iter().all(|&id| self.lasting.followers.has_begun_snapshot(id)) {
+            turn.budget.stalls.note_giving_way();
+        }
         self.resign(turn);
         self.lasting.election.make_way(turn.now);
-        turn.budget.stalls.note_giving_way();
     }
 }
