@@ -562,3 +562,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | open | None | |
 | 611 | [A slow log that kept syncing was taken to have stalled](611-a-slow-log-was-taken-to-have-stalled.md) | fixed | `a_job_counts_towards_a_stall_only_from_the_end_of_the_last_sync` | None |
 | 612 | [A seat in the metadata group went back to a node that had restarted, and the move never ended](612-a-seat-went-back-to-a-node-that-had-restarted.md) | fixed | `one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second` | None |
+| 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | open | `they_do_so_if_they_are_made_just_after_the_return` | |
+| 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | open | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | |

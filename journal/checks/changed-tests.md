@@ -2118,3 +2118,10 @@ The intended change is that [no old peer is supported](../161-no-old-peers.md).
 | `files_are_rewritten_a_few_at_a_time_and_only_in_the_second_half` | It counts the files that each call rewrites, while the store's own thread makes the same call at its start and every 5 s. The test should keep that thread out. |
 | `payments_under_standing_prepares_stay_whole_when_their_holder_is_killed` | It needs 32 credits through one node within 400 ms, which a crowded machine may not give. It should run alone. |
 | `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | It is unchanged, and gives the same result in each run. But it passed only by the luck of its seed, as bug 611 records, so any change can flip it. The product needs the remedy. |
+
+### What was mended afterwards
+
+- Both stagings of expiry after a jump are back. They fail, and are now the expected failures of bugs [750](../bugs/750-dates-stay-ahead-after-a-return.md) and [751](../bugs/751-a-mark-follows-a-jump.md).
+- Each seed of the hot account has a floor of 200, and the thread that leaves its core is pinned to it first.
+- The test whose holder is killed runs alone.
+- The test of rewritten files needed no change. It opens the store's state without starting its threads, which the reading had missed.

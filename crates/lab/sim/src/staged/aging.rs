@@ -146,30 +146,59 @@ fn they_are_even_if_the_clocks_fell_back_while_the_nodes_ran() {
     }
 }
 
-#[test]
-fn changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_returned() {
+/// The jump lasts long enough to be followed, but nothing is dated by it. The writes come `pause` after it.
+fn expire_after_an_idle_jump(pause: Micros) {
     let mut simulation = written();
     simulation.set_all_clocks(DAY as i64 / 2);
     simulation.run_for(66 * SECOND);
     simulation.set_all_clocks(0);
-    // Dates follow the return as late as they followed the jump.
-    simulation.run_for(70 * SECOND);
+    simulation.run_for(pause);
     simulation.keep_for(20 * SECOND);
     simulation.write_everywhere();
     simulation.demand_expiry_within(2 * HOLD + 60 * SECOND);
 }
 
 #[test]
-fn they_do_so_after_a_short_jump_during_which_marks_were_made() {
+fn changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_returned() {
+    expire_after_an_idle_jump(70 * SECOND);
+}
+
+/// Bug 750: dates follow the return as late as they followed the jump.
+#[test]
+#[should_panic(expected = "changes outstay their time")]
+fn they_do_so_if_they_are_made_just_after_the_return() {
+    expire_after_an_idle_jump(5 * SECOND);
+}
+
+fn expire_after_a_jump_with_marks(length: Micros, pause: Micros) {
     let mut simulation = written();
     simulation.keep_for(20 * SECOND);
     simulation.demand_expiry_within(HOLD + 60 * SECOND);
     simulation.set_all_clocks(DAY as i64 / 2);
-    simulation.run_for(55 * SECOND);
+    simulation.run_for(length);
     simulation.set_all_clocks(0);
-    simulation.run_for(5 * SECOND);
+    simulation.run_for(pause);
     simulation.write_everywhere();
     simulation.demand_expiry_within(2 * HOLD + 60 * SECOND);
+}
+
+#[test]
+fn they_do_so_after_a_short_jump_during_which_marks_were_made() {
+    expire_after_a_jump_with_marks(55 * SECOND, 5 * SECOND);
+}
+
+/// Bugs 750 and 751.
+#[test]
+#[should_panic(expected = "changes outstay their time")]
+fn they_do_so_even_if_a_round_of_expiry_went_by_the_jump() {
+    expire_after_a_jump_with_marks(HOLD + 120 * SECOND, 5 * SECOND);
+}
+
+/// Bug 751: a mark takes ledger time along, though no client has called.
+#[test]
+#[should_panic(expected = "changes outstay their time")]
+fn they_do_so_if_they_are_made_a_minute_after_such_a_jump() {
+    expire_after_a_jump_with_marks(HOLD + 120 * SECOND, 70 * SECOND);
 }
 
 #[test]

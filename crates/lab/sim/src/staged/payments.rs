@@ -140,7 +140,8 @@ fn a_hot_account_that_is_offered_far_more_than_it_can_take_still_takes_all_that_
         simulation.demand_balanced_books();
         done
     });
-    // It takes about 400 a second. One run's count varies by a fifth, so the mean is judged.
+    // It takes about 400 a second. One run's count varies by a fifth, so the mean has the higher floor.
+    assert!(done.iter().all(|it| (200..900).contains(it)), "{done:?}");
     assert!((300..900).contains(&(done.iter().sum::<usize>() / done.len())), "{done:?}");
 }
 

@@ -39,7 +39,10 @@ impl Escape {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nix::{sched::sched_getaffinity, unistd::Pid};
+    use nix::{
+        sched::{CpuSet, sched_getaffinity, sched_setaffinity},
+        unistd::Pid,
+    };
 
     #[test]
     fn a_lane_leaves_at_its_first_long_round_and_ever_more_seldom_in_overload() {
@@ -53,16 +56,22 @@ mod tests {
 
     #[test]
     fn a_thread_gives_up_only_the_last_core_that_it_left() {
-        let count = || {
+        let cores = || {
             let cores = sched_getaffinity(Pid::from_raw(0)).unwrap();
-            (0..nix::sched::CpuSet::count()).filter(|&it| cores.is_set(it).unwrap()).count()
+            Vec::from_iter((0..CpuSet::count()).filter(|&it| cores.is_set(it).unwrap()))
         };
         let leave_often = move || {
-            let before = count();
-            for _ in 0..5 {
+            let all = cores();
+            let before = all.len();
+            for &core in all.iter().cycle().take(5) {
+                // Otherwise the kernel could move it, and the test would not know which core it left.
+                let mut only = CpuSet::new();
+                only.set(core).unwrap();
+                sched_setaffinity(Pid::from_raw(0), &only).unwrap();
                 assert_eq!(Escape::leave_core().is_ok(), before > 1);
+                assert_eq!(cores().contains(&core), before == 1);
                 // It may also keep off the disk's core.
-                assert!((before.saturating_sub(2)..before).contains(&count()) || before == 1);
+                assert!((before.saturating_sub(2)..before).contains(&cores().len()) || before == 1);
             }
         };
         thread::spawn(leave_often).join().unwrap();
