@@ -142,29 +142,29 @@ Older entries name files and flags as they were then, and `inf` in a table means
 147. [Memory for oversized writes, and erasing entries](147-oversized-writes-and-erasure.md).
 148. [The seeds that 0.3.0 left failing](148-four-seeds.md).
 149. [One interval, and leases](149-one-interval.md).
+149. [One interval, and leases](149-one-interval.md). Entry 165 has replaced both.
+150. [Room to finish what was let in](150-room-to-finish.md).
+151. [An abort is proved before it is logged](151-aborts-are-proved.md).
+152. [Proxies that repeat calls](152-repeating-proxies.md). A client marks its HTTP/2 settings, and without the mark a refusal leaves a write in doubt.
+153. [Searching for the metadata group's leader by lot](153-searches-by-lot.md).
+160. [Thin link-time optimisation](160-build-time.md).
+161. [No old peers](161-no-old-peers.md). Version 0.4 is installed by stopping every node, so no protocol exists twice.
+162. [Capacity tests run alone](162-capacity-tests-run-alone.md).
+165. [Three rules of time](165-three-rules-of-time.md). Order comes from Raft, dates from one cluster clock, and age from running time.
+170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.
+171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
+175. [Month-end outlasts the expiry of plain changes](175-month-end.md).
+180. [Table reuse](180-table-reuse.md). New tables overwrite the files of deleted ones, and all bulk work shares one budget.
+181. [Hot balances](181-hot-balances.md). A balance stays in memory however it was written, and cold keys are read in parallel.
+182. [Purge deadline](182-purge-deadline.md). Lingering copies count as free, and are purged at the least rate that meets their deadline.
+183. [Overlapping page walks](183-overlapping-page-walks.md). The store issues its prefetches together, which makes a flush a tenth cheaper.
 190. [Concerns that are due](190-due-concerns.md). A turn skips what has no work, and the simulator checks that it had none.
 191. [Parking in place](191-parking-in-place.md). A member stays where it is and borrows its buffers, so a posting allocates 10 times, not 41.
 192. [What a payment costs in the core](192-cost-of-a-payment.md). About nine postings, and its legs are now encoded once.
-183. [Overlapping page walks](183-overlapping-page-walks.md). The store issues its prefetches together, which makes a flush a tenth cheaper.
-210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
-182. [Purge deadline](182-purge-deadline.md). Lingering copies count as free, and are purged at the least rate that meets their deadline.
-181. [Hot balances](181-hot-balances.md). A balance stays in memory however it was written, and cold keys are read in parallel.
 200. [Flat mailboxes](200-flat-mailboxes.md). Slots that never move, pooled buffers, and timers that cost nothing to cancel.
 201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.
+210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.
-180. [Table reuse](180-table-reuse.md). New tables overwrite the files of deleted ones, and all bulk work shares one budget.
-171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
-170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.
-161. [No old peers](161-no-old-peers.md). Version 0.4 is installed by stopping every node, so no protocol exists twice.
-162. [Capacity tests run alone](162-capacity-tests-run-alone.md).
-149. [One interval, and leases](149-one-interval.md). Entry 165 has replaced both.
-153. [Searching for the metadata group's leader by lot](153-searches-by-lot.md).
-160. [Thin link-time optimisation](160-build-time.md).
-152. [Proxies that repeat calls](152-repeating-proxies.md). A client marks its HTTP/2 settings, and without the mark a refusal leaves a write in doubt.
-151. [An abort is proved before it is logged](151-aborts-are-proved.md).
-150. [Room to finish what was let in](150-room-to-finish.md).
-175. [Month-end outlasts the expiry of plain changes](175-month-end.md).
-165. [Three rules of time](165-three-rules-of-time.md). Order comes from Raft, dates from one cluster clock, and age from running time.
 
 ## Checks
 

@@ -514,53 +514,44 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 550 | [A resent write ran twice after a second restore](550-resent-after-two-restores.md) | fixed | `nor_does_it_if_the_restored_cluster_is_backed_up_and_restored_in_turn` | A backup in the two minutes after a restore may list every group |
 | 551 | [A backup of a nearly empty cluster failed, and blamed a restore](551-nearly-empty-cluster-blames-a-restore.md) | fixed | `a_cluster_whose_only_key_comes_and_goes_is_backed_up` | The groups of an empty cluster are read twice, where it was listed twice |
 | 552 | [`safe-to-stop` counted on a node whose reads took just over 3 s](552-very-slow-reads-count-for-a-stop.md) | fixed | `a_disk_stays_slow_to_read_however_long_each_read_takes` | After one such read, a node counts for no stop for 20 s |
-| 553 | [Two slow disks of three excused each other](553-two-slow-disks-excuse-each-other.md) | fixed | `two_slow_disks_of_three_are_noticed` | If all disks read slowly, no stop is approved |
-| 554 | [A short jump of the clocks can move a new node up to a minute ahead](554-a-short-jump-after-a-staggered-start.md) | open | `a_short_jump_moves_no_present_within_what_the_first_clocks_left_open` |  |
-| 555 | [Two jumps of the clocks under 5 s apart count as one](555-a-brief-return-of-the-clocks-is-missed.md) | open | `two_short_jumps_are_not_one_to_a_node_that_missed_a_few_seconds_between_them` |  |
-| 556 | [If one node goes just as a fenced one with a wrong clock returns, writes can be dated by wrong clocks](556-an-excuse-passes-within-one-turn.md) | open | `nor_does_it_pass_if_both_happen_at_once` |  |
-| 557 | [`status` found no quorum behind slow links](557-no-quorum-behind-slow-links.md) | fixed | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` | Behind slow links, a real stall is reported later |
-| 558 | [While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early](558-seeds-with-wrong-clocks.md) | open | `the_open_seed_in_which_two_nodes_see_only_each_other_holds` |  |
-| 559 | [The oracle took an aborted attempt for a committed one, and reported a lost leg](559-a-leg-is-lost-in-a-disaster.md) | the oracle's mistake, and fixed | `the_seed_in_which_an_aborted_attempt_ends_by_an_earlier_ones_commit_holds` | None |
-| 553 | [Two slow disks of three excuse each other](553-two-slow-disks-excuse-each-other.md) | open | `two_slow_disks_of_three_are_noticed` |  |
+| 553 | [Two slow disks of three excused each other](553-two-slow-disks-excuse-each-other.md) | fixed | `two_slow_disks_of_three_are_noticed` |  |
 | 554 | [A short jump of the clocks can move a new node up to a minute ahead](554-a-short-jump-after-a-staggered-start.md) | fixed | `a_short_jump_moves_no_date_however_soon_after_a_start_it_comes` | Writes wait for that majority |
 | 555 | [Two jumps of the clocks under 5 s apart count as one](555-a-brief-return-of-the-clocks-is-missed.md) | no bug | `readings_are_not_in_a_row_if_a_node_was_away_between_them` |  |
 | 556 | [If one node goes just as a fenced one with a wrong clock returns, writes can be dated by wrong clocks](556-an-excuse-passes-within-one-turn.md) | fixed | `a_voter_that_is_not_heard_still_counts` | Without most of those members, dates follow no step |
-| 557 | [At round trips of over 2 s, `status` can say that serving groups have no quorum](557-no-quorum-behind-slow-links.md) | open | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` |  |
+| 557 | [`status` found no quorum behind slow links](557-no-quorum-behind-slow-links.md) | fixed | `a_group_that_takes_writes_behind_slow_links_is_said_to_serve` |  |
 | 558 | [While the clocks of a zone or of half the nodes are wrong, ledger time can run ahead, or a write be dated early](558-seeds-with-wrong-clocks.md) | fixed | `a_cold_start_guesses_nothing` | After a cold start, writes wait for a majority of the metadata group whose clocks agree |
-| 559 | [Amid the loss of several disks and `cluster recover`, a payment can lose a leg that its group held](559-a-leg-is-lost-in-a-disaster.md) | open | `the_open_seed_in_which_a_disaster_costs_a_leg_holds` |  |
+| 559 | [The oracle took an aborted attempt for a committed one, and reported a lost leg](559-a-leg-is-lost-in-a-disaster.md) | the oracle's mistake, and fixed | `the_seed_in_which_an_aborted_attempt_ends_by_an_earlier_ones_commit_holds` |  |
 | 570 | [A program that takes nearly all free space at once stops the node](570-disk-filled-at-once.md) | open | `disk_filled_at_once.py` |  |
 | 571 | [With every disk of a group full, a transaction that deletes megabytes may not commit](571-large-deletes-on-full-disks.md) | open | None |  |
 | 572 | [Under overload, a payment may end as `OUTCOME_UNKNOWN` in place of `BUSY`](572-overload-leaves-payments-in-doubt.md) | open | None |  |
 | 573 | [A group that waits for `mend --accept` can keep its leader's node from leading sound groups](573-stranded-group-keeps-a-node-from-leading.md) | fixed | A seed |  |
-| 577 | [Until the first backup after `restore --take-over`, the replaced cluster can take the series back](577-replaced-cluster-takes-the-series-back.md) | open | `a_replaced_cluster_is_refused_before_its_heirs_first_backup` |  |
+| 577 | [Until the first backup after `restore --take-over`, the replaced cluster could take the series back](577-replaced-cluster-takes-the-series-back.md) | fixed | `a_replaced_cluster_is_refused_before_its_heirs_first_backup` | The file that an operator may make by hand has changed |
+| 610 | [A cluster that started with its clocks ahead expired fresh history](610-clocks-ahead-at-a-start-expire-history.md) | fixed | `nothing_expires_early_though_all_nodes_start_with_clocks_that_are_days_ahead` | Downtime does not count towards `history keep` |
+| 611 | [A slow log that kept syncing was taken to have stalled](611-a-slow-log-was-taken-to-have-stalled.md) | fixed | `a_job_counts_towards_a_stall_only_from_the_end_of_the_last_sync` | None |
+| 612 | [A seat in the metadata group went back to a node that had restarted, and the move never ended](612-a-seat-went-back-to-a-node-that-had-restarted.md) | fixed | `one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second` | None |
+| 630 | [`certs` left the list of revoked certificates out of an application's folder](630-application-lacks-the-revoked-list.md) | fixed | `applications_distrust_a_revoked_node_whether_they_were_issued_before_or_after` | None |
+| 631 | [`certs` signed with a key that was not its authority's](631-key-of-another-authority.md) | fixed | `nothing_is_signed_with_the_key_of_another_authority` | None |
+| 632 | [SIGHUP took up a node's own expired certificate](632-reload-takes-an-expired-certificate.md) | fixed | `a_node_keeps_its_certificate_if_it_is_given_an_expired_one` | None |
+| 633 | [A backup gave up after 3 s of errors from S3](633-s3-retries-end-in-seconds.md) | fixed | `an_outage_is_outlasted_but_a_wrong_address_or_a_missing_feature_is_not` | A bucket that keeps failing holds a backup for ten minutes |
+| 634 | [A backup failed in a bucket with Object Lock](634-bucket-with-object-lock.md) | fixed | `every_write_has_the_checksum_that_object_lock_demands` | None |
+| 635 | [A group whose reads timed out was counted as serving once it was idle](635-idle-group-hides-a-timeout.md) | fixed | `a_group_whose_only_read_timed_out_is_not_taken_for_sound_once_it_is_idle` | A leader stays awake until its probe has an answer |
+| 636 | [A copy from version 0.2 whose values were only in the log was deleted, and not shelved](636-logged-copy-is-not-shelved.md) | fixed | `so_does_one_that_missed_the_upgrade_and_has_its_values_only_in_the_log` | None |
 | 650 | [The command overdrew an account on a payment that a client had declined](650-command-overdraws.md) | fixed | `the_commands_pay_and_show_what_was_paid` | A script that pays from an account which may go below 0 must add `--no-floor` |
 | 651 | [A payroll that was run again with Windows line ends paid twice](651-line-end-pays-twice.md) | fixed | `no_command_takes_a_name_with_a_line_end_unless_it_is_escaped` | Such names need `--escaped` |
 | 652 | [`--through 2026-12-31` silently left out that day](652-bare-date-omits-its-day.md) | fixed | `a_date_alone_ends_no_period` | A script that ends a period with a date must add `T00:00` |
 | 653 | [A healthy second cluster silenced the alerts for an outage](653-second-cluster-hides-an-outage.md) | fixed | `alerts.test.yml` | The three alerts for a whole cluster have more labels |
 | 654 | [Unless a node ran as root, the log's threads had bulk priority](654-log-threads-at-bulk-priority.md) | fixed | `the_logs_threads_need_no_privilege_for_their_priority` | None |
 | 655 | [Under a CPU limit, heavy work kept all its threads, and nothing named the throttling](655-cpu-limit-goes-unmentioned.md) | fixed | `the_lowest_quota_and_its_throttling_are_found_in_either_version_of_control_groups` | Under a limit, hot groups have fewer threads |
-| 577 | [Until the first backup after `restore --take-over`, the replaced cluster could take the series back](577-replaced-cluster-takes-the-series-back.md) | fixed | `a_replaced_cluster_is_refused_before_its_heirs_first_backup` | The file that an operator may make by hand has changed |
-| 630 | [`certs` left the list of revoked certificates out of an application's folder](630-application-lacks-the-revoked-list.md) | fixed | `applications_distrust_a_revoked_node_whether_they_were_issued_before_or_after` | None |
-| 631 | [`certs` signed with a key that was not its authority's](631-key-of-another-authority.md) | fixed | `nothing_is_signed_with_the_key_of_another_authority` | None |
-| 632 | [SIGHUP took up a node's own expired certificate](632-reload-takes-an-expired-certificate.md) | fixed | `a_node_keeps_its_certificate_if_it_is_given_an_expired_one` | None |
-| 633 | [A backup gave up after 3 s of errors from S3](633-s3-retries-end-in-seconds.md) | fixed | `an_outage_is_outlasted_but_a_wrong_address_or_a_missing_feature_is_not` | A bucket that keeps failing holds a backup for ten minutes |
-| 634 | [A backup failed in a bucket with Object Lock](634-bucket-with-object-lock.md) | fixed | `every_write_has_the_checksum_that_object_lock_demands` | None |
-| 670 | [A balance that was imported or restored made its first posting read three disks](670-imported-balances-are-cold.md) | fixed | `a_restored_balance_is_among_the_numbers_and_its_load_can_be_repeated` | Such balances take memory from the start |
 | 656 | [One `put` made every earlier trial balance and export fail, a day later](656-one-put-blocks-month-end.md) | fixed | `month_end_outlasts_the_expiry_of_plain_changes` | An account that is never changed keeps up to 32 changes until `history expire` |
 | 657 | [Two adds to one key left no amount in statements and the feed](657-two-adds-lose-their-amount.md) | fixed | `a_statement_is_final_and_shows_the_replay_whatever_the_order_of_decisions` | Changes from before version 0.4 still lack the sum |
 | 658 | [A deleted and expired value stayed in the logs of idle nodes](658-expired-value-stays-in-the-log.md) | fixed | `entries_leave_an_idle_log_each_time_that_history_expires` | A quiet node whose history keeps expiring writes a new log file every hour |
-| 635 | [A group whose reads timed out was counted as serving once it was idle](635-idle-group-hides-a-timeout.md) | fixed | `a_group_whose_only_read_timed_out_is_not_taken_for_sound_once_it_is_idle` | A leader stays awake until its probe has an answer |
-| 636 | [A copy from version 0.2 whose values were only in the log was deleted, and not shelved](636-logged-copy-is-not-shelved.md) | fixed | `so_does_one_that_missed_the_upgrade_and_has_its_values_only_in_the_log` | None |
+| 670 | [A balance that was imported or restored made its first posting read three disks](670-imported-balances-are-cold.md) | fixed | `a_restored_balance_is_among_the_numbers_and_its_load_can_be_repeated` | Such balances take memory from the start |
 | 690 | [A poller never took up cores that its cpuset had gained](690-pollers-keep-their-old-cores.md) | fixed | `lanes_follow_the_cores_as_they_come_and_go` | |
 | 700 | [A revived account was credited twice for one payment](700-credit-after-a-trace.md) | fixed | `a_recovery_leaves_out_a_credit_that_an_earlier_attempt_has_made` | A recovery reads the unsettled changes once |
 | 701 | [`cluster recover` did nothing for a metadata group whose logs lagged behind its repair](701-recover-overlooks-a-repaired-metadata-group.md) | fixed | `recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap` | None |
-| 610 | [A cluster that started with its clocks ahead expired fresh history](610-clocks-ahead-at-a-start-expire-history.md) | fixed | `nothing_expires_early_though_all_nodes_start_with_clocks_that_are_days_ahead` | Downtime does not count towards `history keep` |
-| 611 | [A slow log that kept syncing was taken to have stalled](611-a-slow-log-was-taken-to-have-stalled.md) | fixed in part | `a_log_that_is_slow_has_not_stalled_and_one_that_hangs_has` | A slow log that hangs is noticed half a sync later |
 | 702 | [A retired node held up `cluster recover` for ever](702-retired-node-holds-up-recover.md) | fixed | `a_node_with_an_old_map_is_waited_for_unless_it_has_retired` | None |
 | 703 | [A late copy of `Open` brought back a standing prepare that had been recovered](703-late-opening.md) | fixed | `a_late_copy_of_its_opening_does_not_bring_back_a_prepare_that_was_recovered` | A group that takes over a second for a step gives none |
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | open | None | |
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | open | None | |
-| 611 | [A slow log that kept syncing was taken to have stalled](611-a-slow-log-was-taken-to-have-stalled.md) | fixed | `a_job_counts_towards_a_stall_only_from_the_end_of_the_last_sync` | None |
-| 612 | [A seat in the metadata group went back to a node that had restarted, and the move never ended](612-a-seat-went-back-to-a-node-that-had-restarted.md) | fixed | `one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second` | None |
 | 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | open | `they_do_so_if_they_are_made_just_after_the_return` | |
 | 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | open | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | |
