@@ -78,9 +78,10 @@ When a holder dies, some payers' groups have committed credits that nobody will 
 
 - The first recovery raised the payers' groups past the expiry at once. That put ledger time up to a second ahead of every clock, and the simulator objected. A recovery now waits for the expiry, by ledger time or for a second by its own clock.
 - [A revived account could be credited twice](bugs/700-credit-after-a-trace.md).
+- A review found three more gaps by reading, which no seed had reached: [a late opening](bugs/703-late-opening.md), [an empty replica](bugs/704-sweep-waits-for-an-empty-replica.md) and [a debit that `recover` did not list](bugs/705-revived-payer-debits-alone.md).
 - The simulator's books assumed that a payment which was answered leaves a trace in some group. One whose payer's group loses every copy within a few milliseconds does not. That is the second of the new limits.
 
 ## The checks
 
 Two thirds of the simulator's seeds with payments use standing prepares, amid moves, deadlines, full disks, revivals, reads of several accounts and expiry. Its oracle demands that each committed payment is credited once, at its own time.
-Staged tests place the failures that seeds seldom reach. Twenty-four mistakes are planted, 22 for the simulator and two for the ledger's own tests. Two of the 22 escaped at first: a neighbour that forgets too early, and a holder that ignores the time in its neighbour's answer. Each now has a staged test.
+Staged tests place the failures that seeds seldom reach. Twenty-five mistakes are planted, 23 for the simulator and two for the ledger's own tests. Two of the 23 escaped at first: a neighbour that forgets too early, and a holder that ignores the time in its neighbour's answer. Each now has a staged test.

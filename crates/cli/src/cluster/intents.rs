@@ -1,7 +1,7 @@
 //! What `quillmark cluster recover` says of transactions.
 
 use crate::change;
-use quillmark_proto::{Intent, Leg, Op, Survivors, op::Kind};
+use quillmark_proto::{Intent, Leg, Op, Survivor, Survivors, op::Kind};
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
@@ -10,23 +10,32 @@ use std::{
 pub(super) const AUDIT: &str = "A transaction that was under way, or among the lost writes, may have lost a leg. \
                                 Run `quillmark audit`, which lists any such.";
 
-/// Prints the intents of these groups' surviving copies.
+const UNDECIDED: &str =
+    "Their copies hold these undecided transactions, which will be finished or undone:";
+const UNCREDITED: &str = "Their copies hold these payments, which may never have committed. Each payer's leg will be made, \
+                          but the other legs may be missing. `quillmark audit` tells which:";
+
+/// Prints the intents of these groups' surviving copies, and the payments at the ends of their logs.
 pub(super) fn print(answers: &[Survivors], groups: &BTreeSet<u64>) {
+    print!("{}", listing(answers, groups));
+}
+
+fn listing(answers: &[Survivors], groups: &BTreeSet<u64>) -> String {
     let survivors =
         || answers.iter().flat_map(|it| &it.survivors).filter(|it| groups.contains(&it.group));
-    let intents = survivors()
-        .flat_map(|it| it.intents.iter().map(|intent| ((it.group, intent.vote), intent)));
-    let intents = BTreeMap::from_iter(intents);
-    if !intents.is_empty() {
-        println!(
-            "Their copies hold these undecided transactions, which will be finished or undone:"
-        );
-    }
-    for ((group, _), intent) in intents {
-        println!("  {}", line(group, intent));
-    }
-    if let more @ 1.. = survivors().map(|it| it.intents_left_out).sum::<u32>() {
-        println!("  and {more} more");
+    let section = |heading: &str, of: fn(&Survivor) -> &Vec<Intent>| {
+        let all = survivors()
+            .flat_map(|it| of(it).iter().map(|intent| ((it.group, intent.vote), intent)));
+        let lines = BTreeMap::from_iter(all)
+            .into_iter()
+            .map(|((group, _), it)| format!("  {}\n", line(group, it)));
+        let lines = String::from_iter(lines);
+        if lines.is_empty() { lines } else { format!("{heading}\n{lines}") }
+    };
+    let text = section(UNDECIDED, |it| &it.intents) + &section(UNCREDITED, |it| &it.payments);
+    match survivors().map(|it| it.intents_left_out).sum::<u32>() {
+        0 => text,
+        more => format!("{text}  and {more} more\n"),
     }
 }
 
@@ -85,6 +94,20 @@ mod tests {
     struct Transact {
         #[command(flatten)]
         arguments: crate::transact::Arguments,
+    }
+
+    #[test]
+    fn a_payment_at_the_end_of_a_survivors_log_is_listed_with_all_its_legs() {
+        let leg = |account, delta| Leg::new(account, [Op::add("balance", delta, None)]);
+        let legs = vec![leg("payer", -7), leg("shop", 7)];
+        let transact = Some(quillmark_proto::Transact { legs, ..<_>::default() });
+        let payments =
+            vec![Intent { request_id: vec![10].into(), vote: 9, transact, ..<_>::default() }];
+        let survivors = vec![Survivor { group: 3, payments, ..<_>::default() }];
+        let answers = [Survivors { survivors, ..<_>::default() }];
+        let line = "group 3, time 9, id 0a: on payer add balance -7 on shop add balance 7";
+        assert_eq!(listing(&answers, &[3].into()), format!("{UNCREDITED}\n  {line}\n"));
+        assert_eq!(listing(&answers, &[4].into()), "");
     }
 
     #[test]

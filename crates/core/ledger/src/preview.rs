@@ -1,30 +1,51 @@
 //! A frozen copy as some further entries would leave it. Nothing is stored.
 
 use crate::{
-    Cache, Scanner, Stack,
+    Cache, Payment, Scanner, Stack, Step,
     overlay::{Overlay, Span},
 };
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Entry, GroupId, PackedChanges};
+use quillmark_proto::Intent;
 use std::cell::Cell;
 
 /// Drafts the `entries` that follow the head `stored`, up to any that meets damage, and has `read` scan the result.
+///
+/// Returns the payments that they commit under standing prepares. Those leave no intent, but are described as intents are.
 pub fn preview(
     (group, stored, scan): (GroupId, &Applied, Scanner<'_>),
     entries: &[Entry],
     read: impl FnOnce(Scanner<'_>),
-) {
+) -> Vec<Intent> {
     let data = &Frozen { scan, is_unreadable: Cell::new(false) };
-    let (mut drafts, cache) = (Vec::new(), &mut Cache::default());
+    let (mut drafts, mut payments, cache) = (Vec::new(), Vec::new(), &mut Cache::default());
     for (index, entry) in (stored.position.index + 1..).zip(entries) {
         let stack = Stack { data, group, stored, drafts: &drafts, is_careful: false };
-        match stack.open(cache).draft(index, entry, |_, _| {}) {
+        let drafted = stack.open(cache).draft(index, entry, |write, result| {
+            if let (Some(Step::Pay(Payment { work, .. })), Ok(reply)) =
+                (write.step().and_then(Step::decode), result)
+                && let reply = reply.decode()
+                && Payment::has_committed(&reply)
+            {
+                let (request_id, transact) =
+                    (work.attempt.id.to_vec().into(), Some(work.transact.into_inner()));
+                payments.push(Intent {
+                    request_id,
+                    vote: reply.time,
+                    transact,
+                    group,
+                    ..Intent::default()
+                });
+            }
+        });
+        match drafted {
             Some((draft, _)) if !data.is_unreadable.get() => drafts.push(draft),
             _ => break,
         }
     }
     let overlay = Overlay::new(data, (group, stored.copy), &drafts, false);
     read(&|start, end, visit| overlay.scan_once(Span::ascending(start, end), visit));
+    payments
 }
 
 /// What a draft finds wrong with it is not held against the copy in the store.

@@ -8,6 +8,7 @@ use crate::{
     redirect,
     writes::Writes,
 };
+use quillmark_ledger::{Answer, Step};
 use quillmark_model::{
     Assignment, Body, Condition, Entry, Envelope, GroupId, HardState, LogRecord, LogSummary,
     Moment, NodeId, Position, ReplicaId, Stored, Urgency, World,
@@ -285,6 +286,13 @@ impl<T> Replica<T> {
             (Input::Revive(revival), Some(member)) => member.revive(revival, turn),
             (Input::Resume(id), Some(member)) if id == member.id() => member.resume(turn),
 
+            (Input::Request(request, ticket), _)
+                if id.is_none()
+                    && turn.placement.own.is_some()
+                    && matches!(Step::of(&request), Some(Step::CheckVacancy(_))) =>
+            {
+                turn.effects.replies.push((ticket, Answer::Ended.at(0)));
+            }
             (Input::Request(_, ticket), _) => {
                 turn.refuse(ticket, redirect(turn.world, turn.group, 0))
             }

@@ -39,6 +39,9 @@ pub fn submit<I: Io>(
         if !(is_for_manager(&request) || io.is_shut(group) && request.writes()) {
             return Some((group, request, ticket));
         }
+        if let Some(group) = payments::checked_for_vacancy(io, group, &request) {
+            return Some((group, request, ticket));
+        }
         match ticket {
             _ if let Some(answer) = payments::answer_as_neighbour(io, group, &request) => {
                 refused.push((ticket, answer));

@@ -66,7 +66,18 @@ pub(crate) fn receive(io: &impl Io, from: Process, body: Body) {
     }
 }
 
-/// Answers a step that is addressed to a node, and not to a `group`.
+/// The group whose replica here is to answer a step that has this node's `address`.
+pub(crate) fn checked_for_vacancy(
+    io: &impl Io,
+    address: GroupId,
+    step: &Request,
+) -> Option<GroupId> {
+    let (node, view) = (addressee(address)?, io.view()?);
+    let Step::CheckVacancy(group) = Step::of(step)? else { return None };
+    (node == view.node() && view.own_replica(group).is_some()).then_some(group)
+}
+
+/// Answers any other step that is addressed to a node, and not to a `group`.
 pub(crate) fn answer_as_neighbour(io: &impl Io, group: GroupId, step: &Request) -> Option<Reply> {
     addressee(group)?;
     let is_meant = |boot: BootId| {

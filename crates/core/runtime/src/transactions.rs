@@ -51,8 +51,10 @@ pub fn take_turn<I: Io>(
         groups,
         clock,
         is_stopped: &|group| is_stopped(&view, group),
-        is_lost: &|group| {
-            view.assignment(group).is_some_and(|it| it.replicas().all(|it| is_destroyed(&view, it)))
+        remnant: &|group| {
+            let replicas = view.assignment(group)?.replicas();
+            let (lost, left): (Vec<_>, Vec<_>) = replicas.partition(|&it| is_destroyed(&view, it));
+            (lost.len() >= 2 || left.is_empty()).then(|| left.iter().map(|it| it.node()).collect())
         },
         lacks_room: &|group, account| lacks_room(&view, group, account),
         is_led: &|group| io.budget().led_groups.contains(group),

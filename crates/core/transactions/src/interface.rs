@@ -3,7 +3,7 @@
 use crate::{Caller, paces::Paces};
 use bytes::Bytes;
 use quillmark_ledger::{Attempt, Step, Unfinished};
-use quillmark_model::{GroupId, Moment};
+use quillmark_model::{GroupId, Moment, NodeId};
 use quillmark_proto::{Reply, Request, group_of, limits::DEADLINE_AHEAD_MICROS};
 use quillmark_time::{LedgerClock, WallTime};
 use std::time::Duration;
@@ -86,8 +86,8 @@ pub struct Surroundings<'a, T> {
     pub clock: &'a LedgerClock,
     /// Whether most of a group's members are down, as far as this node knows.
     pub is_stopped: &'a dyn Fn(GroupId) -> bool,
-    /// Whether all of a group's disks have been declared destroyed.
-    pub is_lost: &'a dyn Fn(GroupId) -> bool,
+    /// The nodes that have a group's other replicas, if two or all of its disks are destroyed.
+    pub remnant: &'a dyn Fn(GroupId) -> Option<Vec<NodeId>>,
     /// Whether some disk of a group has no more room for this account.
     pub lacks_room: &'a dyn Fn(GroupId, &[u8]) -> bool,
     /// Whether this node's replica of a group takes itself for the leader.

@@ -42,7 +42,7 @@ fn turn_amid(
         groups: 1 << 20,
         clock,
         is_stopped,
-        is_lost: &|_| false,
+        remnant: &|_| None,
         lacks_room: &|_, _| false,
         is_led: &|_| true,
         is_withdrawn,

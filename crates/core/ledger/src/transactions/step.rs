@@ -135,6 +135,8 @@ pub enum Step {
     ListStanding,
     /// Asks the `neighbour` of a sealed prepare in which groups its `holder` may have paid. This never reaches the ledger.
     ListPayers { holder: (NodeId, BootId), neighbour: BootId, terms: Terms },
+    /// Asks a node whether its replica of this group has no copy. If so, it answers [`Answer::Ended`]. This never reaches the ledger either.
+    CheckVacancy(GroupId),
 }
 
 /// A group's version and time, as a read has found them.
@@ -239,6 +241,7 @@ impl Step {
         let (class, room) = match self {
             Step::Trace(_) | Step::LookAgain { .. } => (step_class::READS, 0),
             Step::ListStanding | Step::ListPayers { .. } => (step_class::READS, 0),
+            Step::CheckVacancy(_) => (step_class::READS, 0),
             Step::Open(..) => (step_class::JOINS, 0),
             Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
                 (step_class::JOINS, work.room())
@@ -304,7 +307,7 @@ impl Step {
         }
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Option<Step> {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Step> {
         postcard::from_bytes::<(u8, u32, Step)>(bytes).ok().map(|(.., step)| step)
     }
 }

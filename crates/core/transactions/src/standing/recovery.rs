@@ -9,7 +9,7 @@ use crate::interface::{LATE_AFTER, Token, Turn};
 use quillmark_ledger::{
     Answer, Collection, Deposit, PayerGroups, PrepareId, StandingPrepare, Step, Terms,
 };
-use quillmark_model::{GroupId, Moment};
+use quillmark_model::{GroupId, Moment, NodeId};
 use quillmark_proto::Reply;
 
 /// How many groups are asked at once.
@@ -48,6 +48,8 @@ struct Asked {
     step: Collection,
     /// If not, it was refused and awaits [`Recovery::retry`].
     is_sent: bool,
+    /// While its last replicas are asked in turn whether they are empty: their nodes, and how many have said so.
+    vacancy: Option<(Vec<NodeId>, usize)>,
 }
 
 impl Recovery {
@@ -93,13 +95,17 @@ impl Recovery {
             }
             (Phase::Collecting(_, sweep), answer) => {
                 let slot = &mut sweep.asked[usize::from(token.part)];
-                let group = slot.as_ref().expect("it was asked").group;
-                let Some(Answer::Credits(credits, next)) = answer else {
-                    slot.iter_mut().for_each(|it| it.is_sent = false);
-                    return true;
+                let asked = slot.take().expect("it was asked");
+                *slot = match answer {
+                    Some(Answer::Credits(credits, next)) => {
+                        self.owed.add_all(&credits);
+                        next.map(|step| Asked::send(asked.group, step, token, turn))
+                    }
+                    Some(Answer::Ended) if asked.vacancy.is_some() => {
+                        asked.go_on(true, token, turn)
+                    }
+                    _ => Some(Asked { is_sent: false, ..asked }),
                 };
-                self.owed.add_all(&credits);
-                *slot = next.map(|step| Asked::send(group, step, token, turn));
             }
             (Phase::Depositing { terms, .. }, Some(Answer::Standing(now, _)))
                 if now.through > terms.through =>
@@ -136,12 +142,8 @@ impl Recovery {
             }
             Phase::Collecting(_, sweep) => {
                 for (part, slot) in (0..).zip(&mut sweep.asked) {
-                    let Some(Asked { group, step, .. }) = slot.take_if(|it| !it.is_sent) else {
-                        continue;
-                    };
-                    let token = Token { owner: self.owner, part };
-                    *slot = (!(turn.outside.is_lost)(group))
-                        .then(|| Asked::send(group, step, token, turn));
+                    let Some(asked) = slot.take_if(|it| !it.is_sent) else { continue };
+                    *slot = asked.go_on(false, Token { owner: self.owner, part }, turn);
                 }
                 self.ask_further_groups(turn);
             }
@@ -163,7 +165,9 @@ impl Recovery {
     fn ask_further_groups<T>(&mut self, turn: &mut Turn<'_, T>) {
         let &mut Phase::Collecting(terms, ref mut sweep) = &mut self.phase else { return };
         for (part, slot) in (0..).zip(&mut sweep.asked).filter(|it| it.1.is_none()) {
-            let Some(group) = sweep.unasked.find(|&it| !(turn.outside.is_lost)(it)) else { break };
+            let has_disk =
+                |&it: &GroupId| (turn.outside.remnant)(it).is_none_or(|it| !it.is_empty());
+            let Some(group) = sweep.unasked.find(has_disk) else { break };
             let step = Collection::new(terms.id, terms.through, terms.expiry);
             *slot = Some(Asked::send(group, step, Token { owner: self.owner, part }, turn));
         }
@@ -187,6 +191,23 @@ impl Recovery {
 impl Asked {
     fn send<T>(group: GroupId, step: Collection, token: Token, turn: &mut Turn<'_, T>) -> Asked {
         turn.call(group, &Step::Collect(step.clone()), token);
-        Asked { group, step, is_sent: true }
+        Asked { group, step, is_sent: true, vacancy: None }
+    }
+
+    /// Takes the next step for a group that has not answered. `None` if it has no copy left, and is passed over.
+    ///
+    /// One that has lost its majority may yet be revived with its outboxes, unless all its other replicas are empty.
+    /// So those are asked by turns with the group itself. `was_vacant` says that the last one asked is empty.
+    fn go_on<T>(self, was_vacant: bool, token: Token, turn: &mut Turn<'_, T>) -> Option<Asked> {
+        let (nodes, vacant) = match ((turn.outside.remnant)(self.group), &self.vacancy) {
+            (Some(nodes), None) => (nodes, 0),
+            (Some(nodes), Some((asked, vacant))) if was_vacant && nodes == *asked => {
+                (nodes, vacant + 1)
+            }
+            _ => return Some(Asked::send(self.group, self.step, token, turn)),
+        };
+        let address = address_of(*nodes.get(vacant)?);
+        turn.call(address, &Step::CheckVacancy(self.group), token);
+        Some(Asked { is_sent: true, vacancy: Some((nodes, vacant)), ..self })
     }
 }

@@ -34,7 +34,7 @@ pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Su
     Some(page)
 }
 
-/// Adds those that a revival would inherit, which commits the whole log. Returns how much of `room` is left.
+/// Adds those that a revival would inherit, and the payments that it would make, since it commits the whole log. Returns how much of `room` is left.
 fn add_intents(node: &Node, survivor: &mut Survivor, mut room: usize) -> usize {
     let group = survivor.group;
     let is_clear = |it: Applied| {
@@ -49,7 +49,7 @@ fn add_intents(node: &Node, survivor: &mut Survivor, mut room: usize) -> usize {
     let entries = node.replicas.inspect(group, |it| it.entries_from(next)).unwrap_or_default();
     // The command proves the copy afterwards, and so hears of a read that fails.
     let scan: Scanner<'_> = &|start, end, visit| _ = copy.scan(start, end, visit);
-    preview((group, copy.applied(), scan), &entries, |scan| {
+    let payments = preview((group, copy.applied(), scan), &entries, |scan| {
         visit_intents(scan, |intent| {
             if let Some(left) = room.checked_sub(intent.encoded_len()) {
                 room = left;
@@ -59,6 +59,15 @@ fn add_intents(node: &Node, survivor: &mut Survivor, mut room: usize) -> usize {
             }
         })
     });
+    for payment in payments {
+        match room.checked_sub(payment.encoded_len()) {
+            Some(left) => {
+                room = left;
+                survivor.payments.push(payment);
+            }
+            None => survivor.intents_left_out += 1,
+        }
+    }
     room
 }
 

@@ -1,7 +1,8 @@
 use super::{attempt, last_result, prepare};
 use crate::{
-    Answer, Collection, Command, Counted, Credit, Deposit, Head, Heading, Payee, PayerGroups,
-    Payment, PrepareId, STANDING_TERM_NANOS, StandingPrepare, Step, Terms, Work, tests::Group,
+    Answer, Batch, Collection, Command, Counted, Credit, Deposit, Head, Heading, Payee,
+    PayerGroups, Payment, PrepareId, STANDING_TERM_NANOS, StandingPrepare, Step, Terms, Work,
+    preview, tests::Group,
 };
 use quillmark_model::{BootId, Membership, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Transact};
@@ -147,6 +148,18 @@ fn a_payment_owes_its_credits_once_and_has_no_effect_after_a_collection_has_pass
     assert_eq!(again, Reply { version: 0, ..first });
     group.step(Step::Collect(Collection::new(ID, 0, 500)));
     assert_eq!(Answer::of(&group.step(payment(2, 500))), Some(Answer::Absent));
+}
+
+#[test]
+fn a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_legs() {
+    let steps = [payment(1, 500), payment(1, 500), payment(2, 0)];
+    let requests = steps.iter().map(|it| it.to_request("-".into())).collect();
+    let group = Group::default();
+    let entry = Command::Writes(Batch::new(0, requests)).to_entry(1, group.heading);
+    let listed = preview((0, &group.head(), &|_, _, _| {}), &[entry], |_| {});
+    let [only] = &listed[..] else { panic!("{listed:?}") };
+    assert_eq!(only.request_id[..], attempt(1).id);
+    assert_eq!(only.transact.as_ref(), steps[0].work().map(|it| &*it.transact));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use crate::{
     simulation::Simulation,
 };
 use quillmark_model::NodeId;
+use quillmark_placement::Command;
 
 impl Simulation {
     fn revive_without(&mut self, lost: &[NodeId]) {
@@ -54,4 +55,26 @@ fn a_payment_that_a_revived_payer_has_lost_before_its_deposit_is_lost_whole() {
     simulation.pay_under_prepare(payer, 100);
     simulation.revive_without(&nodes[..2]);
     assert_eq!(simulation.revived_shops_balance(), 11);
+}
+
+#[test]
+fn a_recovery_passes_over_a_payer_whose_only_living_replica_is_empty() {
+    let mut simulation = sale(|_| {});
+    let (holder, [payer, _]) = simulation.far_payers();
+    let nodes = simulation.nodes_of(payer);
+    let to = simulation.nodes().find(|it| !nodes.contains(it)).unwrap();
+    simulation.open_prepares(&[payer]);
+    simulation.starve(payer, to);
+    simulation
+        .command_at(to, Command::Move { groups: vec![payer], from: nodes[2], to, move_id: None });
+    simulation.run_for(200 * MILLISECOND);
+    simulation.withhold_deposits_of(holder);
+    simulation.pay_under_prepare(payer, 7);
+    simulation.lose(&nodes);
+    simulation.run_for(SECOND);
+    simulation.network.filters.clear();
+    assert!(simulation.run_recover().is_err(), "the payer's group has a copy");
+    assert!(simulation.nodes_of(payer).contains(&to) && simulation.log_of(to, payer).is_none());
+    simulation.run_for(20 * SECOND);
+    assert_eq!(simulation.shops_balance_within(5 * SECOND), 1);
 }
