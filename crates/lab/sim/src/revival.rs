@@ -143,16 +143,18 @@ impl Simulation {
         })
     }
 
+    /// Whether some node that runs has a member's copy of `group`.
+    pub(crate) fn has_running_copy(&self, group: GroupId) -> bool {
+        self.nodes().any(|node| {
+            let applied = self.running(node).and_then(|it| it.data.applied(group));
+            applied.is_some_and(|it| self.members(group).contains(&it.replica))
+                && self.log_of(node, group).is_some()
+        })
+    }
+
     fn check_is_beyond_help(&self) -> Stranded {
-        let has_copy = |group| {
-            self.nodes().any(|node| {
-                let applied = self.running(node).and_then(|it| it.data.applied(group));
-                applied.is_some_and(|it| self.members(group).contains(&it.replica))
-                    && self.log_of(node, group).is_some()
-            })
-        };
         assert!(
-            !self.scenario.all_groups().all(has_copy),
+            !self.scenario.all_groups().all(|it| self.has_running_copy(it)),
             "recover gave up on a group with a copy"
         );
         Stranded::NoCopy

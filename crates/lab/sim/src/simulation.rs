@@ -191,7 +191,8 @@ impl Simulation {
             if stranded != Stranded::NoCopy {
                 self.recover_the_rest(stranded);
             } else {
-                self.oracle.note_lost_payers(self.scenario.groups);
+                let uncopied = (0..self.scenario.groups).filter(|&it| !self.has_running_copy(it));
+                self.oracle.note_lost_payers(Vec::from_iter(uncopied));
             }
         }
 

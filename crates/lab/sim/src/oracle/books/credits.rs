@@ -15,19 +15,25 @@ use std::collections::BTreeMap;
 
 impl Oracle {
     /// A payment is lost whole with its payer's last copy, unless it was deposited. The rules then no longer hold.
-    pub(crate) fn note_lost_payers(&mut self, groups: u64) {
-        let mut lost = self.copies.references.range(..groups).filter(|it| self.has_no_disk(*it.0));
-        let has_paid = lost.any(|(_, log)| {
+    ///
+    /// No running node has a copy of the `uncopied` groups, though the map may list an empty replica.
+    pub(crate) fn note_lost_payers(&mut self, mut uncopied: Vec<GroupId>) {
+        uncopied.retain(|&it| self.has_lost_disks(it));
+        let has_paid = uncopied.iter().filter_map(|it| self.copies.references.get(it)).any(|log| {
             log.replies.iter().any(|(request, _)| matches!(Step::of(request), Some(Step::Pay(_))))
         });
         self.books.is_void |= has_paid;
+        self.books.lost_groups = uncopied;
     }
 
-    fn has_no_disk(&self, group: GroupId) -> bool {
+    /// Whether two or all of them are destroyed.
+    fn has_lost_disks(&self, group: GroupId) -> bool {
         let Some(map) = self.maps.latest() else { return false };
         let is_destroyed =
             |id| map.disk_of(id).is_some_and(|it| self.restarts.destroyed.contains(&it));
-        map.assignment(group).is_some_and(|it| it.replicas().all(is_destroyed))
+        map.assignment(group).is_some_and(|it| {
+            it.replicas().filter(|&id| is_destroyed(id)).count() >= it.replicas().count().min(2)
+        })
     }
 
     pub(super) fn check_credits(&self, groups: u64, counts: &mut Counts) {
@@ -47,7 +53,7 @@ impl Oracle {
         }
         for (payer, Payment { work, prepares, .. }, time) in payments {
             let is_payer_lost =
-                self.revivals.keys().any(|it| it.0 == payer) || self.has_no_disk(payer);
+                self.revivals.keys().any(|it| it.0 == payer) || self.books.lost_groups.contains(&payer);
             let credits =
                 work.transact.legs.iter().filter(|it| group_of(&it.account, groups) != payer);
             for (leg, prepare) in credits.zip(prepares) {

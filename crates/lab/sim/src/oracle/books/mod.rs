@@ -43,6 +43,8 @@ pub(crate) struct Books {
     expired: (u64, u64),
     /// Whether `cluster recover` has lost committed entries, after which the rules do not hold.
     pub(super) is_void: bool,
+    /// The data groups that have no copy left, once `cluster recover` has said that there are any.
+    lost_groups: Vec<GroupId>,
     /// The attempts of which an operator has undone an intent.
     pub(crate) undone: BTreeSet<Attempt>,
 }
