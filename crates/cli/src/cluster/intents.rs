@@ -105,7 +105,7 @@ mod tests {
             vec![Intent { request_id: vec![10].into(), vote: 9, transact, ..<_>::default() }];
         let survivors = vec![Survivor { group: 3, payments, ..<_>::default() }];
         let answers = [Survivors { survivors, ..<_>::default() }];
-        let line = "group 3, time 9, id 0a: on payer add balance -7 on shop add balance 7";
+        let line = "group 3, time 9, id 0a: on 'payer' add 'balance' -7 on 'shop' add 'balance' 7";
         assert_eq!(listing(&answers, &[3].into()), format!("{UNCREDITED}\n  {line}\n"));
         assert_eq!(listing(&answers, &[4].into()), "");
     }
