@@ -52,8 +52,8 @@ impl Oracle {
             }
         }
         for (payer, Payment { work, prepares, .. }, time) in payments {
-            let is_payer_lost =
-                self.revivals.keys().any(|it| it.0 == payer) || self.books.lost_groups.contains(&payer);
+            let is_payer_lost = self.revivals.keys().any(|it| it.0 == payer)
+                || self.books.lost_groups.contains(&payer);
             let credits =
                 work.transact.legs.iter().filter(|it| group_of(&it.account, groups) != payer);
             for (leg, prepare) in credits.zip(prepares) {
