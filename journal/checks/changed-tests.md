@@ -2033,7 +2033,13 @@ Both seeds now pass with the strict oracle. The first failure of 170000349 could
 ## Version 0.4
 
 These are the changes from 9c258c6e, the last release, to dc1903ce. The verdicts are a model's reading of that difference and of the code around it. The model wrote none of the changes, and nothing was run.
-Figures from runs are the authors'. Seven changes are weaker than they have to be, and three tests can fail by chance. None of that had been mended when this was written.
+Figures from runs are the authors'. Seven changes are weaker than they have to be, and three tests can fail by chance. The tables describe the tests as they were read. Since then:
+
+- The tests of the hot account and of leaving a core are strict again, and the sale through a holder's death runs alone. The test of the purge deadline turned out not to race.
+- The two old stagings of expiry are back. They fail, and so are expected failures of bugs 750 and 751.
+- **The four weaker oracles are still weaker.** [A patch](../unfinished/README.md) narrows them, and seed 200000128 fails with it.
+- **These later changes have had no second reader.** A payer's group counts as lost once two of its disks are destroyed and no running node has a copy (seed 9400000144). The oracle allows
+  for the bytes of a burst of entries. A cut's reading goes wrong in 60% of the tries in seeds with damage in transit, and not 20%, since sales had made cuts rarer.
 
 ### Time in the simulator
 
