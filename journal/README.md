@@ -220,6 +220,7 @@ Measurements and hunts for a cause.
 - [Memory and disk](investigations/memory-and-disk.md). Page tables, and the stall that comes from freeing space.
 - [Power cuts under payments](investigations/power-cuts-under-payments.md). 58 cuts, some during migrations, lost nothing.
 - [A thousand nodes](investigations/thousand-nodes.md). They form in seconds, and a returning zone stalls the metadata group's members.
+- [Sixty machines in 0.4](investigations/sixty-machines-0.4.md). Where the time goes in the main job at full size, and how starved nodes collapse.
 - [Twelve machines](investigations/twelve-machines.md). How much of 400,000 writes a second they carry with one down.
 - [Six machines](investigations/six-machines.md). Full groups in three zones, with a disk for each node.
 - [Five machines](investigations/five-machines.md). Where the time goes on separate machines, and what did not help.
