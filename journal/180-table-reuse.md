@@ -68,7 +68,7 @@ Three storms ran on a quiet machine, with the first policy. The stressed node's 
 The disk discarded about 1 MB/s in the two windows before it, and 4.7 to 7.5 in it, where 0.3.1 had discarded 20 on another day.
 
 That is two or three files of the log. The log kept only ten spares, and a checkpoint frees eight at once, as late as the next flush. So on a disk of 32 GiB or more it now keeps 32.
-This cause was read from the code, and has not been confirmed by a trace.
+This cause was read from the code. [Later runs](investigations/cleanup-window.md) showed that frees do not cause the miss.
 
 ## What had to stay true
 
