@@ -230,6 +230,10 @@ Measurements and hunts for a cause.
 - [Many calls](investigations/many-calls.md). 2,000 removals in 2,000 calls, and a planner that stalled for seconds.
 - [First runs at scale](investigations/first-runs-at-scale.md). Version 0.1 on 15, 60 and 640 machines.
 
+## Unfinished
+
+[Patches that have yet to be merged](unfinished/README.md).
+
 ## Superseded
 
 Designs of version 0.1 that were replaced. The first three are successive attempts at what is now [the recovery rule](04-recovery-rule.md).
