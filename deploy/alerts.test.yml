@@ -137,6 +137,48 @@ tests:
               summary: Quiet requests take over 10 ms at p99.
               runbook: docs/operating/troubleshoot.md#quiet-requests-are-slow
 
+  # Only payments are slow.
+  - interval: 1m
+    input_series:
+      - series: quillmark_stage_wait_seconds_bucket{stage="total",class="quiet",le="0.01",job="quillmark",instance="ill"}
+        values: 0+1000x20
+      - series: quillmark_stage_wait_seconds_count{stage="total",class="quiet",job="quillmark",instance="ill"}
+        values: 0+1000x20
+      - series: quillmark_stage_wait_seconds_bucket{stage="payment",class="quiet",le="0.01",job="quillmark",instance="ill"}
+        values: 0+98x20
+      - series: quillmark_stage_wait_seconds_bucket{stage="payment",class="quiet",le="0.01",job="quillmark",instance="well"}
+        values: 0+995x20
+      - series: quillmark_stage_wait_seconds_count{stage="payment",class="quiet",job="quillmark",instance="ill"}
+        values: 0+100x20
+      - series: quillmark_stage_wait_seconds_count{stage="payment",class="quiet",job="quillmark",instance="well"}
+        values: 0+1000x20
+    alert_rule_test:
+      - alertname: QuillmarkQuietRequestsSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: quillmark, instance: ill, severity: page, stage: payment, class: quiet }
+            exp_annotations:
+              summary: Quiet requests take over 10 ms at p99.
+              runbook: docs/operating/troubleshoot.md#quiet-requests-are-slow
+
+  # One node of the cluster `well` was told of no backup, and another of a recent one.
+  - interval: 1m
+    input_series:
+      - series: quillmark_last_backup_age_seconds{job="quillmark",cluster="ill",instance="a"}
+        values: 100000+60x80
+      - series: quillmark_last_backup_age_seconds{job="quillmark",cluster="well",instance="b"}
+        values: 1800000000+60x80
+      - series: quillmark_last_backup_age_seconds{job="quillmark",cluster="well",instance="c"}
+        values: 3600+60x80
+    alert_rule_test:
+      - alertname: QuillmarkBackupOld
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: { job: quillmark, cluster: ill, severity: ticket }
+            exp_annotations:
+              summary: No node knows of a backup from the last 26 hours.
+              runbook: docs/operating/backup.md#backing-up
+
   - interval: 1m
     input_series:
       - series: quillmark_stage_wait_seconds_bucket{stage="sync",class="quiet",le="0.01",job="quillmark",instance="ill"}

@@ -16,6 +16,10 @@ groups:
         expr: |
           quillmark_groups_exposed * ignoring (cluster_id) group_left (cluster_id) quillmark_cluster_info
             or ignoring (cluster_id) quillmark_groups_exposed
+      - record: node:quillmark_last_backup_age_seconds:with_cluster_id
+        expr: |
+          quillmark_last_backup_age_seconds * ignoring (cluster_id) group_left (cluster_id) quillmark_cluster_info
+            or ignoring (cluster_id) quillmark_last_backup_age_seconds
 
       # Every node reports these two for the whole cluster, but one that is cut off
       # counts what it cannot see as lost. So the node with the best news is right.
@@ -47,6 +51,15 @@ groups:
           summary: Some groups would not survive the loss of a zone, and `quillmark status` names it.
           runbook: docs/operating/troubleshoot.md#groups-depend-on-one-zone
 
+      # Only some nodes are told of each backup. This limit suits one backup a day.
+      - alert: QuillmarkBackupOld
+        expr: min by (job, namespace, cluster, cluster_id) (node:quillmark_last_backup_age_seconds:with_cluster_id) > 26 * 3600
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: No node knows of a backup from the last 26 hours.
+          runbook: docs/operating/backup.md#backing-up
+
       - alert: QuillmarkNodeDown
         expr: up{job=~"quillmark.*"} == 0
         for: 1m
@@ -75,6 +88,10 @@ groups:
         expr: |
           rate(quillmark_stage_wait_seconds_bucket{stage="total",class="quiet",le="0.01"}[2m])
             / ignoring (le) rate(quillmark_stage_wait_seconds_count{stage="total",class="quiet"}[2m])
+            < 0.99
+          or
+          rate(quillmark_stage_wait_seconds_bucket{stage="payment",class="quiet",le="0.01"}[2m])
+            / ignoring (le) rate(quillmark_stage_wait_seconds_count{stage="payment",class="quiet"}[2m])
             < 0.99
         for: 5m
         labels: { severity: page }

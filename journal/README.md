@@ -162,6 +162,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 191. [Parking in place](191-parking-in-place.md). A member stays where it is and borrows its buffers, so a posting allocates 10 times, not 41.
 192. [What a payment costs in the core](192-cost-of-a-payment.md). About nine postings, and its legs are now encoded once.
 200. [Flat mailboxes](200-flat-mailboxes.md). Slots that never move, pooled buffers, and timers that cost nothing to cancel.
+235. [The flight recorder](235-flight-recorder.md). Only stalls are recorded, and are matched with slow requests afterwards.
 201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.
 210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.

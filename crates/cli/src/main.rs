@@ -40,6 +40,7 @@ mod put;
 mod reference;
 mod restore;
 mod scan;
+mod slow;
 mod statement;
 mod status;
 mod survey;
@@ -103,6 +104,8 @@ enum Command {
     Restore(restore::Arguments),
     /// Show how every node is doing, or one group's replicas
     Status(status::Arguments),
+    /// Print the latest slow requests, each with its stages and cause, as one JSON object to a line
+    Slow(slow::Arguments),
     /// Move replicas from one node to another
     Move(move_groups::Arguments),
     /// Add, drain and retire nodes, upgrade the cluster, and recover from failures
@@ -142,6 +145,7 @@ fn main() -> ExitCode {
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::Restore(arguments) => block_on(restore::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Slow(arguments) => block_on(slow::run(arguments)),
         Command::Move(arguments) => block_on(move_groups::run(arguments)),
         Command::Cluster(arguments) => block_on(cluster::run(arguments)),
         Command::Certs(arguments) => certs::run(arguments),

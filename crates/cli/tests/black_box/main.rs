@@ -102,6 +102,7 @@ mod security;
 mod shutdown;
 mod slow_names;
 mod slow_readers;
+mod slow_requests;
 mod space;
 mod spread;
 mod stalled_log;

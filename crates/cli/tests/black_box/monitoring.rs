@@ -166,6 +166,9 @@ async fn a_backup_from_the_future_hides_no_later_one() {
     };
     let now = quillmark_proto::unix_micros();
     assert_eq!(note("future", now * 1_000).await.err(), Some(tonic::Code::InvalidArgument));
+    let age = async || cluster.inspect(1).await.counters["last_backup_age_micros"];
+    assert!(age().await > now / 2, "a node that knows of no backup must not pass for a safe one");
     note("present", now).await.unwrap();
+    assert!(age().await < now / 2);
     assert!(cluster.http_get(1, "/cluster.json").await.1.contains("present"));
 }

@@ -6,6 +6,7 @@ use crate::{
     host::{self, HostSample},
     machine,
     record::{Inside, NodeSample, Stage},
+    report::is_sampled,
     threads::Threads,
     timeline::Timeline,
 };
@@ -91,6 +92,7 @@ impl Probe {
         let (status, mut inspection) = (status(node).await?, inspect(node).await?);
         let mut counts = local.as_ref().map(|(_, threads)| threads.totals()).unwrap_or_default();
         counts.extend(STEPS.iter().filter_map(|(_, name)| inspection.counters.remove_entry(*name)));
+        counts.extend(inspection.counters.into_iter().filter(|(name, it)| is_sampled(name, *it)));
         Ok(NodeSample {
             at_ms: 0,
             cpu_micros: inspection.cpu_micros,

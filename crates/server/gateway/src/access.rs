@@ -18,8 +18,8 @@ impl Access {
         Some(match method {
             "Ledger/Execute" | "Ledger/Pipeline" | "Cluster/GetMap" | "Cluster/GetStatus"
             | "Admin/Inspect" | "Admin/GetCensus" | "Admin/GetHealth" | "Admin/GetFigures"
-            | "Admin/GetRetention" | "Accounts/List" | "Archive/ReadGroups" | "Changes/Now"
-            | "Changes/Follow" => Access::Anyone,
+            | "Admin/ListSlow" | "Admin/GetRetention" | "Accounts/List" | "Archive/ReadGroups"
+            | "Changes/Now" | "Changes/Follow" => Access::Anyone,
             "Cluster/Move"
             | "Admin/NoteBackup"
             | "Admin/Init"

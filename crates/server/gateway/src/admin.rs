@@ -22,10 +22,10 @@ use quillmark_proto::{
     GetBeginningRequest, GetCensusRequest, GetFiguresRequest, GetHealthRequest, GetHorizonRequest,
     GetMapRequest, GetRemovalAckRequest, GetRetentionRequest, GetStatusRequest, HistoryBeginning,
     InitReply, InitRequest, InjectFaultReply, InjectFaultRequest, InspectCopyRequest,
-    InspectRequest, Inspection, Intents, ListIntentsRequest, ListSurvivorsRequest, MendReply,
-    MendRequest, MoveRequest, NodeHorizon, NodeStatus, NoteBackupReply, ReadMembershipReply,
-    ReadMembershipRequest, ReadRecordsRequest, Records, Refusal, RelayReply, RelayRequest,
-    RemovalAck, Retention, ReviveReply, ReviveRequest, Survivors,
+    InspectRequest, Inspection, Intents, ListIntentsRequest, ListSlowRequest, ListSurvivorsRequest,
+    MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NoteBackupReply,
+    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Refusal, RelayReply,
+    RelayRequest, RemovalAck, Retention, ReviveReply, ReviveRequest, SlowRequests, Survivors,
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
@@ -240,6 +240,16 @@ impl<B: Backend> Admin for AdminService<B> {
 
     async fn get_figures(&self, _: Request<GetFiguresRequest>) -> Outcome<Figures> {
         self.figures().await.map(Response::new)
+    }
+
+    async fn list_slow(&self, call: Request<ListSlowRequest>) -> Outcome<SlowRequests> {
+        let wanted = call.into_inner();
+        if !matches!(wanted.request_id.len(), 0 | ID_BYTES) {
+            let message = format!("a request id must be empty or {ID_BYTES} bytes");
+            return Err(self.shared.refuse(Refusal::new(Reason::Invalid, message)));
+        }
+        let list = move |_: &B, shared: &Shared| shared.telemetry.recorder.findings().list(&wanted);
+        Ok(Response::new(SlowRequests { requests: self.describe(list).await? }))
     }
 
     async fn get_retention(&self, _: Request<GetRetentionRequest>) -> Outcome<Retention> {

@@ -31,6 +31,7 @@ mod strangers;
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
 pub use connection::seat::{Lanes, run_ready_connections};
+pub use monitoring::slow::slow_request_json;
 pub use node_calls::{NodeCalls, Question, WithoutRoute};
 pub use now::Timekeeper;
 pub use options::Options;
@@ -84,6 +85,7 @@ pub async fn serve<B: Backend>(
 ) {
     let Ports { clients: listener, probes } = ports.into();
     monitoring::process::register(&telemetry, options.tls.as_ref());
+    monitoring::slow::register(&telemetry);
     let closing = CancellationToken::new();
     let shared = Shared::new(&options, telemetry.clone());
     let node = backend.clone();

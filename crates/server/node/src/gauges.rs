@@ -14,6 +14,11 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
     };
     watch("workers", "Threads that run consensus", |node| node.settings.workers as u64);
     watch("memory_limit_bytes", "What --memory allows", |node| node.settings.memory);
+    watch(
+        "last_backup_age_micros",
+        "Age of the latest backup that this node was told of, or the time since 1970. Take the least over all nodes",
+        crate::admin::figures::backup_age_micros,
+    );
     watch("disk_bytes", "Size of the data's file system", |node| node.state.room().total_bytes);
     watch("disk_free_bytes", "Free space on the data's file system", |node| {
         node.state.room().free_bytes

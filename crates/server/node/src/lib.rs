@@ -26,6 +26,7 @@ mod memory;
 mod metrics;
 mod path;
 mod peer_port;
+mod recorder;
 mod reload;
 mod settings;
 mod snapshots;

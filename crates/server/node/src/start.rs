@@ -85,9 +85,11 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let workers = start_workers(&node, links)?;
     // One may wait for the disk while the others work.
     let appliers = QUIET_APPLIERS + 1 + heavy_threads(OTHER_APPLIERS - 1);
-    let appliers = Pool::start(&node.appliers, "apply", appliers, |_| ApplyWorker(node.clone()));
+    let appliers =
+        Pool::start(&node.appliers, "apply", appliers, |_| ApplyWorker::new(node.clone()));
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
+    crate::recorder::start(node.clone())?;
     copies::start(&node);
     feed::start(&node);
     let (runtime, managing) = (single_threaded("manager")?, node.clone());

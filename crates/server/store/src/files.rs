@@ -1,5 +1,6 @@
 //! File operations that go easy on a disk which logs are syncing to.
 
+use quillmark_recorder::{Bulk, note_bulk};
 use rustix::fs::{Mode, OFlags, open};
 use std::{
     fs::{self, File},
@@ -75,6 +76,7 @@ fn shrink_slowly(file: &File, give_up: &dyn Fn() -> bool) -> io::Result<()> {
     while left > 0 && !give_up() {
         // To end within a block, the kernel would read that block and write it again.
         left = (left - 1) / REQUEST_BYTES as u64 * REQUEST_BYTES as u64;
+        note_bulk(Bulk::Discard, REQUEST_BYTES as u64);
         file.set_len(left)?;
         thread::sleep(SHRINK_PAUSE);
     }

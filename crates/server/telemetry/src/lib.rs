@@ -16,11 +16,14 @@ use histogram::Histogram;
 use metric::{Metric, Source};
 use parking_lot::Mutex;
 use quillmark_proto::StageWait;
+use quillmark_recorder::Recorder;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// One node's measurements. Share it by `Arc`.
 #[derive(Default)]
 pub struct Telemetry {
+    /// What explains the slow requests among those that the histograms count.
+    pub recorder: Recorder,
     /// By stage, then quiet and hot.
     waits: [[Histogram; 2]; Stage::ALL.len()],
     metrics: Mutex<BTreeMap<Series, Metric>>,

@@ -8,33 +8,43 @@ use std::{
     },
 };
 
-/// A metric's name, with a label if it has several series. A plain name converts into one.
+/// A metric's name, with labels if it has several series. A plain name converts into one.
 ///
 /// Values are whole numbers. A name that has `_micros` or `_percent` in it is exported to Prometheus
 /// in `_seconds` or as a `_ratio`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Series {
     pub(crate) name: String,
-    pub(crate) label: Option<(&'static str, String)>,
+    pub(crate) labels: Vec<(&'static str, String)>,
 }
 
 impl Series {
     /// The series of the metric `name` in which `label` has this `value`.
     pub fn labelled(name: &str, label: &'static str, value: &str) -> Series {
-        Series { name: name.to_owned(), label: Some((label, value.to_owned())) }
+        Series::from(name).and(label, value)
+    }
+
+    /// The same with one more label.
+    pub fn and(mut self, label: &'static str, value: &str) -> Series {
+        self.labels.push((label, value.to_owned()));
+        self
     }
 }
 
 impl<T: AsRef<str> + ?Sized> From<&T> for Series {
     fn from(name: &T) -> Series {
-        Series { name: name.as_ref().to_owned(), label: None }
+        Series { name: name.as_ref().to_owned(), labels: Vec::new() }
     }
 }
 
 impl fmt::Display for Series {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}", self.name)?;
-        self.label.iter().try_for_each(|(label, value)| write!(out, "{{{label}={value:?}}}"))
+        let pairs = self.labels.iter().map(|(label, value)| format!("{label}={value:?}"));
+        match Vec::from_iter(pairs).join(",") {
+            none if none.is_empty() => Ok(()),
+            pairs => write!(out, "{{{pairs}}}"),
+        }
     }
 }
 

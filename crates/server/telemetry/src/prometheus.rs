@@ -28,7 +28,7 @@ impl Telemetry {
             let (name, divisor) = exported_name(&series.name);
             let value = metric.source.read() as f64 / divisor;
             let mut sample =
-                labelled(series.label.iter().map(|(key, value)| (*key, value.as_str())));
+                labelled(series.labels.iter().map(|(key, value)| (*key, value.as_str())));
             let kind = if name.ends_with("_total") {
                 let mut counter = proto::Counter::default();
                 counter.set_value(value);

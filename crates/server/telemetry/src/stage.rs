@@ -21,11 +21,13 @@ pub enum Stage {
     Reply,
     /// From arrival to reply.
     Total,
+    /// The same for a payment. One that may wait for other groups is not in the total.
+    Payment,
 }
 
 impl Stage {
     /// Every stage, in order.
-    pub const ALL: [Stage; 9] = [
+    pub const ALL: [Stage; 10] = [
         Stage::Connection,
         Stage::Admission,
         Stage::RunQueue,
@@ -35,6 +37,7 @@ impl Stage {
         Stage::Apply,
         Stage::Reply,
         Stage::Total,
+        Stage::Payment,
     ];
 
     /// Its name in the API and in metrics.
@@ -49,6 +52,7 @@ impl Stage {
             Stage::Apply => "apply",
             Stage::Reply => "reply",
             Stage::Total => "total",
+            Stage::Payment => "payment",
         }
     }
 

@@ -157,6 +157,11 @@ impl<T> Holder<T> {
         self.lock().prepares.len()
     }
 
+    /// The node that its payments are now announced to.
+    pub fn neighbour(&self) -> Option<NodeId> {
+        self.lock().announcer.neighbour.map(|it| it.0)
+    }
+
     /// How many payments it has seen commit since the last call.
     pub fn take_committed(&self) -> u64 {
         std::mem::take(&mut self.lock().committed)

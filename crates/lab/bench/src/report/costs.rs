@@ -93,12 +93,12 @@ pub(super) fn of_wave(record: &Record, position: usize) -> Figures {
 }
 
 /// How a count rose, over all the nodes that have it.
-struct Counted {
-    total: f64,
+pub(super) struct Counted {
+    pub total: f64,
     per_second: f64,
 }
 
-fn counted(record: &Record, span: &Range<u64>, name: &str) -> Option<Counted> {
+pub(super) fn counted(record: &Record, span: &Range<u64>, name: &str) -> Option<Counted> {
     let of_node = |samples: &Vec<NodeSample>| {
         let samples = samples_around(samples, span)?;
         samples.last()?.counts.get(name)?;

@@ -4,7 +4,7 @@
 //! `stressed` (the groups that the stressed node led at the start), `staying` (those of them that
 //! no wave moves), `followed`, or `others`. What requests and waves cost is in [`costs`].
 
-use super::{costs, host::of_host, nodes::of_cluster};
+use super::{causes, costs, host::of_host, nodes::of_cluster};
 use crate::{
     load::{FOLLOWED, STAYING, STRANGE, STRESSED},
     record::{Record, Slot, WindowRecord},
@@ -43,6 +43,7 @@ pub(super) fn of_span(record: &Record, span: &Range<u64>) -> Figures {
     add("nodes", of_cluster(record, span));
     figures.extend(costs::of_writes(record, span));
     figures.extend(costs::of_threads(record, span));
+    figures.extend(causes::of_span(record, span));
     for load in record.scenario.loads.keys().filter(|&load| load != QUIET) {
         for quantile in ["p50", "p99"] {
             let [own, quiet] =

@@ -1,5 +1,6 @@
 //! Judges a record against its scenario's thresholds, and presents it as text, JSON or HTML.
 
+mod causes;
 mod costs;
 mod figures;
 mod host;
@@ -13,6 +14,7 @@ mod tests;
 mod text;
 mod verdict;
 
+pub(crate) use causes::is_sampled;
 pub use verdict::Verdict;
 
 use crate::record::Record;

@@ -40,6 +40,8 @@ impl Report {
         tables.extend([
             self.write_cost_table(),
             self.host_table(),
+            self.slow_table(),
+            self.stall_table(),
             self.thread_table(),
             self.node_table(),
             self.stage_table(),

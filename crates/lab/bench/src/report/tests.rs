@@ -185,3 +185,31 @@ fn a_removal_is_followed_until_the_next_wave_and_only_finished_ones_share_the_co
     let figures = ["move.cpu_ms", "removal.finished", "removal.cpu_ms"];
     assert_eq!(figures.map(|it| window.figure(it).unwrap()), [60.0 / 20.0, 15.0, 120.0 / 15.0]);
 }
+
+#[test]
+fn each_window_has_the_causes_that_all_nodes_recorded_during_it() {
+    let mut record = steady("storm");
+    // Two nodes each have 50 slow writes, and 80 ms of slow syncs, in the middle of the second window.
+    let counters = [
+        (r#"slow_requests_total{class="quiet",cause="disk"}"#, 50),
+        (r#"slow_request_stages_total{class="quiet",stage="log"}"#, 50),
+        (r#"stalled_micros_total{stage="log",cause="disk"}"#, 80_000),
+        (r#"slow_sync_micros_total{beside="discards"}"#, 80_000),
+    ];
+    let mut samples = record.nodes[&1].clone();
+    for sample in &mut samples[WINDOW_SECONDS as usize * 3 / 2..] {
+        sample.counts.extend(counters.map(|(name, count)| (name.to_owned(), count)));
+    }
+    record.nodes = [(1, samples.clone()), (2, samples)].into();
+    let report = Report::new(record);
+    let names =
+        ["slow.quiet.disk", "slow_stage.quiet.log", "stalled_ms.log.disk", "slow_sync_ms.discards"];
+    let figures =
+        |window: usize| names.map(|name| report.windows[window].figure(name).unwrap_or(0.0));
+    assert_eq!([0, 1, 2].map(figures), [[0.0; 4], [100.0, 100.0, 160.0, 160.0], [0.0; 4]]);
+    assert_eq!(
+        report.slow_table().rows[1][1..],
+        ["quiet", "100", "-", "-", "100", "-", "-", "log 100%"]
+    );
+    assert_eq!(report.stall_table().rows[1][1..], ["log.disk 160", "160", "-", "-"]);
+}

@@ -15,7 +15,9 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use quillmark_health::Verdict;
-use quillmark_proto::{GetFiguresRequest, Inspection, NodeStatus, NodeView, StageWait};
+use quillmark_proto::{
+    GetFiguresRequest, Inspection, ListSlowRequest, NodeStatus, NodeView, StageWait,
+};
 use serde_json::{Value, json};
 use std::{
     sync::Arc,
@@ -30,6 +32,7 @@ const MAX_AGE_FOR_PAGE: Duration = Duration::from_secs(4);
 const FIGURES_TIMEOUT: Duration = Duration::from_secs(2);
 /// So that asking a large cluster never holds a thread's clients up for long.
 const ASKED_AT_ONCE: usize = 32;
+const SLOW_SHOWN: u32 = 10;
 
 type Node<B> = State<Arc<AdminService<B>>>;
 
@@ -146,8 +149,12 @@ async fn members<B: Backend>(admin: Arc<AdminService<B>>) -> Vec<Member> {
 async fn status<B: Backend>(State(admin): Node<B>) -> Result<impl IntoResponse, StatusCode> {
     let inspection = admin.inspection().await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
     let history = admin.history.seconds();
-    let text = admin.describe(move |backend, _| {
-        report(&backend.status(&[]), &inspection, &history).to_string()
+    let text = admin.describe(move |backend, shared| {
+        let mut report = report(&backend.status(&[]), &inspection, &history);
+        let latest = ListSlowRequest { limit: SLOW_SHOWN, ..ListSlowRequest::default() };
+        let slow = shared.telemetry.recorder.findings().list(&latest);
+        report["slow"] = slow.iter().map(super::slow::slow_request_json).collect();
+        report.to_string()
     });
     let text = text.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
     Ok(([(CONTENT_TYPE, "application/json")], text))

@@ -51,11 +51,12 @@ pub(super) fn encode(batch: &[Queued]) -> Bytes {
 }
 
 /// Notes how long they took. Those that came together were mostly answered together.
-pub(super) fn depart(batch: &[Queued], telemetry: &Telemetry, now: std::time::Instant) {
-    let kind = |it: &Queued| (it.answer.hot, it.answer.times);
+pub(super) fn depart(batch: &mut [Queued], telemetry: &Telemetry, now: std::time::Instant) {
+    let kind = |it: &Queued| (it.answer.hot, it.answer.times, it.answer.payment_arrived);
     for alike in batch.chunk_by(|one, other| kind(one) == kind(other)) {
         alike[0].answer.depart(alike.len() as u64, telemetry, now);
     }
+    batch.iter_mut().for_each(|it| it.answer.note_if_slow(&telemetry.recorder, now));
 }
 
 fn latest_windows(batch: &[Queued]) -> SmallVec<[GroupWindow; 8]> {

@@ -6,6 +6,7 @@ use crate::{
     shared::Shared,
 };
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
+use quillmark_recorder::{Kind, Trace};
 use smallvec::SmallVec;
 use std::{cell::Cell, fmt, iter, sync::Arc, task::Waker, time::Instant};
 use tokio::sync::oneshot;
@@ -26,7 +27,9 @@ pub(crate) struct Open {
     pub(crate) destination: Destination,
     pub(crate) tag: u64,
     pub(crate) writes: bool,
-    pub(crate) arrived: Option<Instant>,
+    /// See [`Ticket::leave_untimed`].
+    pub(crate) is_timed: bool,
+    pub(crate) trace: Trace,
 }
 
 pub(crate) enum Destination {
@@ -70,7 +73,7 @@ impl Ticket {
         closing.extend(replies.map(|(mut ticket, reply)| {
             ticket.0.take().expect("a ticket is open until it is consumed").close(reply, now)
         }));
-        deliver(&mut closing);
+        deliver(&mut closing, now);
         closing.shrink_to(KEPT_REPLIES);
         ROOM.set(closing);
     }
@@ -84,9 +87,15 @@ impl Ticket {
     }
 
     /// Notes that the request may wait for other groups. How long it takes then says nothing about this node,
-    /// so neither admission nor the histograms, and by them the governor, will hear of it.
+    /// so neither admission nor the histograms, and by them the governor, will hear of it. The flight recorder
+    /// and the histogram of payments still do.
     pub fn leave_untimed(&mut self) {
-        self.0.iter_mut().for_each(|open| open.arrived = None);
+        self.0.iter_mut().for_each(|open| open.is_timed = false);
+    }
+
+    /// The request's times, for the flight recorder.
+    pub fn trace(&mut self) -> &mut Trace {
+        &mut self.0.as_mut().expect("a ticket is open until it is consumed").trace
     }
 
     /// Whether the request's group had asked for much lately when it was let in.
@@ -96,7 +105,7 @@ impl Ticket {
 }
 
 /// Returns the credits under one lock, and takes a stream's lock once for each run of its replies.
-fn deliver(closing: &mut Vec<Closing>) {
+fn deliver(closing: &mut Vec<Closing>, now: Instant) {
     let shared = match &closing[0].destination {
         Destination::Pipeline(queue) => queue.shared.clone(),
         Destination::Call(shared, _) => shared.clone(),
@@ -112,6 +121,10 @@ fn deliver(closing: &mut Vec<Closing>) {
         answer.window = admission.release(grant, ran.map(|(arrived, now)| now - arrived));
     }
     drop(admission);
+    let answers = closing.iter().map(|it| &it.answer);
+    shared.tally.paid(answers.filter(|it| it.payment_arrived.is_some()).map(|it| &it.reply));
+    // The slowest may never leave, since their clients have given up.
+    closing.iter_mut().for_each(|it| it.answer.note_if_slow(&shared.telemetry.recorder, now));
     let (mut rest, mut senders) = (closing.drain(..), SmallVec::<[Waker; 16]>::new());
     while let Some(Closing { destination, answer, .. }) = rest.next() {
         match destination {
@@ -134,12 +147,16 @@ impl Closing {
 
 impl Open {
     fn close(self, reply: Reply, now: Instant) -> Closing {
-        let Open { grant, destination, tag, writes, arrived } = self;
+        let Open { grant, destination, tag, writes, is_timed, mut trace } = self;
         let reason = reply.refusal().map(Refusal::reason);
         let turned_away = matches!(reason, Some(Reason::NotLeader | Reason::Busy));
-        let times = arrived.filter(|_| !turned_away).map(|arrived| (arrived, now));
+        let arrived = (!turned_away).then_some(trace.arrived());
+        let times = arrived.filter(|_| is_timed).map(|arrived| (arrived, now));
+        let payment_arrived = arrived.filter(|_| trace.kind() == Kind::Payment);
+        trace.note_answer(now);
+        let (hot, trace) = (grant.hot, Some(trace));
         let reply = Reply { tag, ..reply };
-        let answer = Answer { reply, hot: grant.hot, writes, window: None, times };
+        let answer = Answer { reply, hot, writes, window: None, times, payment_arrived, trace };
         Closing { grant: Some(grant), destination, answer }
     }
 }
@@ -148,7 +165,8 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         if let Some(open) = self.0.take() {
             let refusal = Refusal::unanswered(open.writes, "the node lost track of it");
-            deliver(&mut vec![open.close(refusal.into(), Instant::now())]);
+            let now = Instant::now();
+            deliver(&mut vec![open.close(refusal.into(), now)], now);
         }
     }
 }

@@ -248,8 +248,10 @@ impl<B: Backend> Call<'_, B> {
         };
         self.ledger.submit([(grant, self.request.clone())], Instant::now(), destination);
         match timeout(self.time_left() + GRACE, answer).await {
-            Ok(Ok(answer)) => {
-                answer.depart(1, &self.ledger.shared.telemetry, Instant::now());
+            Ok(Ok(mut answer)) => {
+                let (telemetry, now) = (&self.ledger.shared.telemetry, Instant::now());
+                answer.depart(1, telemetry, now);
+                answer.note_if_slow(&telemetry.recorder, now);
                 answer.reply
             }
             _ => Refusal::unanswered(self.outline.writes, "the node did not answer in time").into(),

@@ -8,6 +8,7 @@ use crate::{
     requests::{deadline::CallDeadline, outline::Outline, service::LedgerService},
 };
 use quillmark_proto::{Op, Refusal, Request, group_of, limits, op::Kind, refusal::Reason};
+use quillmark_recorder::Trace;
 use quillmark_telemetry::Stage;
 use smallvec::SmallVec;
 use std::{fmt::Display, time::Instant};
@@ -165,16 +166,19 @@ impl<B: Backend> LedgerService<B> {
         arrived: Instant,
         mut destination: impl FnMut() -> Destination,
     ) {
-        let mut batch = Few::new();
+        let (mut batch, groups) = (Few::new(), self.backend.groups());
+        let arrival = (self.shared.telemetry.recorder.unread_before(arrived), arrived);
         batch.extend(requests.into_iter().map(|(grant, request)| {
             let (group, tag, writes) = (grant.group, request.tag, request.writes());
+            let trace = Trace::new(&request, (group, groups), grant.hot, arrival);
             let open =
-                Open { grant, destination: destination(), tag, writes, arrived: Some(arrived) };
+                Open { grant, destination: destination(), tag, writes, is_timed: true, trace };
             Admitted { group, request, ticket: Ticket::new(open) }
         }));
         let Some(first) = batch.first() else { return };
         first.ticket.expect_replies(batch.len());
         let (hot, now) = (first.ticket.hot(), Instant::now());
+        batch.iter_mut().for_each(|it| it.ticket.trace().note_submission(now));
         self.shared.tally.admitted.add(batch.len() as u64);
         self.backend.submit(batch.drain(..));
         self.shared.telemetry.record(Stage::Connection, hot, now - arrived);

@@ -1,7 +1,8 @@
 //! What the gateway keeps count of.
 
 use crate::admission::Busy;
-use quillmark_proto::refusal::Reason;
+use quillmark_proto::{Reply, refusal::Reason};
+use quillmark_recorder::Outcome;
 use quillmark_telemetry::{Counter, Series, Telemetry};
 
 pub(crate) struct Tally {
@@ -10,6 +11,8 @@ pub(crate) struct Tally {
     refusals: [Counter; 7],
     /// In the order of [`Busy`].
     limits: [Counter; 4],
+    /// In the order of [`Outcome`].
+    payments: [Counter; 4],
 }
 
 impl Tally {
@@ -22,7 +25,13 @@ impl Tally {
             let series = Series::labelled("requests_shed_total", "reason", reason);
             telemetry.counter(series, "Requests not admitted, by the limit that they met")
         };
+        let payments = |outcome| {
+            let series = Series::labelled("payments_total", "outcome", outcome);
+            telemetry
+                .counter(series, "Answers to admitted payments. One that is resent counts again")
+        };
         Tally {
+            payments: ["committed", "declined", "refused", "unknown"].map(payments),
             admitted: telemetry.counter("requests_admitted_total", "Requests let in"),
             forwarded: telemetry.counter("requests_forwarded_total", "Calls sent on to a leader"),
             refusals: [
@@ -50,6 +59,10 @@ impl Tally {
             Reason::TooOld => 6,
         };
         count(&self.refusals, reasons.into_iter().map(index));
+    }
+
+    pub(crate) fn paid<'a>(&self, replies: impl Iterator<Item = &'a Reply>) {
+        count(&self.payments, replies.map(|reply| Outcome::of(reply) as usize));
     }
 
     pub(crate) fn shed(&self, limits: impl Iterator<Item = Busy>) {

@@ -20,7 +20,7 @@ const METHODS: [(&str, &str); 3] = [
     (
         "reader",
         "Ledger/Execute Ledger/Pipeline Cluster/GetMap Cluster/GetStatus Admin/Inspect \
-         Admin/GetCensus Admin/GetHealth Admin/GetFigures Admin/GetRetention \
+         Admin/GetCensus Admin/GetHealth Admin/GetFigures Admin/ListSlow Admin/GetRetention \
          Accounts/List Archive/ReadGroups \
          Changes/Now Changes/Follow",
     ),

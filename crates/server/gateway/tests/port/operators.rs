@@ -124,6 +124,37 @@ async fn what_was_served_shows_in_metrics_and_status() {
 }
 
 #[tokio::test]
+async fn payments_are_timed_and_counted_by_their_outcomes_though_they_are_not_in_the_total() {
+    use quillmark_proto::{Leg, Op, Refusal, Reply, Request, refusal::Reason, reply::Outcome};
+    let mut port = Port::open().await;
+    let mut pipeline = port.pipeline().await;
+    let legs = ["payer", "shop"].map(|account| Leg::new(account, [Op::add("balance", 1, None)]));
+    let declined = Reply { outcome: Some(Outcome::Aborted(<_>::default())), ..Reply::default() };
+    let lost = Refusal::new(Reason::OutcomeUnknown, "").into();
+    for (tag, reply) in (0..).zip([done(), done(), declined, lost, Refusal::busy(1).into()]) {
+        let ops = vec![Op::transact(legs.clone(), "")];
+        let request_id = vec![tag as u8; 16].into();
+        let deadline_unix_micros = quillmark_proto::unix_micros() + 55_000_000;
+        pipeline.send([Request { ops, request_id, deadline_unix_micros, ..write(tag, "payer") }]);
+        let mut ticket = port.take().await.1;
+        ticket.leave_untimed();
+        ticket.reply(reply);
+        pipeline.verdict().await;
+    }
+    let metrics = get(&port, "/metrics").await.1;
+    for line in [
+        r#"payments_total{outcome="committed"} 2"#,
+        r#"payments_total{outcome="declined"} 1"#,
+        r#"payments_total{outcome="unknown"} 1"#,
+        r#"payments_total{outcome="refused"} 0"#,
+        r#"stage_wait_seconds_count{stage="payment",class="quiet"} 4"#,
+        r#"stage_wait_seconds_count{stage="total",class="quiet"} 0"#,
+    ] {
+        assert!(metrics.contains(&format!("quillmark_{line}\n")), "{line} is not in {metrics}");
+    }
+}
+
+#[tokio::test]
 async fn reflection_lists_the_services() {
     use reflection::{
         server_reflection_client::ServerReflectionClient, server_reflection_request::MessageRequest,

@@ -34,6 +34,12 @@ impl LastBackup {
     }
 }
 
+/// The age of the latest backup that this node knows of. If it knows none, that is as old as Unix time.
+pub(crate) fn backup_age_micros(node: &Node) -> u64 {
+    let last = node.last_backup.0.lock().clone().filter(|it| is_past(it, node));
+    node.agreed_unix_micros().saturating_sub(last.map_or(0, |it| it.unix_micros))
+}
+
 /// A stored note may fail this too, if version 0.3.0 took it, or the node's clock was ahead.
 fn is_past(backup: &BackupNote, node: &Node) -> bool {
     backup.unix_micros.saturating_sub(SKEW_MICROS) <= node.agreed_unix_micros()

@@ -8,6 +8,7 @@ use quillmark_ledger::{Attempt, Step};
 use quillmark_model::{GroupId, Moment, NodeId, World};
 use quillmark_priority::Priority;
 use quillmark_proto::{Reply, Request, reply::Outcome};
+use quillmark_recorder::{Meter, Stage};
 use quillmark_runtime::{
     submit,
     transactions::{ManagerIo, take_turn},
@@ -41,6 +42,7 @@ pub(crate) async fn run(node: Arc<Node>) -> ! {
     let manager = Manager::new(rand::random(), Thrift::default());
     let mut driver = Driver { node: node.clone(), manager, calls, links, mail, events };
     let (mut alarm, mut rings_at) = (pin!(sleep(Duration::ZERO)), None);
+    let (mut meter, mut ended) = (Meter::new(Stage::Transaction), Instant::now());
     loop {
         tokio::select! {
             biased;
@@ -48,14 +50,17 @@ pub(crate) async fn run(node: Arc<Node>) -> ! {
             () = node.manager.has_mail.notified() => {}
         }
         let began = Instant::now();
+        meter.note_waking(node.recorder(), ended..began);
         if let Some(at) = driver.turn().filter(|&at| rings_at.is_none_or(|set| at < set)) {
             alarm.as_mut().reset(node.clock.instant(at).into());
             rings_at = Some(at);
         }
         yield_now().await;
+        ended = Instant::now();
+        meter.note(node.recorder(), began..ended);
         if driver.manager.tasks() >= BUSY_TASKS {
             // Asleep and not polling, it costs those who send it packets or mail no wake-up.
-            thread::sleep(BEAT.saturating_sub(began.elapsed()));
+            thread::sleep(BEAT.saturating_sub(ended - began));
             // The first yield has the runtime look for sockets that are ready, and the second runs their tasks.
             tokio::task::yield_now().await;
             tokio::task::yield_now().await;

@@ -3,13 +3,24 @@
 use super::priority::priority_for;
 use crate::Node;
 use quillmark_model::GroupId;
+use quillmark_recorder::Meter;
 use quillmark_replica::{Applier, Task};
 use quillmark_runtime as wiring;
 use quillmark_scheduler::{Duty, Handler, Inbox};
 use quillmark_telemetry::Stage;
 use std::{sync::Arc, time::Instant};
 
-pub(crate) struct ApplyWorker(pub(crate) Arc<Node>);
+pub(crate) struct ApplyWorker {
+    node: Arc<Node>,
+    /// Made on its own thread.
+    meter: Option<Meter>,
+}
+
+impl ApplyWorker {
+    pub(crate) fn new(node: Arc<Node>) -> ApplyWorker {
+        ApplyWorker { node, meter: None }
+    }
+}
 
 impl Handler for ApplyWorker {
     type State = Applier;
@@ -17,6 +28,7 @@ impl Handler for ApplyWorker {
 
     fn start(&mut self, duty: Duty) {
         priority_for(duty).adopt();
+        self.meter = Some(Meter::new(quillmark_recorder::Stage::Apply));
     }
 
     fn create(&mut self, _: GroupId) -> Applier {
@@ -29,7 +41,7 @@ impl Handler for ApplyWorker {
         applier: &mut Applier,
         inbox: &mut Inbox<'_, Task>,
     ) -> Option<Instant> {
-        let node = &*self.0;
+        let node = &*self.node;
         node.metrics.applier_turns.add(1);
         node.budget.backlogs.observe(node.appliers.waiting_groups(), node.clock.now());
         let started = Instant::now();
@@ -37,11 +49,11 @@ impl Handler for ApplyWorker {
         if reply_bytes > 0 {
             inbox.charge(reply_bytes.try_into().unwrap_or(u32::MAX));
         }
-        node.metrics.telemetry.record(
-            Stage::Apply,
-            inbox.hot(),
-            inbox.waited() + started.elapsed(),
-        );
+        let (waited, ended) = (inbox.waited(), Instant::now());
+        node.metrics.telemetry.record(Stage::Apply, inbox.hot(), waited + (ended - started));
+        if let Some(meter) = &mut self.meter {
+            meter.note_turn(node.recorder(), Some(group), waited, started..ended);
+        }
         None
     }
 }

@@ -94,6 +94,7 @@ impl Io for Node {
             && let Waiter::Client(ticket) = ticket
         {
             ticket.leave_untimed();
+            ticket.trace().note_coordination();
         }
         self.manager.post(manager::Mail::Event(event));
     }

@@ -8,8 +8,9 @@ use super::{Worker, beat::Beat, cores::Escape, synced::Announcer};
 use crate::Node;
 use quillmark_gateway::run_ready_connections;
 use quillmark_priority::Priority;
+use quillmark_recorder::{Meter, Stage};
 use quillmark_scheduler::Lane;
-use std::{sync::Arc, thread, time::Instant};
+use std::{mem, sync::Arc, thread, time::Instant};
 use tokio::task::yield_now;
 
 /// Deferred turns may overrun a beat by one part in this many of the time that they have waited.
@@ -22,14 +23,17 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
     let port = node.lanes.port(index);
     let (mut beat, mut escape, mut announcer) =
         (Beat::default(), Escape::default(), Announcer::default());
+    let (recorder, mut meter, mut due) = (node.recorder(), Meter::new(Stage::Lane), Instant::now());
     loop {
         // Has the runtime look for sockets that are ready, and run their tasks. That is a round's only such look.
         let mut began = Instant::now();
+        meter.note(recorder, due..began);
         yield_now().await;
         run_ready_connections().await;
         while !lane.has_work() && !port.has_news() {
             port.rung().await;
-            began = Instant::now();
+            let idle_since = mem::replace(&mut began, Instant::now());
+            meter.note_waking(recorder, idle_since..began);
             run_ready_connections().await;
         }
         announcer.announce(node, port);
@@ -43,6 +47,8 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
         escape.note_round(written - began);
         let ended = run_deferred(node, &mut lane, index, end_of_beat).await;
         node.lanes.note_round(node, index, ended - began, ended);
+        meter.note(recorder, began..ended);
+        due = end_of_beat.max(ended);
         // Asleep and not polling, it costs those who send it packets or mail no wake-up.
         thread::sleep(end_of_beat - ended);
     }

@@ -4,6 +4,7 @@ use crate::{Node, manager, peer_port, snapshots};
 use bytes::Bytes;
 use quillmark_control::Event;
 use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
+use quillmark_recorder::is_recorder_note;
 use quillmark_runtime::{self as wiring, Io};
 use quillmark_transport::{Bulk, Inbound};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ impl Inbound for Peers {
     fn note(&self, from: NodeId, note: Bytes) {
         match manager::Label::of(&note) {
             Some((label, frame)) => self.0.manager.offer_frame(from, label, frame),
+            None if is_recorder_note(&note) => self.0.recorder().hear(from, note),
             None => self.0.control.offer_note(from, note),
         }
     }

@@ -23,6 +23,8 @@ pub(crate) struct Worker {
     mail: u64,
     /// Whether groups were hot and how long they waited, with the number of those that were delivered together.
     waits: Vec<((bool, Duration), u64)>,
+    /// When the first client's request of this batch was taken.
+    taken: Option<Instant>,
 }
 
 impl Worker {
@@ -34,8 +36,22 @@ impl Worker {
             turns: 0,
             mail: 0,
             waits: Vec::new(),
+            taken: None,
         }
     }
+}
+
+/// Stamps the clients' requests among `inputs`. Returns the time, if there are any.
+fn note_turn(inputs: &mut [Input<Waiter>], now: &mut Option<Instant>) -> Option<Instant> {
+    let tickets = inputs.iter_mut().filter_map(|input| match input {
+        Input::Request(_, Waiter::Client(ticket)) => Some(ticket),
+        Input::Request(_, Waiter::Payment(paying)) => Some(&mut paying.ticket),
+        _ => None,
+    });
+    tickets.fold(None, |_, ticket| {
+        ticket.trace().note_turn(*now.get_or_insert_with(Instant::now));
+        *now
+    })
 }
 
 struct Prefetch;
@@ -86,8 +102,13 @@ impl Handler for Worker {
         self.inputs.extend(&mut *inbox);
         self.turns += 1;
         self.mail += self.inputs.len() as u64;
+        let (taken, sent) =
+            (note_turn(&mut self.inputs, &mut self.taken), self.effects.messages.len());
         let before = replica.status().role;
         let timer = wiring::take_turn(node, group, replica, &mut self.inputs, &mut self.effects);
+        if let Some(now) = taken.filter(|_| self.effects.messages.len() == sent) {
+            node.recorder().note_held(group, now);
+        }
         inbox.await_answers(replica.answers_needed());
         let after = replica.status().role;
         if before != after && group != METADATA_GROUP {
@@ -100,6 +121,7 @@ impl Handler for Worker {
     fn end_batch(&mut self) {
         let (node, effects) = (&*self.node, &mut self.effects);
         wiring::flush(node, effects);
+        self.taken = None;
         for ((is_hot, wait), count) in self.waits.drain(..) {
             node.metrics.telemetry.record_many(Stage::RunQueue, is_hot, wait, count);
         }

@@ -51,6 +51,11 @@ impl<T> Batch<T> {
         self.arrivals.first().map(|arrival| arrival.at)
     }
 
+    /// The same for its quiet jobs. The others may have been left to wait on purpose.
+    pub(super) fn oldest_quiet(&self) -> Option<Instant> {
+        self.arrivals.iter().find(|arrival| arrival.quiet > 0).map(|arrival| arrival.at)
+    }
+
     /// Records how long its jobs waited until they were `durable`, and how long its sync took.
     pub(super) fn report(&self, telemetry: &Telemetry, durable: Instant, sync_time: Duration) {
         for arrival in &self.arrivals {

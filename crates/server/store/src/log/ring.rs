@@ -18,6 +18,7 @@ use crate::{
     signal::Signal,
 };
 use parking_lot::Mutex;
+use quillmark_recorder::{Bulk, note_bulk};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// However seldom the checkpoints come, unless the options allow more.
@@ -253,6 +254,7 @@ impl Ring {
     fn fill(&self, Unfinished { file, bytes }: Unfinished) -> Option<Unfinished> {
         let start = bytes.next_multiple_of(PAGE_BYTES as u64);
         let end = self.sizes.file_bytes.min(start + self.sizes.request_bytes);
+        note_bulk(Bulk::Write, end - start);
         file.write(start, &self.zeros[..(end - start) as usize]).or_fatal("prepare a log file");
         if end < self.sizes.file_bytes {
             return Some(Unfinished { file, bytes: end });
@@ -290,6 +292,7 @@ impl Ring {
 
     /// Returns the file unless it is gone.
     fn shrink(&self, Unfinished { file, bytes }: Unfinished) -> Option<Unfinished> {
+        note_bulk(Bulk::Discard, bytes.min(self.sizes.request_bytes));
         let Some(bytes) = bytes.checked_sub(self.sizes.request_bytes) else {
             self.disk.remove(DISCARDED).or_fatal("free a log file");
             return None;

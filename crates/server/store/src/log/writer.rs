@@ -16,6 +16,7 @@ use crate::{
 };
 use parking_lot::{Condvar, Mutex};
 use quillmark_priority::Priority;
+use quillmark_recorder::{Meter, Stage};
 use quillmark_telemetry::Telemetry;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -92,6 +93,7 @@ impl Writer {
 
     fn run<T>(&self, syncer: Syncer, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<()> {
         let (mut appender, mut batch) = (self.stream.appender(), Batch::default());
+        let mut meter = Meter::new(Stage::Log);
         loop {
             let index = self.begin(syncer, shared, &mut batch)?;
             let mut placed = self.placed.wait(|placed| placed + 1 == index)?;
@@ -115,6 +117,7 @@ impl Writer {
             drop(finished);
             self.finished.notify();
 
+            meter.note(&self.telemetry.recorder, batch.oldest_quiet().unwrap_or(started)..durable);
             batch.report(&self.telemetry, durable, sync_time);
             batch.clear();
             is_open?;

@@ -6,6 +6,7 @@ use crate::{
     files::{REQUEST_BYTES, remove_slowly},
     signal,
 };
+use quillmark_recorder::{Bulk, note_bulk};
 use std::{fs::File, sync::atomic::Ordering::Relaxed, thread::JoinHandle, time::Duration};
 
 /// Space is freed a segment at a time.
@@ -84,6 +85,7 @@ impl Spool {
     /// This advice starts the writing of dirty pages, without waiting for it.
     fn write_back(&self, file: &File, offset: u64, length: u64) {
         for start in (offset..offset + length).step_by(WRITEBACK_STEP as usize) {
+            note_bulk(Bulk::Write, WRITEBACK_STEP.min(offset + length - start));
             #[cfg(target_os = "linux")]
             let _ = rustix::fs::fadvise(
                 file,

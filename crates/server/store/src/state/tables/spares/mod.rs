@@ -23,6 +23,7 @@ use crate::{
 };
 use forecast::Forecasts;
 use pool::Pool;
+use quillmark_recorder::{Bulk, note_bulk};
 use quillmark_telemetry::Counter;
 use std::{
     collections::BTreeSet,
@@ -138,6 +139,7 @@ impl Spares {
     pub(super) fn note_write(&self, bytes: u64) {
         forecast::note_written(bytes);
         self.counts.written.add(bytes);
+        note_bulk(Bulk::Write, bytes);
         self.pace.charge(bytes);
     }
 
@@ -171,6 +173,7 @@ impl Spares {
             // To end within a block, the kernel would read that block and write it again.
             let next = ((left - 1) / step * step).max(bytes);
             self.counts.freed.add(left - next);
+            note_bulk(Bulk::Discard, left - next);
             self.pace.charge(DISCARD_COST * (left - next));
             left = next;
             if left > bytes {
