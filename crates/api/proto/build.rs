@@ -11,6 +11,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
     // Boxed, so that the results of other operations stay small.
     let builder = tonic_prost_build::configure().boxed(".quillmark.v1.OpResult.statement");
+    let builder = builder.boxed(".quillmark.v1.OpResult.account");
     builder.bytes(".").btree_map(".").compile_fds(descriptors)?;
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use quillmark_config::ClusterFile;
-use quillmark_tls::{Authority, Revoked, Role};
+use quillmark_tls::{Authority, Permission, Revoked, Role};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -28,6 +28,12 @@ pub(crate) struct Arguments {
     /// Let that application only read
     #[arg(long, conflicts_with_all = ["nodes", "cluster", "operator", "revoke"])]
     read_only: bool,
+    // Gains an application that can open accounts; there is nothing to measure. Off because it could
+    // then lift a freeze, or open an account with no floor and pay from it. Turn it on for the service
+    // that manages accounts: journal/230-rules-and-holds.md.
+    /// Let that application also open accounts and change their rules
+    #[arg(long, conflicts_with_all = ["nodes", "cluster", "operator", "revoke", "read_only"])]
+    set_rules: bool,
     /// Make an admin's certificate for one person, in CERTDIR/NAME
     #[arg(long, value_name = "NAME", group = "task")]
     operator: Option<String>,
@@ -37,8 +43,16 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { directory, nodes, cluster, application, read_only, operator, revoke } =
-        arguments;
+    let Arguments {
+        directory,
+        nodes,
+        cluster,
+        application,
+        read_only,
+        set_rules,
+        operator,
+        revoke,
+    } = arguments;
     if let Some(certificate) = revoke {
         let Revoked { list, folders } = quillmark_tls::revoke(&directory, &certificate)?;
         println!("Copy {} to every node's CERTDIR, and send each node SIGHUP.", list.display());
@@ -57,7 +71,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             "{} holds no authority",
             directory.display()
         );
-        let folder = Authority::open(&directory)?.issue_to(&name, role, read_only)?;
+        let permission = match (read_only, set_rules) {
+            (true, _) => Permission::Read,
+            (_, true) => Permission::SetRules,
+            _ => Permission::Write,
+        };
+        let folder = Authority::open(&directory)?.issue_to(&name, role, permission)?;
         println!("Give {} to {name}, who passes it as `--tls`.", folder.display());
         return Ok(());
     }

@@ -51,6 +51,10 @@ fn parse(words: &[String], spelling: Spelling) -> Result<Vec<Op>> {
     Ok(ops)
 }
 
+pub(crate) fn number(word: &str) -> Result<i64> {
+    word.parse().with_context(|| format!("`{}` is no number", shown(word.as_bytes())))
+}
+
 /// Adds what `verb` says to `ops`, and takes its arguments from `words`.
 pub(crate) fn parse_one<'a>(
     verb: &str,
@@ -60,9 +64,6 @@ pub(crate) fn parse_one<'a>(
 ) -> Result<()> {
     let mut next = || words.next().with_context(|| format!("`{verb}` lacks an argument"));
     let (key, value) = (|word| spelling.name(word), |word| spelling.value(word));
-    let number = |word: &str| {
-        word.parse().with_context(|| format!("`{}` is no number", shown(word.as_bytes())))
-    };
     let op = match (verb, ops.last_mut()) {
         ("get", _) => Op::get(key(next()?)?),
         ("put", _) => Op::put(key(next()?)?, value(next()?)?),

@@ -4,6 +4,7 @@
 #[macro_use]
 mod output;
 
+mod account;
 mod accounts;
 mod add;
 mod allocator;
@@ -25,6 +26,7 @@ mod export;
 mod get;
 mod help;
 mod history;
+mod hold;
 mod init;
 mod limit;
 mod logging;
@@ -68,8 +70,16 @@ enum Command {
     Init(init::Arguments),
     /// Run a cluster on this machine until interrupted
     Up(up::Arguments),
+    /// Open an account with rules, change those, or show them
+    Account(account::Arguments),
     /// Move money from one account to another
     Transfer(transfer::Arguments),
+    /// Reserve some of an account's money for a time
+    Hold(hold::Hold),
+    /// Pay out of a hold
+    Capture(hold::Capture),
+    /// Free what is left of a hold
+    Void(hold::Named),
     /// Run operations on several accounts, atomically
     Transact(transact::Arguments),
     /// Print an account's history, as one JSON object to a line
@@ -126,6 +136,10 @@ fn main() -> ExitCode {
         Command::Init(arguments) => block_on(init::run(arguments)),
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Transfer(arguments) => block_on(transfer::run(arguments)),
+        Command::Account(arguments) => block_on(account::run(arguments)),
+        Command::Hold(arguments) => block_on(hold::place(arguments)),
+        Command::Capture(arguments) => block_on(hold::capture(arguments)),
+        Command::Void(arguments) => block_on(hold::void(arguments)),
         Command::Transact(arguments) => block_on(transact::run(arguments)),
         Command::Statement(arguments) => block_on(statement::run(arguments)),
         Command::Changes(arguments) => block_on(changes::run(arguments)),

@@ -2,6 +2,7 @@
 
 use crate::{exit, names::Spelling, output::shown, target::Target, transact};
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use clap::Args;
 use quillmark_client::{Error, Paid, Transfer};
 use std::num::IntErrorKind;
@@ -14,7 +15,7 @@ use std::num::IntErrorKind;
 pub(crate) struct Arguments {
     /// The account that pays
     payer: String,
-    /// The account that is paid. It is made if it does not exist
+    /// The account that is paid. Without --currency, it is made if it does not exist
     payee: String,
     /// A positive whole number, in the currency's smallest unit
     #[arg(value_parser = amount)]
@@ -22,17 +23,20 @@ pub(crate) struct Arguments {
     /// The payer also pays this much to this account
     #[arg(long, num_args = 2, value_names = ["ACCOUNT", "AMOUNT"])]
     fee: Vec<String>,
-    /// Change nothing, and fail, if the payer would have less than this [default: 0]
+    /// The currency of all the accounts, which must then have rules. Accounts with rules need it
+    #[arg(long, value_name = "CODE", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    currency: Option<String>,
+    /// Change nothing, and fail, if the payer would have less than this [default: 0, or with --currency the payer's own floor]
     #[arg(long, value_name = "N")]
     floor: Option<i64>,
-    /// Let the payer go below 0 without limit, as an account that stands for the outside world does
+    /// Let the payer go below 0 without limit, as an account that stands for the outside world does. Its rules still apply
     #[arg(long, conflicts_with = "floor")]
     no_floor: bool,
     /// A note for the statements of all its accounts
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     memo: String,
     /// An idempotency key. The payer pays once for each, however often the command is given
-    #[arg(long, allow_hyphen_values = true, value_parser = key)]
+    #[arg(long, allow_hyphen_values = true, value_parser = key::<Arguments>)]
     key: Option<String>,
     #[command(flatten)]
     spelling: Spelling,
@@ -40,7 +44,7 @@ pub(crate) struct Arguments {
     target: Target,
 }
 
-fn amount(word: &str) -> Result<i64> {
+pub(crate) fn amount(word: &str) -> Result<i64> {
     match word.parse::<i64>() {
         Ok(amount @ 1..) => Ok(amount),
         Err(error) if *error.kind() == IntErrorKind::PosOverflow => {
@@ -51,9 +55,9 @@ fn amount(word: &str) -> Result<i64> {
 }
 
 /// A key may begin with a hyphen. But `--key $EMPTY --no-floor` must not take the flag for one.
-fn key(word: &str) -> Result<String> {
+pub(crate) fn key<A: Args>(word: &str) -> Result<String> {
     let flag = word.strip_prefix("--").and_then(|it| it.split('=').next());
-    let command = Arguments::augment_args(clap::Command::new("transfer"));
+    let command = A::augment_args(clap::Command::new("transfer"));
     let is_flag = flag.is_some() && command.get_arguments().any(|it| it.get_long() == flag);
     ensure!(
         !is_flag && !["-h", "--help", "--"].contains(&word),
@@ -63,18 +67,30 @@ fn key(word: &str) -> Result<String> {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { payer, payee, fee, floor, no_floor, memo, key, spelling, target, .. } =
-        arguments;
+    let Arguments {
+        payer, payee, fee, currency, floor, no_floor, memo, key, spelling, target, ..
+    } = arguments;
     let key = key.map(|key| spelling.name(&key)).transpose()?;
     let mut transfer =
         Transfer::new(spelling.name(&payer)?, spelling.name(&payee)?, arguments.amount)
-            .memo(memo.clone());
+            .currency(currency.unwrap_or_default());
     if no_floor || floor.is_some() {
         transfer = transfer.floor(floor);
     }
     for [account, word] in fee.as_chunks().0 {
         transfer = transfer.fee(spelling.name(account)?, amount(word).map_err(exit::misused)?);
     }
+    make(transfer, key, memo, &target).await
+}
+
+/// Prints its time, unless it was made earlier.
+pub(crate) async fn make(
+    transfer: Transfer,
+    key: Option<Bytes>,
+    memo: String,
+    target: &Target,
+) -> Result<()> {
+    let transfer = transfer.memo(memo.clone());
     let (legs, client) = (transfer.legs()?, target.connect().await?);
     let paid = match key {
         Some(key) => client.transfer(key, &transfer).await,

@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use quillmark_proto::{
-    Aborted, Entry, LegResult, OpResult, Reply, aborted, refusal::Reason, reply::Outcome,
+    Aborted, Entry, LegResult, OpResult, Reply, aborted,
+    refusal::Reason,
+    reply::Outcome,
+    rules::{HoldRecord, HoldState, Rules},
 };
 
 /// The message of the `NOT_LEADER` refusal that stands for [`Error::OtherCluster`].
@@ -41,8 +44,8 @@ pub struct Page {
 /// Why a request was not committed. Except for [`Error::OutcomeUnknown`], it never will be.
 #[derive(Debug, Clone, PartialEq, thiserror::Error)]
 pub enum Error {
-    /// A condition failed.
-    #[error("aborted at operation {op}: {}", explain(*reason))]
+    /// A condition failed, or a rule of the account declined it.
+    #[error("aborted at operation {op}: {}", explain(*reason, current.as_deref()))]
     Aborted {
         /// Which kind of condition.
         reason: aborted::Reason,
@@ -50,12 +53,12 @@ pub enum Error {
         leg: usize,
         /// The index of the operation that failed, within its leg.
         op: usize,
-        /// What its key held at that point.
+        /// What its key held at that point, or the rules or the hold that declined it.
         current: Option<Bytes>,
         /// The version that the request saw.
         version: u64,
     },
-    /// A transfer would have left its payer with less than the floor.
+    /// A transfer or a hold would have left its payer with less than the floor, beside what is held.
     #[error("insufficient funds: the payer has {balance}, and would be left below the floor")]
     InsufficientFunds {
         /// What the payer had.
@@ -102,13 +105,37 @@ pub enum Error {
     OutcomeUnknown,
 }
 
-fn explain(reason: aborted::Reason) -> &'static str {
+fn explain(reason: aborted::Reason, current: Option<&[u8]>) -> String {
+    use aborted::Reason::*;
+    let (rules, hold) = (current.and_then(Rules::parse), current.and_then(HoldRecord::parse));
+    let currency = rules.map_or("another", |it| it.currency);
     match reason {
-        aborted::Reason::Mismatch => "the key does not hold what was expected",
-        aborted::Reason::BelowFloor => "the sum would be below the floor",
-        aborted::Reason::NotANumber => "the key does not hold a number",
-        aborted::Reason::Overflow => "the sum would not fit in 64 bits",
-        aborted::Reason::Unspecified => "a condition failed",
+        Mismatch => "the key does not hold what was expected".into(),
+        BelowFloor => "the sum would be below the floor".into(),
+        NotANumber => "the key does not hold a number".into(),
+        Overflow => "the sum would not fit in 64 bits".into(),
+        NoRules => "the account has no rules, and so no currency: it was never opened".into(),
+        WrongCurrency => format!(
+            "the account's currency is {currency}, and its rules let its balance change only in a \
+             transfer or a transaction that names that"
+        ),
+        NoDebits => "the account's state is no-debits".into(),
+        Frozen => "the account is frozen".into(),
+        Closed => "the account is closed".into(),
+        HasRules => format!(
+            "the account has other rules already (currency, state and floor: {})",
+            current.unwrap_or_default().escape_ascii()
+        ),
+        NotEmpty => "the account cannot be closed while it has a balance or an open hold".into(),
+        NoHold => "the account has no hold with that id".into(),
+        HoldExists => format!("that id belongs to a hold of {}", hold.map_or(0, |it| it.amount)),
+        HoldEnded if hold.is_some_and(|it| it.state == HoldState::Voided) => {
+            "the hold has ended, since it was voided".into()
+        }
+        HoldEnded => "the hold has ended, since it was captured".into(),
+        HoldExpired => "the hold has expired".into(),
+        ExceedsHold => format!("only {} is left of the hold", hold.map_or(0, |it| it.left())),
+        Unspecified => "a condition failed".into(),
     }
 }
 

@@ -47,6 +47,7 @@ mod places;
 mod refresh;
 mod relay;
 mod route;
+mod rules;
 mod seeds;
 mod statement;
 mod throttle;

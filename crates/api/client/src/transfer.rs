@@ -15,9 +15,24 @@ pub struct Transfer {
     payer: Bytes,
     /// The payee's, and then the fees.
     credits: Vec<(Bytes, i64)>,
-    floor: Option<i64>,
+    /// `None` until it is given.
+    floor: Option<Option<i64>>,
+    /// Empty for accounts without rules.
+    currency: String,
+    /// The id of the hold that it captures, and whether the rest stays held.
+    hold: Option<(Bytes, bool)>,
+    in_return: Option<Return>,
     memo: Bytes,
     also: Vec<Leg>,
+}
+
+/// The second half of an exchange.
+#[derive(Debug, Clone)]
+struct Return {
+    payer: Bytes,
+    payee: Bytes,
+    amount: i64,
+    currency: String,
 }
 
 /// A transfer has been made, exactly once.
@@ -30,10 +45,34 @@ pub enum Paid {
 }
 
 impl Transfer {
-    /// With no fee, and a floor of 0.
+    /// With no fee, and a floor of 0 unless it is given a currency.
     pub fn new(payer: impl Into<Bytes>, payee: impl Into<Bytes>, amount: i64) -> Transfer {
         let credits = vec![(payee.into(), amount)];
-        Transfer { payer: payer.into(), credits, floor: Some(0), memo: Bytes::new(), also: vec![] }
+        let (floor, currency, hold, in_return, memo, also) = Default::default();
+        Transfer { payer: payer.into(), credits, floor, currency, hold, in_return, memo, also }
+    }
+
+    /// For accounts with rules, which must all have this currency. The payer's rules then set its floor.
+    pub fn currency(self, currency: impl Into<String>) -> Transfer {
+        Transfer { currency: currency.into(), ..self }
+    }
+
+    /// Makes it a capture of the payer's hold, which must cover the amount and the fees. Unless it
+    /// is to `keep_rest` for further captures, that ends the hold.
+    pub fn of_hold(self, id: impl Into<Bytes>, keep_rest: bool) -> Transfer {
+        Transfer { hold: Some((id.into(), keep_rest)), ..self }
+    }
+
+    /// Makes it an exchange, in which two further accounts with rules move another currency.
+    pub fn in_return(
+        self,
+        payer: impl Into<Bytes>,
+        payee: impl Into<Bytes>,
+        amount: i64,
+        currency: impl Into<String>,
+    ) -> Transfer {
+        let (payer, payee, currency) = (payer.into(), payee.into(), currency.into());
+        Transfer { in_return: Some(Return { payer, payee, amount, currency }), ..self }
     }
 
     /// Pays a further account.
@@ -43,9 +82,9 @@ impl Transfer {
         self
     }
 
-    /// The least that the payer may be left with. `None` allows any overdraft.
+    /// The least that the payer may be left with. `None` allows any overdraft that its rules do.
     pub fn floor(self, floor: Option<i64>) -> Transfer {
-        Transfer { floor, ..self }
+        Transfer { floor: Some(floor), ..self }
     }
 
     /// What the statements of all its accounts say of it, in at most 1 KiB.
@@ -59,7 +98,7 @@ impl Transfer {
         self
     }
 
-    /// Its legs, without an idempotency key: the payer's, the payee's, the fees' by name, and any others.
+    /// Its legs, without an idempotency key: the payer's, the payee's, the fees' by name, the two of an exchange, and any others.
     pub fn legs(&self) -> Result<Vec<Leg>, Error> {
         let (mut legs, mut total) = (vec![Leg::new(self.payer.clone(), [])], 0_i64);
         for (account, amount) in &self.credits {
@@ -70,11 +109,25 @@ impl Transfer {
             total += amount;
             legs.push(Leg::new(account.clone(), [Op::add(BALANCE, *amount, None)]));
         }
-        legs[0].ops.push(Op::add(BALANCE, -total, self.floor));
+        let floor = self.floor.unwrap_or(self.currency.is_empty().then_some(0));
+        legs[0].ops.extend(self.hold.clone().map(|(id, keep)| Op::release(id, total, keep)));
+        legs[0].ops.push(Op::add(BALANCE, -total, floor));
+        legs.iter_mut().for_each(|leg| leg.currency.clone_from(&self.currency));
+        if let Some(Return { payer, payee, amount, currency }) = &self.in_return {
+            require(*amount > 0, "an amount must be positive")?;
+            require(!currency.is_empty(), "an exchange must name its second currency")?;
+            for (account, delta) in [(payer, -amount), (payee, *amount)] {
+                let is_new = legs.iter().all(|leg| leg.account != account);
+                require(is_new, "the accounts of an exchange must differ")?;
+                let post = Op::add(BALANCE, delta, None);
+                legs.push(Leg::new(account.clone(), [post]).in_currency(currency));
+            }
+        }
+        let posted = legs.len();
         for extra in self.also.iter().cloned() {
             match legs.iter().position(|leg| leg.account == extra.account) {
                 Some(place) => {
-                    let end = legs[place].ops.len() - usize::from(place <= self.credits.len());
+                    let end = legs[place].ops.len() - usize::from(place < posted);
                     legs[place].ops.splice(end..end, extra.ops);
                 }
                 None => legs.push(extra),
@@ -85,15 +138,22 @@ impl Transfer {
 
     /// Such as `30 to shop, 1 to fees`. Every client of every release must write the same.
     fn terms(&self) -> Bytes {
-        let credit = |(account, amount): &(Bytes, i64)| {
-            let mut text = format!("{amount} to ").into_bytes();
-            for &byte in account {
+        let term = |words: &str, name: &Bytes| {
+            let mut text = Vec::from(words);
+            for &byte in name {
                 text.extend(b",\\".contains(&byte).then_some(b'\\'));
                 text.push(byte);
             }
             text
         };
-        self.credits.iter().map(credit).collect::<Vec<_>>().join(&b", "[..]).into()
+        let credits = self.credits.iter();
+        let mut terms =
+            Vec::from_iter(credits.map(|(to, amount)| term(&format!("{amount} to "), to)));
+        terms.extend(self.hold.as_ref().map(|(id, _)| term("of hold ", id)));
+        if let Some(Return { payer, payee, amount, .. }) = &self.in_return {
+            terms.extend([term(&format!("for {amount} to "), payee), term("from ", payer)]);
+        }
+        terms.join(&b", "[..]).into()
     }
 
     /// What it means that its key holds `terms`.
@@ -167,6 +227,8 @@ mod tests {
             pay(i64::MAX).fee("fees", 1),
             pay(5).fee("shop", 1),
             Transfer::new("alice", "alice", 5),
+            pay(5).in_return("fx", "bob", i64::MIN, "USD"),
+            pay(5).in_return("fx", "alice", 5, "USD"),
         ] {
             assert!(matches!(transfer.legs(), Err(Error::Invalid(_))), "{transfer:?}");
         }
@@ -177,6 +239,8 @@ mod tests {
         let fees = Transfer::new("alice", "shop", 30).fee("tax", 2).fee("fees", 1);
         assert_eq!(fees.terms(), "30 to shop, 1 to fees, 2 to tax");
         assert_eq!(Transfer::new("alice", r"shop, 1 to \", 30).terms(), r"30 to shop\, 1 to \\");
+        let whole = Transfer::new("a", "b", 3).of_hold("h,", true).in_return("c", "d", 4, "USD");
+        assert_eq!(whole.terms(), r"3 to b, of hold h\,, for 4 to d, from c");
     }
 
     #[test]

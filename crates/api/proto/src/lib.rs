@@ -13,6 +13,7 @@ pub mod limits;
 mod refusals;
 mod replies;
 mod requests;
+pub mod rules;
 mod shared_bytes;
 mod text;
 

@@ -1,6 +1,7 @@
 //! The sizes that `quillmark.proto` allows, and the check that a request keeps to them.
 
 mod compound;
+mod money;
 mod times;
 
 pub use times::{check_span, check_time};
@@ -20,6 +21,12 @@ pub const LEGS: usize = 16;
 pub const MEMO_BYTES: usize = 1 << 10;
 /// The most keys whose values a statement gives.
 pub const STATEMENT_KEYS: usize = 8;
+/// The longest code of a currency.
+pub const CURRENCY_BYTES: usize = 16;
+/// The longest id of a hold.
+pub const HOLD_ID_BYTES: usize = 128;
+/// The longest lifetime of a hold, which is 100 years.
+pub const LONGEST_HOLD_NANOS: u64 = 36_525 * 86_400 * 1_000_000_000;
 /// The largest request.
 pub const REQUEST_BYTES: usize = 256 << 10;
 /// The largest batch, in either direction.
@@ -80,7 +87,9 @@ pub enum Invalid {
     IndirectWithoutId,
     #[error("a deadline must be at most 60 s ahead; if it was, the caller's clock is ahead")]
     DeadlineTooFar,
-    #[error("operation {0}: a Transact or a Statement must be its request's only operation")]
+    #[error(
+        "operation {0}: a Transact, a Statement or a GetAccount must be its request's only operation"
+    )]
     NotAlone(usize),
     #[error("a Transact must have 1 to {LEGS} legs")]
     LegCount,
@@ -92,7 +101,7 @@ pub enum Invalid {
     RepeatedAccount(usize),
     #[error("leg {0} has no operation")]
     EmptyLeg(usize),
-    #[error("leg {0}, operation {1}: a leg holds only Get, Put, Delete, Add, Expect and Scan")]
+    #[error("leg {0}, operation {1}: no leg may hold an operation of this kind")]
     LegOperation(usize, usize),
     #[error("leg {0}, operation {1}: a key must be 1 to {NAME_BYTES} bytes")]
     LegKey(usize, usize),
@@ -114,6 +123,31 @@ pub enum Invalid {
     Span,
     #[error("a ledger time is in nanoseconds since 1970, so {0} would be before 1974")]
     TimeUnit(u64),
+    #[error(
+        "keys that begin with `quillmark/` are reserved: none can be put or added to, and those of \
+         rules and holds cannot be deleted, or expected in a transaction"
+    )]
+    ReservedKey,
+    #[error("operation {0}: rules and holds change only in a leg of a Transact")]
+    OnlyInLeg(usize),
+    #[error("leg {0}: a currency must be 1 to {CURRENCY_BYTES} letters, digits, `.`, `_` or `-`")]
+    Currency(usize),
+    #[error("leg {0} names a currency, but neither adds to `balance` nor concerns a hold")]
+    IdleCurrency(usize),
+    #[error("the amounts in the currency of leg {0} do not sum to zero")]
+    Unbalanced(usize),
+    #[error("leg {0}: a change of rules needs a known state, or else either a floor or no floor")]
+    SetRules(usize),
+    #[error(
+        "leg {0}: a hold needs an id of 1 to {HOLD_ID_BYTES} bytes, a positive amount, a currency, \
+         and a positive lifetime of at most 100 years"
+    )]
+    Hold(usize),
+    #[error(
+        "leg {0}: a release needs an id of 1 to {HOLD_ID_BYTES} bytes, and a positive amount unless \
+         it voids the hold"
+    )]
+    Release(usize),
 }
 
 /// Checks everything that can be checked without the account's data. A step counts as being of no known kind.
@@ -125,7 +159,12 @@ pub fn check(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> {
         }
         [Op { kind: Some(Kind::Statement(statement)) }] => compound::check_statement(statement),
         [Op { kind: Some(Kind::Load(_)) }] if request.restore_epoch != 0 => Ok(()),
-        ops => check_operations(ops),
+        [Op { kind: Some(Kind::GetAccount(asked)) }] => check_time(asked.time),
+        // The first format of backups is restored by puts, and may have such keys.
+        ops if request.restore_epoch == 0 && ops.iter().any(money::writes_reserved_key) => {
+            Err(Invalid::ReservedKey)
+        }
+        ops => ops.iter().enumerate().try_for_each(|(index, op)| check_operation(index, op)),
     }?;
     require(request.encoded_len() <= REQUEST_BYTES, Invalid::TooLarge)
 }
@@ -149,27 +188,27 @@ fn check_header(request: &Request, now_unix_micros: u64) -> Result<(), Invalid> 
     Ok(())
 }
 
-fn check_operations(ops: &[Op]) -> Result<(), Invalid> {
-    for (index, op) in ops.iter().enumerate() {
-        let (key, value) = match op.kind.as_ref().ok_or(Invalid::UnknownOperation(index))? {
-            Kind::Get(get) => (&get.key, None),
-            Kind::Put(put) => (&put.key, Some(&put.value)),
-            Kind::Delete(delete) => (&delete.key, None),
-            Kind::Add(add) => (&add.key, None),
-            Kind::Expect(expect) => (&expect.key, expect.value.as_ref()),
-            Kind::Scan(scan) => {
-                // One byte more than a key, so that a scan can resume just after the longest key.
-                require(
-                    scan.start.len().max(scan.end.len()) <= NAME_BYTES + 1,
-                    Invalid::Key(index),
-                )?;
-                continue;
-            }
-            Kind::Transact(_) | Kind::Statement(_) => return Err(Invalid::NotAlone(index)),
-            Kind::Load(_) | Kind::Step(_) => return Err(Invalid::UnknownOperation(index)),
-        };
-        require(is_name(key), Invalid::Key(index))?;
-        require(value.is_none_or(|value| value.len() <= VALUE_BYTES), Invalid::Value(index))?;
-    }
-    Ok(())
+#[inline(always)]
+fn check_operation(index: usize, op: &Op) -> Result<(), Invalid> {
+    let (key, value) = match op.kind.as_ref().ok_or(Invalid::UnknownOperation(index))? {
+        Kind::Get(get) => (&get.key, None),
+        Kind::Put(put) => (&put.key, Some(&put.value)),
+        Kind::Delete(delete) => (&delete.key, None),
+        Kind::Add(add) => (&add.key, None),
+        Kind::Expect(expect) => (&expect.key, expect.value.as_ref()),
+        Kind::Scan(scan) => {
+            // One byte more than a key, so that a scan can resume just after the longest key.
+            let longest = scan.start.len().max(scan.end.len());
+            return require(longest <= NAME_BYTES + 1, Invalid::Key(index));
+        }
+        Kind::Transact(_) | Kind::Statement(_) | Kind::GetAccount(_) => {
+            return Err(Invalid::NotAlone(index));
+        }
+        Kind::OpenAccount(_) | Kind::SetRules(_) | Kind::Hold(_) | Kind::Release(_) => {
+            return Err(Invalid::OnlyInLeg(index));
+        }
+        Kind::Load(_) | Kind::Step(_) => return Err(Invalid::UnknownOperation(index)),
+    };
+    require(is_name(key), Invalid::Key(index))?;
+    require(value.is_none_or(|value| value.len() <= VALUE_BYTES), Invalid::Value(index))
 }

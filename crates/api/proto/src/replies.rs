@@ -13,6 +13,19 @@ impl crate::KeyChange {
     }
 }
 
+impl crate::Aborted {
+    /// Whether the account's currency or state is the reason, or that it has no rules. Its balance has no part in those.
+    pub fn is_by_rule(&self) -> bool {
+        use crate::aborted::Reason::*;
+        matches!(self.reason(), NoRules | WrongCurrency | NoDebits | Frozen | Closed)
+    }
+
+    /// How many operations of its leg have read their keys. Such a rule declines one before that.
+    pub fn ops_that_read(&self) -> usize {
+        self.op as usize + usize::from(!self.is_by_rule())
+    }
+}
+
 impl Reply {
     /// For a request of one operation, which has no version.
     pub fn done(result: OpResult, time: u64) -> Reply {

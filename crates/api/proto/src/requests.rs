@@ -1,7 +1,11 @@
 //! Shorthand for building and reading requests.
 
-use crate::{Add, Delete, Expect, Get, Leg, Op, Put, Request, Scan, Transact, op::Kind};
+use crate::{
+    Add, Delete, Expect, Get, Hold, Leg, Op, OpenAccount, Put, Release, Request, Scan, SetRules,
+    Transact, op::Kind,
+};
 use bytes::Bytes;
+use std::time::Duration;
 
 /// The first byte of a step, which is all that those who only carry it need to know.
 pub mod step_class {
@@ -31,6 +35,13 @@ impl Request {
         }
     }
 
+    /// Whether it opens an account, or changes the rules of one.
+    pub fn sets_rules(&self) -> bool {
+        let [Op { kind: Some(Kind::Transact(it)) }] = &self.ops[..] else { return false };
+        let mut ops = it.legs.iter().flat_map(|leg| &leg.ops);
+        ops.any(|op| matches!(op.kind, Some(Kind::OpenAccount(_) | Kind::SetRules(_))))
+    }
+
     /// Whether any operation could make its group larger.
     pub fn adds_data(&self) -> bool {
         self.ops.iter().any(Op::adds_data)
@@ -55,7 +66,12 @@ impl Request {
 impl Leg {
     /// Operations on one account.
     pub fn new(account: impl Into<Bytes>, ops: impl Into<Vec<Op>>) -> Leg {
-        Leg { account: account.into(), ops: ops.into() }
+        Leg { account: account.into(), ops: ops.into(), currency: String::new() }
+    }
+
+    /// The same for an account with rules, which must have this currency.
+    pub fn in_currency(self, currency: impl Into<String>) -> Leg {
+        Leg { currency: currency.into(), ..self }
     }
 
     /// Whether any operation could change the account.
@@ -70,14 +86,26 @@ impl From<Kind> for Op {
     }
 }
 
+impl From<SetRules> for Op {
+    fn from(change: SetRules) -> Self {
+        Kind::SetRules(change).into()
+    }
+}
+
 impl Op {
+    /// Whether it changes an account's rules or holds.
+    pub fn changes_rules_or_holds(&self) -> bool {
+        use Kind::*;
+        matches!(self.kind, Some(OpenAccount(_) | SetRules(_) | Hold(_) | Release(_)))
+    }
+
     /// Whether it could change its group.
     pub fn writes(&self) -> bool {
         match &self.kind {
             Some(Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) | Kind::Load(_)) => true,
             Some(Kind::Transact(transact)) => transact.legs.iter().any(Leg::writes),
             Some(Kind::Step(step)) => step.first() != Some(&step_class::READS),
-            _ => false,
+            _ => self.changes_rules_or_holds(),
         }
     }
 
@@ -89,7 +117,7 @@ impl Op {
             Some(Kind::Step(step)) => {
                 matches!(step[..], [step_class::BEGINS | step_class::JOINS, ..])
             }
-            _ => false,
+            _ => self.changes_rules_or_holds(),
         }
     }
 
@@ -133,6 +161,22 @@ impl Op {
     /// Aborts unless `key` is missing.
     pub fn expect_missing(key: impl Into<Bytes>) -> Op {
         Kind::Expect(Expect { key: key.into(), value: None }).into()
+    }
+
+    /// Gives an account rules. It runs only in a leg, as do the next two.
+    pub fn open_account(currency: impl Into<String>, floor: Option<i64>) -> Op {
+        Kind::OpenAccount(OpenAccount { currency: currency.into(), floor }).into()
+    }
+
+    /// Reserves `amount` of the balance for a `lifetime`.
+    pub fn hold(id: impl Into<Bytes>, amount: i64, lifetime: Duration) -> Op {
+        let lifetime_nanos = lifetime.as_nanos().try_into().unwrap_or(u64::MAX);
+        Kind::Hold(Hold { id: id.into(), amount, lifetime_nanos }).into()
+    }
+
+    /// Frees `amount` of a hold for a debit that follows, or with 0 voids it.
+    pub fn release(id: impl Into<Bytes>, amount: i64, keep_rest: bool) -> Op {
+        Kind::Release(Release { id: id.into(), amount, keep_rest }).into()
     }
 
     /// Runs `legs` together or not at all. It must be its request's only operation.

@@ -1,7 +1,7 @@
 //! What `quillmark cluster recover` says of transactions.
 
-use crate::change;
-use quillmark_proto::{Intent, Leg, Op, Survivor, Survivors, op::Kind};
+use crate::{change, transact};
+use quillmark_proto::{Intent, Leg, Survivor, Survivors};
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
@@ -52,14 +52,10 @@ pub(super) fn line(group: u64, Intent { request_id, vote, transact, home, .. }: 
 /// What the legs would change, as arguments for `quillmark transact` in a shell.
 fn words(legs: &[Leg]) -> String {
     let spell = |word: &dyn Fn(&[u8]) -> String| {
-        let op = |op: &Op| match &op.kind {
-            Some(Kind::Put(it)) => format!(" put {} {}", word(&it.key), word(&it.value)),
-            Some(Kind::Delete(it)) => format!(" delete {}", word(&it.key)),
-            Some(Kind::Add(it)) => format!(" add {} {}", word(&it.key), it.delta),
-            _ => String::new(),
-        };
         let leg = |it: &Leg| {
-            format!(" on {}{}", word(&it.account), String::from_iter(it.ops.iter().map(op)))
+            let ops = String::from_iter(it.ops.iter().map(|op| transact::spell(op, word)));
+            let verb = if it.currency.is_empty() { "" } else { " currency " };
+            format!(" on {}{verb}{}{ops}", word(&it.account), it.currency)
         };
         legs.iter().filter(|it| it.writes()).map(leg).collect::<String>()
     };

@@ -266,9 +266,8 @@ async fn a_write_that_is_resent_after_a_restore_does_not_run_again() {
 #[tokio::test]
 async fn nor_does_it_if_the_restore_did_not_wait_and_new_writes_run_all_the_same() {
     let (old, cluster, directory) = (Cluster::start(3).await, Cluster::start(3).await, scratch());
-    let legs = [("bank", -5), ("shop", 5)].map(|(account, amount)| quillmark_proto::Leg {
-        account: account.into(),
-        ops: vec![Op::add("balance", amount, None)],
+    let legs = [("bank", -5), ("shop", 5)].map(|(account, amount)| {
+        quillmark_proto::Leg::new(account, [Op::add("balance", amount, None)])
     });
     let transact = quillmark_proto::Transact { legs: legs.into(), ..<_>::default() };
     let payment = quillmark_proto::op::Kind::Transact(transact);

@@ -72,10 +72,10 @@ async fn the_backup_after_one_of_the_first_format_copies_everything_and_has_a_la
     run(cluster.command("restore --no-wait --take-over").arg(&path)).await.succeeds();
     let said = run(cluster.command("backup").arg(&path)).await.succeeds();
     assert!(said.contains(": 9 keys") && said.contains(" 0 groups were unchanged"), "{said}");
-    // Earlier versions refuse any but 1.
+    // Earlier versions refuse any but 1 and 2.
     let own = path.join(id_in(&said));
     for file in files(&own, "/index/").iter().chain(&files(&own, "/manifest")) {
-        assert!(fs::read(file).unwrap().starts_with(b"QMBK\x02"), "{file:?}");
+        assert!(fs::read(file).unwrap().starts_with(b"QMBK\x03"), "{file:?}");
     }
     for earlier in ["000001-4930fefb", "000002-f3c6aa94"] {
         fs::remove_dir_all(path.join(earlier)).unwrap();

@@ -4,14 +4,19 @@
 //! `balance`, or under a name that has been added to. Any other is kept among the entries.
 //! Balances then share no block of the store with cold entries, and all of them fit in memory. So
 //! that most keys need be looked for in one place only, a group remembers the names of its numbers.
+//!
+//! An account's rules and the total of its holds are kept there too, since every payment reads them.
 
 use quillmark_model::account_key::BALANCE;
+use quillmark_proto::rules::{HELD, RULES, Rules};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// That is five names or six. A fuller filter would take over one in sixty of all other names for theirs.
 const MAX_TRUSTED_BITS: u32 = 16;
 /// Of the longest integer.
 const MAX_DIGITS: usize = 20;
+/// The [`bits`] of [`RULES`], which every write asks for.
+const RULES_BITS: u64 = 0x1_0000_0020_0080;
 
 /// A Bloom filter of the keys that have been added to, in any account. Applications use few such
 /// names. One that uses hundreds fills it, and then pays a second lookup for each key.
@@ -32,9 +37,18 @@ impl NumberNames {
     pub(crate) fn calls_for_number(self, name: &[u8], value: &[u8]) -> bool {
         let is_known = || self.0.count_ones() <= MAX_TRUSTED_BITS && self.may_contain(name);
         let is_as_added = |number: i64| itoa::Buffer::new().format(number).as_bytes() == value;
+        if name == RULES {
+            return Rules::parse(value).is_some();
+        }
         value.len() <= MAX_DIGITS
-            && (name == BALANCE || is_known())
+            && (name == BALANCE || name == HELD || is_known())
             && parse(Some(value)).is_some_and(is_as_added)
+    }
+
+    /// If not, no account of the group has rules.
+    #[inline]
+    pub(crate) fn may_have_rules(self) -> bool {
+        RULES_BITS & !self.0 == 0
     }
 
     pub(crate) fn is_empty(self) -> bool {
@@ -71,6 +85,11 @@ fn bits(name: &[u8]) -> u64 {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+
+    #[test]
+    fn the_bits_of_the_rules_are_those_of_their_key() {
+        assert_eq!(RULES_BITS, bits(RULES));
+    }
 
     proptest! {
         #[test]

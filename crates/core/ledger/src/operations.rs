@@ -1,7 +1,10 @@
 //! Runs one request's operations, all or nothing.
 
+mod holds;
+mod rules;
 mod scan;
 
+pub(crate) use rules::Context;
 pub use scan::SCAN_BYTES;
 
 use crate::{
@@ -19,13 +22,14 @@ use quillmark_model::{
     section::{ENTRIES, NUMBERS},
 };
 use quillmark_proto::{
-    Aborted, Refusal, aborted::Reason, limits::RESULT_BYTES, refusal, reply::Outcome,
+    Aborted, Done, OpResult, Refusal, aborted::Reason, limits::RESULT_BYTES, refusal,
+    reply::Outcome, rules::BALANCE,
 };
 
 /// What came of some operations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
-    /// All ran, and one was a `Put`, a `Delete` or an `Add`.
+    /// All ran, and one was a write.
     Changed,
     /// They only read, or were aborted or refused.
     Unchanged,
@@ -36,7 +40,7 @@ pub(crate) enum Ending {
 /// Makes their changes in the overlay, unless one fails, and notes them in `trail`.
 /// `out` then holds just the encoded outcome. Unless it `puts_numbers`, only an `Add` makes a number.
 pub(crate) fn run<'a>(
-    account: Account<'a>,
+    (account, context): (Account<'a>, Context<'a>),
     ops: impl Iterator<Item = OpRef<'a>>,
     overlay: &mut Overlay<'_>,
     (names, puts_numbers): (&mut NumberNames, bool),
@@ -44,7 +48,7 @@ pub(crate) fn run<'a>(
     out: &mut Vec<u8>,
 ) -> Ending {
     let mut attempt =
-        Attempt { trail, puts_numbers, ..Attempt::new(account, overlay, *names, out) };
+        Attempt { trail, puts_numbers, ..Attempt::new(account, context, overlay, *names, out) };
     let (Ok(ending) | Err(ending)) = attempt.run_or_undo(ops).inspect(|_| *names = attempt.names);
     ending
 }
@@ -53,17 +57,34 @@ pub(crate) fn run<'a>(
 /// `Put` or a `Delete` replaces. It is an error if they fail.
 #[inline(never)]
 pub(crate) fn dry_run<'a>(
-    account: Account<'a>,
+    (account, context): (Account<'a>, Context<'a>),
     ops: impl Iterator<Item = OpRef<'a>>,
     overlay: &mut Overlay<'_>,
     names: NumberNames,
     out: &mut Vec<u8>,
 ) -> Result<Ending, Ending> {
     let savepoint = overlay.edits.savepoint();
-    let result =
-        Attempt { is_dry: true, ..Attempt::new(account, overlay, names, out) }.run_or_undo(ops);
+    let result = Attempt { is_dry: true, ..Attempt::new(account, context, overlay, names, out) }
+        .run_or_undo(ops);
     overlay.edits.roll_back(savepoint);
     result
+}
+
+/// What `GetAccount` finds at a `time`.
+pub(crate) fn summarize(
+    account: Account<'_>,
+    time: u64,
+    overlay: &mut Overlay<'_>,
+    names: NumberNames,
+) -> Outcome {
+    let context = Context { time, ..Context::default() };
+    match Attempt::new(account, context, overlay, names, &mut Vec::new()).summary() {
+        Ok(summary) => {
+            let result = OpResult { account: Some(summary.into()), ..OpResult::default() };
+            Outcome::Done(Done { results: vec![result] })
+        }
+        Err(failure) => *failure,
+    }
 }
 
 /// Whether they might read what they replace, and then fail.
@@ -96,17 +117,24 @@ struct Attempt<'a, 'b, 'c> {
     /// Whether it will be undone in any case, so that the sums do not matter.
     is_dry: bool,
     puts_numbers: bool,
+    context: Context<'a>,
+    /// Whether a rule could decline a change of the balance.
+    has_rules_to_check: bool,
+    /// Whether it has the locks to sweep expired holds, and there may be some.
+    may_sweep: bool,
 }
 
 impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
     #[inline]
     fn new(
         account: Account<'a>,
+        context: Context<'a>,
         overlay: &'b mut Overlay<'c>,
         names: NumberNames,
         out: &'b mut Vec<u8>,
     ) -> Self {
         let ending = Ending::Unchanged;
+        let may_be_ruled = names.may_have_rules() || !context.currency.is_empty();
         Attempt {
             overlay,
             account,
@@ -117,6 +145,9 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
             ending,
             is_dry: false,
             puts_numbers: false,
+            context,
+            has_rules_to_check: may_be_ruled && !context.is_decided,
+            may_sweep: false,
         }
     }
 
@@ -146,12 +177,24 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
                 return Err(invalid("the results would exceed 1 MiB"));
             }
         }
+        if self.may_sweep && self.context.is_decided {
+            self.sweep();
+        }
         Ok(())
     }
 
     /// Appends the fields of its result.
     #[inline(always)]
     fn run(&mut self, op: OpRef<'a>, index: u32, result_bytes: usize) -> Result<(), Box<Outcome>> {
+        if self.has_rules_to_check {
+            match op {
+                OpRef::Add { key: BALANCE, delta, .. } => self.check_add(delta, index)?,
+                OpRef::Put { key: BALANCE, .. } | OpRef::Delete { key: BALANCE } => {
+                    self.check_replacement(index)?;
+                }
+                _ => {}
+            }
+        }
         match op {
             OpRef::Get { key } => {
                 let slot = self.locate(key);
@@ -180,6 +223,10 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
             OpRef::Scan { start, end, limit, reverse } => {
                 self.scan(start..end, limit, reverse, result_bytes);
             }
+            OpRef::OpenAccount(asked) => self.open_account(asked, index)?,
+            OpRef::SetRules(asked) => self.set_rules(asked, index)?,
+            OpRef::Hold(asked) => self.hold(asked, index)?,
+            OpRef::Release(asked) => self.release(asked, index)?,
             OpRef::Load(_) | OpRef::Step(_) | OpRef::Malformed => {
                 self.ending = Ending::Malformed;
                 return Err(invalid("an operation is of no known kind"));
@@ -217,10 +264,31 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
 
     /// It reads what it replaces, which must be taken from the sums.
     fn set(&mut self, key: &'a [u8], value: Option<&[u8]>, delta: Option<i64>) {
-        let (old, edits) = (self.locate(key), &mut *self.overlay.edits);
+        let old = self.locate(key);
         let is_number = |value| self.puts_numbers && self.names.calls_for_number(key, value);
         let section =
             if delta.is_some() || value.is_some_and(is_number) { NUMBERS } else { ENTRIES };
+        self.last = Some((key, self.replace(old, section, key, value, delta)));
+    }
+
+    /// The same for a reserved key, whose section is given.
+    fn store(&mut self, section: u8, key: &[u8], value: Option<&[u8]>, delta: Option<i64>) {
+        let old = locate(self.account, key, self.names, self.overlay);
+        self.replace(old, section, key, value, delta);
+        self.last = None;
+    }
+
+    /// Changes the key that was found in `old`, and returns where it is now.
+    #[inline(always)]
+    fn replace(
+        &mut self,
+        old: Slot,
+        section: u8,
+        key: &[u8],
+        value: Option<&[u8]>,
+        delta: Option<i64>,
+    ) -> Slot {
+        let edits = &mut *self.overlay.edits;
         self.ending = Ending::Changed;
         if let Some(trail) = &mut self.trail {
             trail.note(KeyChange {
@@ -231,15 +299,16 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
             });
         }
         if edits.key(old)[0] == section {
-            return edits.set(old, value);
+            edits.set(old, value);
+            return old;
         }
         edits.set(old, None);
         let new = edits.slot(|out| self.account.write_key(section, key, out));
         edits.overwrite(new, 0, value);
-        self.last = Some((key, new));
         if section == NUMBERS {
             self.names.insert(key);
         }
+        new
     }
 }
 

@@ -76,7 +76,7 @@ pub(crate) fn replace(out: &mut Vec<u8>, reply: impl Into<Reply>) {
 /// The same, from a borrowed one. One that is done, and whose results are only values, takes a fifth of prost's cost.
 pub(crate) fn encode(reply: &Reply, out: &mut Vec<u8>) {
     out.clear();
-    let is_value = |it: &OpResult| matches!(it, OpResult { value: _, entries, more: false, legs, statement: None } if entries.is_empty() && legs.is_empty());
+    let is_value = |it: &OpResult| matches!(it, OpResult { value: _, entries, more: false, legs, statement: None, account: None } if entries.is_empty() && legs.is_empty());
     match reply {
         &Reply { tag: 0, outcome: Some(Outcome::Done(Done { ref results })), version, time }
             if results.iter().all(is_value) =>

@@ -29,15 +29,15 @@ pub(crate) trait Stored: Message + Default {
 
 /// If earlier releases could not read it, they would add to a series that is not their cluster's.
 impl Stored for BackupPlan {
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 }
 
 impl Stored for BackupIndex {
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 }
 
 impl Stored for BackupManifest {
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 }
 
 /// A directory, or a prefix in an S3 bucket. Clones share connections.

@@ -1,7 +1,7 @@
 //! Makes certificates.
 
 use crate::{
-    Error, Holder, Role, SERVER_NAME,
+    Error, Holder, Permission, Role, SERVER_NAME,
     files::{
         AUTHORITY, REVOKED, certificate_path, key_path, read, read_certificates, read_pem, sync,
     },
@@ -100,8 +100,13 @@ impl Authority {
 
     /// Makes a certificate for one application or operator, in a folder that holds all that they
     /// need, and returns that folder. It renews one that has been deleted from there.
-    pub fn issue_to(&self, name: &str, role: Role, is_read_only: bool) -> Result<PathBuf, Error> {
-        let (names, folder) = (Holder::dns_names(name, is_read_only)?, self.directory.join(name));
+    pub fn issue_to(
+        &self,
+        name: &str,
+        role: Role,
+        permission: Permission,
+    ) -> Result<PathBuf, Error> {
+        let (names, folder) = (Holder::dns_names(name, permission)?, self.directory.join(name));
         // No node could start with a folder in the list's place.
         if name == REVOKED {
             return Err(Error::ReservedName);

@@ -12,7 +12,29 @@ use std::fmt;
 
 /// The DNS names that carry these, after the fashion of roles.
 const READ_ONLY: &str = "read-only";
+const SET_RULES: &str = "set-rules";
 const HOLDER: &str = ".holder";
+
+/// What an application may do to accounts. Each includes those before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Permission {
+    /// It may only read.
+    Read,
+    /// It may write, within each account's rules.
+    Write,
+    /// It may also open accounts and change their rules, as any admin may.
+    SetRules,
+}
+
+impl Permission {
+    fn label(self) -> Option<&'static str> {
+        match self {
+            Permission::Read => Some(READ_ONLY),
+            Permission::Write => None,
+            Permission::SetRules => Some(SET_RULES),
+        }
+    }
+}
 
 /// What a verified certificate says of whoever presented it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -21,8 +43,8 @@ pub struct Holder {
     pub role: Role,
     /// The application or operator that it was made for. Without one it is shared by its role.
     pub name: Option<String>,
-    /// Whether it may only read the ledger.
-    pub is_read_only: bool,
+    /// What it may do to accounts.
+    pub permission: Permission,
     /// The certificate's SHA-256, in hexadecimal.
     pub fingerprint: String,
     /// The other fingerprints that the same certificate can have.
@@ -43,7 +65,10 @@ impl Holder {
         Some(Holder {
             role: role_of(chain)?,
             name: labels().find_map(|label| label.strip_suffix(HOLDER)).map(Into::into),
-            is_read_only: labels().any(|label| label == READ_ONLY),
+            permission: [Permission::Read, Permission::SetRules]
+                .into_iter()
+                .find(|it| labels().any(|label| Some(label) == it.label()))
+                .unwrap_or(Permission::Write),
             fingerprint: fingerprint(&chain[0]),
             aliases: aliases(&chain[0]),
             chain: chain.iter().map(|it| it.clone().into_owned()).collect(),
@@ -52,7 +77,7 @@ impl Holder {
         })
     }
 
-    pub(crate) fn dns_names(name: &str, is_read_only: bool) -> Result<Vec<String>, Error> {
+    pub(crate) fn dns_names(name: &str, permission: Permission) -> Result<Vec<String>, Error> {
         let is_allowed = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
         if !(1..=63).contains(&name.len())
             || !name.bytes().all(is_allowed)
@@ -60,7 +85,7 @@ impl Holder {
         {
             return Err(Error::Name(name.into()));
         }
-        let limit = is_read_only.then(|| format!("{READ_ONLY}{DOMAIN}"));
+        let limit = permission.label().map(|label| format!("{label}{DOMAIN}"));
         Ok([format!("{name}{HOLDER}{DOMAIN}")].into_iter().chain(limit).collect())
     }
 }

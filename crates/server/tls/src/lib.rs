@@ -24,7 +24,7 @@ mod verifier;
 pub use authority::{Authority, generate};
 pub use error::Error;
 pub use handshakes::shake_hands;
-pub use holder::Holder;
+pub use holder::{Holder, Permission};
 pub use identity::Identity;
 pub use lobby::{Guest, Lobby};
 pub use revocation::{Revoked, revoke};

@@ -1,7 +1,7 @@
 //! Making and revoking certificates, and the audit log.
 
 use num_bigint::BigUint;
-use quillmark_tls::{Authority, Identity, Role, audit, generate, revoke};
+use quillmark_tls::{Authority, Identity, Permission, Role, audit, generate, revoke};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use std::{fs, path::Path};
 use tempfile::TempDir;
@@ -158,13 +158,13 @@ fn a_reload_that_fails_on_another_file_still_takes_up_new_revocations() {
 fn an_applications_certificate_is_renewed_once_its_two_files_are_deleted() {
     let home = cluster();
     let authority = Authority::open(home.path()).unwrap();
-    let folder = authority.issue_to("billing", Role::Client, false).unwrap();
+    let folder = authority.issue_to("billing", Role::Client, Permission::Write).unwrap();
     for role in [Role::Client, Role::Admin] {
-        authority.issue_to("billing", role, false).unwrap_err();
+        authority.issue_to("billing", role, Permission::Write).unwrap_err();
     }
     fs::write(folder.join("revoked"), "").unwrap();
     let pair = ["client.crt", "client.key"].map(|name| folder.join(name));
     pair.iter().for_each(|path| fs::remove_file(path).unwrap());
-    authority.issue_to("billing", Role::Client, false).unwrap();
+    authority.issue_to("billing", Role::Client, Permission::Write).unwrap();
     assert!(pair.iter().all(|path| path.exists()) && folder.join("revoked").exists());
 }

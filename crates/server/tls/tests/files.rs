@@ -1,6 +1,6 @@
 //! The files of a certificate directory, as people save and join them.
 
-use quillmark_tls::{Authority, Error, Identity, Role, generate, revoke};
+use quillmark_tls::{Authority, Error, Identity, Permission, Role, generate, revoke};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use std::fs;
 use tempfile::TempDir;
@@ -65,8 +65,11 @@ fn every_certificate_in_a_file_is_revoked() {
 #[test]
 fn no_application_takes_the_name_of_the_list() {
     let directory = cluster();
-    let issued =
-        Authority::open(directory.path()).unwrap().issue_to("revoked", Role::Client, false);
+    let issued = Authority::open(directory.path()).unwrap().issue_to(
+        "revoked",
+        Role::Client,
+        Permission::Write,
+    );
     assert!(issued.is_err());
     Identity::load(directory.path(), Role::Node(1)).unwrap();
 }
@@ -90,13 +93,13 @@ fn an_authority_that_is_commented_out_is_not_trusted() {
 fn applications_distrust_a_revoked_node_whether_they_were_issued_before_or_after() {
     let directory = cluster();
     let (home, authority) = (directory.path(), Authority::open(directory.path()).unwrap());
-    let earlier = authority.issue_to("earlier", Role::Client, false).unwrap();
+    let earlier = authority.issue_to("earlier", Role::Client, Permission::Write).unwrap();
     revoke(&earlier, &home.join("admin.crt")).unwrap();
     assert_eq!(
         revoke(home, &home.join("node-1.crt")).unwrap().folders,
         std::slice::from_ref(&earlier)
     );
-    let later = authority.issue_to("later", Role::Client, false).unwrap();
+    let later = authority.issue_to("later", Role::Client, Permission::Write).unwrap();
     for (folder, trusts_admin) in [(earlier, false), (later, true)] {
         let application = Identity::load(&folder, Role::Client).unwrap();
         assert!(!admits(&application, &directory, "node-1.crt"), "{folder:?}");
@@ -109,10 +112,10 @@ fn no_application_is_issued_while_the_list_cannot_be_read() {
     let directory = cluster();
     fs::write(directory.path().join("revoked"), "damaged").unwrap();
     let authority = Authority::open(directory.path()).unwrap();
-    authority.issue_to("billing", Role::Client, false).unwrap_err();
+    authority.issue_to("billing", Role::Client, Permission::Write).unwrap_err();
     assert!(!directory.path().join("billing/client.crt").exists());
     fs::write(directory.path().join("revoked"), "").unwrap();
-    authority.issue_to("billing", Role::Client, false).unwrap();
+    authority.issue_to("billing", Role::Client, Permission::Write).unwrap();
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! The rules for a `Transact` and a `Statement`.
 
 use super::{
-    Invalid, LEGS, MEMO_BYTES, OPERATIONS, STATEMENT_KEYS, check_operations, is_name, require,
+    Invalid, LEGS, MEMO_BYTES, OPERATIONS, STATEMENT_KEYS, check_operation, is_name, money, require,
 };
 use crate::{Op, Request, Statement, Transact, op::Kind};
 
 pub(super) fn check_transact(request: &Request, transact: &Transact) -> Result<(), Invalid> {
     check_legs(request, transact)?;
+    money::check_currencies(&transact.legs)?;
     check_form(request, transact)
 }
 
@@ -20,7 +21,11 @@ fn check_legs(request: &Request, Transact { legs, .. }: &Transact) -> Result<(),
         let is_new = legs[..place].iter().all(|earlier| earlier.account != leg.account);
         require(is_new, Invalid::RepeatedAccount(place))?;
         require(!leg.ops.is_empty(), Invalid::EmptyLeg(place))?;
-        check_operations(&leg.ops).map_err(|invalid| match invalid {
+        let check = |(index, op)| match money::check_operation(place, leg, op)? {
+            true => Ok(()),
+            false => check_operation(index, op),
+        };
+        leg.ops.iter().enumerate().try_for_each(check).map_err(|invalid| match invalid {
             Invalid::UnknownOperation(op) | Invalid::NotAlone(op) => {
                 Invalid::LegOperation(place, op)
             }

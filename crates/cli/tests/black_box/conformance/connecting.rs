@@ -6,7 +6,7 @@ use crate::balancer::round_robin;
 use crate::harness::{Cluster, TIMEOUT, run, until};
 use crate::python::python;
 use futures::future::join_all;
-use quillmark_tls::{Authority, Role};
+use quillmark_tls::{Authority, Permission, Role};
 use serde_json::json;
 use std::{fs, path::Path, time::Duration};
 
@@ -34,7 +34,9 @@ fn all_name(messages: &[String], words: &str) {
 async fn certificates_are_judged_on_both_sides() {
     let (cluster, drivers) = (Cluster::start_secure().await, drivers());
     let (certs, first) = (cluster.path("certs"), [cluster.address(1)]);
-    let issue = |name| Authority::open(&certs).unwrap().issue_to(name, Role::Client, true).unwrap();
+    let issue = |name| {
+        Authority::open(&certs).unwrap().issue_to(name, Role::Client, Permission::Read).unwrap()
+    };
     none_connects(&drivers, &first, None).await;
 
     let (foreign, distrustful) = (cluster.path("foreign"), issue("distrustful"));
@@ -71,7 +73,7 @@ async fn no_authority_in_a_file_is_passed_over() {
     let drivers = [super::Language::Go, super::Language::TypeScript].map(Driver::start);
     let (foreign, first) = (cluster.path("foreign"), [cluster.address(1)]);
     let authority = Authority::open(&cluster.path("certs")).unwrap();
-    let certs = authority.issue_to("reader", Role::Client, true).unwrap();
+    let certs = authority.issue_to("reader", Role::Client, Permission::Read).unwrap();
     quillmark_tls::generate(&foreign, []).unwrap();
     let [own, other] =
         [&certs, &foreign].map(|it| fs::read_to_string(it.join("authority.crt")).unwrap());
@@ -102,7 +104,7 @@ async fn no_client_trusts_an_authority_that_is_commented_out() {
     let (cluster, drivers) = (Cluster::start_secure().await, drivers());
     let (foreign, first) = (cluster.path("foreign"), [cluster.address(1)]);
     let authority = Authority::open(&cluster.path("certs")).unwrap();
-    let certs = authority.issue_to("reader", Role::Client, true).unwrap();
+    let certs = authority.issue_to("reader", Role::Client, Permission::Read).unwrap();
     quillmark_tls::generate(&foreign, []).unwrap();
     let [own, other] =
         [&certs, &foreign].map(|it| fs::read_to_string(it.join("authority.crt")).unwrap());

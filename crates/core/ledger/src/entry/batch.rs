@@ -156,7 +156,8 @@ impl Batch {
 
     fn is_understood(&self) -> bool {
         let is_understood = |request: &Request| {
-            request.ops.iter().all(|op| OpRef::from(op) != OpRef::Malformed)
+            let is_known = |op| OpRef::from(op) != OpRef::Malformed;
+            request.ops.iter().all(|op| is_known(op) && !op.changes_rules_or_holds())
                 && matches!(request.request_id.len(), 0 | ID_BYTES)
         };
         self.allowances.len() == self.requests.len() && self.requests.iter().all(is_understood)

@@ -6,7 +6,7 @@
 use crate::encoding::{Reader, Writer, framed, string_key, unzigzag, varint_key, zigzag};
 use bytes::Bytes;
 use prost::encoding::encoded_len_varint;
-use quillmark_proto::{Expect, Op, Scan, op::Kind};
+use quillmark_proto::{Expect, Hold, Op, OpenAccount, Release, Scan, SetRules, op::Kind};
 
 const GET: u8 = string_key(1);
 const PUT: u8 = string_key(2);
@@ -47,6 +47,11 @@ pub(crate) enum OpRef<'a> {
     },
     Load(&'a [u8]),
     Step(&'a [u8]),
+    /// These four are only ever in a leg, and so reach an entry within a step.
+    OpenAccount(&'a OpenAccount),
+    SetRules(&'a SetRules),
+    Hold(&'a Hold),
+    Release(&'a Release),
     /// One that no entry may hold.
     Malformed,
 }
@@ -83,7 +88,13 @@ impl<'a> From<&'a Op> for OpRef<'a> {
             }
             Some(Kind::Load(load)) => OpRef::Load(load),
             Some(Kind::Step(step)) => OpRef::Step(step),
-            Some(Kind::Transact(_) | Kind::Statement(_)) | None => OpRef::Malformed,
+            Some(Kind::OpenAccount(it)) => OpRef::OpenAccount(it),
+            Some(Kind::SetRules(it)) => OpRef::SetRules(it),
+            Some(Kind::Hold(it)) => OpRef::Hold(it),
+            Some(Kind::Release(it)) => OpRef::Release(it),
+            Some(Kind::Transact(_) | Kind::Statement(_) | Kind::GetAccount(_)) | None => {
+                OpRef::Malformed
+            }
         }
     }
 }
@@ -104,7 +115,7 @@ impl From<OpRef<'_>> for Op {
             }
             OpRef::Load(load) => Kind::Load(own(load)).into(),
             OpRef::Step(step) => Kind::Step(own(step)).into(),
-            OpRef::Malformed => Op::default(),
+            _ => Op::default(),
         }
     }
 }
@@ -177,7 +188,7 @@ impl<'a> OpRef<'a> {
                 begin(if matches!(self, OpRef::Load(_)) { LOAD } else { STEP }, bytes.len(), out);
                 out.extend_from_slice(bytes);
             }
-            OpRef::Malformed => out.extend_from_slice(&[string_key(1), 0]),
+            _ => out.extend_from_slice(&[string_key(1), 0]),
         }
     }
 
@@ -192,7 +203,7 @@ impl<'a> OpRef<'a> {
             OpRef::Add { key, .. } => 31 + key.len(),
             OpRef::Expect { key, value } => 15 + key.len() + value.map_or(0, <[u8]>::len),
             OpRef::Scan { start, end, .. } => 20 + start.len() + end.len(),
-            OpRef::Malformed => 2,
+            _ => 2,
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     history::{self, Label},
     keys::Account,
     numbers::NumberNames,
-    operations::{self, Ending},
+    operations::{self, Context, Ending},
     outcomes::{Identity, Recall},
     overlay::Savepoint,
     reply, transactions,
@@ -41,9 +41,16 @@ impl Ledger<'_> {
             let reply = history::answer(account, asked, &self.summary, &mut self.overlay);
             return reply::replace(&mut self.encoded, reply);
         }
-        let ops = request.ops.iter().map(OpRef::from);
-        let ending = self.run_operations(Account::new(&request.account), ops, None);
-        assert!(ending != Ending::Changed, "a write must go through the log");
+        let (account, ops) = (Account::new(&request.account), request.ops.iter().map(OpRef::from));
+        if let [Op { kind: Some(Kind::GetAccount(asked)) }] = &request.ops[..] {
+            let (time, names) = (asked.time.max(self.summary.time), self.summary.numbers);
+            let outcome = operations::summarize(account, time, &mut self.overlay, names);
+            self.encoded.clear();
+            outcome.encode(&mut *self.encoded);
+        } else {
+            let ending = self.run_operations((account, Context::default()), ops, None);
+            assert!(ending != Ending::Changed, "a write must go through the log");
+        }
         if !(self.summary.tally.has_intents() && self.is_held(request, &[])) {
             reply::finish(&mut self.encoded, self.summary.version, self.summary.time);
         }
@@ -120,7 +127,7 @@ impl Ledger<'_> {
     /// See [`operations::run`]. They leave a trail if they are given a limit for it.
     pub(crate) fn run_operations<'b>(
         &mut self,
-        account: Account<'b>,
+        account: (Account<'b>, Context<'b>),
         ops: impl Iterator<Item = OpRef<'b>>,
         max_replaced_bytes: Option<usize>,
     ) -> Ending {
@@ -144,7 +151,7 @@ impl Ledger<'_> {
     /// See [`operations::dry_run`].
     pub(super) fn dry_run<'b>(
         &mut self,
-        account: Account<'b>,
+        account: (Account<'b>, Context<'b>),
         ops: impl Iterator<Item = OpRef<'b>>,
     ) -> Result<Ending, Ending> {
         let Ledger { overlay, summary, encoded, .. } = self;
@@ -157,7 +164,7 @@ impl Ledger<'_> {
         if self.overlay.stays_in_memory() || !operations::may_replace_in_vain(write.ops()) {
             return None;
         }
-        self.dry_run(account, write.ops()).err()
+        self.dry_run((account, Context::default()), write.ops()).err()
     }
 
     fn run(
@@ -169,9 +176,9 @@ impl Ledger<'_> {
         let (start, is_kept) = (self.savepoint(), self.keeps_history(account));
         // It is more than could fit, however the request is encoded.
         let most = write.allowance as usize + write.encoded_ops.len() + REQUEST_BYTES;
-        let ending = self
-            .foresee_failure(account, write)
-            .unwrap_or_else(|| self.run_operations(account, write.ops(), is_kept.then_some(most)));
+        let ending = self.foresee_failure(account, write).unwrap_or_else(|| {
+            self.run_operations((account, Context::default()), write.ops(), is_kept.then_some(most))
+        });
         self.overlay.demand(ENTRY, (ending != Ending::Malformed).then_some(()));
         let id = write.id.map_or(&[][..], |id| id);
         if self.summary.tally.has_intents() && self.is_held(&write.to_request(), id) {

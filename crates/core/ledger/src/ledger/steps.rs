@@ -8,7 +8,7 @@ use crate::{
     entry::OpRef,
     history::{Label, has_change_after},
     keys::Account,
-    operations::Ending,
+    operations::{Context, Ending},
     outcomes::Identity,
     overlay::Span,
     reply,
@@ -61,15 +61,26 @@ impl Ledger<'_> {
     fn measure_leg(&mut self, leg: &Leg) {
         let (start, replaces) = (self.savepoint(), replaces(leg));
         let ops = leg.ops.iter().map(OpRef::from);
-        self.run_operations(Account::new(&leg.account), ops, replaces.then_some(0));
+        self.run_operations(self.at_vote(leg), ops, replaces.then_some(0));
         let recorder = self.recorder.as_ref().filter(|_| replaces);
         self.moved_bytes += recorder.map_or(0, |it| it.trail.replaced_bytes());
         self.roll_back(start);
     }
 
+    /// A leg's account, and what it is judged by now.
+    fn at_vote<'b>(&self, leg: &'b Leg) -> (Account<'b>, Context<'b>) {
+        let context =
+            Context { currency: &leg.currency, time: self.summary.time, is_decided: false };
+        (Account::new(&leg.account), context)
+    }
+
     fn outcome(&self) -> Outcome {
         EncodedReply(&self.encoded).decode().outcome.expect("operations have an outcome")
     }
+}
+
+fn decided_at(time: u64) -> Context<'static> {
+    Context { currency: "", time, is_decided: true }
 }
 
 fn replaces(leg: &Leg) -> bool {
@@ -90,7 +101,7 @@ impl Records for Ledger<'_> {
             self.measure_leg(leg);
         } else {
             // It may replace much, which is measured only once every leg has passed.
-            _ = self.dry_run(Account::new(&leg.account), leg.ops.iter().map(OpRef::from));
+            _ = self.dry_run(self.at_vote(leg), leg.ops.iter().map(OpRef::from));
         }
         self.note_ground(|| chain(0, Ok(EncodedReply(&self.encoded))));
         self.outcome()
@@ -144,7 +155,9 @@ impl Books for Ledger<'_> {
                 other => other,
             });
             let account = Account::new(&leg.account);
-            if self.run_operations(account, ops, Some(usize::MAX)) == Ending::Changed {
+            if self.run_operations((account, decided_at(time)), ops, Some(usize::MAX))
+                == Ending::Changed
+            {
                 self.record(account, label, is_deferred);
                 label.outbox = &[];
             }
@@ -158,7 +171,8 @@ impl Books for Ledger<'_> {
         let delta = credits.iter().fold(0_i64, |sum, it| sum.saturating_add(it.amount));
         let (account, add) = (Account::new(account), OpRef::Add { key, delta, floor: None });
         self.summary.version += credits.len() as u64;
-        let ending = self.run_operations(account, [add].into_iter(), Some(usize::MAX));
+        let context = decided_at(self.summary.time);
+        let ending = self.run_operations((account, context), [add].into_iter(), Some(usize::MAX));
         // Its lock and its escrow leave only damage as a cause.
         if self.demand((ending == Ending::Changed).then_some(())).is_some() {
             let changes = credits.iter().map(|&Credit { time, id, amount, accounts, memo }| {

@@ -88,7 +88,7 @@ proptest! {
         for ops in &writes {
             let (ops, [mut real, mut dry, mut after]) = (ops.iter().map(OpRef::from), <[_; 3]>::default());
             operations::run(shop, ops.clone(), &mut plain, (&mut names, true), None, &mut real);
-            _ = operations::dry_run(shop, ops.clone(), &mut tried, names, &mut dry);
+            _ = operations::dry_run((shop, <_>::default()), ops.clone(), &mut tried, names, &mut dry);
             operations::run(shop, ops, &mut tried, (&mut names, true), None, &mut after);
             prop_assert!(dry == real && after == real);
         }

@@ -1,3 +1,4 @@
+mod rules;
 mod standing;
 
 use super::{Group, last_result, request};

@@ -9,9 +9,8 @@ use super::{
     Books, Records, Tally, Work,
     records::{Slot, lock_key, locks_end},
 };
-use bytes::Bytes;
 use prost::Message;
-use quillmark_proto::{Add, Leg, op::Kind};
+use quillmark_proto::{Add, Leg, Op, op::Kind, rules::BALANCE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -23,6 +22,9 @@ const SMALL_CHANGE_BYTES: usize = 2 << 10;
 const LARGE_CHANGES_BYTES: i128 = 64 << 10;
 /// What a change may say of a key beyond its operation: a running balance, and framing.
 const KEY_CHANGE_BYTES: usize = 24;
+
+/// One lock stands for all the keys of an account's rules and holds. No client's key has its name.
+pub(super) const RULES_AND_HOLDS: &[u8] = b"";
 
 /// What a leg does with a key.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,6 +85,11 @@ impl Lock {
         let floor = add.floor.max(theirs).unwrap_or(i64::MIN);
         let has_place = |floor| self.floors.len() < MAX_FLOORS || self.floors.contains_key(&floor);
         least >= floor.into() && most <= i64::MAX.into() && add.floor.is_none_or(has_place)
+    }
+
+    /// The sum of a debit and those that are pending, unless that is beyond 64 bits.
+    pub(super) fn debits_with(&self, debit: i64) -> Option<i64> {
+        self.debits.saturating_add(debit.into()).try_into().ok()
     }
 
     /// Counts one holder in, or with a `sign` of -1 out. A lock that was damaged must not overflow.
@@ -150,8 +157,11 @@ impl<'a> Claim<'a> {
     }
 }
 
-fn uses(leg: &Leg) -> BTreeMap<&Bytes, (Use, Option<&Add>)> {
-    let mut uses = BTreeMap::<_, (Use, _)>::new();
+fn uses(leg: &Leg) -> BTreeMap<&[u8], (Use, Option<&Add>)> {
+    let mut uses = BTreeMap::<&[u8], (Use, _)>::new();
+    if leg.ops.iter().any(Op::changes_rules_or_holds) {
+        uses.extend([(BALANCE, (Use::Write, None)), (RULES_AND_HOLDS, (Use::Delete, None))]);
+    }
     for (key, kind) in leg.ops.iter().filter_map(|op| op.key().zip(op.kind.as_ref())) {
         let alone = match kind {
             Kind::Add(add) => (Use::Post, Some(add)),
@@ -159,7 +169,7 @@ fn uses(leg: &Leg) -> BTreeMap<&Bytes, (Use, Option<&Add>)> {
             Kind::Delete(_) => (Use::Delete, None),
             _ => (Use::Read, None),
         };
-        let joined = uses.get(key).map(|(earlier, _)| match alone.0.max(*earlier) {
+        let joined = uses.get(&key[..]).map(|(earlier, _)| match alone.0.max(*earlier) {
             Use::Post => (Use::Write, None),
             mode => (mode, None),
         });

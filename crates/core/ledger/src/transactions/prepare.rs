@@ -1,8 +1,14 @@
 //! Checks a group's legs, and runs them at once or keeps them as an intent.
 
-use super::{Answer, Books, Prepare, Role, Tally, Work, decide, locks::Claim, records::Record};
+use super::{
+    Answer, Books, Prepare, Role, Tally, Work, decide,
+    locks::{Claim, Lock},
+    records::Record,
+};
 use crate::Oversized;
-use quillmark_proto::{Aborted, Leg, Op, OpResult, Refusal, Reply, reply::Outcome};
+use quillmark_proto::{
+    Aborted, Add, Leg, Op, OpResult, Refusal, Reply, reply::Outcome, rules::BALANCE,
+};
 
 /// Runs a transaction that has no other group.
 pub(super) fn run_whole(
@@ -95,10 +101,13 @@ pub(super) fn objection(
             let Some((add, lock)) = claim.post.zip(claim.lock.as_ref()) else { continue };
             let is_sure = match &failure {
                 Some(failure) => {
-                    let mut ran = leg.ops.iter().take(failure.op as usize + 1);
+                    let mut ran = leg.ops.iter().take(failure.ops_that_read());
                     ran.all(|op| op.key().is_none_or(|key| key != claim.key))
                 }
-                None => lock.has_escrow_for(add, balance(leg, Op::get(add.key.clone()), books)),
+                None => {
+                    lock.has_escrow_for(add, balance(leg, Op::get(add.key.clone()), books))
+                        && keeps_rules(leg, add, lock, books)
+                }
             };
             if !is_sure {
                 return held(lock.outranks(work.rank()));
@@ -110,6 +119,18 @@ pub(super) fn objection(
         }
     }
     None
+}
+
+/// Whether a post keeps its account's floor and holds even if every pending debit commits. Those cannot
+/// rise while the lock is there, so it need not remember them.
+fn keeps_rules(leg: &Leg, add: &Add, lock: &Lock, books: &mut impl Books) -> bool {
+    if leg.currency.is_empty() || add.delta >= 0 || add.key != BALANCE {
+        return true;
+    }
+    lock.debits_with(add.delta).is_some_and(|all| {
+        let worst = Leg::new(leg.account.clone(), [Op::add(BALANCE, all, None)]);
+        matches!(books.try_leg(&worst.in_currency(leg.currency.clone())), Outcome::Done(_))
+    })
 }
 
 /// The number that `get` finds in a leg's account.

@@ -68,7 +68,7 @@ impl Spelling {
             api::Op { kind: Some(kind) }
         };
         let account = self.accounts[leg.account].clone().into();
-        api::Leg { account, ops: leg.ops.iter().map(op).collect() }
+        api::Leg { account, ops: leg.ops.iter().map(op).collect(), ..<_>::default() }
     }
 
     pub(super) fn outcome(&self, call: &Call, reply: &api::Reply) -> Option<Outcome> {

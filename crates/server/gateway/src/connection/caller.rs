@@ -1,7 +1,7 @@
 //! Who is on the other end of a connection.
 
 use crate::{access::Access, connection::roll_call::RollCall, shared::pool::Owner};
-use quillmark_tls::{Holder, Role, audit};
+use quillmark_tls::{Holder, Permission, Role, audit};
 use std::{
     fmt::{Debug, Display},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
@@ -31,13 +31,17 @@ impl Caller {
     /// Whom its holdings count against. A renewed certificate counts as the old one.
     pub(crate) fn owner(&self) -> Owner {
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        let holder =
-            self.holder.as_ref().map(|it| (it.role.to_string(), &it.name, it.is_read_only));
+        let holder = self.holder.as_ref().map(|it| (it.role.to_string(), &it.name, it.permission));
         [hasher.hash_one(holder), hasher.hash_one(self.address.ip()), self.connection]
     }
 
     pub(crate) fn may_write(&self) -> bool {
-        self.holder.as_ref().is_none_or(|holder| !holder.is_read_only)
+        self.holder.as_ref().is_none_or(|holder| holder.permission >= Permission::Write)
+    }
+
+    pub(crate) fn may_set_rules(&self) -> bool {
+        self.is_admin()
+            || self.holder.as_ref().is_some_and(|it| it.permission == Permission::SetRules)
     }
 
     pub(crate) fn access(&self) -> Access {

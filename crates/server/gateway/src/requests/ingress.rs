@@ -7,11 +7,16 @@ use crate::{
     replies::ticket::{Destination, Open},
     requests::{deadline::CallDeadline, outline::Outline, service::LedgerService},
 };
-use quillmark_proto::{Op, Refusal, Request, group_of, limits, op::Kind, refusal::Reason};
 use quillmark_recorder::Trace;
+use quillmark_proto::{
+    GetAccount, Op, Refusal, Request, group_of, limits, op::Kind, refusal::Reason,
+};
 use quillmark_telemetry::Stage;
 use smallvec::SmallVec;
 use std::{fmt::Display, time::Instant};
+
+const MAY_NOT_SET_RULES: &str = "this certificate may not open accounts or change their rules: \
+    use an operator's, or one that was made with `quillmark certs --application NAME --set-rules`";
 
 /// The requests of a light batch, without an allocation.
 pub(crate) type Few<T> = SmallVec<[T; 16]>;
@@ -77,6 +82,15 @@ pub(crate) fn check(
     }
     if !caller.may_write() && request.writes() {
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
+    }
+    if request.sets_rules() && !caller.may_set_rules() {
+        caller.audit(format_args!("SetRules"), false);
+        return Err(Refusal::new(Reason::Denied, MAY_NOT_SET_RULES));
+    }
+    if let [Op { kind: Some(Kind::GetAccount(asked @ GetAccount { time: 0 })) }] =
+        &mut request.ops[..]
+    {
+        asked.time = now.unix_micros.saturating_mul(1_000);
     }
     // Nothing would tell a proxy's second copy from a second write.
     if request.request_id.is_empty()

@@ -105,7 +105,7 @@ impl<'a> Outline<'a> {
         let mut kind = 0;
         while !operation.is_empty() {
             match take_field(&mut operation)? {
-                (number @ (1..=6 | 14), _) => kind = number,
+                (number @ (1..=6 | 9..=14), _) => kind = number,
                 (7 | 8, _) if place.is_some() => {
                     self.nested.too_deep = self.nested.too_deep.or(place);
                 }
@@ -120,8 +120,8 @@ impl<'a> Outline<'a> {
                 _ => {}
             }
         }
-        self.gets += usize::from(kind == 1);
-        self.writes |= matches!(kind, 2..=4 | 14);
+        self.gets += usize::from(matches!(kind, 1 | 13));
+        self.writes |= matches!(kind, 2..=4 | 9..=12 | 14);
         self.scans += usize::from(kind == 6);
         Some(())
     }

@@ -8,7 +8,7 @@ use prost::Message;
 use prost_types::FileDescriptorSet;
 use quillmark_gateway::Options;
 use quillmark_proto::{limits::RESTORE_ACCOUNT, *};
-use quillmark_tls::{Authority, Role};
+use quillmark_tls::{Authority, Permission, Role};
 use std::collections::BTreeMap;
 use tonic::{Code, client::Grpc, transport::Channel};
 use tonic_prost::ProstCodec;
@@ -42,7 +42,8 @@ const METHODS: [(&str, &str); 3] = [
 async fn callers() -> [Channel; 4] {
     let home = tempfile::tempdir().unwrap();
     let (all, mut port) = (home.path(), secure_port_with(home.path(), 1, Options::default()).await);
-    let reader = Authority::open(all).unwrap().issue_to("reports", Role::Client, true).unwrap();
+    let reader =
+        Authority::open(all).unwrap().issue_to("reports", Role::Client, Permission::Read).unwrap();
     let callers =
         [(&*reader, Role::Client), (all, Role::Client), (all, Role::Admin), (all, Role::Node(1))]
             .map(|(certificates, role)| dial_as(&port, certificates, role));

@@ -14,16 +14,18 @@ pub const CREDIT_LIMIT: i64 = 1 << 52;
 pub struct Payee {
     pub account: Bytes,
     pub key: Bytes,
+    pub currency: String,
 }
 
 impl Payee {
     /// With the amount, if `leg` is a credit: one `Add` that is not negative, and has no floor.
     pub fn of(leg: &Leg) -> Option<(Payee, i64)> {
         // Any field that a leg gains must be kept here, or rule the leg out.
-        let Leg { account, ops } = leg;
+        let Leg { account, ops, currency } = leg;
         match &ops[..] {
             [Op { kind: Some(Kind::Add(Add { key, delta: amount @ 0.., floor: None })) }] => {
-                Some((Payee { account: account.clone(), key: key.clone() }, *amount))
+                let (account, key, currency) = (account.clone(), key.clone(), currency.clone());
+                Some((Payee { account, key, currency }, *amount))
             }
             _ => None,
         }
@@ -31,14 +33,14 @@ impl Payee {
 
     /// The same in memory of its own, so that it does not keep a whole batch of requests alive.
     pub fn detached(&self) -> Payee {
-        let Payee { account, key } = self;
-        Payee { account: Bytes::copy_from_slice(account), key: Bytes::copy_from_slice(key) }
+        let [account, key] = [&self.account, &self.key].map(|it| Bytes::copy_from_slice(it));
+        Payee { account, key, currency: self.currency.clone() }
     }
 
     /// The reverse of [`Payee::of`].
     pub(super) fn leg(&self, amount: i64) -> Leg {
-        let Payee { account, key } = self.clone();
-        Leg { account, ops: vec![Op::add(key, amount, None)] }
+        let Payee { account, key, currency } = self.clone();
+        Leg { account, ops: vec![Op::add(key, amount, None)], currency }
     }
 }
 

@@ -82,7 +82,7 @@ impl Books {
             _ => vec![leg.clone()],
         };
         let request_id = if leg.writes() { id_of(self.orders.len()) } else { Bytes::new() };
-        let Leg { account, ops } = leg;
+        let Leg { account, ops, .. } = leg;
         let request =
             Request { account, ops, request_id, deadline_unix_micros: deadline, ..<_>::default() };
         limits::check(&request, deadline).expect("clients here send only valid requests");
