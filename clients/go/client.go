@@ -80,7 +80,7 @@ func (c *Client) Transact(ctx context.Context, legs []Leg, memo string) (Transac
 	op := Op{wire: &wire.Op{Kind: &wire.Op_Transact{Transact: transact}}}
 	for _, leg := range legs {
 		ops, writes := encodeOps(leg.Ops)
-		transact.Legs = append(transact.Legs, &wire.Leg{Account: []byte(leg.Account), Ops: ops})
+		transact.Legs = append(transact.Legs, &wire.Leg{Account: []byte(leg.Account), Ops: ops, Currency: leg.Currency})
 		op.writes = op.writes || writes
 	}
 	reply, err := c.send(ctx, legs[0].Account, op)

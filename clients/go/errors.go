@@ -3,6 +3,7 @@ package quillmark
 import (
 	"errors"
 	"fmt"
+	"strconv"
 
 	wire "example.com/quillmark/quillmarkv1"
 )
@@ -39,6 +40,20 @@ const (
 	BelowFloor = wire.Aborted_BELOW_FLOOR
 	NotANumber = wire.Aborted_NOT_A_NUMBER
 	Overflow   = wire.Aborted_OVERFLOW
+
+	// An account's rules, or one of its holds, declined the request. Current is then their record.
+	NoRules       = wire.Aborted_NO_RULES
+	WrongCurrency = wire.Aborted_WRONG_CURRENCY
+	NoDebits      = wire.Aborted_NO_DEBITS
+	Frozen        = wire.Aborted_FROZEN
+	Closed        = wire.Aborted_CLOSED
+	HasRules      = wire.Aborted_HAS_RULES
+	NotEmpty      = wire.Aborted_NOT_EMPTY
+	NoHold        = wire.Aborted_NO_HOLD
+	HoldExists    = wire.Aborted_HOLD_EXISTS
+	HoldEnded     = wire.Aborted_HOLD_ENDED
+	HoldExpired   = wire.Aborted_HOLD_EXPIRED
+	ExceedsHold   = wire.Aborted_EXCEEDS_HOLD
 )
 
 // AbortedError says that a condition failed, so the request changed nothing.
@@ -53,9 +68,15 @@ func (e *AbortedError) Error() string {
 	return fmt.Sprintf("quillmark: operation %d of leg %d aborted the request: %v", e.Op, e.Leg, e.Reason)
 }
 
-// InsufficientFundsError says that a transfer would have left its payer with less than the floor.
+// InsufficientFundsError says that a transfer or a hold would have left its payer less than the floor,
+// beside what is held.
 type InsufficientFundsError struct {
 	Balance int64 // What the payer had.
+}
+
+func insufficientFunds(balance string) error {
+	number, _ := strconv.ParseInt(balance, 10, 64) // A missing one is 0.
+	return &InsufficientFundsError{Balance: number}
 }
 
 func (e *InsufficientFundsError) Error() string {

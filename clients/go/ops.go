@@ -65,8 +65,9 @@ func Scan(keys Range, limit uint32) Op {
 
 // Leg is the operations on one account of a transaction.
 type Leg struct {
-	Account string
-	Ops     []Op
+	Account  string
+	Ops      []Op
+	Currency string // The account's, if it has rules and the operations change its balance.
 }
 
 // Value is what a key holds, if it exists.

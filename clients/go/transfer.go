@@ -29,6 +29,19 @@ type Transfer struct {
 	Floor        int64  // The least that the payer may be left with, or [NoFloor].
 	Memo         string // What the statements of all its accounts say of it, in at most 1 KiB.
 	Also         []Leg  // These are part of the same transaction, and run before the money moves.
+
+	// Accounts with rules need it, and must all have it. A Floor of 0 then leaves the floor to the payer's rules.
+	Currency string
+	Hold     string  // Makes it a capture of the payer's hold with this id, which must cover the fees too.
+	KeepRest bool    // Keeps the rest of that hold for further captures. Otherwise it ends.
+	InReturn *Return // Makes it an exchange.
+}
+
+// Return is the second half of an exchange, in which two further accounts move another currency.
+type Return struct {
+	Payer, Payee string
+	Amount       int64
+	Currency     string
 }
 
 // Fee pays a further account.
@@ -50,7 +63,7 @@ type Paid struct {
 // It is declined with an [InsufficientFundsError], a [KeyReusedError] or an [AbortedError].
 func (c *Client) Transfer(ctx context.Context, t Transfer) (Paid, error) {
 	key, credits := keyPrefix+t.Key, t.credits()
-	terms := termsOf(credits)
+	terms := t.terms(credits)
 	legs, err := t.legs(credits, []Op{ExpectMissing(key), Put(key, terms)})
 	if err != nil {
 		return Paid{}, err
@@ -71,8 +84,7 @@ func (c *Client) Transfer(ctx context.Context, t Transfer) (Paid, error) {
 	case aborted.Op == 0:
 		earlier = aborted.Current
 	case aborted.Op == len(legs[0].Ops)-1 && aborted.Reason == BelowFloor:
-		balance, _ := strconv.ParseInt(aborted.Current.Data, 10, 64) // A missing one is 0.
-		return Paid{}, &InsufficientFundsError{Balance: balance}
+		return Paid{}, insufficientFunds(aborted.Current.Data)
 	}
 	if !earlier.Exists {
 		return Paid{}, aborted
@@ -91,7 +103,7 @@ func (t Transfer) credits() []Fee {
 	return credits
 }
 
-// legs are the payer's, which begins with the guard, then those of the credits, and then any others.
+// legs are the payer's, which begins with the guard, then those of the credits and of an exchange, and then any others.
 func (t Transfer) legs(credits []Fee, guard []Op) ([]Leg, error) {
 	if t.Key == "" || len(t.Key) > maxKeyBytes {
 		return nil, because(ErrInvalid, fmt.Sprintf("an idempotency key must be 1 to %d bytes", maxKeyBytes))
@@ -119,10 +131,41 @@ func (t Transfer) legs(credits []Fee, guard []Op) ([]Leg, error) {
 	if len(legs) <= len(credits) {
 		return nil, because(ErrInvalid, "the payer, the payee and each fee's account must differ")
 	}
+	for place := range legs {
+		legs[place].Currency = t.Currency
+	}
+	if back := t.InReturn; back != nil {
+		include(back.Payer)
+		include(back.Payee)
+		switch {
+		case back.Amount <= 0:
+			return nil, because(ErrInvalid, "an amount must be positive")
+		case back.Currency == "":
+			return nil, because(ErrInvalid, "an exchange must name its second currency")
+		case len(legs) < len(credits)+3:
+			return nil, because(ErrInvalid, "the accounts of an exchange must differ")
+		}
+		legs[len(legs)-2].Currency, legs[len(legs)-1].Currency = back.Currency, back.Currency
+	}
 	for _, leg := range t.Also {
 		include(leg.Account, leg.Ops...)
+		if joined := &legs[places[leg.Account]]; joined.Currency == "" {
+			joined.Currency = leg.Currency
+		}
+	}
+	if t.Hold != "" {
+		include(t.Payer, Release(t.Hold, total, t.KeepRest))
+	} else if t.KeepRest {
+		return nil, because(ErrInvalid, "only a capture can keep the rest")
+	}
+	if t.Currency != "" && t.Floor == 0 {
+		t.Floor = NoFloor
 	}
 	include(t.Payer, AddWithFloor(balanceKey, -total, t.Floor))
+	if back := t.InReturn; back != nil {
+		include(back.Payer, Add(balanceKey, -back.Amount))
+		include(back.Payee, Add(balanceKey, back.Amount))
+	}
 	for _, credit := range credits {
 		include(credit.Account, Add(balanceKey, credit.Amount))
 	}
@@ -131,8 +174,15 @@ func (t Transfer) legs(credits []Fee, guard []Op) ([]Leg, error) {
 
 var escapes = strings.NewReplacer(`\`, `\\`, `,`, `\,`)
 
-// termsOf gives such as "30 to shop, 1 to fees". Every client of every release must write the same.
-func termsOf(credits []Fee) string {
+// terms gives such as "30 to shop, 1 to fees". Every client of every release must write the same.
+func (t Transfer) terms(credits []Fee) string {
 	term := func(it Fee) string { return strconv.FormatInt(it.Amount, 10) + " to " + escapes.Replace(it.Account) }
-	return strings.Join(each(credits, term), ", ")
+	terms := each(credits, term)
+	if t.Hold != "" {
+		terms = append(terms, "of hold "+escapes.Replace(t.Hold))
+	}
+	if back := t.InReturn; back != nil {
+		terms = append(terms, "for "+term(Fee{Account: back.Payee, Amount: back.Amount}), "from "+escapes.Replace(back.Payer))
+	}
+	return strings.Join(terms, ", ")
 }

@@ -30,11 +30,13 @@ from .errors import (
 from .feed import Batch
 from .history import Change, KeyChange, ledger_time
 from .ops import Committed, Leg, Op, Result, Transacted
+from .rules import Account
 from .tls import credentials
 from .transfers import Paid
 
 __all__ = [
     "Aborted",
+    "Account",
     "AsyncClient",
     "Batch",
     "Busy",

@@ -3,7 +3,7 @@
 import math
 import operator
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from numbers import Real
 from typing import SupportsIndex, TypeVar
 
@@ -68,19 +68,29 @@ def transaction(parts: object, memo: object) -> wire.Request:
 
 
 def legs(name: str, value: object) -> list[wire.Leg]:
-    built = (request(*pair) for pair in pairs(name, "operations", value))
-    return [wire.Leg(account=it.account, ops=it.ops) for it in built]
+    built = []
+    for item in _tuples(name, "(account, operations)", (2, 3), value):
+        it, currency = request(item[0], item[1]), item[2] if len(item) > 2 else ""
+        currency = instance("currency", currency, str)
+        built.append(wire.Leg(account=it.account, ops=it.ops, currency=currency))
+    return built
 
 
 def pairs(name: str, second: str, value: object) -> Iterator[tuple[bytes, object]]:
+    for account, other in _tuples(name, f"(account, {second})", (2,), value):
+        yield data("account", account), other
+
+
+def _tuples(
+    name: str, kind: str, lengths: tuple[int, ...], value: object
+) -> Iterator[Sequence[object]]:
     """A dict is refused: if two of its accounts were the same, it has already lost a leg."""
-    kind = f"(account, {second})"
     if isinstance(value, Mapping):
         raise _wrong_type(name, f"a list of {kind}", value)
-    for pair in _items(name, kind, value):
-        if not isinstance(pair, tuple | list) or len(pair) != 2:
-            raise _wrong_type(f"each of {name}", kind, pair)
-        yield data("account", pair[0]), pair[1]
+    for item in _items(name, kind, value):
+        if not isinstance(item, tuple | list) or len(item) not in lengths:
+            raise _wrong_type(f"each of {name}", kind, item)
+        yield item
 
 
 def _items(name: str, kind: str, value: object) -> Iterable[object]:

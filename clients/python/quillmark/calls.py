@@ -2,12 +2,15 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from datetime import timedelta
+from types import EllipsisType
 from typing import Any, TypeVar
 
-from . import arguments, ops
+from . import arguments, ops, rules
 from . import quillmark_pb2 as wire
 from .history import Change, Pages, Time, ledger_time
-from .ops import Committed, Data, Leg, Op, Send, Transacted
+from .ops import Committed, Data, Leg, Op, Send, State, Transacted
+from .rules import Account
 from .transfers import Paid, Transfer
 
 T = TypeVar("T")
@@ -32,6 +35,7 @@ class Calls(ABC):
         """Runs up to 16 legs, each `(account, operations)`: all or nothing, and at most once.
 
         Put the least busy account first. The legs either write, with no get or scan, or only read.
+        One that changes the balance of an account with rules is `(account, operations, currency)`.
         """
         return _ask(self._sender(timeout), arguments.transaction(legs, memo), Transacted.of)
 
@@ -43,14 +47,18 @@ class Calls(ABC):
         *,
         key: Data,
         fees: Iterable[tuple[Data, int]] = (),
-        floor: int | None = 0,
+        floor: int | EllipsisType | None = ...,
         memo: Data = b"",
         also: Iterable[Leg] = (),
+        currency: str | None = None,
+        in_return: tuple[Data, Data, int, str] | None = None,
         timeout: float | None = None,
     ) -> Coroutine[Any, Any, Paid]:
         """Moves money on the key `balance`, unless the payer has already paid under this `key`.
 
         The payer also pays the `fees`, and must be left with `floor` unless that is `None`.
+        Accounts with rules need their `currency`. The default floor is then theirs, or else 0.
+        `in_return` makes it an exchange: it is a second `(payer, payee, amount, currency)`.
         The legs of `also` are part of the same transaction, and run before the money moves.
 
         After any error, `OutcomeUnknown` included, it is safe to call again with the same key, from
@@ -60,7 +68,64 @@ class Calls(ABC):
             (arguments.data("payee", payee), amount),
             *arguments.pairs("fees", "amount", fees),
         ]
-        return Transfer(key, payer, credits, floor, memo, also).make(self._sender(timeout))
+        transfer = Transfer(
+            key, payer, credits, floor, memo, also, currency=currency, in_return=in_return
+        )
+        return transfer.make(self._sender(timeout))
+
+    async def open_account(self, account: Data, currency: str, *, floor: int | None = 0) -> None:
+        """Gives an account rules, which the servers then enforce against every caller.
+
+        It is safe to repeat, and needs a certificate that may set rules.
+        """
+        await self.transact([(account, [ops.open_account(currency, floor)])])
+
+    async def set_rules(
+        self, account: Data, *, state: State | None = None, floor: int | EllipsisType | None = ...
+    ) -> None:
+        """Changes what it is given. It needs the same certificate."""
+        await self.transact([(account, [ops.set_rules(state=state, floor=floor)])])
+
+    async def account(self, account: Data) -> Account | None:
+        """Its rules, its balance and what is held, or `None` if it has no rules."""
+        return await rules.read(self._sender(), account)
+
+    async def hold(
+        self, account: Data, id: Data, amount: int, *, currency: str, lifetime: timedelta
+    ) -> None:
+        """Reserves `amount` until it is captured or voided, or its `lifetime` is over.
+
+        An account uses each `id` once. While that hold is open, a repeat changes nothing.
+        """
+        await rules.hold(self._sender(), account, id, amount, currency, lifetime)
+
+    def capture(
+        self,
+        payer: Data,
+        id: Data,
+        payee: Data,
+        amount: int,
+        *,
+        currency: str,
+        key: Data,
+        keep_rest: bool = False,
+        fees: Iterable[tuple[Data, int]] = (),
+        memo: Data = b"",
+        also: Iterable[Leg] = (),
+        timeout: float | None = None,
+    ) -> Coroutine[Any, Any, Paid]:
+        """A `transfer` out of a hold, which must cover any fees, and ends unless `keep_rest`."""
+        credits = [
+            (arguments.data("payee", payee), amount),
+            *arguments.pairs("fees", "amount", fees),
+        ]
+        hold = arguments.data("id", id), keep_rest
+        transfer = Transfer(key, payer, credits, None, memo, also, currency=currency, hold=hold)
+        return transfer.make(self._sender(timeout))
+
+    async def void(self, account: Data, id: Data) -> None:
+        """Frees what is left of a hold. It fails only if there is none, or a capture ended it."""
+        await rules.void(self._sender(), account, id)
 
     async def statement(
         self,

@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-AbortReason = Literal["MISMATCH", "BELOW_FLOOR", "NOT_A_NUMBER", "OVERFLOW"]
+AbortReason = Literal["MISMATCH", "BELOW_FLOOR", "NOT_A_NUMBER", "OVERFLOW", "NO_RULES", "WRONG_CURRENCY", "NO_DEBITS", "FROZEN", "CLOSED", "HAS_RULES", "NOT_EMPTY", "NO_HOLD", "HOLD_EXISTS", "HOLD_ENDED", "HOLD_EXPIRED", "EXCEEDS_HOLD",]
 
 
 class Error(Exception):
@@ -10,7 +10,10 @@ class Error(Exception):
 
 
 class Aborted(Error):
-    """Operation `op` of leg `leg` found `current` under its key, so the request changed nothing."""
+    """Operation `op` of leg `leg` found `current` under its key, so the request changed nothing.
+
+    If an account's rules or one of its holds declined it, `current` is their record.
+    """
 
     def __init__(
         self, reason: AbortReason, op: int, current: bytes | None, version: int, leg: int = 0
@@ -28,7 +31,7 @@ class Aborted(Error):
 
 
 class InsufficientFunds(Aborted):
-    """A transfer would have left its payer, who has `balance`, with less than the floor."""
+    """It would have left its payer, who has `balance`, less than the floor beside what is held."""
 
     @property
     def balance(self) -> int:

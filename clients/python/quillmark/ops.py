@@ -2,13 +2,24 @@
 
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
+from datetime import timedelta
+from types import EllipsisType
+from typing import Literal
 
 from . import quillmark_pb2 as wire
 from .arguments import data, instance, integer
 
 Op = wire.Op
 Data = bytes | str
-Leg = tuple[Data, Iterable[Op]]
+# An account and its operations, and then its currency if it has rules and they change its balance.
+Leg = tuple[Data, Iterable[Op]] | tuple[Data, Iterable[Op], str]
+State = Literal["open", "no-debits", "frozen", "closed"]
+STATES: dict[State, wire.AccountState] = {
+    "open": wire.ACCOUNT_STATE_OPEN,
+    "no-debits": wire.ACCOUNT_STATE_NO_DEBITS,
+    "frozen": wire.ACCOUNT_STATE_FROZEN,
+    "closed": wire.ACCOUNT_STATE_CLOSED,
+}
 # Sees a request through. It raises unless the request was done.
 Send = Callable[[wire.Request], Awaitable[wire.Reply]]
 
@@ -44,11 +55,39 @@ def scan(start: Data = b"", end: Data = b"", limit: int = 100, reverse: bool = F
     return Op(scan=wire.Scan(start=start, end=end, limit=limit, reverse=reverse))
 
 
+def open_account(currency: str, floor: int | None = 0) -> Op:
+    """Gives an account rules. It runs only in a leg of a transaction, as do the next three."""
+    floor = None if floor is None else integer("floor", floor)
+    return Op(open_account=wire.OpenAccount(currency=instance("currency", currency, str), floor=floor))
+
+
+def set_rules(*, state: State | None = None, floor: int | EllipsisType | None = ...) -> Op:
+    """Changes what it is given. A `floor` of `None` is no floor."""
+    if state is not None and state not in STATES:
+        raise ValueError(f"state must be one of {[*STATES]}, not {state!r}")
+    number = None if floor is None or floor is ... else integer("floor", floor)
+    change = wire.SetRules(state=state and STATES[state], floor=number, no_floor=floor is None)
+    return Op(set_rules=change)
+
+
+def hold(id: Data, amount: int, lifetime: timedelta) -> Op:
+    """Reserves a part of the balance. Its leg must name the currency."""
+    nanos = instance("lifetime", lifetime, timedelta) // timedelta(microseconds=1) * 1000
+    nanos = min(max(nanos, 0), 2**64 - 1)  # The node refuses either end.
+    return Op(hold=wire.Hold(id=data("id", id), amount=integer("amount", amount), lifetime_nanos=nanos))
+
+
+def release(id: Data, amount: int = 0, keep_rest: bool = False) -> Op:
+    """Frees `amount` of a hold for a debit that follows, or with 0 voids the hold."""
+    amount, keep_rest = integer("amount", amount), instance("keep_rest", keep_rest, bool)
+    return Op(release=wire.Release(id=data("id", id), amount=amount, keep_rest=keep_rest))
+
+
 def writes(op: Op) -> bool:
     kind = op.WhichOneof("kind")
     if kind == "transact":
         return any(writes(it) for leg in op.transact.legs for it in leg.ops)
-    return kind in ("put", "delete", "add")
+    return kind in ("put", "delete", "add", "open_account", "set_rules", "hold", "release")
 
 
 @dataclass(frozen=True)

@@ -1,9 +1,10 @@
 """Payments that are safe to repeat at any time."""
 
 from dataclasses import dataclass
+from types import EllipsisType
 
 from . import arguments, errors, ops
-from .ops import Send
+from .ops import Data, Send
 
 BALANCE = b"balance"
 # The payer keeps each idempotency key under this, with the terms of its transfer.
@@ -26,11 +27,18 @@ class Transfer:
         key: object,
         payer: object,
         credits: list[tuple[bytes, object]],
-        floor: int | None,
+        floor: int | EllipsisType | None,
         memo: object,
         also: object,
+        *,
+        currency: str | None,
+        hold: tuple[bytes, bool] | None = None,
+        in_return: tuple[Data, Data, int, str] | None = None,
     ) -> None:
-        """`credits` has the payee's, and then the fees."""
+        """`credits` has the payee's, and then the fees. `hold` is an id, and `keep_rest`."""
+        currency = "" if currency is None else arguments.instance("currency", currency, str)
+        if floor is ...:
+            floor = None if currency else 0
         self._key, payer = KEYS + arguments.data("key", key), arguments.data("payer", payer)
         amounts = [(account, arguments.integer("an amount", it)) for account, it in credits]
         amounts[1:] = sorted(amounts[1:])
@@ -46,15 +54,30 @@ class Transfer:
         if len(posts) <= len(amounts):
             raise errors.Invalid("the payer, the payee and each fee's account must differ")
 
-        self._terms = _terms(amounts)
+        currencies = dict.fromkeys(posts, currency)
+        terms = [(b"%d to" % amount, account) for account, amount in amounts]
+        terms += [(b"of hold", hold[0])] if hold else []
+        if in_return is not None:
+            giver, taker, back, other = _checked_return(in_return)
+            if giver == taker or giver in posts or taker in posts:
+                raise errors.Invalid("the accounts of an exchange must differ")
+            posts |= {giver: ops.add(BALANCE, -back), taker: ops.add(BALANCE, back)}
+            currencies |= {giver: other, taker: other}
+            terms += [(b"for %d to" % back, taker), (b"from", giver)]
+
+        self._terms = _terms(terms)
         legs: dict[bytes, list[ops.Op]] = {account: [] for account in posts}
         legs[payer] += [ops.expect(self._key, None), ops.put(self._key, self._terms)]
         for leg in arguments.legs("also", also):
             legs.setdefault(leg.account, []).extend(leg.ops)
+            currencies[leg.account] = currencies.get(leg.account) or leg.currency
+        legs[payer] += [ops.release(hold[0], total, hold[1])] if hold else []
         self._debit = len(legs[payer])
         for account, post in posts.items():
             legs[account].append(post)
-        self._request = arguments.transaction(legs.items(), memo)
+        self._request = arguments.transaction(
+            [(*it, currencies[it[0]]) for it in legs.items()], memo
+        )
 
     async def make(self, send: Send) -> Paid:
         try:
@@ -79,9 +102,18 @@ class Transfer:
         return ops.Committed.of(reply).results[0].value
 
 
-def _terms(amounts: list[tuple[bytes, int]]) -> bytes:
+def _checked_return(in_return: tuple[Data, Data, int, str]) -> tuple[bytes, bytes, int, str]:
+    payer, payee, amount, currency = in_return
+    if (amount := arguments.integer("an amount", amount)) <= 0:
+        raise errors.Invalid("an amount must be positive")
+    if not arguments.instance("currency", currency, str):
+        raise errors.Invalid("an exchange must name its second currency")
+    return arguments.data("payer", payer), arguments.data("payee", payee), amount, currency
+
+
+def _terms(terms: list[tuple[bytes, bytes]]) -> bytes:
     """Such as `30 to shop, 1 to fees`. Every client of every release must write the same."""
     return b", ".join(
-        b"%d to %s" % (amount, account.replace(b"\\", b"\\\\").replace(b",", b"\\,"))
-        for account, amount in amounts
+        b"%s %s" % (words, name.replace(b"\\", b"\\\\").replace(b",", b"\\,"))
+        for words, name in terms
     )

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import sys
+from datetime import timedelta
 
 import quillmark
 from quillmark import ops
@@ -20,8 +21,8 @@ def op(kind, key, *rest):
     return getattr(ops, kind)(data(key), *map(number if kind == "add" else data, rest))
 
 
-def leg(account, operations):
-    return data(account), [op(*it) for it in operations]
+def leg(account, operations, *currency):
+    return data(account), [op(*it) for it in operations], *currency
 
 
 def results(found):
@@ -65,10 +66,36 @@ class Calls:
         more["also"] = [leg(*it) for it in more.get("also", [])]
         if "floor" in more:
             more["floor"] = number(more["floor"])
+        if back := more.get("in_return"):
+            back[2] = int(back[2])
+        if hold := more.pop("hold", None):
+            return text(
+                (await self.client.capture(payer, hold, payee, int(amount), key=key, **more)).time
+            )
         accounts = data(payer), data(payee)
         return text(
             (await self.client.transfer(*accounts, int(amount), key=data(key), **more)).time
         )
+
+    async def open_account(self, account, currency, floor):
+        await self.client.open_account(account, currency, floor=number(floor))
+
+    async def set_state(self, account, state):
+        await self.client.set_rules(account, state=state)
+
+    async def set_floor(self, account, floor):
+        await self.client.set_rules(account, floor=number(floor))
+
+    async def account(self, account):
+        it = await self.client.account(account)
+        return it and [it.currency, it.state, *map(text, (it.floor, it.balance, it.held))]
+
+    async def hold(self, account, id, amount, currency, milliseconds):
+        lifetime = timedelta(milliseconds=milliseconds)
+        await self.client.hold(account, id, int(amount), currency=currency, lifetime=lifetime)
+
+    async def void(self, account, id):
+        await self.client.void(account, id)
 
     async def now(self):
         return text(await self.client.now())

@@ -4,11 +4,12 @@ import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 from types import ModuleType
 from unittest import TestCase
 
-from quillmark import Aborted, InsufficientFunds
+from quillmark import Aborted, Account, InsufficientFunds, Invalid
 
 ROOT = Path(__file__).resolve().parents[3]
 raises = TestCase().assertRaises
@@ -46,26 +47,38 @@ def recipes(address):
             assert int(balance) == guide.balance(account)
 
 
-def holder(guide, payer):
-    soon, captures = datetime.now(UTC) + timedelta(hours=1), 0
-    guide.hold("later", payer, 100, soon + timedelta(hours=2))
+def holder(guide, name):
+    client, payer, day, captures = guide.client, f"eur/{name}", timedelta(days=1), 0
+    hold = partial(client.hold, payer, currency="EUR", lifetime=day)
+
+    def capture(id, amount):
+        client.capture(payer, id, "eur/hotel", amount, currency="EUR", key=id)
+
+    client.open_account(payer, "EUR")
+    client.transfer("eur/bank", payer, 1000, currency="EUR", key=name)
+    hold("later", 100)
     for number in range(9):
-        name = f"race/{number}"
-        [it.result() for it in race([(guide.hold, name, payer, 50, soon)] * 2)]
-        endings = [(guide.capture, name, "inn", 30), (guide.void, name)] * 2
-        endings.append((guide.expire_holds, soon + timedelta(hours=1)))
-        [outcome] = {it.result() for it in race(endings[:: number % 2 * 2 - 1])} - {None}
-        captures += outcome.startswith("captured")
-    assert (guide.balance("inn"), guide.balance("holds")) == (30 * captures, 100)
-    for amount in 0, -1, 101:
-        raises(ValueError, guide.capture, "later", "inn", amount)
-    raises(KeyError, guide.void, "never")
-    raises(InsufficientFunds, guide.hold, "large", payer, 901, soon)
-    raises(Aborted, guide.hold, "later", "alice", 1, soon)
-    guide.expire_holds(soon + timedelta(hours=3))
-    assert guide.capture("later", "inn", 100) == "expired"
-    guide.hold("later", payer, 100, soon)
-    assert (guide.balance(payer), guide.balance("holds")) == (1000 - 30 * captures, 0)
+        id = f"race/{number}"
+        [it.result() for it in race([(hold, id, 50)] * 2)]
+        order = number % 2 * 2 - 1
+        endings = race(([(capture, id, 30), (client.void, payer, id)] * 2)[::order])[::order]
+        reasons = [it.exception() and it.exception().reason for it in endings]
+        assert reasons in ([None, "HOLD_ENDED"] * 2, ["HOLD_ENDED", None] * 2), reasons
+        captures += reasons[0] is None
+    for amount in 0, -1:
+        raises(Invalid, capture, "later", amount)
+    raises(Aborted, capture, "later", 101)
+    raises(Aborted, client.void, payer, "never")
+    raises(InsufficientFunds, hold, "large", 901)
+    raises(Aborted, hold, "later", 1)
+    hold("brief", 1, lifetime=timedelta(microseconds=1))
+    while client.now() < int(client.get(payer, "quillmark/hold/brief").split()[3]):
+        pass
+    with raises(Aborted) as late:
+        capture("brief", 1)
+    assert late.exception.reason == "HOLD_EXPIRED"
+    assert client.account(payer) == Account("EUR", "open", 0, 1000 - 30 * captures, 100)
+    assert guide.balance("eur/hotel") == 1500 + 30 * captures
 
 
 def refunds(guide, customer):

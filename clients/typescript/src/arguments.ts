@@ -35,6 +35,11 @@ export function count(name: string, value: number): number {
   throw new RangeError(`${name} must be an integer from 0 to 2^32 - 1, not ${value}`);
 }
 
+export function text(name: string, value: string): string {
+  if (typeof value !== "string") throw wrongType(name, "a string", value);
+  return value;
+}
+
 export function flag(name: string, value: boolean): boolean {
   if (typeof value !== "boolean") throw wrongType(name, "a boolean", value);
   return value;

@@ -14,6 +14,7 @@ import { Pacer } from "./pacer.js";
 import { Places, RetryBudget } from "./places.js";
 import type { Committed, Entry, Leg, Send, Transacted } from "./requests.js";
 import { request, result, runOne, soleResult, transaction } from "./requests.js";
+import { type Account, type Hold, placeHold, readAccount, voidHold } from "./rules.js";
 import { type Paid, pay, type Transfer } from "./transfer.js";
 
 const PAGE_ENTRIES = 1000;
@@ -76,6 +77,42 @@ export class Client {
    */
   async transfer(transfer: Transfer, options?: CallOptions): Promise<Paid> {
     return pay(this.#sender(options), transfer);
+  }
+
+  /**
+   * Gives an account rules, which the servers then enforce against every caller. The floor is 0 by
+   * default. It is safe to repeat, and needs a certificate that may set rules.
+   */
+  async openAccount(
+    account: Data,
+    currency: string,
+    options: CallOptions & { floor?: Amount | null } = {},
+  ): Promise<void> {
+    const { floor, ...rest } = check.fields("options", options, ["floor", "timeoutMs"]);
+    await this.transact([{ account, ops: [ops.openAccount(currency, { floor })] }], rest);
+  }
+
+  /** It needs the same certificate. */
+  async setRules(account: Data, change: ops.RulesChange, options?: CallOptions): Promise<void> {
+    await this.transact([{ account, ops: [ops.setRules(change)] }], options);
+  }
+
+  /** Its rules, its balance and what is held, or `null` if it has no rules. */
+  async account(account: Data, options?: CallOptions): Promise<Account | null> {
+    return readAccount(this.#sender(options), account);
+  }
+
+  /**
+   * Reserves money until a transfer captures it, it is voided, or its lifetime is over.
+   * A repeat succeeds, and changes nothing, while that hold is open.
+   */
+  async hold(hold: Hold, options?: CallOptions): Promise<void> {
+    await placeHold(this.#sender(options), hold);
+  }
+
+  /** Frees what is left of a hold. It succeeds too if that was voided before or has expired. */
+  async void(account: Data, id: Data, options?: CallOptions): Promise<void> {
+    await voidHold(this.#sender(options), account, id);
   }
 
   /** Runs the operations atomically, and at most once however often they must be sent. */

@@ -3,11 +3,30 @@ export class QuillmarkError extends Error {
   override name = this.constructor.name;
 }
 
-export type AbortReason = "MISMATCH" | "BELOW_FLOOR" | "NOT_A_NUMBER" | "OVERFLOW";
+export type AbortReason =
+  | "MISMATCH"
+  | "BELOW_FLOOR"
+  | "NOT_A_NUMBER"
+  | "OVERFLOW"
+  | "NO_RULES"
+  | "WRONG_CURRENCY"
+  | "NO_DEBITS"
+  | "FROZEN"
+  | "CLOSED"
+  | "HAS_RULES"
+  | "NOT_EMPTY"
+  | "NO_HOLD"
+  | "HOLD_EXISTS"
+  | "HOLD_ENDED"
+  | "HOLD_EXPIRED"
+  | "EXCEEDS_HOLD";
 
 type Failure = Pick<Aborted, "reason" | "leg" | "op" | "current">;
 
-/** Operation `op` of leg `leg` found `current` under its key, so the request changed nothing. */
+/**
+ * Operation `op` of leg `leg` found `current` under its key, so the request changed nothing.
+ * If an account's rules or one of its holds declined it, `current` is their record.
+ */
 export class Aborted extends QuillmarkError {
   readonly reason: AbortReason;
   readonly leg: number;
@@ -23,7 +42,7 @@ export class Aborted extends QuillmarkError {
   }
 }
 
-/** A transfer would have left its payer, who has `balance`, with less than the floor. */
+/** It would have left its payer, who has `balance`, less than the floor beside what is held. */
 export class InsufficientFunds extends Aborted {
   readonly balance: bigint;
 

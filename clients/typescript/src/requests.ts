@@ -1,9 +1,19 @@
 // Requests and their results, as callers see them and as they go on the wire.
 
 import { create, isMessage } from "@bufbuild/protobuf";
-import { type Data, data, fields, list, wrongType } from "./arguments.js";
+import { type Data, data, fields, list, text, wrongType } from "./arguments.js";
 import { Aborted, type AbortReason, Invalid, OutcomeUnknown } from "./errors.js";
 import * as wire from "./generated/quillmark_pb.js";
+
+const WRITES = new Set<wire.Op["kind"]["case"]>([
+  "put",
+  "delete",
+  "add",
+  "openAccount",
+  "setRules",
+  "hold",
+  "release",
+]);
 
 /** Sees a request through. It rejects unless the request was done. */
 export type Send = (request: wire.Request) => Promise<Done>;
@@ -18,6 +28,8 @@ export interface Done {
 export interface Leg {
   account: Data;
   ops: readonly wire.Op[];
+  /** The account's, if it has rules and the operations change its balance. */
+  currency?: string;
 }
 
 export interface Entry {
@@ -52,15 +64,16 @@ export interface Transacted {
 }
 
 export function request(account: Data, ops: readonly wire.Op[]): wire.Request {
-  return create(wire.RequestSchema, leg({ account, ops }));
+  const checked = leg({ account, ops });
+  return create(wire.RequestSchema, { account: checked.account, ops: checked.ops });
 }
 
-export function leg(given: Leg): { account: Buffer; ops: wire.Op[] } {
-  const { account, ops } = fields("a leg", given, ["account", "ops"]);
+export function leg(given: Leg): { account: Buffer; ops: wire.Op[]; currency: string } {
+  const { account, ops, currency = "" } = fields("a leg", given, ["account", "ops", "currency"]);
   for (const op of list("ops", ops)) {
     if (!isMessage(op, wire.OpSchema)) throw wrongType("an operation", "made by `ops`", op);
   }
-  return { account: data("account", account), ops: [...ops] };
+  return { account: data("account", account), ops: [...ops], currency: text("currency", currency) };
 }
 
 export function transaction(legs: readonly Leg[], memo: Data): wire.Request {
@@ -72,7 +85,7 @@ export function transaction(legs: readonly Leg[], memo: Data): wire.Request {
 
 export function writes({ kind }: wire.Op): boolean {
   if (kind.case === "transact") return kind.value.legs.some((it) => it.ops.some(writes));
-  return kind.case === "put" || kind.case === "delete" || kind.case === "add";
+  return WRITES.has(kind.case);
 }
 
 /** That of a request with one operation. */

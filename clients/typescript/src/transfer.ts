@@ -1,6 +1,6 @@
 // Payments that are safe to repeat at any time.
 
-import { type Amount, amount, type Data, data, fields, list } from "./arguments.js";
+import { type Amount, amount, type Data, data, fields, list, text } from "./arguments.js";
 import { Aborted, InsufficientFunds, Invalid, KeyReused } from "./errors.js";
 import * as ops from "./ops.js";
 import { type Leg, leg, runOne, type Send, transaction } from "./requests.js";
@@ -23,12 +23,31 @@ export interface Transfer {
   payee: Data;
   amount: Amount;
   fees?: readonly Fee[];
-  /** The least that the payer may be left with, by default 0. `null` allows any overdraft. */
+  /** Accounts with rules need it, and must all have it. */
+  currency?: string;
+  /** Makes it a capture of the payer's hold with this id, which must cover the fees too. */
+  hold?: Data;
+  /** Keeps the rest of that hold for further captures. Otherwise it ends. */
+  keepRest?: boolean;
+  /** Makes it an exchange, in which two further accounts move another currency. */
+  inReturn?: Return;
+  /**
+   * The least that the payer may be left with. `null` allows any overdraft that its rules do.
+   * That is the default with a currency, and otherwise it is 0.
+   */
   floor?: Amount | null;
   /** What the statements of all its accounts say of it, in at most 1 KiB. */
   memo?: Data;
   /** These are part of the same transaction, and run before the money moves. */
   also?: readonly Leg[];
+}
+
+/** The second half of an exchange. */
+export interface Return {
+  payer: Data;
+  payee: Data;
+  amount: Amount;
+  currency: string;
 }
 
 /** A transfer has been made, exactly once. */
@@ -43,26 +62,50 @@ interface Credit {
 }
 
 export async function pay(send: Send, it: Transfer): Promise<Paid> {
-  fields("a transfer", it, ["key", "payer", "payee", "amount", "fees", "floor", "memo", "also"]);
-  const { floor = 0, memo = "", also = [] } = it;
+  fields("a transfer", it, [
+    "key",
+    "payer",
+    "payee",
+    "amount",
+    "fees",
+    "floor",
+    "memo",
+    "also",
+    "currency",
+    "hold",
+    "keepRest",
+    "inReturn",
+  ]);
+  const { currency = "", floor = currency ? null : 0, memo = "", also = [], keepRest } = it;
+  if (keepRest && it.hold === undefined) throw new Invalid("only a capture can keep the rest");
   const key = Buffer.concat([KEYS, data("key", it.key)]);
   if (key.length === KEYS.length || key.length > KEYS.length + KEY_BYTES) {
     throw new Invalid(`an idempotency key must be 1 to ${KEY_BYTES} bytes`);
   }
   const payer = data("payer", it.payer);
   const credits = creditsOf(it);
-  const terms = termsOf(credits);
-  const debit = ops.add(BALANCE, -total(payer, credits), { floor });
-  const payerOps = [ops.expect(key, null), ops.put(key, terms), debit];
+  const holds = it.hold === undefined ? [] : [data("hold", it.hold)];
+  const back = it.inReturn === undefined ? undefined : returnOf(it.inReturn, payer, credits);
+  const terms = termsOf(credits, holds, back);
+  const sum = total(payer, credits);
+  const debit = ops.add(BALANCE, -sum, { floor });
+  const releases = holds.map((id) => ops.release(id, sum, { keepRest }));
+  const payerOps = [ops.expect(key, null), ops.put(key, terms), ...releases, debit];
   const legs = [
-    { account: payer, ops: payerOps },
-    ...credits.map(({ account, amount }) => ({ account, ops: [ops.add(BALANCE, amount)] })),
+    { account: payer, ops: payerOps, currency },
+    ...credits.map(({ account, amount }) => post(account, amount, currency)),
   ];
+  if (back) {
+    legs.push(post(back.payer, -back.amount, back.currency));
+    legs.push(post(back.payee, back.amount, back.currency));
+  }
+  const posted = legs.length;
   for (const extra of list("also", also).map(leg)) {
     const same = legs.find(({ account }) => account.equals(extra.account));
     if (!same) legs.push(extra);
-    else if (legs.indexOf(same) > credits.length) same.ops.push(...extra.ops);
+    else if (legs.indexOf(same) >= posted) same.ops.push(...extra.ops);
     else same.ops.splice(-1, 0, ...extra.ops);
+    if (same) same.currency ||= extra.currency;
   }
 
   try {
@@ -90,6 +133,23 @@ function creditsOf({ payee, amount: paid, fees = [] }: Transfer): Credit[] {
   return [{ account: data("payee", payee), amount: amount("amount", paid) }, ...others];
 }
 
+function post(account: Buffer, delta: bigint, currency: string) {
+  return { account, ops: [ops.add(BALANCE, delta)], currency };
+}
+
+function returnOf(given: Return, firstPayer: Buffer, credits: Credit[]) {
+  fields("inReturn", given, ["payer", "payee", "amount", "currency"]);
+  const [payer, payee] = [data("payer", given.payer), data("payee", given.payee)];
+  const it = { amount: amount("amount", given.amount), currency: text("currency", given.currency) };
+  if (it.amount <= 0n) throw new Invalid("an amount must be positive");
+  if (!it.currency) throw new Invalid("an exchange must name its second currency");
+  const others = [firstPayer, ...credits.map(({ account }) => account)];
+  if (payer.equals(payee) || others.some((other) => other.equals(payer) || other.equals(payee))) {
+    throw new Invalid("the accounts of an exchange must differ");
+  }
+  return { payer, payee, ...it };
+}
+
 function total(payer: Buffer, credits: Credit[]): bigint {
   const accounts = new Set([payer.toString("latin1")]);
   let sum = 0n;
@@ -104,9 +164,11 @@ function total(payer: Buffer, credits: Credit[]): bigint {
 }
 
 /** Such as `30 to shop, 1 to fees`. Every client of every release must write the same. */
-function termsOf(credits: Credit[]): Buffer {
+function termsOf(credits: Credit[], holds: Buffer[], back?: ReturnType<typeof returnOf>): Buffer {
   // Latin-1 has one character for each byte.
-  const term = (it: Credit) =>
-    `${it.amount} to ${it.account.toString("latin1").replace(/[\\,]/g, "\\$&")}`;
-  return Buffer.from(credits.map(term).join(", "), "latin1");
+  const name = (it: Buffer) => it.toString("latin1").replace(/[\\,]/g, "\\$&");
+  const terms = credits.map((it) => `${it.amount} to ${name(it.account)}`);
+  terms.push(...holds.map((id) => `of hold ${name(id)}`));
+  if (back) terms.push(`for ${back.amount} to ${name(back.payee)}`, `from ${name(back.payer)}`);
+  return Buffer.from(terms.join(", "), "latin1");
 }

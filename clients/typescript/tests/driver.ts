@@ -12,7 +12,11 @@ let client: quillmark.Client;
 
 const data = (it: Json) => (Array.isArray(it) ? Uint8Array.from(it) : it);
 const number = (it: Json) => (it === null ? null : BigInt(it));
-const leg = ([account, list]: Json) => ({ account: data(account), ops: list.map(op) });
+const leg = ([account, list, currency]: Json) => ({
+  account: data(account),
+  ops: list.map(op),
+  currency,
+});
 const entry = (it: quillmark.Entry) => [it.key, it.value];
 const result = (it: quillmark.Result) => [it.value, it.entries.map(entry), it.more];
 
@@ -45,7 +49,8 @@ const calls: Record<string, (...given: Json[]) => Promise<unknown>> = {
   async transact(legs, memo) {
     return (await client.transact(legs.map(leg), { memo })).legs.map((it) => it.map(result));
   },
-  async transfer(key, payer, payee, amount, { fees = [], also = [], floor, memo }) {
+  async transfer(key, payer, payee, amount, { fees = [], also = [], floor, memo, ...more }) {
+    const back = more.in_return;
     const paid = await client.transfer({
       key: data(key),
       payer: data(payer),
@@ -58,9 +63,29 @@ const calls: Record<string, (...given: Json[]) => Promise<unknown>> = {
       floor: floor && BigInt(floor),
       memo,
       also: also.map(leg),
+      currency: more.currency,
+      hold: more.hold,
+      keepRest: more.keep_rest,
+      inReturn: back && {
+        payer: back[0],
+        payee: back[1],
+        amount: BigInt(back[2]),
+        currency: back[3],
+      },
     });
     return paid.time;
   },
+  open_account: (account, currency, floor) =>
+    client.openAccount(account, currency, { floor: number(floor) }),
+  set_state: (account, state) => client.setRules(account, { state }),
+  set_floor: (account, floor) => client.setRules(account, { floor: number(floor) }),
+  async account(account) {
+    const it = await client.account(account);
+    return it && [it.currency, it.state, it.floor, it.balance, it.held];
+  },
+  hold: (account, id, amount, currency, lifetimeMs) =>
+    client.hold({ account, id, amount: BigInt(amount), currency, lifetimeMs }),
+  void: (account, id) => client.void(account, id),
   async scan(account, start, end, reverse) {
     const range = { start: data(start), end: data(end), reverse };
     return (await collect(client.scan(data(account), range))).map(entry);

@@ -19,6 +19,8 @@ type list = []any
 
 var client *quillmark.Client
 
+var states = map[string]quillmark.State{"open": quillmark.StateOpen, "frozen": quillmark.StateFrozen}
+
 func main() {
 	input, output := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	var writing sync.Mutex
@@ -78,6 +80,21 @@ func obey(ctx context.Context, name any, it list) (_ any, err error) {
 			return nil, err
 		}
 		return fmt.Sprint(paid.Time), err
+	case "open_account":
+		return nil, client.OpenAccount(ctx, data(it[0]), data(it[1]), floor(it[2]))
+	case "set_state":
+		return nil, client.SetRules(ctx, data(it[0]), quillmark.SetState(states[data(it[1])]))
+	case "set_floor":
+		return nil, client.SetRules(ctx, data(it[0]), quillmark.SetFloor(floor(it[1])))
+	case "account":
+		found, err := client.Account(ctx, data(it[0]))
+		return account(found), err
+	case "hold":
+		hold := quillmark.Hold{Account: data(it[0]), ID: data(it[1]), Amount: number(it[2]), Currency: data(it[3])}
+		hold.Lifetime = time.Duration(it[4].(float64)) * time.Millisecond
+		return nil, client.Hold(ctx, hold)
+	case "void":
+		return nil, client.Void(ctx, data(it[0]), data(it[1]))
 	case "scan":
 		keys := quillmark.Range{Start: data(it[1]), End: data(it[2]), Reverse: it[3].(bool)}
 		return collect(client.Scan(ctx, data(it[0]), keys), entry)
@@ -97,11 +114,39 @@ func transfer(it list, more map[string]any) quillmark.Transfer {
 	for _, fee := range each(items(more["fees"]), items) {
 		t.Fees = append(t.Fees, quillmark.Fee{Account: data(fee[0]), Amount: number(fee[1])})
 	}
+	t.Currency, t.Hold, t.KeepRest = data(more["currency"]), data(more["hold"]), more["keep_rest"] == true
+	if back := items(more["in_return"]); back != nil {
+		t.InReturn = &quillmark.Return{Payer: data(back[0]), Payee: data(back[1]), Amount: number(back[2]), Currency: data(back[3])}
+	}
 	return t
 }
 
+func floor(it any) int64 {
+	if it == nil {
+		return quillmark.NoFloor
+	}
+	return number(it)
+}
+
+func account(it *quillmark.Account) any {
+	if it == nil {
+		return nil
+	}
+	found := list{it.Currency, nil, nil, fmt.Sprint(it.Balance), fmt.Sprint(it.Held)}
+	for name, state := range states {
+		if state == it.State {
+			found[1] = name
+		}
+	}
+	if it.Floor != quillmark.NoFloor {
+		found[2] = fmt.Sprint(it.Floor)
+	}
+	return found
+}
+
 func leg(it any) quillmark.Leg {
-	return quillmark.Leg{Account: data(items(it)[0]), Ops: each(each(items(items(it)[1]), items), op)}
+	parts := append(items(it), nil)
+	return quillmark.Leg{Account: data(parts[0]), Ops: each(each(items(parts[1]), items), op), Currency: data(parts[2])}
 }
 
 func op(it list) quillmark.Op {

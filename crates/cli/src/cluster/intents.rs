@@ -85,6 +85,7 @@ fn word(bytes: &[u8], is_escaped: bool) -> String {
 mod tests {
     use super::*;
     use clap::Parser;
+    use quillmark_proto::Op;
 
     #[derive(Parser)]
     struct Transact {

@@ -96,6 +96,7 @@ mod retirements;
 mod revival;
 mod revival_proofs;
 mod rewrites;
+mod rules;
 mod scrub;
 mod second_copy;
 mod security;

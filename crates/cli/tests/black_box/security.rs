@@ -1,11 +1,13 @@
 //! With mutual TLS, only the cluster's own certificates get in, and each only as its role.
 
-use crate::harness::{Cluster, Load, Move, pipeline, quillmark, request, run, scratch, until};
+use crate::harness::{
+    Cluster, Load, Move, TIMEOUT, pipeline, quillmark, request, run, scratch, until,
+};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
-use quillmark_client::{NodeConnection, Op};
+use quillmark_client::{Client, NodeConnection, Op};
 use quillmark_proto::{change_request::Change, *};
 use quillmark_tls::{Authority, SERVER_NAME};
 use std::{fs, path::Path};
@@ -101,6 +103,24 @@ pub(crate) async fn await_audit(cluster: &Cluster, words: &[&str]) {
         fs::read_to_string(cluster.nodes.data_directory(1).join("audit.jsonl")).unwrap_or_default()
     };
     until(&format!("the audit log says {words:?}"), async || log().lines().any(has_words)).await;
+}
+
+#[tokio::test]
+async fn only_an_application_with_that_permission_may_set_rules() {
+    let cluster = Cluster::start_secure().await;
+    let certs = cluster.path("certs");
+    let open = Op::transact([Leg::new("alice", [Op::open_account("EUR", None)])], "");
+    for (name, flag, refusal) in
+        [("billing", "", Some(refusal::Reason::Denied)), ("opener", " --set-rules", None)]
+    {
+        run(quillmark(&format!("certs --application {name}{flag}")).arg(&certs)).await.succeeds();
+        let tls = Some(as_client(&cluster, &certs.join(name)));
+        let options = quillmark_client::Options { tls, timeout: TIMEOUT, ..<_>::default() };
+        let client = Client::connect([cluster.address(1)], options).await.unwrap();
+        let reply = client.request(request("alice", [open.clone()])).await;
+        assert_eq!(reply.refusal().map(|it| it.reason()), refusal);
+        assert_eq!(client.account("alice").await.unwrap().is_some(), refusal.is_none());
+    }
 }
 
 #[tokio::test]

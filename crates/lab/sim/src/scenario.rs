@@ -103,6 +103,8 @@ pub const SEEDS_WITH_THRIFT: Range<u64> = 490_000_000..500_000_000;
 pub(crate) const SEEDS_WITH_CONSUMERS_AND_THRIFT: Range<u64> = 290_000_000..300_000_000;
 /// In these seeds with consumers, nodes expire history as it ages, while one clock is wrong and disks fill up.
 pub const SEEDS_WITH_AGING: Range<u64> = 260_000_000..270_000_000;
+/// Those with consumers in which accounts have rules and holds.
+pub const SEEDS_WITH_RULES: Range<u64> = 270_000_000..280_000_000;
 /// In these, the clocks of a zone, a half or a neighbourhood are wrong for minutes, while clients make payments.
 pub const SEEDS_WITH_WRONG_CLOCKS: Range<u64> = 170_000_000..180_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
@@ -175,6 +177,15 @@ impl Scenario {
         self.add_payments(rng);
         (self.consumers, self.expiries) = (rng.pick(&[1, 1, 2, 3]), rng.pick(&[0, 3, 15]));
         self.limits.news_bytes = rng.pick(&[0, 1 << 10, 1 << 20, 1 << 20]);
+    }
+
+    /// With `has_thrift`, homes are asked last.
+    pub(crate) fn add_rules(&mut self, has_thrift: bool) {
+        let trade = self.trade.as_mut().expect("it has payments");
+        trade.add_rules();
+        if has_thrift {
+            (trade.thrift.tasks, trade.thrift.sharers) = (0, 0);
+        }
     }
 
     pub(crate) fn keep_clocks_right(&mut self, but_for_one: bool) {

@@ -10,9 +10,10 @@ use crate::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_AGING,
         SEEDS_WITH_CONSUMERS, SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE,
         SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK,
-        SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS, SEEDS_WITH_SMALL_DISKS,
-        SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST,
-        SEEDS_WITH_UNADOPTED_DAMAGE, SEEDS_WITH_WRONG_CLOCKS, Scenario,
+        SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS, SEEDS_WITH_RULES,
+        SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS,
+        SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE, SEEDS_WITH_WRONG_CLOCKS,
+        Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -124,6 +125,9 @@ impl Simulation {
         let has_standing = seed % 3 != 2 && ![170_000_128, 175_000_254].contains(&seed);
         if let Some(trade) = scenario.trade.as_mut().filter(|_| has_standing) {
             trade.add_standing_prepares(&mut rng);
+        }
+        if SEEDS_WITH_RULES.contains(&seed) {
+            scenario.add_rules(seed.is_multiple_of(4));
         }
         let mut oracle = Oracle::default();
         oracle.history.has_only_probes = scenario.trade.is_some();

@@ -1,6 +1,6 @@
 //! Each call, with good input and bad, on a healthy cluster.
 
-use super::{clients, driver::Driver, rust::items};
+use super::{clients, driver::Driver, rules, rust::items};
 use crate::harness::{Cluster, TIMEOUT};
 use futures::{StreamExt, future::join_all, stream};
 use quillmark_client::Op;
@@ -25,6 +25,10 @@ async fn every_call(cluster: Cluster) {
         transactions(it).await;
         transfers(it).await;
         history(it).await;
+        match cluster.path("certs").exists() {
+            true => rules::rules_are_denied(it).await,
+            false => rules::rules_and_holds(it).await,
+        }
         bad_input_changes_nothing(it).await;
     }))
     .await;

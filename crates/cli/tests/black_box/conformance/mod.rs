@@ -8,6 +8,7 @@ mod fresh_ids;
 mod outages;
 mod proxies;
 mod retries;
+mod rules;
 mod rust;
 mod split_pages;
 

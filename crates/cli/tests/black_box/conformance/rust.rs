@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use quillmark_client::{Change, Client, Error, Leg, Op, Options, Paid, Period, Transfer};
-use quillmark_proto::{Entry, KeyChange, OpResult};
+use quillmark_proto::{AccountState, Entry, KeyChange, OpResult, SetRules};
 use quillmark_tls::{Identity, Role};
 use serde_json::{Value, json};
 use std::{path::Path, str::FromStr, time::Duration};
@@ -45,13 +45,40 @@ async fn run(client: &Client, name: &str, it: &[Value], shown: usize) -> Result<
         "add" => client.add(at(0), at(1), number(&it[2]).unwrap(), None).await?.to_string().into(),
         "execute" => results(&client.execute(at(0), ops(&it[1])).await?.results),
         "transact" => {
-            let legs = items(&it[0]).iter().map(|leg| Leg::new(data(&leg[0]), ops(&leg[1])));
+            let legs = items(&it[0])
+                .iter()
+                .map(|leg| Leg::new(data(&leg[0]), ops(&leg[1])).in_currency(text(&leg[2])));
             client.transact(legs, at(1)).await?.legs.iter().map(|it| results(&it.results)).collect()
         }
         "transfer" => match client.transfer(at(0), &transfer(it)).await? {
             Paid::Now(time) => time.to_string().into(),
             Paid::Earlier => Value::Null,
         },
+        "open_account" => client.open_account(at(0), text(&it[1]), number(&it[2])).await?.into(),
+        "set_state" => {
+            let state = AccountState::named(&at(1)).unwrap().into();
+            client.set_rules(at(0), SetRules { state, ..SetRules::default() }).await?.into()
+        }
+        "set_floor" => {
+            let (floor, no_floor) = (number(&it[1]), it[1].is_null());
+            client.set_rules(at(0), SetRules { state: 0, floor, no_floor }).await?.into()
+        }
+        "account" => client.account(at(0)).await?.map_or(Value::Null, |it| {
+            let floor = it.floor.map(|it| it.to_string());
+            json!([
+                it.currency,
+                it.state().name(),
+                floor,
+                it.balance.to_string(),
+                it.held.to_string()
+            ])
+        }),
+        "hold" => {
+            let (amount, lifetime) =
+                (number(&it[2]).unwrap(), Duration::from_millis(it[4].as_u64().unwrap()));
+            client.hold(at(0), at(1), amount, text(&it[3]), lifetime).await?.into()
+        }
+        "void" => client.void(at(0), at(1)).await?.into(),
         "now" => client.now().await?.time.to_string().into(),
         "accounts" => {
             let (mut names, mut token) = (Vec::new(), Bytes::new());
@@ -93,6 +120,14 @@ fn transfer(it: &[Value]) -> Transfer {
     let mut transfer = Transfer::new(data(&it[1]), data(&it[2]), amount).memo(data(&more["memo"]));
     if let Some(floor) = more.get("floor") {
         transfer = transfer.floor(number(floor));
+    }
+    transfer = transfer.currency(text(&more["currency"]));
+    if let Some(id) = more.get("hold") {
+        transfer = transfer.of_hold(data(id), more["keep_rest"] == true);
+    }
+    if let [payer, payee, amount, currency] = items(&more["in_return"]) {
+        transfer =
+            transfer.in_return(data(payer), data(payee), number(amount).unwrap(), text(currency));
     }
     for fee in items(&more["fees"]) {
         transfer = transfer.fee(data(&fee[0]), number(&fee[1]).unwrap());
@@ -163,6 +198,10 @@ fn plain(it: &[u8]) -> Value {
 fn data(it: &Value) -> Bytes {
     let bytes = || items(it).iter().map(|it| it.as_u64().unwrap() as u8).collect();
     it.as_str().map_or_else(bytes, |text| text.to_owned().into())
+}
+
+fn text(it: &Value) -> &str {
+    it.as_str().unwrap_or_default()
 }
 
 pub(super) fn number<T: FromStr>(it: &Value) -> Option<T> {

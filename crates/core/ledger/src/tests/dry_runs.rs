@@ -87,9 +87,9 @@ proptest! {
         let (shop, mut names) = (Account::new(b"shop"), NumberNames(u64::MAX));
         for ops in &writes {
             let (ops, [mut real, mut dry, mut after]) = (ops.iter().map(OpRef::from), <[_; 3]>::default());
-            operations::run(shop, ops.clone(), &mut plain, (&mut names, true), None, &mut real);
+            operations::run((shop, <_>::default()), ops.clone(), &mut plain, (&mut names, true), None, &mut real);
             _ = operations::dry_run((shop, <_>::default()), ops.clone(), &mut tried, names, &mut dry);
-            operations::run(shop, ops, &mut tried, (&mut names, true), None, &mut after);
+            operations::run((shop, <_>::default()), ops, &mut tried, (&mut names, true), None, &mut after);
             prop_assert!(dry == real && after == real);
         }
         let [plain, tried] = [plain, tried].map(|mut overlay| {

@@ -17,14 +17,13 @@ mod restarts;
 mod revivals;
 
 pub(crate) use account::NAME as ACCOUNT;
-pub(crate) use books::{KEYS, MONEY, Record};
+pub(crate) use books::{Books, KEYS, MONEY, Record};
 #[cfg(test)]
 pub(crate) use consensus::decode as membership_in;
 pub(crate) use heritage::Heritage;
 pub(crate) use history::{AttemptId, Deposit, Operation, OperationId};
 
 use crate::Counts;
-use books::Books;
 use clocks::Clocks;
 use consensus::Group;
 use copies::Copies;

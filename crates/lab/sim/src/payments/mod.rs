@@ -3,6 +3,7 @@
 mod backups;
 mod now;
 pub(crate) mod past;
+mod rules;
 mod trade;
 
 pub(crate) use trade::{Trade, whole};
@@ -32,6 +33,10 @@ impl Simulation {
     pub(crate) fn next_payments(&mut self, trade: &Trade) {
         self.disturb_consumers();
         self.disturb_aging();
+        if trade.has_rules() && self.oracle.books.some_time(1) == 0 {
+            (0..trade.accounts.len())
+                .for_each(|it| _ = self.order(trade.opening(it), 5 * SECOND, 0));
+        }
         let node = self.any_node();
         if self.rng.percent(trade.leaps) && self.is_awake(node) {
             let leap = self.rng.duration(SECOND..SECOND * SECOND);
@@ -46,7 +51,10 @@ impl Simulation {
                 continue;
             }
             let times = [(); 2].map(|()| self.oracle.books.some_time(self.rng.duration(1..64)));
-            let leg = trade.request(sort, times, &mut self.rng);
+            let leg = match sort {
+                Sort::Ruled => trade.ruled_request(&self.oracle.books, times[0], &mut self.rng),
+                _ => trade.request(sort, times, &mut self.rng),
+            };
             let (writes, patience) = (leg.writes(), self.rng.duration(MILLISECOND..8 * SECOND));
             let patience = self.rng.pick(&[patience, 5 * SECOND, 5 * SECOND]);
             let number = self.order(leg, patience, delay);

@@ -52,6 +52,8 @@ pub(crate) enum Sort {
     Statement,
     /// Asks for the time, and then for every account's statement as of that.
     Cut,
+    /// Concerns accounts with rules, or their holds.
+    Ruled,
 }
 
 impl Trade {
@@ -87,6 +89,16 @@ impl Trade {
         });
         self.sorts.extend(vec![Sort::Sale; rng.pick(&[1, 2, 6]) * self.sorts.len() / 2 + 1]);
         self.leaps = self.leaps.min(rng.pick(&[0, 5, 5, 50]));
+    }
+
+    /// The other sorts go on, as the requests of callers that know nothing of rules.
+    pub(crate) fn add_rules(&mut self) {
+        self.sorts.extend(vec![Sort::Ruled; 5 * self.sorts.len()]);
+        self.leaps = self.leaps.min(5);
+    }
+
+    pub(crate) fn has_rules(&self) -> bool {
+        self.sorts.contains(&Sort::Ruled)
     }
 
     pub(crate) fn any_sort(&self, rng: &mut Rng) -> Sort {
@@ -145,6 +157,7 @@ impl Trade {
                 let leg = |account: &Bytes| Leg::new(account.clone(), MONEY.map(Op::get));
                 return whole(self.accounts.iter().map(leg).collect(), "");
             }
+            Sort::Ruled => unreachable!("it needs the books"),
             Sort::Statement | Sort::Cut => return Leg::new(first, [any_statement(times, rng)]),
         };
         if !legs.iter().any(Leg::writes) {

@@ -10,6 +10,7 @@ mod feeds;
 mod legs;
 mod order;
 mod replay;
+mod rules;
 mod statements;
 
 pub(crate) use backups::Record;
@@ -29,6 +30,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) const KEYS: [&str; 5] = ["balance", "count", "held", "hold", "note"];
 /// Those that sum to zero over all accounts.
 pub(crate) const MONEY: [&str; 2] = ["balance", "held"];
+
+/// Each vote that a group has given, after the number of its request and each of its accounts there.
+type Votes = BTreeSet<(usize, Bytes, u64)>;
 
 #[derive(Default)]
 pub(crate) struct Books {
@@ -101,6 +105,15 @@ impl Books {
     /// The time that clients were told this many answers ago, or 0.
     pub(crate) fn some_time(&self, ago: u64) -> u64 {
         self.times.iter().rev().nth(ago as usize - 1).copied().unwrap_or(0)
+    }
+
+    /// The account and the id of the hold that was asked for before the last so many.
+    pub(crate) fn some_hold(&self, ago: usize) -> Option<(Bytes, Bytes)> {
+        let mut holds = self.orders.iter().rev().filter_map(|it| match &it.legs[0].ops[0].kind {
+            Some(Kind::Hold(hold)) => Some((it.legs[0].account.clone(), hold.id.clone())),
+            _ => None,
+        });
+        holds.nth(ago)
     }
 
     /// One more copy reaches a node.
@@ -205,8 +218,8 @@ impl Oracle {
         }
         let unfinished: Vec<_> = (0..groups).map(|group| self.has_unfinished(group)).collect();
         let logs = self.copies.references.range(..groups).flat_map(|(_, it)| &it.replies);
-        let (orders, writes) = (&self.books.orders, self.books.writes(logs, &mut counts));
-        let replay = Replay::of(orders, &writes, self.books.expired);
+        let (orders, writes) = (&self.books.orders, self.books.writes(logs.clone(), &mut counts));
+        let replay = Replay::of(orders, &writes, &votes_in(logs), self.books.expired);
         replay.check_reads(&mut counts);
         self.books.backups.iter().for_each(|it| it.check(&replay, accounts, &mut counts));
         order::check(orders, &writes);
@@ -254,6 +267,20 @@ impl Oracle {
     }
 }
 
+fn votes_in<'a>(logs: impl Iterator<Item = &'a (Request, Reply)>) -> Votes {
+    let mut votes = Votes::new();
+    for (request, reply) in logs {
+        let (work, vote) = match (Answer::of(reply), Step::of(request)) {
+            (Some(Answer::Vote(vote)), Some(Step::Prepare(it, _))) => (it.work, vote),
+            (Some(Answer::Committed(all)), Some(Step::Conclude(it, ..))) => (it.work, all[0]),
+            _ => continue,
+        };
+        let Some(number) = number_of(&work.attempt.id) else { continue };
+        votes.extend(work.legs().map(|(_, leg)| (number, leg.account.clone(), vote)));
+    }
+    votes
+}
+
 /// Ids sort in no useful order, and none is a deposit's.
 fn id_of(number: usize) -> Bytes {
     [(number as u64).reverse_bits().to_be_bytes(), *b"payments"].concat().into()
@@ -268,7 +295,10 @@ fn describe(step: Option<&Step>, answer: Option<&Answer>, reply: &Reply) -> &'st
         _ if reply.refusal().is_some_and(|it| it.is_outranked()) => "steps: outranked",
         _ if reply.is_held() => "steps: held",
         (Some(Step::Pay(_)), Some(_)) => "standing: payments after the expiry",
-        (Some(Step::Pay(_)), _) if Payment::has_committed(reply) => "standing: payments",
+        (Some(Step::Pay(it)), _) if Payment::has_committed(reply) => {
+            let has_rules = !it.work.transact.legs[0].currency.is_empty();
+            if has_rules { "standing: payments with rules" } else { "standing: payments" }
+        }
         (Some(Step::Pay(_)), _) => "standing: payments resent or aborted",
         (Some(Step::Open(..)), Some(Answer::Standing(..))) => "standing: prepares",
         (Some(Step::Open(..)), _) => "standing: prepares refused",

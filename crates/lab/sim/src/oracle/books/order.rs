@@ -1,6 +1,6 @@
 //! Rules 2 and 3: writes that conflict have different times, and conflicts and real time form no cycle.
 
-use super::{KEYS, Order, accounts::is_in_range};
+use super::{KEYS, Order, accounts::is_in_range, rules::RULES};
 use bytes::Bytes;
 use quillmark_proto::{Op, OpResult, op::Kind, reply::Outcome};
 use std::collections::BTreeMap;
@@ -68,8 +68,14 @@ pub(super) fn check(orders: &[Order], writes: &BTreeMap<usize, u64>) {
 fn uses(order: &Order, written: Option<u64>) -> Vec<(&Bytes, &'static str, Use, u64)> {
     let mut uses = Vec::new();
     for (place, leg) in order.legs.iter().enumerate() {
-        for key in KEYS {
-            let names = |op: &&Op| op.key().is_some_and(|it| it == key);
+        // The key of the rules stands for those of the holds too.
+        for key in KEYS.into_iter().chain([RULES]) {
+            let is_of_money = key == RULES || key == "balance";
+            let names = |op: &&Op| match op.key() {
+                Some(it) => it == key || key == RULES && it.starts_with(b"quillmark/"),
+                None if op.changes_rules_or_holds() => is_of_money,
+                None => is_of_money && matches!(op.kind, Some(Kind::GetAccount(_))),
+            };
             let read = |results: &[OpResult], time| {
                 let reads = |(op, result)| names(&op) || reports_on(op, result, key.as_bytes());
                 leg.ops.iter().zip(results).any(reads).then_some((Use::Read, time))
@@ -84,7 +90,8 @@ fn uses(order: &Order, written: Option<u64>) -> Vec<(&Bytes, &'static str, Use, 
                     _ => Some((Use::Read, time)),
                 },
                 (_, Some((Outcome::Aborted(it), time)), _) if it.leg as usize == place => {
-                    leg.ops[..=it.op as usize].iter().find(names).map(|_| (Use::Read, time))
+                    let is_read = leg.ops[..it.ops_that_read()].iter().any(|op| names(&op));
+                    (is_read || key == RULES && it.is_by_rule()).then_some((Use::Read, time))
                 }
                 (.., Kind::Statement(_)) => None,
                 (_, Some((Outcome::Done(done), _)), Kind::Transact(_)) => {

@@ -1,8 +1,8 @@
 //! Rule 1: all writes, run one at a time in the order of their times, explain every answer.
 
 use super::{
-    MONEY, Order,
-    accounts::{Keys, number, run},
+    MONEY, Order, Votes,
+    accounts::{Keys, Written, number, run},
 };
 use crate::Counts;
 use bytes::Bytes;
@@ -23,7 +23,7 @@ pub(super) struct Replay<'a> {
 pub(super) struct Version<'a> {
     pub(super) time: u64,
     pub(super) order: &'a Order,
-    pub(super) ops: &'a [Op],
+    pub(super) written: Written,
     pub(super) keys: Keys,
 }
 
@@ -31,6 +31,7 @@ impl<'a> Replay<'a> {
     pub(super) fn of(
         orders: &'a [Order],
         writes: &BTreeMap<usize, u64>,
+        votes: &Votes,
         expired: (u64, u64),
     ) -> Replay<'a> {
         let mut writes: Vec<_> = writes.iter().map(|(&number, &time)| (time, number)).collect();
@@ -40,7 +41,9 @@ impl<'a> Replay<'a> {
             let order = &orders[number];
             for leg in &order.legs {
                 let mut keys = replay.as_of(&leg.account, u64::MAX);
-                let results = run(&leg.ops, &mut keys).unwrap_or_else(|it| {
+                let own = |vote| (number, leg.account.clone(), vote);
+                let vote = votes.range(own(0)..=own(time)).next_back().map_or(time, |it| it.2);
+                let (results, written) = run(leg, (vote, time), &mut keys).unwrap_or_else(|it| {
                     panic!("request {number} ran, and fails in the replay: {it:?}")
                 });
                 let results = if order.is_transact() { vec![OpResult::default()] } else { results };
@@ -49,7 +52,7 @@ impl<'a> Replay<'a> {
                     order.outcome().is_none_or(|it| *it.0 == due),
                     "write {number} should have got {due:?}"
                 );
-                let version = leg.writes().then_some(Version { time, order, ops: &leg.ops, keys });
+                let version = leg.writes().then_some(Version { time, order, written, keys });
                 replay.versions.entry(&leg.account).or_default().extend(version);
             }
         }
@@ -74,7 +77,7 @@ impl<'a> Replay<'a> {
             };
             let run_at = |place: usize, time| {
                 let leg = &order.legs[place];
-                run(&leg.ops, &mut self.as_of(&leg.account, time))
+                run(leg, (time, time), &mut self.as_of(&leg.account, time)).map(|it| it.0)
             };
             let (name, due) = match (outcome, order.kind()) {
                 (Outcome::Aborted(told), _) => {
@@ -84,10 +87,17 @@ impl<'a> Replay<'a> {
                         "payments: overflows",
                         (told.reason().as_str_name() == "OVERFLOW").into(),
                     );
+                    if order.legs.iter().any(|leg| !leg.currency.is_empty()) {
+                        counts.note(told.reason().as_str_name());
+                    }
                     ("payments: conditions failed", failure)
                 }
                 _ if order.request.writes() => {
                     counts.note("payments: writes done");
+                    let ops = order.legs.iter().flat_map(|leg| &leg.ops);
+                    let is_capture =
+                        |op: &&Op| matches!(&op.kind, Some(Kind::Release(it)) if it.amount > 0);
+                    counts.add("rules: captures", ops.filter(is_capture).count() as u64);
                     continue;
                 }
                 (Outcome::Done(done), Kind::Statement(statement)) => {
@@ -129,7 +139,7 @@ impl<'a> Replay<'a> {
             Some(Outcome::Done(done)) => (done, reply.time),
             other => panic!("{account:?} cannot be read in the end: {other:?}"),
         };
-        let entries = done(ask(Op::scan("", "", 0))).0.results.remove(0).entries;
+        let entries = done(ask(Op::scan("", "", u32::MAX))).0.results.remove(0).entries;
         let found: Keys = entries.into_iter().map(|it| (it.key, it.value)).collect();
         let due = self.as_of(account, u64::MAX);
         assert!(found == due, "{account:?} ends with {found:?}, not {due:?}");

@@ -81,12 +81,11 @@ impl Replay<'_> {
 
 pub(super) fn change(
     account: &Bytes,
-    &Version { time, order, ops, ref keys }: &Version<'_>,
+    &Version { time, order, ref written, ref keys }: &Version<'_>,
 ) -> Change {
     let mut deltas = BTreeMap::new();
-    for op in ops.iter().filter(|op| op.writes()) {
-        let delta = if let Some(Kind::Add(add)) = &op.kind { Some(add.delta) } else { None };
-        deltas.entry(op.key().expect("a write has a key")).or_insert_with(Vec::new).push(delta);
+    for (key, delta) in written {
+        deltas.entry(key).or_insert_with(Vec::new).push(*delta);
     }
     let of_key = |(key, deltas): (&Bytes, Vec<Option<i64>>)| KeyChange {
         key: key.clone(),
