@@ -27,8 +27,6 @@ enum Command {
     /// Give an account a currency and a floor. It keeps any balance that it has
     #[command(allow_negative_numbers = true)]
     Open {
-        #[command(flatten)]
-        named: Named,
         /// Up to 16 letters or digits, such as EUR. It can never change
         #[arg(long, value_name = "CODE")]
         currency: String,
@@ -38,13 +36,13 @@ enum Command {
         /// Let it go below 0 without limit, as an account that stands for the outside world does
         #[arg(long, conflicts_with = "floor")]
         no_floor: bool,
+        #[command(flatten)]
+        named: Named,
     },
     /// Change an account's state or its floor
     #[command(allow_negative_numbers = true)]
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Set {
-        #[command(flatten)]
-        named: Named,
         /// A frozen account takes no credits either. Only an empty one can be closed
         #[arg(long, group = "change", value_parser = states())]
         state: Option<AccountState>,
@@ -54,6 +52,8 @@ enum Command {
         /// Let it go below 0 without limit
         #[arg(long, group = "change", conflicts_with = "floor")]
         no_floor: bool,
+        #[command(flatten)]
+        named: Named,
     },
     /// Print an account's rules, its balance and how much of that is held, as one JSON object
     Show(Named),

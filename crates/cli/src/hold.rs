@@ -8,15 +8,13 @@ use std::time::Duration;
 
 /// Names a hold.
 #[derive(clap::Args)]
-pub(crate) struct Named {
+struct Named {
     /// The account whose money is held. It must have rules
     payer: String,
     /// The hold's id. An account uses each only once
     id: String,
     #[command(flatten)]
     spelling: Spelling,
-    #[command(flatten)]
-    target: Target,
 }
 
 #[derive(clap::Args)]
@@ -38,6 +36,8 @@ pub(crate) struct Hold {
     /// It expires by itself after this long, such as 90s or 7d
     #[arg(long = "for", value_name = "DURATION", value_parser = duration::parse)]
     lifetime: Duration,
+    #[command(flatten)]
+    target: Target,
 }
 
 #[derive(clap::Args)]
@@ -66,6 +66,16 @@ pub(crate) struct Capture {
     /// A note for the statements of both accounts
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     memo: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Void {
+    #[command(flatten)]
+    hold: Named,
+    #[command(flatten)]
+    target: Target,
 }
 
 impl Named {
@@ -74,22 +84,22 @@ impl Named {
     }
 }
 
-pub(crate) async fn place(Hold { hold, amount, currency, lifetime }: Hold) -> Result<()> {
-    let ((payer, id), client) = (hold.read()?, hold.target.connect().await?);
+pub(crate) async fn place(Hold { hold, amount, currency, lifetime, target }: Hold) -> Result<()> {
+    let ((payer, id), client) = (hold.read()?, target.connect().await?);
     let placed = client.hold(payer.clone(), id, amount, &currency, lifetime).await;
     placed.map_err(exit::of_write).with_context(|| format!("account `{}`", shown(&payer)))
 }
 
 pub(crate) async fn capture(arguments: Capture) -> Result<()> {
-    let Capture { hold, payee, amount, currency, key, keep_rest, memo } = arguments;
+    let Capture { hold, payee, amount, currency, key, keep_rest, memo, target } = arguments;
     let ((payer, id), spelling) = (hold.read()?, hold.spelling);
     let transfer = Transfer::new(payer, spelling.name(&payee)?, amount);
     let transfer = transfer.currency(currency).of_hold(id, keep_rest);
-    transfer::make(transfer, Some(spelling.name(&key)?), memo, &hold.target).await
+    transfer::make(transfer, Some(spelling.name(&key)?), memo, &target).await
 }
 
-pub(crate) async fn void(hold: Named) -> Result<()> {
-    let ((payer, id), client) = (hold.read()?, hold.target.connect().await?);
+pub(crate) async fn void(Void { hold, target }: Void) -> Result<()> {
+    let ((payer, id), client) = (hold.read()?, target.connect().await?);
     let voided = client.void(payer.clone(), id).await;
     voided.map_err(exit::of_write).with_context(|| format!("account `{}`", shown(&payer)))
 }

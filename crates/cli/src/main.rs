@@ -79,7 +79,7 @@ enum Command {
     /// Pay out of a hold
     Capture(hold::Capture),
     /// Free what is left of a hold
-    Void(hold::Named),
+    Void(hold::Void),
     /// Run operations on several accounts, atomically
     Transact(transact::Arguments),
     /// Print an account's history, as one JSON object to a line

@@ -59,7 +59,9 @@ pub enum Error {
         version: u64,
     },
     /// A transfer or a hold would have left its payer with less than the floor, beside what is held.
-    #[error("insufficient funds: the payer has {balance}, and would be left below the floor")]
+    #[error(
+        "insufficient funds: the payer has {balance}, and would be left below the floor, beside any holds"
+    )]
     InsufficientFunds {
         /// What the payer had.
         balance: i64,

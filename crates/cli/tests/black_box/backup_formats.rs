@@ -37,6 +37,15 @@ async fn the_second_format_can_still_be_restored() {
     assert_eq!(statement.succeeds(), exported_from("backup-2-statement"));
 }
 
+#[tokio::test]
+async fn the_third_format_is_restored_with_its_rules_its_holds_and_its_outboxes() {
+    let cluster = start(5).await;
+    cluster.shell(&format!("restore --no-wait {SAMPLES}/backup-3")).await.succeeds();
+    assert_eq!(export(&cluster).await, exported_from("backup-3"));
+    assert_eq!(cluster.client.account("alice").await.unwrap().unwrap().held, 40);
+    assert_eq!(cluster.shell("statement a").await.succeeds().lines().count(), 101);
+}
+
 /// Version 0.2 made it from one sound copy and one damaged one.
 #[tokio::test]
 async fn a_disputed_backup_of_the_first_format_is_restored_only_by_order() {

@@ -9,7 +9,7 @@ async fn shown(cluster: &Cluster, account: &str) -> Value {
 
 #[tokio::test]
 async fn rules_and_holds_bind_every_command_and_are_in_the_feed_and_in_backups() {
-    let (cluster, restored) = tokio::join!(Cluster::start(3), Cluster::start(3));
+    let cluster = Cluster::start(3).await;
     for line in [
         "account open bank --currency EUR --no-floor",
         "account open alice --currency EUR --floor -20",
@@ -37,30 +37,34 @@ async fn rules_and_holds_bind_every_command_and_are_in_the_feed_and_in_backups()
     }
     let directory = scratch();
     run(cluster.command("backup").arg(directory.path())).await.succeeds();
+    check_rules(cluster, &alice).await;
+    let restored = Cluster::start(3).await;
     run(restored.command("restore --no-wait").arg(directory.path())).await.succeeds();
-    for cluster in [&cluster, &restored] {
-        for (line, words) in [
-            ("put alice balance 1000000", "currency is EUR"),
-            ("add alice balance 1", "currency is EUR"),
-            ("delete alice balance", "currency is EUR"),
-            ("delete alice quillmark/rules", "reserved"),
-            ("transfer alice hotel 1", "currency is EUR"),
-            ("transfer alice hotle 1 --currency EUR", "never opened"),
-            ("transfer alice dollars 1 --currency EUR", "currency is USD"),
-            ("transfer alice bank 51 --currency EUR --no-floor", "floor"),
-            ("transfer hotel bank 1 --currency EUR", "no-debits"),
-            ("transact on alice currency EUR add balance 1", "sum to zero"),
-            ("capture alice brief hotel 1 --currency EUR --key late", "expired"),
-            ("capture alice stay hotel 41 --currency EUR --key night-2", "only 40"),
-            ("account open hotel --currency EUR", "other rules"),
-            ("account set alice --state closed", "cannot be closed"),
-            ("account show hotle", "never opened"),
-        ] {
-            cluster.shell(line).await.exits_with(1, words);
-        }
-        assert_eq!(shown(cluster, "alice").await, alice);
-        cluster.shell("void alice stay").await.succeeds();
-        cluster.shell("transfer alice bank 90 --currency EUR").await.succeeds();
-        assert_eq!(cluster.shell("trial-balance").await.succeeds().trim(), "0");
+    check_rules(restored, &alice).await;
+}
+
+async fn check_rules(cluster: Cluster, alice: &Value) {
+    for (line, words) in [
+        ("put alice balance 1000000", "currency is EUR"),
+        ("add alice balance 1", "currency is EUR"),
+        ("delete alice balance", "currency is EUR"),
+        ("delete alice quillmark/rules", "reserved"),
+        ("transfer alice hotel 1", "currency is EUR"),
+        ("transfer alice hotle 1 --currency EUR", "never opened"),
+        ("transfer alice dollars 1 --currency EUR", "currency is USD"),
+        ("transfer alice bank 51 --currency EUR --no-floor", "floor"),
+        ("transfer hotel bank 1 --currency EUR", "no-debits"),
+        ("transact on alice currency EUR add balance 1", "sum to zero"),
+        ("capture alice brief hotel 1 --currency EUR --key late", "expired"),
+        ("capture alice stay hotel 41 --currency EUR --key night-2", "only 40"),
+        ("account open hotel --currency EUR", "other rules"),
+        ("account set alice --state closed", "cannot be closed"),
+        ("account show hotle", "never opened"),
+    ] {
+        cluster.shell(line).await.exits_with(1, words);
     }
+    assert_eq!(shown(&cluster, "alice").await, *alice);
+    cluster.shell("void alice stay").await.succeeds();
+    cluster.shell("transfer alice bank 90 --currency EUR").await.succeeds();
+    assert_eq!(cluster.shell("trial-balance").await.succeeds().trim(), "0");
 }

@@ -27,7 +27,8 @@ fn main() {
         None | Some("posting") => Kind::Posting,
         Some("payment") => Kind::Payment,
         Some("sale") => Kind::Sale,
-        Some(other) => panic!("{other} is not `posting`, `payment` or `sale`"),
+        Some("ruled-sale") => Kind::RuledSale,
+        Some(other) => panic!("{other} is not `posting`, `payment`, `sale` or `ruled-sale`"),
     };
     let mut cluster =
         Cluster::new(

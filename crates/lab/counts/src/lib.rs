@@ -119,7 +119,7 @@ impl Cluster {
     /// Sends that many writes. All that follows from one is counted, prunes of outcomes too.
     pub fn post(&mut self, writes: u64) -> Counts {
         let shared = self.shared.clone();
-        let interval = if self.load.kind == Kind::Sale { SALE_INTERVAL } else { WRITE_INTERVAL };
+        let interval = if self.load.kind.is_sale() { SALE_INTERVAL } else { WRITE_INTERVAL };
         for _ in 0..writes {
             let (group, leader, request) = shared.uncounted(|| self.next_write());
             self.nodes[leader].submit(group, request, None);

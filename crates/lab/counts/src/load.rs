@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 /// In each group.
 pub(crate) const ACCOUNTS: u64 = 4;
+const FLOOR: i64 = -1_000_000;
 
 /// What each write does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -18,6 +19,14 @@ pub enum Kind {
     Payment,
     /// The same to one busy account, 2,000 times a second, and so under standing prepares.
     Sale,
+    /// A sale between accounts with rules. The first write to each opens it.
+    RuledSale,
+}
+
+impl Kind {
+    pub(crate) fn is_sale(self) -> bool {
+        matches!(self, Kind::Sale | Kind::RuledSale)
+    }
 }
 
 pub(crate) struct Load {
@@ -43,17 +52,28 @@ impl Load {
                 let account = format!("{group:08x}{number:08x}").into();
                 (account, vec![guard, put, Op::add("balance", 1, None)])
             }
-            Kind::Payment | Kind::Sale => {
+            Kind::RuledSale if self.sent <= ACCOUNTS * GROUPS => {
+                let open = |account| Leg::new(account, [Op::open_account("EUR", Some(FLOOR))]);
+                let mut legs = vec![open(account_in(group, number))];
+                legs.extend((self.sent == 1).then(|| open(account_in(0, ACCOUNTS))));
+                (legs[0].account.clone(), vec![Op::transact(legs, "")])
+            }
+            Kind::Payment | Kind::Sale | Kind::RuledSale => {
                 let [guard, put] = guarded(self.random.random::<[u8; 24]>().to_vec());
                 // Half a round away, so that its group is as quiet. Mostly another node leads it.
                 let far = ((group + GROUPS / 2 + 1) % GROUPS, number);
-                let (to, number_there) = if self.kind == Kind::Sale { (0, ACCOUNTS) } else { far };
+                let (to, number_there) = if self.kind.is_sale() { (0, ACCOUNTS) } else { far };
                 let (payer, payee) = (account_in(group, number), account_in(to, number_there));
-                let debit = Op::add("balance", -1, Some(-1_000_000));
+                let (currency, floor) = match self.kind {
+                    Kind::RuledSale => ("EUR", None),
+                    _ => ("", Some(FLOOR)),
+                };
+                let debit = Op::add("balance", -1, floor);
                 let legs = [
                     Leg::new(payer.clone(), [guard, put, debit]),
                     Leg::new(payee, [Op::add("balance", 1, None)]),
-                ];
+                ]
+                .map(|leg| leg.in_currency(currency));
                 (payer, vec![Op::transact(legs, format!("order {:016x}", self.sent))])
             }
         };
