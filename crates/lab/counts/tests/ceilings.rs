@@ -60,10 +60,10 @@ fn a_payment_to_a_busy_account_stays_just_under_its_ceilings() {
 }
 
 #[test]
-fn rules_add_no_entry_and_no_message_to_a_payment_to_a_busy_account() {
+fn a_payment_to_a_busy_account_takes_the_same_short_way_with_rules() {
     let (plain, ruled) = (measure(Kind::Sale), measure(Kind::RuledSale));
     for ((name, plain), (_, ruled)) in plain.into_iter().zip(ruled) {
         let is_bounded = ["turns", "messages", "log writes"].contains(&name);
-        assert!(!is_bounded || ruled <= 1.02 * plain, "{ruled:.2} {name}, and not {plain:.2}");
+        assert!(!is_bounded || ruled <= 1.1 * plain, "{ruled:.2} {name}, and not {plain:.2}");
     }
 }

@@ -9,6 +9,7 @@ use super::{
     Books, Records, Tally, Work,
     records::{Slot, lock_key, locks_end},
 };
+use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{Add, Leg, Op, op::Kind, rules::BALANCE};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,9 @@ const KEY_CHANGE_BYTES: usize = 24;
 
 /// One lock stands for all the keys of an account's rules and holds. No client's key has its name.
 pub(super) const RULES_AND_HOLDS: &[u8] = b"";
+/// What a change of rules or holds locks. They stay as they are under any lock on the balance.
+static MONEY_LOCKS: [(Bytes, Use); 2] =
+    [(Bytes::from_static(BALANCE), Use::Write), (Bytes::from_static(RULES_AND_HOLDS), Use::Delete)];
 
 /// What a leg does with a key.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -157,10 +161,10 @@ impl<'a> Claim<'a> {
     }
 }
 
-fn uses(leg: &Leg) -> BTreeMap<&[u8], (Use, Option<&Add>)> {
-    let mut uses = BTreeMap::<&[u8], (Use, _)>::new();
+fn uses(leg: &Leg) -> BTreeMap<&Bytes, (Use, Option<&Add>)> {
+    let mut uses = BTreeMap::<_, (Use, _)>::new();
     if leg.ops.iter().any(Op::changes_rules_or_holds) {
-        uses.extend([(BALANCE, (Use::Write, None)), (RULES_AND_HOLDS, (Use::Delete, None))]);
+        uses.extend(MONEY_LOCKS.iter().map(|(key, mode)| (key, (*mode, None))));
     }
     for (key, kind) in leg.ops.iter().filter_map(|op| op.key().zip(op.kind.as_ref())) {
         let alone = match kind {
@@ -169,7 +173,7 @@ fn uses(leg: &Leg) -> BTreeMap<&[u8], (Use, Option<&Add>)> {
             Kind::Delete(_) => (Use::Delete, None),
             _ => (Use::Read, None),
         };
-        let joined = uses.get(&key[..]).map(|(earlier, _)| match alone.0.max(*earlier) {
+        let joined = uses.get(key).map(|(earlier, _)| match alone.0.max(*earlier) {
             Use::Post => (Use::Write, None),
             mode => (mode, None),
         });
