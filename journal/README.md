@@ -165,6 +165,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 235. [The flight recorder](235-flight-recorder.md). Only stalls are recorded, and are matched with slow requests afterwards.
 201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.
 210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
+230. [Account rules and holds](230-rules-and-holds.md). They are reserved keys that a vote checks, and a hold expires with no write.
 220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.
 
 ## Checks
