@@ -108,7 +108,7 @@ mod tests {
     use quillmark_proto::Leg;
 
     fn payment(payer: &str, payee: &str) -> Counters {
-        let leg = |it: &str| Leg { account: it.to_owned().into(), ops: Vec::new() };
+        let leg = |it: &str| Leg::new(it.to_owned(), []);
         let ops = vec![Op::transact([leg(payer), leg(payee)], "")];
         Counters::of(&Request { ops, ..Request::default() }, 400_000)
     }
