@@ -101,7 +101,10 @@ pub enum Invalid {
     RepeatedAccount(usize),
     #[error("leg {0} has no operation")]
     EmptyLeg(usize),
-    #[error("leg {0}, operation {1}: no leg may hold an operation of this kind")]
+    #[error(
+        "leg {0}, operation {1}: a leg holds only Get, Put, Delete, Add, Expect, Scan, and the \
+         operations of rules and holds"
+    )]
     LegOperation(usize, usize),
     #[error("leg {0}, operation {1}: a key must be 1 to {NAME_BYTES} bytes")]
     LegKey(usize, usize),
