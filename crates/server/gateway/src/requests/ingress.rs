@@ -7,10 +7,10 @@ use crate::{
     replies::ticket::{Destination, Open},
     requests::{deadline::CallDeadline, outline::Outline, service::LedgerService},
 };
-use quillmark_recorder::Trace;
 use quillmark_proto::{
     GetAccount, Op, Refusal, Request, group_of, limits, op::Kind, refusal::Reason,
 };
+use quillmark_recorder::Trace;
 use quillmark_telemetry::Stage;
 use smallvec::SmallVec;
 use std::{fmt::Display, time::Instant};
