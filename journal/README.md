@@ -167,6 +167,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 230. [Account rules and holds](230-rules-and-holds.md). They are reserved keys that a vote checks, and a hold expires with no write.
 220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.
+310. [Five voters](310-five-voters.md). A vote or an acknowledgement counts only while its boot lasts.
 
 ## Checks
 

@@ -160,6 +160,20 @@ With a move, any disk may restart, or any go back, but only the one that parts d
 In `checks/relays.rs` any answer may go through other nodes, so that the requester does not meet the responder's boot. The rule holds in five searches with twins, partings and fences, of 42 million states in all. None has a move.
 A write is lost if the responder does not store the boot that asks (`RelayedBootUnstored`), or does not count it as met (`RelayedBootUnmet`).
 
+## Five voters
+
+`checks/five.rs` has five founders and one newcomer, and lets two disks be at fault together. `scripts/check-model five` runs it. These searches are not in the counts above.
+
+| Control | The sequence |
+|---|---|
+| `OldBootsCount`, `NoRollsInFrames` | A leader counts an acknowledgement that was forgotten before the next was given. That is [bug 830](../bugs/830-forgotten-acknowledgement-among-five.md). |
+| `OldVotesCount` | The same with a vote, which gives a term two leaders. |
+| `ThreeOldest`, `AllButOne` | A restarted member does not ask all four others. |
+| `MarkTellsOne` | B marks the fence of A when only C has it too. Both go back to before it, and commit with A. B then goes forward to its mark, and C is destroyed. So among five, two others must have the fence. |
+
+A search of a whole move ran out of 9 GB, even with its first change done and only one disk that may go back. So each of the move's four changes has searches of its own, which begin with all members holding the changes before it.
+Only the random walks have a member that lags by several changes, or a move beside a write, a fence or a parting.
+
 ## Options
 
 - **A search of our own, or Stateright.** The first model was already written as plain states and steps. `Stranded` needs a second search
@@ -175,7 +189,7 @@ A write is lost if the responder does not store the boot that asks (`RelayedBoot
 - **It shares no code with the node.** The two were compared by reading, and a change to one must be made in the other. The simulator runs the real code.
 - The bounds are small. Searches with a move mostly have one term, and a leader that syncs before it sends. A move and a fence meet in one term only.
 - The metadata group is a linearizable register, except in the searches in which the group is the metadata group and must recover without one. Those
-  have three voters, not five, and assume that whoever holds a change of membership can get the map that started it.
+  have three voters, and assume that whoever holds a change of membership can get the map that started it.
 - There is no pre-vote, leader transfer, parking or log trimming. A snapshot is a committed prefix of the log.
 - A request and its reply are one step. Appends may outlive their leader, but a request for a vote does not outlive its sender's boot.
 - A member takes the terms of its answers when its silence ends. A parked replica takes them when it next wakes.

@@ -107,6 +107,7 @@ impl ControlPlane {
         let addresses = Addresses::new(node, &settings.file, &mut outbox);
         identity::store(disk, &boots, &mut outbox);
         let unbootstrapped = || Unbootstrapped::new(&settings, location.clone(), disk.id);
+        let monitor = Monitor::new(disk, boot, has_past, now);
         Ok(ControlPlane {
             disk,
             phase: Phase::StoringIdentity,
@@ -121,7 +122,8 @@ impl ControlPlane {
             outbox,
             recovery: Recovery::new((disk, boot), has_past, &recovered)?,
             responder: Responder::default(),
-            monitor: Monitor::new(disk, boot, has_past, now),
+            publisher: Publisher::new(disk, monitor.frame_filter().clone()),
+            monitor,
             boots,
             unbootstrapped: map_store.durable().is_none().then(unbootstrapped),
             map_store,
@@ -136,7 +138,6 @@ impl ControlPlane {
                 PendingRequests::new(node, boot),
             ),
             placement_driver: PlacementDriver::default(),
-            publisher: Publisher::new(disk),
             departure: departure::Departure::recover(&recovered)?,
             strangers: BTreeMap::new(),
             leaving_since: None,

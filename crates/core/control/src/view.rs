@@ -1,7 +1,7 @@
 //! What the rest of the node may know about the cluster.
 
 use crate::recovery::Verdict;
-use quillmark_liveness::{Health, LivenessSnapshot, Sighting, Symptom};
+use quillmark_liveness::{FrameFilter, Health, LivenessSnapshot, Sighting, Symptom};
 use quillmark_model::{
     Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, Moment,
     NodeId, Presence, ReplicaId, VoteFloor, Willingness, World,
@@ -18,6 +18,8 @@ pub struct View {
     /// All this node's replicas from this version on are on that disk.
     own_since: MapVersion,
     pub(crate) facts: Facts,
+    /// Only for [`World::is_superseded`], which must not lag behind the frames.
+    frame_filter: Arc<FrameFilter>,
     /// The disks that are fenced, destroyed or parted from. Most often there is none, which spares all lookups.
     shut_out: BTreeSet<Disk>,
     /// Whether this node or a neighbour refuses any data. Most often none does, which spares all lookups.
@@ -73,7 +75,7 @@ impl PartialEq for Facts {
 }
 
 impl View {
-    pub(crate) fn new(disk: Disk, facts: Facts) -> View {
+    pub(crate) fn new(disk: Disk, facts: Facts, frame_filter: Arc<FrameFilter>) -> View {
         let mapped = facts.map.inactive_disks().filter(|(_, state)| state.is_shut_out());
         let declared = facts.verdict.declared_destroyed().iter().copied();
         let parted = facts.verdict.parted().iter().copied();
@@ -87,6 +89,7 @@ impl View {
             disk,
             own_since: record.map_or(MapVersion::MAX, |it| it.since()),
             facts,
+            frame_filter,
             shut_out,
             is_room_short,
             unwilling,
@@ -365,6 +368,10 @@ impl World for View {
         self.is_out_of_bounds(replica)
             || replica.version() <= self.map().version()
                 && !self.assignment(group).is_some_and(is_listed)
+    }
+
+    fn is_superseded(&self, node: NodeId, boot: BootId) -> bool {
+        !self.frame_filter.admits(node, boot)
     }
 
     fn sees_any_boot(&self, observer: NodeId, subject: NodeId) -> bool {

@@ -73,6 +73,12 @@ pub trait World {
     /// One that is both listed and present never is.
     fn shuts_out(&self, group: GroupId, replica: ReplicaId) -> bool;
 
+    /// Whether this `boot` of `node` is no longer heard, as happens once a later one is known of. Unlike
+    /// the other answers it is not fixed for a turn: it reflects all that any message so far has told.
+    fn is_superseded(&self, _node: NodeId, _boot: BootId) -> bool {
+        false
+    }
+
     /// Whether `observer`, a live peer, last reported `subject` as present in `boot`.
     fn sees(&self, observer: NodeId, subject: NodeId, boot: BootId) -> bool;
 

@@ -266,6 +266,12 @@ impl<T> Replica<T> {
                 turn.budget.finish_arriving(bytes as usize);
                 self.handle(Input::Message(envelope), turn);
             }
+            (Input::Promise(envelope, boot), member) => {
+                let member = member.filter(|it| it.id() == envelope.to);
+                if member.is_none_or(|it| it.admit_promise(&envelope, boot, turn.world)) {
+                    self.handle(Input::Message(envelope), turn);
+                }
+            }
             // It is about the copy that is being replaced, since nobody has seen the new one.
             (Input::Condemn(_), _) if self.writes.is_restoring() => {}
             (Input::Condemn(condemned), _) => match &mut self.occupant {

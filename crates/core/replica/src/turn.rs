@@ -6,8 +6,8 @@ use crate::{
 };
 use quillmark_ledger::{Adoption, Heading, Lease, Unfinished};
 use quillmark_model::{
-    Body, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment, NodeId,
-    Position, ReadRound, ReplicaId, Urgency, World,
+    Body, BootId, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment,
+    NodeId, Position, ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
 use quillmark_time::WallTime;
@@ -24,7 +24,9 @@ pub enum Input<T> {
     Adopt(Box<Adoption>),
     /// A message from another replica.
     Message(Envelope),
-    /// One that came from its spool, and the bytes given to [`Budget::begin_arriving`] for it.
+    /// A vote or an acknowledgement in a group that may have five voters, and the boot that gave it.
+    Promise(Envelope, BootId),
+    /// A message that came from its spool, and the bytes given to [`Budget::begin_arriving`] for it.
     Spooled(Envelope, u32),
     /// The oldest outstanding [`LogWrite`] is durable.
     Persisted,

@@ -63,10 +63,20 @@ pub fn receive(
             Body::Notice { .. } => Handling::Deferred,
             _ => Handling::Prompt,
         };
-        Some(Mail { group, message: Input::Message(envelope), cost, handling, is_sheddable: true })
+        let may_have_five = assignment.wanted.len() > 3 || group == METADATA_GROUP;
+        let message = match may_have_five && is_promise(&envelope.body) {
+            true => Input::Promise(envelope, stamp.boot),
+            false => Input::Message(envelope),
+        };
+        Some(Mail { group, message, cost, handling, is_sheddable: true })
     }));
     for_node.into_iter().for_each(|body| payments::receive(io, (from, stamp.boot), body));
     shed_for_log + shed_at_mailbox
+}
+
+/// Whether it counts towards a majority, and rests on its sender's disk.
+fn is_promise(body: &Body) -> bool {
+    matches!(body, Body::AppendAccepted { .. } | Body::Vote { pre_vote: false, granted: true, .. })
 }
 
 /// Whether no client waits for this message to a group that is being moved, so that it can stay off the poller.

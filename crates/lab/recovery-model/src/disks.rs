@@ -1,7 +1,8 @@
 //! The disks of the model, and sets of them.
 
-/// A, B and C are the initial members. D and E are newcomers, and D is the older.
-pub(crate) const DISKS: usize = 5;
+/// A, B and C are the initial members. D and E are newcomers, and D is the older. In a group of five
+/// voters they are initial members too, and F is the newcomer.
+pub(crate) const DISKS: usize = 6;
 pub(crate) const A: usize = 0;
 pub(crate) const B: usize = 1;
 pub(crate) const C: usize = 2;

@@ -15,7 +15,10 @@
 //! with no earlier one. Whatever it sends, the map included, brings that knowledge along.
 //! An answer may be *relayed* by other nodes. The responder stores and meets the boot that asks all the same.
 //!
-//! The real rule is in `coordinator/src/recovery/`. This crate shares no code with it, so a change
+//! Among five voters two disks may be at fault. A leader or a candidate then counts no acknowledgement
+//! or vote beside a new one if it has heard of a later boot of the member that gave it.
+//!
+//! The real rule is in `control/src/recovery/`. This crate shares no code with it, so a change
 //! to either must be made in both.
 //!
 //! # The system

@@ -2,8 +2,9 @@
 //! `replica` crate.
 
 use crate::{
-    disks::{INITIAL, Set, has},
+    disks::{Set, has},
     log::{Kind, Log},
+    model::Model,
 };
 
 #[derive(Clone, Copy)]
@@ -18,11 +19,11 @@ pub(crate) struct Membership {
 
 impl Membership {
     /// The membership after `log` has been applied up to `index`. Move `n` wants `moves[n - 1]`.
-    pub(crate) fn after(log: &Log, index: u8, moves: &[Set]) -> Membership {
+    pub(crate) fn after(log: &Log, index: u8, model: &Model) -> Membership {
         let bootstrap =
-            Membership { voters: INITIAL, outgoing: 0, learners: 0, epoch: 0, sealed: true };
+            Membership { voters: model.initial, outgoing: 0, learners: 0, epoch: 0, sealed: true };
         log.changes().take_while(|&(at, _)| at <= index).fold(bootstrap, |old, (_, entry)| {
-            let wanted = moves[entry.epoch() as usize - 1];
+            let wanted = model.moves[entry.epoch() as usize - 1];
             let next = Membership { epoch: entry.epoch(), sealed: false, outgoing: 0, ..old };
             match entry.kind() {
                 Kind::Learners => Membership { learners: wanted & !old.voters, ..next },
@@ -36,10 +37,11 @@ impl Membership {
     }
 
     /// The youngest disk that any change in `log`, committed or not, makes a voter, or else 0.
-    pub(crate) fn newest_voter(log: &Log, moves: &[Set]) -> u8 {
+    pub(crate) fn newest_voter(log: &Log, model: &Model) -> u8 {
         let joints = log.changes().filter(|(_, entry)| entry.kind() == Kind::Joint);
-        let voters = joints.fold(0, |set, (_, entry)| set | moves[entry.epoch() as usize - 1]);
-        (voters & !INITIAL).checked_ilog2().unwrap_or(0) as u8
+        let voters =
+            joints.fold(0, |set, (_, entry)| set | model.moves[entry.epoch() as usize - 1]);
+        (voters & !model.initial).checked_ilog2().unwrap_or(0) as u8
     }
 
     pub(crate) fn votes(&self, disk: usize) -> bool {

@@ -1,6 +1,6 @@
 //! The metadata group, as a linearizable register of maps. Its versions reach each disk arbitrarily late.
 
-use crate::disks::{INITIAL, Set, has};
+use crate::disks::{Set, has};
 use zerocopy::{Immutable, IntoBytes};
 
 const MAX_VERSIONS: usize = 9;
@@ -40,9 +40,9 @@ pub(crate) struct Metadata {
 }
 
 impl Metadata {
-    pub(crate) fn bootstrapped() -> Metadata {
+    pub(crate) fn bootstrapped(initial: Set) -> Metadata {
         let mut metadata = Metadata::default();
-        metadata.maps[0].wanted = INITIAL;
+        metadata.maps[0].wanted = initial;
         metadata
     }
 

@@ -1,7 +1,7 @@
 //! What is checked: the bounds of a search, and any departures from the rule.
 
 use crate::{
-    disks::{INITIAL, Set, bit, has},
+    disks::{Set, bit, has},
     membership::Membership,
     metadata::Map,
     state::{Member, State},
@@ -15,11 +15,17 @@ pub(crate) const ANY: u8 = u8::MAX;
 pub(crate) struct Model {
     /// The highest term, the bootstrap term being 1. One more election is tried, but not followed.
     pub(crate) terms: u8,
+    /// The first voters, who are three or five.
+    pub(crate) initial: Set,
+    /// How many disks may be at fault together.
+    pub(crate) faults: u32,
     pub(crate) first_leader: usize,
     /// The most writes in a log, beside its changes of membership.
     pub(crate) writes: u8,
     /// The voters that each move in turn wants.
     pub(crate) moves: &'static [Set],
+    /// The most changes of membership in a log, or [`ANY`]. A move has four.
+    pub(crate) changes: u8,
     /// Plain restarts in all, or [`ANY`].
     pub(crate) restarts: u8,
     /// The disks whose processes may restart.
@@ -63,7 +69,7 @@ pub(crate) struct Model {
     /// Whether to look for stranded states, which takes several times as long.
     pub(crate) checks_progress: bool,
     /// A bit for each [`Variant`].
-    pub(crate) variants: u64,
+    pub(crate) variants: u128,
 }
 
 /// A departure from the rule. Most leave out one clause, as a control.
@@ -71,6 +77,18 @@ pub(crate) struct Model {
 pub(crate) enum Variant {
     /// One answer is enough to speak.
     OneAnswer,
+    /// Any one answer may be missing, which among five still leaves a majority.
+    AllButOne,
+    /// Only the three oldest members are taken for settled voters, though there are five.
+    ThreeOldest,
+    /// Acknowledgements and votes outlive the boot that gave them.
+    OldBootsCount,
+    /// Only votes do.
+    OldVotesCount,
+    /// A later boot is heard of only from itself, and not through the roll in another member's frame.
+    NoRollsInFrames,
+    /// A mark has no exceptions once one other member has stored the fence, though two disks may go back.
+    MarkTellsOne,
     /// Answers to an earlier boot still count.
     OldAnswers,
     NoTermFloor,
@@ -169,7 +187,7 @@ pub(crate) enum Variant {
     NoSeal,
     /// A voter without a copy can get one only from a leader.
     OnlyLeadersCopy,
-    /// Two disks may be at fault together.
+    /// One disk more may be at fault than the rule allows.
     TwoFaults,
     /// A fault counts as over once that member has recovered or been dropped, though another lags.
     OverAlone,
@@ -181,16 +199,21 @@ pub(crate) enum Variant {
 
 impl Model {
     pub(crate) const fn with(self, variant: Variant) -> Model {
-        Model { variants: self.variants | 1 << variant as u64, ..self }
+        Model { variants: self.variants | 1 << variant as u32, ..self }
     }
 
     pub(crate) fn is(&self, variant: Variant) -> bool {
-        self.variants >> variant as u64 & 1 == 1
+        self.variants >> variant as u32 & 1 == 1
+    }
+
+    /// How many of the oldest members every boot must ask.
+    pub(crate) fn oldest(&self) -> usize {
+        if self.is(Variant::ThreeOldest) { 3 } else { self.initial.count_ones() as usize }
     }
 
     /// The disks that take part.
     pub(crate) fn disks(&self) -> Set {
-        self.moves.iter().fold(INITIAL, |disks, wanted| disks | wanted)
+        self.moves.iter().fold(self.initial, |disks, wanted| disks | wanted)
     }
 
     /// Whether the two can meet, and neither has parted from the other.
@@ -223,6 +246,6 @@ impl Model {
 
     /// The membership that `member` goes by, which is the last that it has applied.
     pub(crate) fn membership(&self, member: &Member) -> Membership {
-        Membership::after(&member.disk.log, member.applied, self.moves)
+        Membership::after(&member.disk.log, member.applied, self)
     }
 }

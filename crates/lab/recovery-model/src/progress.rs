@@ -4,7 +4,7 @@
 //! waits are allowed, and the operator's word that the absent disk is destroyed must end them.
 
 use crate::{
-    disks::{INITIAL, Set, bit, each, has, name, pairs},
+    disks::{Set, bit, each, has, name, pairs},
     membership::Membership,
     model::{Model, Variant::NoWaits},
     state::{Member, State},
@@ -51,15 +51,15 @@ impl Model {
         let voters = each(up).filter(|&disk| {
             let log = &s.members[disk].disk.log;
             let indexes = [log.settled_change(), log.last_change()];
-            indexes.iter().all(|&index| Membership::after(log, index, self.moves).votes(disk))
+            indexes.iter().all(|&index| Membership::after(log, index, self).votes(disk))
         });
         let best = voters.map(|disk| s.members[disk].disk.log.position()).max().unwrap_or(0);
         let newest_voter = |me: &Member| {
             let told = me.answers.iter().chain(me.disk.marks.iter().map(|mark| &mark.answer));
             told.map(|it| it.newest_voter)
-                .fold(Membership::newest_voter(&me.disk.log, self.moves), u8::max)
+                .fold(Membership::newest_voter(&me.disk.log, self), u8::max)
         };
-        let may_vote = has(INITIAL, absent)
+        let may_vote = has(self.initial, absent)
             || s.members.iter().any(|member| newest_voter(member) as usize >= absent);
         each(up).any(|disk| {
             let me = &s.members[disk];

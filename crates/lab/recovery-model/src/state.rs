@@ -1,7 +1,7 @@
 //! One state of the whole system. Every field is made of bytes, so it is hashed as it lies.
 
 use crate::{
-    disks::{DISKS, INITIAL, Set, each, has},
+    disks::{DISKS, Set, each, has},
     log::{Log, MAX_ENTRIES, Position},
     metadata::{Map, Metadata},
     steps::Twins,
@@ -71,6 +71,8 @@ pub(crate) struct Disk {
     /// One for each disk that may be fenced.
     pub(crate) marks: [Mark; 2],
     pub(crate) parting: Parting,
+    /// The latest boot that it knows of each disk. Only a model that allows two faults counts boots.
+    pub(crate) roll: [u8; DISKS],
 }
 
 impl Disk {
@@ -95,6 +97,8 @@ pub(crate) struct Member {
     pub(crate) votes: Set,
     pub(crate) leads: bool,
     pub(crate) matched: [u8; DISKS],
+    /// Those whose votes or acknowledgements it holds, and of whom it has since heard a later boot.
+    pub(crate) superseded: Set,
     /// Restarted, and still short of answers. It takes no part in Raft, but does answer others.
     pub(crate) silent: bool,
     /// Those who have answered this boot, or have been excused.
@@ -163,7 +167,7 @@ pub(crate) struct State {
     pub(crate) twins: Twins,
     // The rest is known only to the checker.
     /// One for each rollback to come.
-    pub(crate) backups: [Backup; 2],
+    pub(crate) backups: [Backup; 3],
     pub(crate) committed: Log,
     /// For each change in that, the latest boot that every leader knew of when it found it committed.
     pub(crate) boots_at_commits: [u8; MAX_ENTRIES],
@@ -183,9 +187,9 @@ pub(crate) struct State {
 
 impl State {
     /// The state in which the group is bootstrapped.
-    pub(crate) fn bootstrapped(first_leader: usize) -> State {
-        let mut state = State { metadata: Metadata::bootstrapped(), ..State::default() };
-        for member in each(INITIAL) {
+    pub(crate) fn bootstrapped(initial: Set, first_leader: usize) -> State {
+        let mut state = State { metadata: Metadata::bootstrapped(initial), ..State::default() };
+        for member in each(initial) {
             let disk = Disk { has_replica: true, term: BOOTSTRAP_TERM, ..Disk::default() };
             state.members[member] = Member { disk, term: BOOTSTRAP_TERM, ..Member::default() };
         }

@@ -4,7 +4,7 @@ use crate::{
     Action, View, map::shares::shares, outbox::Actions, recovery::Verdict, reviews::changes,
     reviews::scan::Scan, reviews::sweep::Sweeps, view::Facts,
 };
-use quillmark_liveness::LivenessSnapshot;
+use quillmark_liveness::{FrameFilter, LivenessSnapshot};
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, World};
 use quillmark_placement::{DiskState, Map};
 use quillmark_time::TimeOfDay;
@@ -21,6 +21,7 @@ const WARM_UP: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Publisher {
     disk: Disk,
+    frame_filter: Arc<FrameFilter>,
     view: Option<Arc<View>>,
     warm_at: Option<Moment>,
     scan: Scan,
@@ -42,10 +43,11 @@ struct Enforcement {
 }
 
 impl Publisher {
-    pub(crate) fn new(disk: Disk) -> Publisher {
+    pub(crate) fn new(disk: Disk, frame_filter: Arc<FrameFilter>) -> Publisher {
         let (scan, sweeps, enforcing) = Default::default();
         Publisher {
             disk,
+            frame_filter,
             view: None,
             warm_at: None,
             scan,
@@ -126,7 +128,7 @@ impl Publisher {
             marks_seen_at,
         };
         if self.view().is_none_or(|view| view.facts != facts) {
-            self.publish(View::new(self.disk, facts), outbox);
+            self.publish(View::new(self.disk, facts, self.frame_filter.clone()), outbox);
         }
         if let Some(view) = &self.view {
             self.scan.advance(view, now, &mut self.sweeps);

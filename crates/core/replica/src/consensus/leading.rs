@@ -33,6 +33,22 @@ impl Consensus {
         self.with_library(|raft| library::probe(raft, follower).matched = 0);
     }
 
+    /// Counts on nothing that `member` has promised, beyond what is committed. A candidate gives up, since
+    /// the library cannot forget a single vote.
+    #[cold]
+    pub(crate) fn forget_promises_of(&mut self, member: ReplicaId) {
+        let (committed, is_member) =
+            (self.committed(), self.membership().members().any(|it| it == member));
+        if self.is_candidate() {
+            self.stand_down();
+        } else if self.is_leader() && is_member && self.matched(member) > committed {
+            self.with_library(|raft| {
+                let progress = library::probe(raft, member);
+                (progress.matched, progress.next_idx) = (committed, committed + 1);
+            });
+        }
+    }
+
     /// Whether all that `follower` has yet to acknowledge is in memory.
     #[inline]
     pub(crate) fn is_within_reach(&self, follower: ReplicaId) -> bool {

@@ -15,6 +15,7 @@ mod laggard;
 mod leader_transfer;
 mod learners;
 mod pace;
+mod promises;
 mod prune;
 mod readings;
 mod receive;
@@ -45,6 +46,7 @@ use election::Election;
 use followers::Followers;
 use leader_transfer::LeaderTransfer;
 use pace::Pace;
+use promises::Promises;
 use quillmark_ledger::{Adoption, Lease, RoomToSettle};
 use quillmark_model::{
     Body, BootId, Ending, Envelope, LogRecord, LogSummary, Moment, Position, ReadRound, Receipt,
@@ -71,6 +73,7 @@ struct Lasting {
     followers: Followers,
     delegations: Option<Box<Delegations>>,
     leader_transfer: LeaderTransfer,
+    promises: Option<Box<Promises>>,
     pace: Pace,
     stall: Option<Box<Stall>>,
     /// When the move that the map wants may begin.

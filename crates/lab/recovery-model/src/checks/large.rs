@@ -45,6 +45,7 @@ pub fn large_checks() -> Vec<Check> {
         twins::large(),
         relays::large(),
         newcomers::large(),
+        five::large(),
         revival::large(),
         walks(),
     ]

@@ -3,6 +3,7 @@
 //! A control leaves one clause out of the rule, within the same bounds as its check. So it shows
 //! both that the clause is needed, and that those bounds are wide enough to see the difference.
 
+mod five;
 mod large;
 mod newcomers;
 mod partings;
@@ -18,7 +19,7 @@ pub use small::small_checks;
 use crate::{
     Failure, Outcome,
     disks::{A, ALL, B, C, D, E, Set, bit},
-    model::{Model, Variant},
+    model::{ANY, Model, Variant},
     search::search,
     state::State,
     steps::Step,
@@ -38,9 +39,12 @@ const CDE: Set = bit(C) | bit(D) | bit(E);
 /// One write in the bootstrap term, and nothing else. Each check adds what it is about.
 const LEAST: Model = Model {
     terms: 1,
+    initial: ABC,
+    faults: 1,
     first_leader: A,
     writes: 1,
     moves: &[],
+    changes: ANY,
     restarts: 0,
     restartable: ALL,
     rollbacks: &[],
@@ -97,7 +101,8 @@ impl Check {
     }
 
     fn start(&self) -> State {
-        let (model, mut state) = (&self.model, State::bootstrapped(self.model.first_leader));
+        let (model, mut state) =
+            (&self.model, State::bootstrapped(self.model.initial, self.model.first_leader));
         for step in self.opening {
             assert!(step.is_explored(model, &state), "the opening has a step that is not enabled");
             step.take(model, &mut state).expect("the opening is sound");

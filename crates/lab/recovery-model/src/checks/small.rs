@@ -18,6 +18,7 @@ pub fn small_checks() -> Vec<Check> {
         relays::small(),
         newcomers::small(),
         revival::small(),
+        five::small(),
     ]
     .into_iter()
     .flatten()

@@ -96,6 +96,7 @@ impl Election {
             }
         };
         each(voters).for_each(|voter| raft::follow(model, s, voter, term));
+        each(voters).for_each(|voter| raft::hear_promise(model, s, candidate, voter));
         let me = &mut s.members[candidate];
         (me.votes, me.disk.campaigned_on) = (me.votes | voters, me.applied);
         count_votes(model, s, candidate)

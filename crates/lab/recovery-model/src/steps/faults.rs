@@ -4,7 +4,7 @@
 //! is replaced by an earlier state of itself until all members have *recovered* at once: each has
 //! its answers, and its disk has reached their terms and floors. A destroyed
 //! disk is at fault until, besides, the map has dropped it and the others have stored the change
-//! that removed it. One disk is at fault at a time.
+//! that removed it. One disk is at fault at a time among three voters, and two among five.
 
 use super::{Twins, raft};
 use crate::{
@@ -33,7 +33,7 @@ impl Fault {
     pub(super) fn all(model: &Model) -> Vec<Fault> {
         let mut all = Vec::from_iter((!model.twins).then_some(Fault::RollBack));
         all.extend(each(model.restartable & model.disks()).map(Fault::Restart));
-        all.extend(each(model.destructible).map(Fault::Destroy));
+        all.extend(each(model.destructible & model.disks()).map(Fault::Destroy));
         for (nth, disks) in model.rollbacks.iter().enumerate() {
             all.extend(each(disks & model.disks()).map(|disk| Fault::BackUp { disk, nth }));
         }
@@ -41,8 +41,8 @@ impl Fault {
     }
 
     pub(super) fn is_enabled(self, model: &Model, s: &State, up: Set) -> bool {
-        let may_fail =
-            |disk| has(up, disk) && (s.at_fault & !bit(disk) == 0 || model.is(TwoFaults));
+        let faults = model.faults + u32::from(model.is(TwoFaults));
+        let may_fail = |disk| has(up, disk) && (s.at_fault | bit(disk)).count_ones() <= faults;
         match self {
             Fault::Restart(disk) => {
                 s.restarts < model.restarts && has(up, disk) && !s.is_tombstone(disk)
@@ -54,7 +54,7 @@ impl Fault {
                 each(backup.of)
                     .any(|disk| may_fail(disk) && backup.disk != s.members[disk].durable())
             }),
-            Fault::Destroy(disk) => s.destroyed == 0 && may_fail(disk),
+            Fault::Destroy(disk) => s.destroyed.count_ones() < model.faults && may_fail(disk),
         }
     }
 
@@ -99,6 +99,8 @@ pub(super) fn boot(model: &Model, s: &mut State, disk: usize, mut found: Disk) {
         found.last_commit = 0;
     }
     let old = s.members[disk];
+    // Boots are ordered, whatever the disk has forgotten.
+    found.roll[disk] = old.disk.roll[disk] + u8::from(model.faults > 1);
     raft::follow(model, s, disk, old.term);
     let heard = if model.is(OldAnswers) { old.heard } else { 0 };
     let applied = found.known_change();
@@ -134,7 +136,7 @@ fn settle_group(model: &Model, s: &mut State) {
     } else if group & !recovered == 0 {
         let counts_on_destroyed = |disk: usize| {
             let log = s.members[disk].durable().log;
-            Membership::after(&log, log.len(), model.moves).members() & s.destroyed != 0
+            Membership::after(&log, log.len(), model).members() & s.destroyed != 0
         };
         s.at_fault &= if each(group).any(counts_on_destroyed) { s.destroyed } else { 0 };
     }

@@ -6,7 +6,7 @@
 
 use super::{Twins, moves, recovery, twins, verdict};
 use crate::{
-    disks::{ALL, INITIAL, Set, bit, each, has, name, names, pairs},
+    disks::{ALL, Set, bit, each, has, name, names, pairs},
     metadata::Map,
     model::{Model, Variant::*},
     state::{Answer, Mark, State},
@@ -93,10 +93,13 @@ impl Fence {
                 if has(Twins::exited(s), disk) {
                     return;
                 }
-                // Any old copy needs the three oldest members, though a newcomer may lack one of them.
-                let oldest: Set = each(s.map(disk).listed()).take(3).map(bit).sum();
+                // Any old copy needs the oldest members, though a newcomer may lack one of them.
+                let oldest: Set = each(s.map(disk).listed()).take(model.oldest()).map(bit).sum();
                 let may_lack = !has(oldest, disk) && !model.is(NewcomerTellsOne);
-                let is_told = (others & oldest & !bit(disk)).count_ones() > u32::from(may_lack);
+                // So many of those may go back with it, and forget the fence.
+                let may_forget = if model.is(MarkTellsOne) { 0 } else { model.faults - 1 };
+                let is_told =
+                    (others & oldest & !bit(disk)).count_ones() > u32::from(may_lack) + may_forget;
                 let exceptions = if is_told { 0 } else { exceptions };
                 let me = &mut s.members[disk];
                 let carries = !model.is(MarkWithoutAnswer);
@@ -148,7 +151,7 @@ pub(crate) fn valid_mark(
         (s.members[disk].disk.marks[model.mark_slot(absent)], s.metadata.at(version).listed());
     // A replica that came after the fence has never dealt with that disk, and needs no mark.
     let came_after = || fence < s.metadata.arrival(disk) || model.is(NewcomerSkipsAnyFence);
-    if !has(INITIAL, disk) && has(listed, disk) && has(listed, absent) && came_after() {
+    if !has(model.initial, disk) && has(listed, disk) && has(listed, absent) && came_after() {
         return Some(Answer::default());
     }
     let is_same = mark.fence == fence || model.is(AnyFence) && mark.fence != 0;

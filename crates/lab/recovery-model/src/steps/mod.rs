@@ -83,7 +83,7 @@ impl Step {
             Step::Fence(step) => step.is_in_bounds(model, state),
             Step::Raft(step) => step.is_in_bounds(model, state),
             Step::Twin(_) => true,
-            Step::Move(step) => step.is_in_bounds(state),
+            Step::Move(step) => step.is_in_bounds(model, state),
             Step::Recovery(_) | Step::Part(_) | Step::Trust(_) | Step::Fault(_) => true,
         }
     }

@@ -5,7 +5,7 @@
 
 use super::{raft, twins};
 use crate::{
-    disks::{INITIAL, Set, bit, each, has, name, names, pairs},
+    disks::{Set, bit, each, has, name, names, pairs},
     log::Kind,
     membership::Membership,
     metadata::Map,
@@ -37,7 +37,7 @@ impl Move {
         for disk in each(model.disks()) {
             all.extend([Move::LearnMap(disk), Move::Propose(disk), Move::Apply(disk)]);
         }
-        let is_new = |&(_, disk): &(usize, usize)| !has(INITIAL, disk);
+        let is_new = |&(_, disk): &(usize, usize)| !has(model.initial, disk);
         for (leader, newcomer) in pairs(model.disks()).filter(is_new) {
             let lens = 1..=model.writes + 4 * model.moves.len() as u8 + 1;
             all.extend(lens.clone().map(|len| Move::Snapshot { leader, newcomer, len }));
@@ -50,7 +50,10 @@ impl Move {
 
     /// A map is learned only once it can make a difference, which saves many states and hides
     /// nothing: whatever else needs a newer map fetches it in the same step.
-    pub(super) fn is_in_bounds(self, s: &State) -> bool {
+    pub(super) fn is_in_bounds(self, model: &Model, s: &State) -> bool {
+        if let Move::Propose(leader) = self {
+            return s.members[leader].disk.log.changes().count() < model.changes.into();
+        }
         let Move::LearnMap(disk) = self else { return true };
         let me = &s.members[disk];
         me.leads
@@ -132,6 +135,7 @@ impl Move {
                 raft::accept(model, s, newcomer, own_term, &log.prefix(len));
                 let me = &mut s.members[newcomer];
                 (me.disk.has_replica, me.applied) = (true, applied);
+                raft::hear_promise(model, s, leader, newcomer);
                 s.members[leader].matched[newcomer] = len;
             }
             Move::Copy { voter, newcomer, len } => {
@@ -184,7 +188,7 @@ fn next_change(model: &Model, s: &State, leader: usize) -> Option<Kind> {
     }
     let membership = model.membership(me);
     let was_voter = |disk| {
-        has(INITIAL, disk) || disk <= Membership::newest_voter(&me.disk.log, model.moves) as usize
+        has(model.initial, disk) || disk <= Membership::newest_voter(&me.disk.log, model) as usize
     };
     membership.next_step(map.wanted, map.epoch).filter(|kind| match kind {
         Kind::Joint => {

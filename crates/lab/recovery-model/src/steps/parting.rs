@@ -36,7 +36,7 @@ impl Part {
     pub(super) fn take(self, model: &Model, s: &mut State) {
         let Part { disk, absent } = self;
         s.partings += 1;
-        let oldest: Set = each(s.map(disk).listed()).take(3).map(bit).sum();
+        let oldest: Set = each(s.map(disk).listed()).take(model.oldest()).map(bit).sum();
         let settled = if model.is(NewcomerWitnesses) { model.disks() } else { oldest };
         let settled = settled & !if model.is(FencedWitnesses) { 0 } else { s.map(disk).fenced };
         let me = &mut s.members[disk];

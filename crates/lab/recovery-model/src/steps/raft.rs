@@ -2,7 +2,7 @@
 //!
 //! A request and its reply are one step: a late reply is a receiver that has not yet acted on it,
 //! and a late append is a shorter prefix. A leader's `matched` outlives its follower's restart, so
-//! it may count an acknowledgement that has been forgotten.
+//! it may count an acknowledgement that has been forgotten, until [`hear_promise`] drops that.
 
 use super::twins;
 use crate::{
@@ -113,6 +113,7 @@ impl Raft {
             Raft::Append { leader, follower, len } => {
                 let (term, log) = (s.members[leader].term, s.members[leader].disk.log);
                 accept(model, s, follower, term, &log.prefix(len));
+                hear_promise(model, s, leader, follower);
                 s.members[leader].matched[follower] = len;
             }
             Raft::LateAppend { follower, len } => {
@@ -146,6 +147,30 @@ impl Raft {
     }
 }
 
+/// Each frame waits until its receiver has stored its sender's roll of boots.
+pub(super) fn swap_rolls(model: &Model, s: &mut State, one: usize, other: usize) {
+    for (to, from) in [(one, other), (other, one)].into_iter().filter(|_| model.faults > 1) {
+        let told = if model.is(NoRollsInFrames) { bit(from) } else { model.disks() };
+        for disk in each(told) {
+            let (boot, me) = (s.members[from].disk.roll[disk], &mut s.members[to]);
+            if boot > me.disk.roll[disk] {
+                me.disk.roll[disk] = boot;
+                me.superseded |= bit(disk) & (me.votes | those(|it| me.matched[it] > 0));
+            }
+        }
+    }
+}
+
+/// Before `disk` counts a vote or an acknowledgement of `sender`, it drops those of superseded boots.
+pub(super) fn hear_promise(model: &Model, s: &mut State, disk: usize, sender: usize) {
+    swap_rolls(model, s, disk, sender);
+    let me = &mut s.members[disk];
+    for gone in each(std::mem::take(&mut me.superseded)).filter(|_| !model.is(OldBootsCount)) {
+        me.matched[gone] = 0;
+        me.votes &= if model.is(OldVotesCount) { !0 } else { !bit(gone) };
+    }
+}
+
 /// Whether the leader's commit index would make the follower apply an entry of another leader.
 fn misreads_commit(s: &State, leader: usize, follower: usize) -> bool {
     let commit = s.committed.prefix(s.members[leader].matched[follower].min(s.committed.len()));
@@ -161,7 +186,7 @@ pub(super) fn propose(model: &Model, s: &mut State, leader: usize, epoch: u8, ki
     // A restarted leader is what keeps the others from electing without an entry that it committed
     // on its followers alone. In joint consensus one side may elect without it, so it syncs first.
     let log = &me.disk.log;
-    let is_joint = |index| Membership::after(log, index, model.moves).outgoing != 0;
+    let is_joint = |index| Membership::after(log, index, model).outgoing != 0;
     let syncs_first = (is_joint(me.applied) || is_joint(log.len())) && !model.is(JointSendsEarly);
     me.unsynced = if model.unsynced_leaders && !syncs_first { me.unsynced + 1 } else { 0 };
 }
@@ -174,7 +199,7 @@ pub(super) fn follow(model: &Model, s: &mut State, disk: usize, term: u8) {
         s.in_flight = InFlight { from: disk as u8, to, term: me.term, log: me.disk.log };
     }
     (me.term, me.disk.term, me.unsynced) = (term, term, 0);
-    (me.leads, me.votes, me.matched) = (false, 0, [0; DISKS]);
+    (me.leads, me.votes, me.matched, me.superseded) = (false, 0, [0; DISKS], 0);
 }
 
 /// Has `follower` store `log`, from the leader of `term`, unless it holds all that already.

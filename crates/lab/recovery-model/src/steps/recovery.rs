@@ -1,7 +1,7 @@
 //! What a restarted member learns from the others, from the metadata group and from the operator.
 //! `verdict.rs` decides when that is enough.
 
-use super::{moves, parting};
+use super::{moves, parting, raft};
 use crate::{
     disks::{A, D, Set, bit, each, has, name, pairs},
     log::Position,
@@ -131,6 +131,7 @@ fn ask(
         moves::adopt_map(model, s, responder, s.members[requester].disk.map);
     }
     meet(model, s, requester, responder);
+    raft::swap_rolls(model, s, requester, responder);
     let answer = answer(model, s, requester, responder);
     s.members[requester].heard |= bit(responder);
     s.members[requester].excused &= !bit(responder);
@@ -152,7 +153,7 @@ fn answer(model: &Model, s: &State, requester: usize, responder: usize) -> Answe
         // A parked replica reports the term on its disk, though it may have been told of a higher.
         term: unless(NoTermFloor, me.disk.term),
         floor: unless(NoLogFloor, floor(model, s, responder)),
-        newest_voter: unless(NoNewestVoter, Membership::newest_voter(&me.disk.log, model.moves)),
+        newest_voter: unless(NoNewestVoter, Membership::newest_voter(&me.disk.log, model)),
         voted_out: may_be_dropped(model, s, requester, responder) && !model.is(NoVotedOut),
     }
 }
@@ -180,7 +181,7 @@ fn may_be_dropped(model: &Model, s: &State, requester: usize, responder: usize) 
             committed.epoch >= s.metadata.at(s.metadata.arrival(requester)).epoch;
         return has_had_requester && !has(committed.members(), requester);
     }
-    let last = Membership::after(&me.disk.log, me.disk.log.len(), model.moves);
+    let last = Membership::after(&me.disk.log, me.disk.log.len(), model);
     !has(committed.members() | last.members(), requester)
         && (last.epoch > epoch || last.epoch == epoch && last.sealed)
 }

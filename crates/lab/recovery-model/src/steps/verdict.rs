@@ -14,10 +14,10 @@ pub(super) fn awaited(model: &Model, s: &State, disk: usize) -> Set {
     if !me.silent || !has(listed & !me.unborn, disk) {
         return 0;
     }
-    // The three oldest were the voters when the last move ended. A younger one matters only if it
+    // The three oldest, or five, were the voters when the last move ended. A younger one matters only if it
     // has been made a voter, and then a majority of the voters before it have that in their logs.
-    let oldest: Set = each(listed).take(3).map(bit).sum();
-    let own = Membership::newest_voter(&me.disk.log, model.moves);
+    let oldest: Set = each(listed).take(model.oldest()).map(bit).sum();
+    let own = Membership::newest_voter(&me.disk.log, model);
     let own = if model.is(OwnLogIgnored) { 0 } else { own };
     let newest_voter = me.answers.iter().map(|answer| answer.newest_voter).fold(own, u8::max);
     let voters = oldest | listed & those(|other| other <= newest_voter as usize);
@@ -26,8 +26,8 @@ pub(super) fn awaited(model: &Model, s: &State, disk: usize) -> Set {
     // One that was never a voter has promised nothing, and any majority can tell it so.
     let may_lack_one =
         !has(voters, disk) && (me.excused & voters == 0 || model.is(MissingAndExcused));
-    let is_enough =
-        may_lack_one && missing.count_ones() == 1 || model.is(OneAnswer) && me.heard != 0;
+    let is_enough = (may_lack_one || model.is(AllButOne)) && missing.count_ones() == 1
+        || model.is(OneAnswer) && me.heard != 0;
     if is_enough { 0 } else { missing }
 }
 

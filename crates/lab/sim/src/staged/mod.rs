@@ -10,6 +10,7 @@ mod empty_voters;
 mod entries;
 mod feed;
 mod fences;
+mod five_voters;
 mod forgetting;
 mod ghosts;
 mod leaders;
