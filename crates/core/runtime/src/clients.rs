@@ -6,7 +6,10 @@ use quillmark_ledger::{Load, refuse_if_restored};
 use quillmark_model::{GroupId, METADATA_GROUP, World};
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 use quillmark_replica::{Input, redirect};
-use quillmark_transactions::{Event as Managed, is_for_manager, standing::Unbegun};
+use quillmark_transactions::{
+    Event as Managed, is_for_manager,
+    standing::{Unbegun, addressee},
+};
 
 /// Queueing a request is cheap whatever its size. The work is paced when it is proposed.
 const REQUEST_COST: u32 = 256;
@@ -20,7 +23,7 @@ pub fn submit<I: Io>(
 ) {
     let view = io.view();
     let is_here = |group| view.as_deref().is_some_and(|view| view.own_replica(group).is_some());
-    let (mut refused, mut candidates) = (Vec::new(), Vec::new());
+    let (mut refused, mut candidates, mut addressed) = (Vec::new(), Vec::new(), Vec::new());
     let for_replicas = requests.into_iter().filter_map(|(group, request, ticket)| {
         if request.restore_epoch != 0 {
             if !may_restore(io, group) {
@@ -43,9 +46,7 @@ pub fn submit<I: Io>(
             return Some((group, request, ticket));
         }
         match ticket {
-            _ if let Some(answer) = payments::answer_as_neighbour(io, group, &request) => {
-                refused.push((ticket, answer));
-            }
+            _ if addressee(group).is_some() => addressed.push((group, request, ticket)),
             _ if !is_here(group) => return Some((group, request, ticket)),
             Waiter::Client(mut ticket) if may_be_payment(io, group, &request) => {
                 I::leave_untimed(&mut ticket);
@@ -56,6 +57,9 @@ pub fn submit<I: Io>(
         None
     });
     submit_to_replicas(io, for_replicas);
+    for (address, step, waiter) in addressed {
+        payments::take_addressed(io, address, &step, waiter);
+    }
     if !candidates.is_empty() {
         payments::take(io, candidates);
     }

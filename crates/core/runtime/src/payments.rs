@@ -1,9 +1,14 @@
 //! Where payments under standing prepares are begun and ended: on whichever thread has their requests or their replies.
 
-use crate::{Io, Waiter, clients::submit_to_replicas, peers::send, time};
+use crate::{
+    Io, Waiter,
+    clients::{reply, submit_to_replicas},
+    peers::send,
+    time,
+};
 use quillmark_control::View;
 use quillmark_ledger::{Answer, Step};
-use quillmark_model::{Body, BootId, Envelope, GroupId, Moment, NodeId, ReplicaId, Urgency, World};
+use quillmark_model::{Body, Envelope, GroupId, Moment, NodeId, ReplicaId, Urgency, World};
 use quillmark_proto::{Reply, Request};
 use quillmark_transactions::{
     Event, Token,
@@ -11,18 +16,34 @@ use quillmark_transactions::{
         Context, Holder, Neighbour, Output, Paying, Policy, Process, Unbegun, address_of, addressee,
     },
 };
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, MutexGuard},
+};
 
 /// A node's two parts in standing prepares that its threads share. `T` is whatever it takes to answer a client.
 #[allow(missing_docs)]
 pub struct Payments<T> {
     pub holder: Holder<T>,
     neighbour: Neighbour,
+    askers: Mutex<Askers<T>>,
+}
+
+/// Whoever waits for the holder's answer, by a number of its own.
+struct Askers<T> {
+    last: u64,
+    waiting: BTreeMap<u64, Waiter<T>>,
 }
 
 impl<T> Payments<T> {
     /// `name` must differ from that of every other process, so draw it at random.
     pub fn new(name: u64, policy: Policy) -> Payments<T> {
-        Payments { holder: Holder::new(name, policy), neighbour: Neighbour::default() }
+        let askers = Mutex::new(Askers { last: 0, waiting: BTreeMap::new() });
+        Payments { holder: Holder::new(name, policy), neighbour: Neighbour::default(), askers }
+    }
+
+    fn askers(&self) -> MutexGuard<'_, Askers<T>> {
+        self.askers.lock().expect("a panic ends the process")
     }
 }
 
@@ -77,21 +98,39 @@ pub(crate) fn checked_for_vacancy(
     (node == view.node() && view.own_replica(group).is_some()).then_some(group)
 }
 
-/// Answers any other step that is addressed to a node, and not to a `group`.
-pub(crate) fn answer_as_neighbour(io: &impl Io, group: GroupId, step: &Request) -> Option<Reply> {
-    addressee(group)?;
-    let is_meant = |boot: BootId| {
-        boot == io.boot() && io.view().is_some_and(|it| address_of(it.node()) == group)
-    };
-    let payers = match (Step::of(step), io.payments()) {
+/// Takes any other step that has a node's `address`.
+pub(crate) fn take_addressed<I: Io>(
+    io: &I,
+    address: GroupId,
+    step: &Request,
+    waiter: Waiter<I::Ticket>,
+) {
+    let is_here = io.view().is_some_and(|it| address_of(it.node()) == address);
+    let answer = match (Step::of(step), io.payments().filter(|_| is_here)) {
         (Some(Step::ListPayers { holder, neighbour, terms }), Some(payments))
-            if is_meant(neighbour) =>
+            if neighbour == io.boot() =>
         {
-            payments.neighbour.list(holder, terms, &io.budget().clock)
+            let payers = payments.neighbour.list(holder, terms, &io.budget().clock);
+            payers.map_or(Answer::Absent, Answer::Payers)
         }
-        _ => None,
+        (Some(Step::AskHolder { holder, id, pause }), Some(payments)) if holder == io.boot() => {
+            let mut askers = payments.askers();
+            askers.last += 1;
+            let asker = askers.last;
+            askers.waiting.insert(asker, waiter);
+            drop(askers);
+            return carry_out(
+                io,
+                with_context(io, |it| payments.holder.ask(asker, (id, pause), it)),
+            );
+        }
+        (Some(Step::Resume { id, pause, mark }), Some(payments)) => {
+            carry_out(io, with_context(io, |it| payments.holder.resume((id, pause), mark, it)));
+            Answer::Ended
+        }
+        _ => Answer::Absent,
     };
-    Some(payers.map_or(Answer::Absent, Answer::Payers).at(0))
+    reply(io, [(waiter, answer.at(0))]);
 }
 
 fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {
@@ -115,7 +154,11 @@ fn neighbour_after(view: &View, last: NodeId) -> Option<Process> {
 }
 
 fn carry_out<I: Io>(io: &I, output: Output<I::Ticket>) {
-    let Output { proposals, declined, replies, announcement, needs_upkeep, .. } = output;
+    let Output { proposals, declined, replies, announcement, answers, needs_upkeep, .. } = output;
+    for (asker, answer) in answers {
+        let waiter = io.payments().and_then(|it| it.askers().waiting.remove(&asker));
+        reply(io, waiter.map(|it| (it, answer)));
+    }
     if !replies.is_empty() {
         io.reply(replies);
     }

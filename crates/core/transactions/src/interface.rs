@@ -171,6 +171,7 @@ pub(crate) fn accounts_of(step: &Step) -> Vec<Bytes> {
         Step::Look { legs, .. } | Step::LookAgain { legs, .. } => {
             legs.legs.iter().map(|leg| leg.account.clone()).collect()
         }
+        Step::Survey(account) => vec![account.clone()],
         Step::Open(prepare, _) => vec![prepare.payee.account.clone()],
         _ => step.work().iter().flat_map(|it| it.legs()).map(|it| it.1.account.clone()).collect(),
     }

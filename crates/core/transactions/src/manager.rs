@@ -13,12 +13,12 @@ use crate::{
     jobs::{Job, Jobs, Weight},
     paces::Paces,
     results::Results,
-    standing,
+    standing::{self, Read, Readers},
     tasks::{Coordination, Inquiry, Standing, Task, Tracing},
     watches::{Found, Watches},
     windows::{Arrival, Windows},
 };
-use quillmark_ledger::{Answer, Attempt, Role, Step};
+use quillmark_ledger::{Answer, Attempt, Role, Step, is_plain_read};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, reply::Outcome};
 use std::time::Duration;
@@ -51,6 +51,7 @@ struct Desk<T> {
     watches: Watches,
     confirmations: Confirmations,
     standing: standing::Watches,
+    readers: Readers<T>,
 }
 
 impl<T> Manager<T> {
@@ -69,6 +70,7 @@ impl<T> Manager<T> {
             watches,
             confirmations,
             standing,
+            readers: Readers::new(name),
         };
         Manager { last_owner: 0, paces: Paces::default(), patience: LATE_AFTER, desk }
     }
@@ -90,8 +92,11 @@ impl<T> Manager<T> {
         let turn = &mut Turn { outside, actions, last_owner, paces, patience, may_wait };
         for event in events {
             desk.handle(event, turn);
+            desk.follow_readers(turn);
             desk.fill_room(turn);
         }
+        desk.readers.ring(turn);
+        desk.follow_readers(turn);
         while let Some(group) = desk.gates.timers.take_due(outside.now) {
             for passage in desk.gates.tend(group, desk.blocked_for(group, outside.now), turn) {
                 desk.leave_replica(passage, Refusal::held(true).into(), turn);
@@ -103,8 +108,13 @@ impl<T> Manager<T> {
         desk.windows.ring(turn);
         desk.fill_room(turn);
         let others = [desk.gates.looks.fill_room(turn), desk.jobs.timer(outside.now)];
-        let timers =
-            [&desk.gates.timers, &desk.watches.timers, &desk.windows.timers, &desk.standing.timers];
+        let timers = [
+            &desk.gates.timers,
+            &desk.watches.timers,
+            &desk.windows.timers,
+            &desk.standing.timers,
+            &desk.readers.timers,
+        ];
         timers.into_iter().map(|it| it.next()).chain(others).flatten().min()
     }
 
@@ -126,13 +136,14 @@ impl<T> Manager<T> {
 
     /// Whether it holds nothing at all.
     pub fn is_idle(&self) -> bool {
-        let Desk { jobs, windows, results, gates, watches, standing, .. } = &self.desk;
+        let Desk { jobs, windows, results, gates, watches, standing, readers, .. } = &self.desk;
         jobs.is_idle()
             && results.is_idle()
             && windows.is_idle()
             && gates.is_idle()
             && watches.is_idle()
             && standing.is_idle()
+            && readers.is_idle()
     }
 }
 
@@ -143,15 +154,15 @@ impl<T> Desk<T> {
                 let since = turn.outside.now;
                 self.take(Arrival { group, request, ticket, since, repeat: None }, turn)
             }
-            Event::Held { group, request, ticket } => {
-                let passage =
-                    Passage::new(group, request, None, Asker::Outside(Caller::new(ticket)));
-                self.leave_replica(passage, Refusal::held(false).into(), turn);
+            Event::Held { group, request, ticket } if self.may_pause_for(group, &request, turn) => {
+                self.readers.take(Read { group, request, ticket, rounds: 0 }, turn);
             }
+            Event::Held { group, request, ticket } => self.hold(group, request, ticket, turn),
             Event::Reply { token, reply } => {
                 turn.outside.clock.hear(reply.time);
                 match self.gates.take(token) {
                     Some(passage) => self.leave_replica(passage, reply, turn),
+                    None if self.readers.awaits(token) => self.readers.hear(token, reply, turn),
                     None => self.hear(token, reply, turn),
                 }
             }
@@ -161,8 +172,31 @@ impl<T> Desk<T> {
                 }
                 self.watches.note(group, unfinished, time, turn.outside.now);
                 self.standing.note(group, unfinished.standing_from, turn.outside.now);
+                self.readers.note_progress(group, unfinished, turn);
             }
             Event::Wake => {}
+        }
+    }
+
+    fn hold(&mut self, group: GroupId, request: Request, ticket: T, turn: &mut Turn<'_, T>) {
+        let passage = Passage::new(group, request, None, Asker::Outside(Caller::new(ticket)));
+        self.leave_replica(passage, Refusal::held(false).into(), turn);
+    }
+
+    /// Whether a pause could serve a request that is held. It is in vain if the prepares are stuck, or must end anyway.
+    fn may_pause_for(&self, group: GroupId, request: &Request, turn: &Turn<'_, T>) -> bool {
+        is_plain_read(request)
+            && self.standing.has_prepares(group)
+            && self.blocked_for(group, turn.outside.now).is_zero()
+            && !self.gates.needs_end(group)
+    }
+
+    fn follow_readers(&mut self, turn: &mut Turn<'_, T>) {
+        for (group, account) in std::mem::take(&mut self.readers.bars) {
+            self.gates.bar(group, account, turn);
+        }
+        for Read { group, request, ticket, .. } in std::mem::take(&mut self.readers.given_up) {
+            self.hold(group, request, ticket, turn);
         }
     }
 

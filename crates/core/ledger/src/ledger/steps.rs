@@ -107,6 +107,27 @@ impl Records for Ledger<'_> {
         self.outcome()
     }
 
+    fn read_without<'a>(
+        &mut self,
+        request: &Request,
+        later: impl Iterator<Item = (&'a [u8], i64)>,
+        time: u64,
+    ) -> Reply {
+        let (start, account) = (self.savepoint(), Account::new(&request.account));
+        for (key, sum) in later.filter(|it| it.1 != 0) {
+            let debit = OpRef::Add { key, delta: sum.saturating_neg(), floor: None };
+            let ending =
+                self.run_operations((account, decided_at(time)), [debit].into_iter(), None);
+            self.demand((ending == Ending::Changed).then_some(()));
+        }
+        let tally = std::mem::take(&mut self.summary.tally);
+        let present = std::mem::replace(&mut self.summary.time, time);
+        let reply = self.read(request);
+        (self.summary.tally, self.summary.time) = (tally, present);
+        self.roll_back(start);
+        reply
+    }
+
     fn read_changes(&mut self, stretch: &Stretch) -> Reply {
         let times = (self.summary.final_through(), self.summary.extent.last_change);
         let excerpt = stretch.read(times, &self.overlay);

@@ -3,7 +3,7 @@
 use crate::{
     Answer, Collection, Credit, Expiry, Oversized, Payee, Promotion, Stretch, Trace, Traced, Work,
 };
-use quillmark_proto::{Leg, Reply, limits::ID_BYTES, reply::Outcome};
+use quillmark_proto::{Leg, Reply, Request, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.
 pub(crate) trait Records {
@@ -14,6 +14,14 @@ pub(crate) trait Records {
 
     /// What would come of a leg, whatever locks there are. It changes nothing.
     fn try_leg(&mut self, leg: &Leg) -> Outcome;
+
+    /// Answers a plain read as of `time`, whatever locks there are, as if some keys had not had these `later` credits.
+    fn read_without<'a>(
+        &mut self,
+        request: &Request,
+        later: impl Iterator<Item = (&'a [u8], i64)>,
+        time: u64,
+    ) -> Reply;
 
     fn read_changes(&mut self, stretch: &Stretch) -> Reply;
 

@@ -26,13 +26,13 @@ pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub(crate) use revival::note_revival;
 pub use standing::{
-    CREDIT_LIMIT, Credit, Demand, Deposit, Payee, PayerGroups, Payment, PrepareId,
-    STANDING_TERM_NANOS, StandingPrepare, Terms,
+    CREDIT_LIMIT, Credit, Credited, Demand, Deposit, Mark, Payee, PayerGroups, Payment, PrepareId,
+    STANDING_TERM_NANOS, StandingPrepare, Survey, Terms,
 };
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Verdict, Work};
 
 use crate::{Errand, Oversized};
-use quillmark_proto::{Refusal, Reply, refusal::Reason};
+use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 
 /// Runs a step of an entry, at the time that `books` has just given it.
 pub(crate) fn run(
@@ -88,10 +88,21 @@ pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Repl
             queries::search(through, from, tally, books).at(books.time())
         }
         Some(Step::ListStanding) => standing::list(tally, books),
+        Some(Step::Survey(account)) => standing::reads::survey(&account, tally, books),
+        Some(Step::ReadAtMark { request, mark, stamp }) if is_plain_read(&request) => {
+            standing::reads::read_at_mark(&request, (mark, stamp), tally, books)
+        }
         Some(Step::Trace(trace)) => queries::trace(trace, tally, books).at(books.time()),
         Some(Step::Errand(Errand::Read(stretch))) => books.read_changes(&stretch),
         _ => malformed(),
     }
+}
+
+/// Whether a request only reads the keys of one account, as they are now.
+pub fn is_plain_read(request: &Request) -> bool {
+    let is_special =
+        |op: &Op| matches!(op.kind, Some(Kind::Step(_) | Kind::Statement(_) | Kind::Transact(_)));
+    !request.writes() && !request.ops.iter().any(is_special)
 }
 
 fn malformed() -> Reply {

@@ -11,10 +11,12 @@
 mod credits;
 mod payer_groups;
 pub(super) mod payment;
+pub(super) mod reads;
 
 pub use credits::{CREDIT_LIMIT, Credit, Payee};
 pub use payer_groups::PayerGroups;
 pub use payment::Payment;
+pub use reads::{Credited, Mark, Survey};
 
 use super::{
     Answer, Attempt, Books, Records, Tally, Work, locks::Claim, prepare::objection, records::Slot,
@@ -64,6 +66,7 @@ pub struct Terms {
     pub is_sealed: bool,
     /// Whether the group held it at a revival, and so may have lost some of its payers' groups.
     pub is_inherited: bool,
+    pub credited: Credited,
 }
 
 /// All of a prepare's credits in the span `(after, through]`. It may be repeated, and may overlap another.
@@ -73,12 +76,14 @@ pub struct Deposit {
     pub id: PrepareId,
     pub after: u64,
     pub through: u64,
-    /// No payment under it that has been answered so far has a later time.
+    /// The group's time is raised to this.
     pub clock: u64,
     /// Whether it has no later credits, and so ends.
     pub is_last: bool,
     /// Further groups for its payers. They are added unless it is sealed.
     pub payers: Option<PayerGroups>,
+    /// That of its holder's last pause, unless the group is known to have passed it.
+    pub mark: Option<Mark>,
     /// Encoded [`Credit`]s, one after another.
     pub credits: Bytes,
 }
@@ -88,7 +93,7 @@ pub struct Deposit {
 pub enum Demand {
     /// Nothing.
     None,
-    /// The next deposit at once, since a statement waits.
+    /// The next deposit at once, since a statement or a debit waits.
     Hurry,
     /// An end, since some request needs the key to itself.
     End,
@@ -169,7 +174,8 @@ pub(super) fn open(
     claims.into_iter().for_each(|claim| claim.take(work.rank(), books));
     Slot::read::<StandingPrepare>(key_of(asked.id), false, books).0.set(Some(asked), books);
     let (through, expiry) = (time - 1, time.saturating_add(STANDING_TERM_NANOS));
-    let terms = Terms { id: asked.id, through, expiry, is_sealed: false, is_inherited: false };
+    let (is_sealed, is_inherited, credited) = Default::default();
+    let terms = Terms { id: asked.id, through, expiry, is_sealed, is_inherited, credited };
     list.all.push(terms);
     list.write(tally, books);
     Answer::Standing(terms, Demand::None)
@@ -200,6 +206,7 @@ pub(super) fn deposit(deposit: &Deposit, tally: &mut Tally, books: &mut impl Boo
         books.drop_those_made(&prepare.payee.account, &mut credits);
     }
     books.credit(&prepare.payee, &credits);
+    terms.count(&credits, deposit.through, deposit.mark);
     terms.through = terms.through.max(deposit.through);
     tally.has_released = true;
     if deposit.is_last {

@@ -1,8 +1,8 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
 use super::{
-    Commit, Demand, Deposit, Encoded, Payment, PrepareId, StandingPrepare, Terms, encoded,
-    records::encode,
+    Commit, Demand, Deposit, Encoded, Mark, Payment, PrepareId, StandingPrepare, Survey, Terms,
+    encoded, records::encode,
 };
 use crate::{Collection, Errand, Trace, Traced};
 use bytes::Bytes;
@@ -137,6 +137,20 @@ pub enum Step {
     ListPayers { holder: (NodeId, BootId), neighbour: BootId, terms: Terms },
     /// Asks a node whether its replica of this group has no copy. If so, it answers [`Answer::Ended`]. This never reaches the ledger either.
     CheckVacancy(GroupId),
+    /// Reads which standing prepares an account has.
+    Survey(Bytes),
+    /// Asks the `holder` of one for its ledger time. With a `pause`, it first stops its payments under that prepare,
+    /// and waits for those that are under way. This never reaches the ledger.
+    AskHolder { holder: BootId, id: PrepareId, pause: Option<u64> },
+    /// Lets it go on. If it has been paused ever since it answered with that time, it deposits the mark. Nor does this.
+    Resume { id: PrepareId, pause: u64, mark: Option<(u64, Mark)> },
+    /// A client's plain read, as of a mark.
+    ReadAtMark {
+        #[serde(with = "encoded")]
+        request: Request,
+        mark: Mark,
+        stamp: u64,
+    },
 }
 
 /// A group's version and time, as a read has found them.
@@ -175,6 +189,8 @@ pub enum Answer {
     Credits(Bytes, Option<Collection>),
     /// No other group has, or will ever have, a credit that the prepare has yet to deposit.
     Payers(Vec<GroupId>),
+    /// What a survey has found.
+    Survey(Survey),
 }
 
 /// An intent or a decision that should have ended by now.
@@ -241,7 +257,9 @@ impl Step {
         let (class, room) = match self {
             Step::Trace(_) | Step::LookAgain { .. } => (step_class::READS, 0),
             Step::ListStanding | Step::ListPayers { .. } => (step_class::READS, 0),
-            Step::CheckVacancy(_) => (step_class::READS, 0),
+            Step::CheckVacancy(_) | Step::Survey(_) => (step_class::READS, 0),
+            Step::AskHolder { .. } | Step::Resume { .. } => (step_class::READS, 0),
+            Step::ReadAtMark { .. } => (step_class::READS, 0),
             Step::Open(..) => (step_class::JOINS, 0),
             Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
                 (step_class::JOINS, work.room())

@@ -31,6 +31,8 @@ const MOST_HELD: usize = 128;
 const MOST_BEHIND: usize = 1024;
 /// A held request is tried this often without news, since it may have to go to another leader.
 const POLL: Duration = Duration::from_millis(100);
+/// A debit that escrow does not cover waits this long for deposits, before the standing prepares are ended for it.
+const DEPOSITS_PATIENCE: Duration = Duration::from_millis(15);
 /// Each try at a write is an entry. So it rests for this part of the time that it has waited.
 const REST_DIVISOR: u32 = 8;
 
@@ -42,6 +44,8 @@ pub(super) struct Gate<T> {
     /// How many of them each shutting is for, and the number of the present or the last one.
     waiters: BTreeMap<u64, usize>,
     shutting: u64,
+    /// How many of them want an account, and are no transactions. No deposit helps those.
+    plain_waiters: usize,
     /// When the transactions among them were born.
     births: Vec<u64>,
     /// Those for whom it is shut to all writes, but for the transactions that were born before them.
@@ -78,6 +82,7 @@ impl<T> Default for Gate<T> {
             wanted: BTreeMap::new(),
             waiters: BTreeMap::new(),
             shutting: 0,
+            plain_waiters: 0,
             births: Vec::new(),
             readers: BTreeMap::new(),
             looks: Vec::new(),
@@ -137,6 +142,7 @@ impl<T> Gate<T> {
             passage.shutting = self.shutting + 1;
             *self.waiters.entry(passage.shutting).or_default() += 1;
             self.births.extend(passage.born);
+            self.plain_waiters += usize::from(passage.is_plain());
             passage.accounts.iter().for_each(|it| *self.wanted.entry(it.clone()).or_default() += 1);
         }
         let waited = now - *passage.since.get_or_insert(now);
@@ -157,6 +163,7 @@ impl<T> Gate<T> {
         }
         let left = self.waiters.remove(&passage.shutting).expect("it was counted") - 1;
         self.waiters.extend((left > 0).then_some((passage.shutting, left)));
+        self.plain_waiters -= usize::from(passage.is_plain());
         self.births.retain(|&it| Some(it) != passage.born);
         for account in &passage.accounts {
             let left = self.wanted.remove(account).expect("it was counted") - 1;
@@ -211,16 +218,24 @@ impl<T> Gate<T> {
     }
 
     /// What its requests need from the standing prepares of `account`. In a blocked group, nothing would help.
-    pub(super) fn demand(&self, account: &Bytes, blocked_for: Duration) -> Demand {
+    pub(super) fn demand(&self, account: &Bytes, blocked_for: Duration, now: Moment) -> Demand {
         let is_wanted = self.wanted.contains_key(account) || !self.readers.is_empty();
         // Statements want no account.
         let has_statement = self.waiters.values().sum::<usize>() > self.wanted.values().sum();
         match self.shut {
             _ if is_blocked(self.commit, blocked_for) => Demand::None,
-            Some(_) if is_wanted => Demand::End,
-            _ if has_statement => Demand::Hurry,
+            Some((since, _))
+                if is_wanted && (self.needs_end() || now - since >= DEPOSITS_PATIENCE) =>
+            {
+                Demand::End
+            }
+            _ if has_statement || self.wanted.contains_key(account) => Demand::Hurry,
             _ => Demand::None,
         }
+    }
+
+    pub(super) fn needs_end(&self) -> bool {
+        self.plain_waiters > 0 || !self.readers.is_empty()
     }
 
     pub(super) fn has_waiters(&self) -> bool {

@@ -15,6 +15,7 @@ use crate::{
     interface::{Action, LONGEST_STEP, Token, Turn},
     timers::Timers,
 };
+use bytes::Bytes;
 use gate::Gate;
 use looks::Looks;
 use quillmark_ledger::{Answer, Attempt, Demand};
@@ -36,8 +37,17 @@ pub(crate) struct Gates<T> {
     running_in: FxHashMap<GroupId, u32>,
     /// Only groups with a recent conflict have one.
     gates: BTreeMap<GroupId, Gate<T>>,
+    /// Those in which a [round of strict reads](crate::standing) is under way.
+    bars: BTreeMap<GroupId, Bar<T>>,
     pub(crate) timers: Timers,
     pub(crate) looks: Looks<T>,
+}
+
+/// Keeps the transactions that were born after a time from one account.
+struct Bar<T> {
+    account: Bytes,
+    since: u64,
+    behind: Vec<Passage<T>>,
 }
 
 impl<T> Default for Gates<T> {
@@ -46,6 +56,7 @@ impl<T> Default for Gates<T> {
             running: FxHashMap::default(),
             running_in: FxHashMap::default(),
             gates: BTreeMap::new(),
+            bars: BTreeMap::new(),
             timers: Timers::default(),
             looks: Looks::default(),
         }
@@ -65,6 +76,12 @@ impl<T> Gates<T> {
 
     pub(crate) fn enter(&mut self, passage: Passage<T>, turn: &mut Turn<'_, T>) {
         let (group, may_shut) = (passage.group, passage.reader.is_some());
+        if let Some(bar) = self.bars.get_mut(&group)
+            && passage.born > Some(bar.since)
+            && passage.accounts.contains(&bar.account)
+        {
+            return bar.behind.push(Passage { is_perishable: false, ..passage });
+        }
         if !may_shut && !self.gates.contains_key(&group) {
             return self.submit(passage, turn);
         }
@@ -75,6 +92,20 @@ impl<T> Gates<T> {
         if may_shut {
             self.timers.set(group, turn.outside.now);
         }
+    }
+
+    /// Lets in the transactions that have been kept from some account of `group`, and keeps later ones from this `account`.
+    pub(crate) fn bar(&mut self, group: GroupId, account: Option<Bytes>, turn: &mut Turn<'_, T>) {
+        for passage in self.bars.remove(&group).into_iter().flat_map(|it| it.behind) {
+            self.enter(passage, turn);
+        }
+        let new = account.map(|account| Bar { account, since: turn.ledger_time(), behind: vec![] });
+        self.bars.extend(new.map(|it| (group, it)));
+    }
+
+    /// Whether some request in `group` waits for standing prepares to end.
+    pub(crate) fn needs_end(&self, group: GroupId) -> bool {
+        self.gates.get(&group).is_some_and(Gate::needs_end)
     }
 
     /// The request that `token` was given to, if it is one of these.
@@ -154,7 +185,7 @@ impl<T> Gates<T> {
         let (group, account) = (passage.group, &passage.request.account);
         let demand = match self.gates.get(&group) {
             _ if (turn.outside.lacks_room)(group, account) => Demand::End,
-            Some(gate) => gate.demand(account, blocked_for),
+            Some(gate) => gate.demand(account, blocked_for, turn.outside.now),
             None => Demand::None,
         };
         Answer::Standing(terms, demand).at(reply.time)

@@ -94,6 +94,11 @@ impl<T> Passage<T> {
         }
     }
 
+    /// Whether it wants some account, and begins no transaction.
+    pub(super) fn is_plain(&self) -> bool {
+        self.born.is_none() && !self.accounts.is_empty()
+    }
+
     /// One that was held until its deadline is told of the intent, and not that it came too late.
     pub(crate) fn explain(&self, reply: Reply, unix_micros: u64) -> Reply {
         let is_late = |it: &Refusal| {

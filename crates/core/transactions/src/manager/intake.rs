@@ -110,7 +110,13 @@ impl<T> Desk<T> {
                 Task::Reading(reading)
             }
             Some(Kind::Statement(it)) => {
-                Task::Stating(Stating::begin((group, request, it, ticket), owner, turn))
+                let has_prepares = self.standing.has_prepares(group);
+                Task::Stating(Stating::begin(
+                    (group, request, it, ticket),
+                    has_prepares,
+                    owner,
+                    turn,
+                ))
             }
             _ => unreachable!("no other kind is a task"),
         };

@@ -1,7 +1,7 @@
 //! One standing prepare, as its holder keeps it.
 
-use super::{Process, TERM, owed::Owed};
-use quillmark_ledger::{CREDIT_LIMIT, Deposit, Payee, PayerGroups, PrepareId, Terms};
+use super::{Process, TERM, owed::Owed, pause::Pause};
+use quillmark_ledger::{CREDIT_LIMIT, Deposit, Mark, Payee, PayerGroups, PrepareId, Terms};
 use quillmark_model::{GroupId, Moment};
 use std::collections::VecDeque;
 
@@ -17,8 +17,8 @@ pub(super) struct Held {
     /// The group has its credits up to this time. Until it has voted, that is when it was asked.
     pub(super) through: u64,
     pub(super) expiry: u64,
-    /// The group's time in its last answer, and when that came.
-    answered: (u64, Moment),
+    /// When the group's last answer came.
+    answered_at: Moment,
     /// Those that the group is known to have, and those that the present call brings it.
     payers: PayerGroups,
     offered_payers: Option<PayerGroups>,
@@ -26,6 +26,15 @@ pub(super) struct Held {
     spent: i64,
     /// When each payment that has been begun was born, ascending, and whether it has ended.
     under_way: VecDeque<(u64, bool)>,
+    /// How many of them have gone to their payers' groups, and have not ended.
+    pub(super) proposed: u32,
+    pub(super) pause: Option<Pause>,
+    /// The name of the last one that has ended.
+    pub(super) last_pause: u64,
+    /// Its mark, until the group has passed that.
+    pub(super) mark: Option<Mark>,
+    /// A request waits for its deposits to pass this time.
+    pub(super) awaited_through: u64,
     pub(super) owed: Owed,
     /// How many payments have been begun in this period.
     pub(super) uses: u32,
@@ -71,11 +80,16 @@ impl Held {
             phase: Phase::Opening { is_awaited },
             through: time,
             expiry: 0,
-            answered: (0, now),
+            answered_at: now,
             payers: PayerGroups::default(),
             offered_payers: None,
             spent: 0,
             under_way: VecDeque::new(),
+            proposed: 0,
+            pause: None,
+            last_pause: 0,
+            mark: None,
+            awaited_through: 0,
             owed: Owed::default(),
             uses: 0,
             due: Some(now),
@@ -95,7 +109,7 @@ impl Held {
             Phase::Opening { is_awaited: true } => Readiness::Soon,
             Phase::Opening { .. } | Phase::Ending => Readiness::No,
             // Ledger time may stand still. A group that has lost this prepare must not be paid for long.
-            _ if now - self.answered.1 >= TERM => Readiness::No,
+            _ if now - self.answered_at >= TERM => Readiness::No,
             _ if !self.payers.contains(payer, groups) => Readiness::No,
             _ if *amount > CREDIT_LIMIT - self.spent => Readiness::No,
             _ if self.owed.bytes() < MOST_OWED_BYTES => Readiness::Ready,
@@ -121,6 +135,17 @@ impl Held {
         self.is_drained()
     }
 
+    /// Must go with [`Held::end_payment`], if that payment was proposed. Returns whether a pause has waited for it.
+    pub(super) fn end_proposal(&mut self) -> bool {
+        self.proposed -= 1;
+        self.proposed == 0 && self.pause.is_some()
+    }
+
+    /// Whether some request waits for its next deposit.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.mark.is_some() || self.through < self.awaited_through
+    }
+
     pub(super) fn is_drained(&self) -> bool {
         self.phase == Phase::Ending && self.under_way.is_empty()
     }
@@ -137,24 +162,34 @@ impl Held {
 
     /// The next deposit, given a new ledger `time` and the groups that this node pays in.
     ///
-    /// Its span ends before the time of the group's last answer. So a statement that sees `through` pass some time
-    /// knows that this deposit was made after that, and that the group has heard of all payments answered by then.
+    /// The payments that a pause has kept back were born before its mark, but are dated after it.
     pub(super) fn deposit(&mut self, time: u64, payers: &PayerGroups) -> Deposit {
-        let before = self.oldest_payment().unwrap_or(time).min(self.answered.0);
+        let before = self.oldest_payment().unwrap_or(time);
         let (after, is_drained) = (self.through, self.is_drained());
-        let wanted = if is_drained { time } else { before.saturating_sub(1) }.max(after);
+        let wanted = if is_drained { time } else { before.saturating_sub(1) };
+        let wanted = wanted.max(after).max(self.mark.map_or(0, |it| it.time));
         let (credits, through) = self.owed.encode(after, wanted);
         self.is_behind = through < wanted;
         self.offered_payers = None;
         let lacks_payers = self.phase == Phase::Open && !self.payers.covers(payers);
         let payers = lacks_payers.then(|| self.offer(payers));
         let is_last = is_drained && !self.is_behind;
-        Deposit { id: self.id, after, through, clock: time, is_last, payers, credits }
+        Deposit {
+            id: self.id,
+            after,
+            through,
+            clock: time,
+            is_last,
+            payers,
+            mark: self.mark,
+            credits,
+        }
     }
 
-    /// Takes in the group's answer, which has this `time`.
-    pub(super) fn hear(&mut self, terms: Terms, time: u64, now: Moment) {
-        (self.through, self.expiry, self.answered) = (terms.through, terms.expiry, (time, now));
+    /// Takes in the group's answer.
+    pub(super) fn hear(&mut self, terms: Terms, now: Moment) {
+        (self.through, self.expiry, self.answered_at) = (terms.through, terms.expiry, now);
+        self.mark.take_if(|it| it.time <= terms.through);
         self.owed.forget_through(terms.through);
         if let Some(payers) = self.offered_payers.take().filter(|_| !terms.is_sealed) {
             self.payers = payers;

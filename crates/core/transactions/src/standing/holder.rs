@@ -56,6 +56,8 @@ pub struct Output<T> {
     pub announcement: Option<(NodeId, Announcement)>,
     /// Each is like an [`Action::Call`](crate::Action::Call). Only [`Holder::tend`] makes any, and takes their replies.
     pub calls: Vec<(GroupId, Request, Token)>,
+    /// The replies to [`Holder::ask`].
+    pub answers: Vec<(u64, Reply)>,
     /// Whether [`Holder::tend`] is due now.
     pub needs_upkeep: bool,
 }
@@ -76,13 +78,16 @@ pub(super) struct State<T> {
     /// The payments that wait for a prepare, and since when.
     pub(super) waiting: Vec<(Unbegun<T>, Credits, Moment)>,
     pub(super) announcer: Announcer<T>,
+    /// The payments that have been begun and announced, and wait for a pause to end.
+    pub(super) kept: Vec<Paying<T>>,
     pub(super) upkeep: Upkeep,
 }
 
 impl<T> Default for Output<T> {
     fn default() -> Self {
-        let (proposals, declined, replies, announcement, calls, needs_upkeep) = Default::default();
-        Output { proposals, declined, replies, announcement, calls, needs_upkeep }
+        let (proposals, declined, replies, announcement, calls) = Default::default();
+        let (answers, needs_upkeep) = Default::default();
+        Output { proposals, declined, replies, announcement, calls, answers, needs_upkeep }
     }
 }
 
@@ -102,6 +107,7 @@ impl<T> Holder<T> {
             payers,
             waiting,
             announcer,
+            kept: Vec::new(),
             upkeep,
         };
         Holder(Mutex::new(state))
@@ -131,7 +137,10 @@ impl<T> Holder<T> {
         clock: &LedgerClock,
     ) -> Output<T> {
         clock.hear(time);
-        Output { proposals: self.lock().announcer.hear(from, serial), ..Output::default() }
+        let (mut output, mut state) = (Output::default(), self.lock());
+        let announced = state.announcer.hear(from, serial);
+        state.propose(announced, &mut output);
+        output
     }
 
     /// Takes what their payers' groups have made of some payments.
@@ -198,7 +207,7 @@ impl<T> State<T> {
             Some(to) if !begun.is_empty() => {
                 output.announcement = Some((to.0, self.announcer.announce(to, begun, context.now)));
             }
-            _ => output.proposals.append(&mut begun),
+            _ => self.propose(begun, output),
         }
     }
 
@@ -285,7 +294,11 @@ impl<T> State<T> {
             return true;
         }
         self.committed += u64::from(Payment::has_committed(reply));
-        self.end_at(paying, Payment::has_committed(reply).then_some(reply.time))
+        let mut is_due = false;
+        for (id, _) in paying.credits() {
+            self.prepares.entry(id).and_modify(|it| is_due |= it.end_proposal());
+        }
+        self.end_at(paying, Payment::has_committed(reply).then_some(reply.time)) || is_due
     }
 
     /// The same for one that has committed at this `time`, or never will.

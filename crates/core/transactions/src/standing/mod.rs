@@ -4,7 +4,8 @@
 //! |---|---|---|
 //! | [`Holder`] | The payer's leader | Opens prepares for busy accounts, begins and ends payments, and deposits their credits |
 //! | [`Neighbour`] | Another node | Remembers in which groups a holder has lately paid |
-//! | `Watches` | The credited group's leader | Finds the prepares whose holders have fallen silent |
+//! | `Readers` | The credited group's leader | Pauses the holders for strict reads |
+//! | `Watches` | The same | Finds the prepares whose holders have fallen silent |
 //! | `Recovery` | The same | Seals such a prepare, collects its credits and deposits them |
 //!
 //! No timer bears on safety here either. A prepare may be recovered at any time, by any number of nodes at once.
@@ -15,7 +16,9 @@ mod held;
 mod holder;
 mod neighbour;
 mod owed;
+mod pause;
 mod paying;
+mod readers;
 mod recovery;
 mod upkeep;
 mod watches;
@@ -23,6 +26,7 @@ mod watches;
 pub use holder::{Context, Holder, Output};
 pub use neighbour::{Neighbour, address_of, addressee};
 pub use paying::{Paying, Unbegun};
+pub(crate) use readers::{Read, Readers};
 pub(crate) use watches::Watches;
 
 use quillmark_ledger::STANDING_TERM_NANOS;
@@ -45,7 +49,7 @@ pub struct Policy {
     pub period: Duration,
     /// How often credits are deposited, unless a request waits for them.
     pub interval: Duration,
-    /// How long a payment waits for a prepare that is being renewed, or for the neighbour.
+    /// How long a payment waits for a prepare that is being renewed, for the neighbour, or in a pause.
     pub patience: Duration,
     /// Without a neighbour, each recovery is a sweep.
     pub has_neighbour: bool,

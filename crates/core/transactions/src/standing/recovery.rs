@@ -182,7 +182,8 @@ impl Recovery {
         let Terms { id, through: after, expiry, .. } = *terms;
         let (credits, through) = self.owed.encode(after, expiry.max(after));
         let (clock, is_last) = (expiry, through >= expiry);
-        let deposit = Deposit { id, after, through, clock, is_last, payers: None, credits };
+        let (payers, mark) = (None, None);
+        let deposit = Deposit { id, after, through, clock, is_last, payers, mark, credits };
         turn.call(self.group, &Step::Deposit(deposit), Token { owner: self.owner, part: 0 });
         *is_sent = true;
     }

@@ -64,11 +64,12 @@ impl<T> Holder<T> {
             context.clock.hear(reply.time);
             match state.upkeep.questions.remove(&token.owner).expect("each call has one reply") {
                 Question::Open(id) => state.hear_vote(id, &reply, context),
-                Question::Deposit(id) => state.hear_receipt(id, &reply, context),
+                Question::Deposit(id) => state.hear_receipt(id, &reply, context, &mut output),
                 Question::Inquiry(inquiry) => state.hear_payer(inquiry, &reply, context.now),
             }
         }
         state.watch_neighbour(context, &mut output);
+        state.tend_pauses(context, &mut output);
         let waiting = mem::take(&mut state.waiting);
         state.begin_all(waiting, context, &mut output);
         state.send_what_is_due(context, &mut output);
@@ -84,7 +85,7 @@ impl<T> State<T> {
         held.due = Some(self.policy.next_deposit(context));
         let answer = Answer::of(reply);
         if let Some(Answer::Standing(terms, _)) = answer {
-            held.hear(terms, reply.time, context.now);
+            held.hear(terms, context.now);
             if held.phase != Phase::Ending && !terms.is_sealed {
                 return held.phase = Phase::Open;
             }
@@ -96,12 +97,19 @@ impl<T> State<T> {
         self.retire(id, false, context);
     }
 
-    fn hear_receipt(&mut self, id: PrepareId, reply: &Reply, context: &Context<'_>) {
+    fn hear_receipt(
+        &mut self,
+        id: PrepareId,
+        reply: &Reply,
+        context: &Context<'_>,
+        output: &mut Output<T>,
+    ) {
         let held = self.prepares.get_mut(&id).expect("only an answer ends it");
         match Answer::of(reply) {
             Some(Answer::Standing(terms, demand)) if terms.through >= held.through => {
-                held.hear(terms, reply.time, context.now);
-                let is_urgent = demand == Demand::Hurry || held.is_behind || held.is_drained();
+                held.hear(terms, context.now);
+                let is_wanted = demand == Demand::Hurry || held.is_awaited();
+                let is_urgent = is_wanted || held.is_behind || held.is_drained();
                 held.due =
                     Some(if is_urgent { context.now } else { self.policy.next_deposit(context) });
                 if demand == Demand::End || terms.is_sealed || held.is_half_spent() {
@@ -111,7 +119,7 @@ impl<T> State<T> {
             // It has ended. Or a revival has lost deposits, which only a recovery can make up for.
             Some(_) => {
                 self.retire(id, false, context);
-                self.prepares.remove(&id);
+                self.forget(id, output);
             }
             None => held.due = Some(context.now + RETRY_AFTER),
         }
@@ -128,7 +136,7 @@ impl<T> State<T> {
                 inquiry.step = next;
                 self.upkeep.inquiries.push((inquiry, now));
             }
-            None => _ = held.end_payment(inquiry.born),
+            None => _ = (held.end_payment(inquiry.born), held.end_proposal()),
         }
     }
 
@@ -176,7 +184,8 @@ impl<T> State<T> {
         for held in prepares.values_mut() {
             // A request may be waiting for the last deposit, so that goes as soon as it can.
             let is_last = held.due.is_some() && held.is_drained() && !held.has_sent_last;
-            if !is_last && held.due.is_none_or(|at| at > context.now) {
+            // A span must not pass the mark before that is known.
+            if held.pause.is_some() || !is_last && held.due.is_none_or(|at| at > context.now) {
                 continue;
             }
             let (id, time) = (held.id, (context.next_time)());
@@ -221,7 +230,8 @@ impl<T> State<T> {
         let is_idle =
             self.prepares.is_empty() && self.waiting.is_empty() && self.announcer.is_idle();
         let inspection = (!is_idle).then(|| now + self.policy.patience / 3);
-        let deposits = self.prepares.values().filter_map(|it| it.due);
+        let deposits =
+            self.prepares.values().filter_map(|it| it.pause.as_ref().map(|it| it.until).or(it.due));
         deposits.chain(self.upkeep.inquiries.iter().map(|it| it.1)).chain(inspection).min()
     }
 }

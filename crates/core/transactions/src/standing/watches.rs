@@ -50,6 +50,11 @@ impl Watches {
         self.groups.is_empty() && self.listings.is_empty()
     }
 
+    /// Whether the group is known to have standing prepares.
+    pub(crate) fn has_prepares(&self, group: GroupId) -> bool {
+        self.groups.contains_key(&group)
+    }
+
     pub(crate) fn recoveries(&self) -> usize {
         self.recoveries.len()
     }

@@ -2,14 +2,16 @@
 //!
 //! A time beyond the group's own takes an entry first. If the time is left to the node, it must cover every
 //! write that has been answered. Such a write may still be an intent here, whose time is not known. So the
-//! intents that are there must end, and only then is the group's time taken.
+//! intents that are there must end, and only then is the group's time taken. Or it may be a payment under a standing
+//! prepare, whose credit has not come. Its holder's time is beyond that, so each holder is asked.
 
 use super::Standing;
 use crate::{
     Caller,
-    interface::{Action, Token, Turn, request_for},
+    interface::{Action, LATE_AFTER, Token, Turn, request_for},
+    standing::address_of,
 };
-use quillmark_ledger::Step;
+use quillmark_ledger::{Answer, Step, Survey};
 use quillmark_model::GroupId;
 use quillmark_proto::{
     Refusal, Reply, Request, Statement, limits::check_time, op::Kind, refusal::Reason,
@@ -22,8 +24,12 @@ pub(crate) struct Stating<T> {
     statement: Statement,
     ticket: Option<T>,
     awaited: Awaited,
+    /// Present once all holders have been heard. No payment that was answered before it came has a later time.
+    holders_time: Option<u64>,
     /// Whether the intents that it found have ended.
     has_drained: bool,
+    /// The time that it is to end at. It is 0 while that is left open.
+    through: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -31,6 +37,13 @@ enum Awaited {
     /// The statement, if it can be given at once.
     Try,
     Entry,
+    Survey,
+    /// So many have yet to answer. It has the group's time, and the greatest of theirs unless one has failed.
+    Holders {
+        left: usize,
+        time: u64,
+        latest: Option<u64>,
+    },
     Draining,
     /// The statement, however long that takes.
     Answer,
@@ -39,12 +52,28 @@ enum Awaited {
 impl<T> Stating<T> {
     pub(crate) fn begin(
         (group, request, statement, ticket): (GroupId, Request, Statement, T),
+        has_prepares: bool,
         owner: u64,
         turn: &mut Turn<'_, T>,
     ) -> Stating<T> {
         let (ticket, awaited) = (Some(ticket), Awaited::Try);
-        let mut it = Stating { group, request, statement, ticket, awaited, has_drained: false };
-        it.try_at_once(Token { owner, part: 0 }, turn);
+        let (holders_time, has_drained, through) = (None, false, statement.through);
+        let mut it = Stating {
+            group,
+            request,
+            statement,
+            ticket,
+            awaited,
+            holders_time,
+            has_drained,
+            through,
+        };
+        let token = Token { owner, part: 0 };
+        _ = if has_prepares && through == 0 {
+            it.survey(token, turn)
+        } else {
+            it.try_at_once(token, turn)
+        };
         it
     }
 
@@ -56,7 +85,15 @@ impl<T> Stating<T> {
                 let message = "that time is ahead of the leader's ledger time".into();
                 Refusal { message, ..Refusal::busy(10_000) }.into()
             }
-            (Awaited::Try, _) if reply.is_held() => return self.wait(reply.time),
+            (Awaited::Try, _) if reply.is_held() => return self.wait(reply.time, token, turn),
+            (Awaited::Survey, None) if let Some(Answer::Survey(it)) = Answer::of(&reply) => {
+                return self.ask_holders(it, reply.time, token, turn);
+            }
+            (Awaited::Holders { left, time, latest }, _) => {
+                let is_told = Answer::of(&reply) == Some(Answer::Ended);
+                let latest = latest.filter(|_| is_told).map(|it| it.max(reply.time));
+                return self.await_holders((left - 1, time, latest), token, turn);
+            }
             (awaited @ (Awaited::Entry | Awaited::Draining), None) => {
                 self.has_drained |= matches!(awaited, Awaited::Draining);
                 return self.try_at_once(token, turn);
@@ -65,6 +102,7 @@ impl<T> Stating<T> {
             (_, Some(_)) => Reply { time: 0, ..reply },
             // The group's only entries came before its leader knew the time, and no caller may name such a one.
             (_, None) if is_undated && check_time(turn.ledger_time()).is_ok() => {
+                self.through = 0;
                 return self.await_entry();
             }
             (_, None) if is_undated && turn.outside.present.is_none() => {
@@ -79,7 +117,16 @@ impl<T> Stating<T> {
 
     fn try_at_once(&mut self, token: Token, turn: &mut Turn<'_, T>) -> Standing {
         self.awaited = Awaited::Try;
-        let request = self.asking_for(self.statement.clone());
+        self.submit(self.asking_for_all(), token, turn)
+    }
+
+    fn survey(&mut self, token: Token, turn: &mut Turn<'_, T>) -> Standing {
+        let ops = request_for(&Step::Survey(self.request.account.clone())).ops;
+        self.awaited = Awaited::Survey;
+        self.submit(Request { ops, ..self.request.clone() }, token, turn)
+    }
+
+    fn submit(&self, request: Request, token: Token, turn: &mut Turn<'_, T>) -> Standing {
         turn.actions.push(Action::Submit {
             group: self.group,
             request,
@@ -89,19 +136,60 @@ impl<T> Stating<T> {
         Standing::Waiting
     }
 
+    /// The survey was made at this `time` of the group.
+    fn ask_holders(
+        &mut self,
+        survey: Survey,
+        time: u64,
+        token: Token,
+        turn: &mut Turn<'_, T>,
+    ) -> Standing {
+        self.has_drained |= !survey.has_intents;
+        for &(id, (node, holder)) in &survey.holders {
+            let step = Step::AskHolder { holder, id, pause: None };
+            turn.call_for(LATE_AFTER, address_of(node), &step, token);
+        }
+        self.await_holders((survey.holders.len(), time, Some(0)), token, turn)
+    }
+
+    fn await_holders(
+        &mut self,
+        (left, time, latest): (usize, u64, Option<u64>),
+        token: Token,
+        turn: &mut Turn<'_, T>,
+    ) -> Standing {
+        if left > 0 {
+            self.awaited = Awaited::Holders { left, time, latest };
+            return Standing::Waiting;
+        }
+        self.holders_time = latest;
+        match latest {
+            // The prepare of one that is gone must be recovered first.
+            None => self.drain(time),
+            Some(_) if self.statement.after > time => self.try_at_once(token, turn),
+            Some(_) => self.wait(time, token, turn),
+        }
+    }
+
     /// The group could not answer, and its own time was `time`.
-    fn wait(&mut self, time: u64) -> Standing {
-        let Statement { after, through, .. } = &self.statement;
-        let (awaited, request) = if *after.max(through) > time {
+    fn wait(&mut self, time: u64, token: Token, turn: &mut Turn<'_, T>) -> Standing {
+        if self.through == 0 && self.statement.after <= time {
+            let Some(holders_time) = self.holders_time else { return self.survey(token, turn) };
+            if !self.has_drained {
+                return self.drain(time);
+            }
+            self.through = time.max(holders_time);
+        }
+        if self.statement.after.max(self.through) > time {
             return self.await_entry();
-        } else if *through == 0 && !self.has_drained {
-            (Awaited::Draining, self.asking_for(Statement { through: time, ..<_>::default() }))
-        } else {
-            let through = if *through == 0 { time } else { *through };
-            (Awaited::Answer, self.asking_for(Statement { through, ..self.statement.clone() }))
-        };
-        self.awaited = awaited;
-        Standing::Asking(request)
+        }
+        self.awaited = Awaited::Answer;
+        Standing::Asking(self.asking_for_all())
+    }
+
+    fn drain(&mut self, time: u64) -> Standing {
+        self.awaited = Awaited::Draining;
+        Standing::Asking(self.asking_for(Statement { through: time, ..<_>::default() }))
     }
 
     /// Any entry brings the group's time up to the leader's.
@@ -109,6 +197,10 @@ impl<T> Stating<T> {
         let ops = request_for(&Step::Forget(Vec::new())).ops;
         self.awaited = Awaited::Entry;
         Standing::Asking(Request { ops, request_id: <_>::default(), ..self.request.clone() })
+    }
+
+    fn asking_for_all(&self) -> Request {
+        self.asking_for(Statement { through: self.through, ..self.statement.clone() })
     }
 
     fn asking_for(&self, statement: Statement) -> Request {

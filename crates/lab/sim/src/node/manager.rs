@@ -140,8 +140,13 @@ impl Simulation {
     }
 
     fn end_call(&mut self, node: NodeId, id: CallId, reply: Reply) {
-        if let Some(StepCall { token, .. }) = self.payments.calls.remove(&id) {
+        if let Some(StepCall { token, step, .. }) = self.payments.calls.remove(&id) {
             trace!(self, "call {id} ends: {:?} {:?}", Answer::of(&reply), reply.refusal());
+            if let Some(quillmark_ledger::Step::Resume { mark: Some(_), .. }) =
+                quillmark_ledger::Step::of(&step)
+            {
+                self.counts.note("standing: pauses for a read");
+            }
             match Answer::of(&reply) {
                 Some(Answer::Traced(Traced::Found(_))) => {
                     self.counts.note("recover: commits traced")

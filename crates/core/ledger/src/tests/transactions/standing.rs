@@ -40,7 +40,16 @@ fn deposit((after, through): (u64, u64), times: &[u64], is_last: bool) -> Step {
         Credit { time, id, amount: 1, accounts: 2, memo: b"" }.encode(&mut credits);
     }
     let (clock, credits) = (through, credits.into());
-    Step::Deposit(Deposit { id: ID, after, through, clock, is_last, payers: None, credits })
+    Step::Deposit(Deposit {
+        id: ID,
+        after,
+        through,
+        clock,
+        is_last,
+        payers: None,
+        mark: None,
+        credits,
+    })
 }
 
 fn payment(number: u64, expiry: u64) -> Step {

@@ -1,6 +1,7 @@
 //! Payments under standing prepares, and their recovery. The shop is in group 0.
 
 mod failures;
+mod reads;
 mod revivals;
 
 use super::{GROUPS, market, on, transfer};
@@ -118,8 +119,8 @@ fn a_payment_to_a_busy_account_is_one_entry_and_its_credits_share_others() {
 fn whatever_conflicts_with_standing_prepares_is_answered_amid_a_sale_and_costs_no_payment() {
     let statement = Statement { limit: 5, keys: vec!["balance".into()], ..Statement::default() };
     for (leg, ends_them) in [
-        (on(0, Op::get("balance")), true),
-        (on(0, Op::scan("", "", 0)), true),
+        (on(0, Op::get("balance")), false),
+        (on(0, Op::scan("", "", 0)), false),
         (on(0, Op::add("balance", 0, None)), true),
         (transfer(0, 1, 1_000_000, Some(0)), true),
         (whole((0..GROUPS).map(|group| on(group, Op::get("balance"))).collect(), ""), true),
