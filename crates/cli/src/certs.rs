@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use quillmark_config::ClusterFile;
-use quillmark_tls::{Authority, Permission, Revoked, Role};
+use quillmark_tls::{Authority, Permission, Prefix, Revoked, Role};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -34,6 +34,9 @@ pub(crate) struct Arguments {
     /// Let that application also open accounts and change their rules
     #[arg(long, conflicts_with_all = ["nodes", "cluster", "operator", "revoke", "read_only"])]
     set_rules: bool,
+    /// Let that application use only the accounts whose names begin with this, such as `acme/`
+    #[arg(long, conflicts_with_all = ["nodes", "cluster", "operator", "revoke"])]
+    prefix: Option<String>,
     /// Make an admin's certificate for one person, in CERTDIR/NAME
     #[arg(long, value_name = "NAME", group = "task")]
     operator: Option<String>,
@@ -50,6 +53,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         application,
         read_only,
         set_rules,
+        prefix,
         operator,
         revoke,
     } = arguments;
@@ -76,7 +80,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             (_, true) => Permission::SetRules,
             _ => Permission::Write,
         };
-        let folder = Authority::open(&directory)?.issue_to(&name, role, permission)?;
+        let authority = Authority::open(&directory)?;
+        let folder = match prefix {
+            Some(prefix) => authority.issue_to_tenant(&name, &Prefix::new(prefix)?, permission)?,
+            None => authority.issue_to(&name, role, permission)?,
+        };
         println!("Give {} to {name}, who passes it as `--tls`.", folder.display());
         return Ok(());
     }

@@ -25,6 +25,15 @@ impl Request {
         self.ops.iter().any(Op::writes)
     }
 
+    /// Its own account, and then those of its legs.
+    pub fn accounts(&self) -> impl Iterator<Item = &[u8]> {
+        let legs = self.ops.iter().flat_map(|op| match &op.kind {
+            Some(Kind::Transact(it)) => &it.legs[..],
+            _ => &[],
+        });
+        std::iter::once(&self.account[..]).chain(legs.map(|leg| &leg.account[..]))
+    }
+
     /// Whether `account` is its own, or that of one of its legs.
     pub fn names(&self, account: &[u8]) -> bool {
         match &self.ops[..] {

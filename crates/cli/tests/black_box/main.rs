@@ -113,6 +113,7 @@ mod stops;
 mod stranded;
 mod stuck_file;
 mod surrender;
+mod tenants;
 mod transaction_faults;
 mod transactions;
 mod transfers;

@@ -5,7 +5,9 @@
 /// The least role that may make a call. Each includes those before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Access {
-    Anyone,
+    /// Even a certificate with a prefix may. Its handler must show and change no account outside that.
+    Tenant,
+    Client,
     /// Its handler checks this, and tells the audit log what was asked.
     Admin,
     /// Without TLS anyone passes for a node, so the handler must not take the message on trust.
@@ -17,9 +19,9 @@ impl Access {
     pub(crate) fn of(method: &str) -> Option<Access> {
         Some(match method {
             "Ledger/Execute" | "Ledger/Pipeline" | "Cluster/GetMap" | "Cluster/GetStatus"
-            | "Admin/Inspect" | "Admin/GetCensus" | "Admin/GetHealth" | "Admin/GetFigures"
-            | "Admin/ListSlow" | "Admin/GetRetention" | "Accounts/List" | "Archive/ReadGroups"
-            | "Changes/Now" | "Changes/Follow" => Access::Anyone,
+            | "Archive/ReadGroups" | "Changes/Now" | "Changes/Follow" => Access::Tenant,
+            "Admin/Inspect" | "Admin/GetCensus" | "Admin/GetHealth" | "Admin/GetFigures"
+            | "Admin/ListSlow" | "Admin/GetRetention" | "Accounts/List" => Access::Client,
             "Cluster/Move"
             | "Admin/NoteBackup"
             | "Admin/Init"

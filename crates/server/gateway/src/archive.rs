@@ -1,4 +1,4 @@
-//! The `Accounts` and `Archive` services. Any caller may read, as any may read an account.
+//! The `Accounts` and `Archive` services. A caller may read through them every account that it may read by name.
 
 use crate::{Backend, Pieces, admin::AdminService, connection::caller::Caller, node_calls::Relays};
 use futures::StreamExt;
@@ -103,8 +103,10 @@ impl<B: Backend> Archive for AdminService<B> {
         if time > self.backend.ledger_time() && time > self.timekeeper.time_for_cut().await?.time {
             return Err(Status::out_of_range(format!("the time {time} is yet to come")));
         }
-        let pieces = self.backend.read_groups(call.into_inner(), place.room())?;
-        Ok(Response::new(place.relay(pieces)))
+        let (caller, mut request) = (Caller::of(&call).clone(), call.into_inner());
+        caller.confine_read(&mut request)?;
+        let pieces = self.backend.read_groups(request, place.room())?;
+        Ok(Response::new(place.relay(caller.confine_pieces(pieces))))
     }
 
     async fn relay_groups(

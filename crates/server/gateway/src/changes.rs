@@ -47,7 +47,8 @@ impl<B: Backend> Changes for AdminService<B> {
         &self,
         call: Request<FollowRequest>,
     ) -> Result<Response<ChangeBatches>, Status> {
-        let (owner, request) = (Caller::of(&call).owner(), call.into_inner());
+        let (caller, request) = (Caller::of(&call).clone(), call.into_inner());
+        let owner = caller.owner();
         check_time(request.through).map_err(invalid)?;
         if let Some(Start::After(after)) = request.start {
             check_span(after, request.through).map_err(invalid)?;
@@ -66,7 +67,7 @@ impl<B: Backend> Changes for AdminService<B> {
             let (lease, bytes) = (pool.lease(owner, &token), pool.limit().min(bytes as u64));
             lease.try_take_turn(bytes, Instant::now(), TURN).then(|| Box::new(lease) as _)
         });
-        let batches = self.backend.follow(request, room)?;
+        let batches = caller.confine_feed(self.backend.follow(request, room)?);
         let status = Status::unavailable("this stream had to give way to another consumer's");
         Ok(Response::new(until_evicted(batches, (), evicted, status)))
     }

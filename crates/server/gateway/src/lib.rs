@@ -27,6 +27,7 @@ mod replies;
 mod requests;
 mod shared;
 mod strangers;
+mod tenancy;
 
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};

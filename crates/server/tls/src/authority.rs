@@ -1,7 +1,7 @@
 //! Makes certificates.
 
 use crate::{
-    Error, Holder, Permission, Role, SERVER_NAME,
+    Error, Holder, Permission, Prefix, Role, SERVER_NAME,
     files::{
         AUTHORITY, REVOKED, certificate_path, key_path, read, read_certificates, read_pem, sync,
     },
@@ -106,7 +106,28 @@ impl Authority {
         role: Role,
         permission: Permission,
     ) -> Result<PathBuf, Error> {
-        let (names, folder) = (Holder::dns_names(name, permission)?, self.directory.join(name));
+        self.issue_in_folder(name, role, role.dns_name(), permission)
+    }
+
+    /// The same, for an application that may use only the accounts whose names begin with `prefix`.
+    pub fn issue_to_tenant(
+        &self,
+        name: &str,
+        prefix: &Prefix,
+        permission: Permission,
+    ) -> Result<PathBuf, Error> {
+        self.issue_in_folder(name, Role::Client, prefix.dns_name(), permission)
+    }
+
+    fn issue_in_folder(
+        &self,
+        name: &str,
+        role: Role,
+        name_of_role: String,
+        permission: Permission,
+    ) -> Result<PathBuf, Error> {
+        let (mut names, folder) = (Holder::dns_names(name, permission)?, self.directory.join(name));
+        names.push(name_of_role);
         // No node could start with a folder in the list's place.
         if name == REVOKED {
             return Err(Error::ReservedName);
@@ -130,7 +151,7 @@ impl Authority {
     }
 
     fn issue_until(&self, role: Role, expiry: OffsetDateTime) -> Result<(), Error> {
-        self.sign(&self.directory, role, Vec::new(), expiry)
+        self.sign(&self.directory, role, vec![role.dns_name()], expiry)
     }
 
     fn sign(
@@ -140,7 +161,6 @@ impl Authority {
         mut names: Vec<String>,
         expiry: OffsetDateTime,
     ) -> Result<(), Error> {
-        names.push(role.dns_name());
         let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if let Role::Node(_) = role {
             names.push(SERVER_NAME.to_owned());

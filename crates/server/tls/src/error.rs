@@ -1,6 +1,6 @@
 //! Why certificates could not be made or used.
 
-use crate::Role;
+use crate::{Role, prefix::MAX_PREFIX_BYTES};
 use std::{
     io,
     path::{Path, PathBuf},
@@ -32,6 +32,8 @@ pub enum Error {
     NoHolder(PathBuf),
     #[error("a name must be 1 to 63 lower-case letters, digits and hyphens, which {0:?} is not")]
     Name(String),
+    #[error("a prefix must have 1 to {MAX_PREFIX_BYTES} bytes, and this one has {0}")]
+    PrefixLength(usize),
     #[error("`revoked` is the list of revoked certificates; choose another name")]
     ReservedName,
     #[error(

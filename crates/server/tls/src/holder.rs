@@ -1,7 +1,7 @@
 //! Who holds a certificate, beyond its role.
 
 use crate::{
-    Error, Role,
+    Error, Prefix, Role,
     expiry::expiry,
     fingerprint::{aliases, fingerprint},
     role::DOMAIN,
@@ -45,6 +45,8 @@ pub struct Holder {
     pub name: Option<String>,
     /// What it may do to accounts.
     pub permission: Permission,
+    /// If it is a tenant's, what the names of the only accounts that it may use begin with.
+    pub prefix: Option<Prefix>,
     /// The certificate's SHA-256, in hexadecimal.
     pub fingerprint: String,
     /// The other fingerprints that the same certificate can have.
@@ -69,6 +71,7 @@ impl Holder {
                 .into_iter()
                 .find(|it| labels().any(|label| Some(label) == it.label()))
                 .unwrap_or(Permission::Write),
+            prefix: certificate.valid_dns_names().find_map(Prefix::from_dns_name),
             fingerprint: fingerprint(&chain[0]),
             aliases: aliases(&chain[0]),
             chain: chain.iter().map(|it| it.clone().into_owned()).collect(),

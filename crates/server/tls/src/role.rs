@@ -3,6 +3,7 @@
 //! The role is a DNS name in the certificate. That way the ordinary check of a server's name is
 //! also the check of its role, in any TLS library.
 
+use crate::Prefix;
 use quillmark_model::NodeId;
 use rustls::pki_types::{CertificateDer, ServerName};
 use std::fmt;
@@ -38,6 +39,7 @@ impl Role {
         match name.strip_suffix(DOMAIN)? {
             "admin" => Some(Role::Admin),
             "client" => Some(Role::Client),
+            _ if Prefix::from_dns_name(name).is_some() => Some(Role::Client),
             other => other.strip_prefix("node-")?.parse().ok().map(Role::Node),
         }
     }

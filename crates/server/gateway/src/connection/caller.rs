@@ -45,10 +45,11 @@ impl Caller {
     }
 
     pub(crate) fn access(&self) -> Access {
-        match self.holder.as_ref().map(|holder| holder.role) {
-            Some(Role::Client) => Access::Anyone,
-            Some(Role::Admin) => Access::Admin,
-            Some(Role::Node(_)) | None => Access::Node,
+        match self.holder.as_deref() {
+            Some(Holder { prefix: Some(_), .. }) => Access::Tenant,
+            Some(Holder { role: Role::Client, .. }) => Access::Client,
+            Some(Holder { role: Role::Admin, .. }) => Access::Admin,
+            Some(Holder { role: Role::Node(_), .. }) | None => Access::Node,
         }
     }
 

@@ -5,11 +5,13 @@ use crate::{
     admin::AdminService,
     connection::cross_site::is_grpc,
     monitoring::overview::{Member, hot_spot},
+    tenancy::keep_from_pages,
 };
 use axum::{
     Router,
     extract::State,
     http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
+    middleware::from_fn,
     response::{Html, IntoResponse, Response},
     routing::get,
 };
@@ -43,6 +45,7 @@ pub(crate) fn routes<B: Backend>(admin: Arc<AdminService<B>>) -> Router {
         .route("/cluster.json", get(overview::<B>))
         .route("/metrics", get(metrics::<B>))
         .route("/health.json", get(cluster_health::<B>))
+        .route_layer(from_fn(keep_from_pages))
         .with_state(admin.clone())
         .merge(probes(admin))
 }

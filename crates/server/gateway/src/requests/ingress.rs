@@ -80,6 +80,7 @@ pub(crate) fn check(
             limits::RESTORE_ACCOUNT
         )));
     }
+    caller.check_accounts(&request)?;
     if !caller.may_write() && request.writes() {
         return Err(Refusal::new(Reason::Denied, "this certificate is read-only"));
     }

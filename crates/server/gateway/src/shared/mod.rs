@@ -100,6 +100,7 @@ impl Shared {
         caller.audit(command, false);
         let why = match needed {
             Access::Node => "only nodes may send this",
+            Access::Client => crate::tenancy::NOT_FOR_TENANTS,
             _ => "this needs the admin role",
         };
         self.refuse(Refusal::new(Reason::Denied, why))

@@ -8,21 +8,24 @@ use prost::Message;
 use prost_types::FileDescriptorSet;
 use quillmark_gateway::Options;
 use quillmark_proto::{limits::RESTORE_ACCOUNT, *};
-use quillmark_tls::{Authority, Permission, Role};
+use quillmark_tls::{Authority, Permission, Prefix, Role};
 use std::collections::BTreeMap;
 use tonic::{Code, client::Grpc, transport::Channel};
 use tonic_prost::ProstCodec;
 
 /// Each may do all that those before it may.
-const ROLES: [&str; 5] = ["reader", "client", "admin", "node", "nobody"];
+const ROLES: [&str; 6] = ["tenant", "reader", "client", "admin", "node", "nobody"];
 
-const METHODS: [(&str, &str); 3] = [
+const METHODS: [(&str, &str); 4] = [
+    (
+        "tenant",
+        "Ledger/Execute Ledger/Pipeline Cluster/GetMap Cluster/GetStatus \
+         Changes/Now Changes/Follow",
+    ),
     (
         "reader",
-        "Ledger/Execute Ledger/Pipeline Cluster/GetMap Cluster/GetStatus Admin/Inspect \
-         Admin/GetCensus Admin/GetHealth Admin/GetFigures Admin/ListSlow Admin/GetRetention \
-         Accounts/List Archive/ReadGroups \
-         Changes/Now Changes/Follow",
+        "Admin/Inspect Admin/GetCensus Admin/GetHealth Admin/GetFigures Admin/ListSlow \
+         Admin/GetRetention Accounts/List Archive/ReadGroups",
     ),
     (
         "admin",
@@ -39,14 +42,22 @@ const METHODS: [(&str, &str); 3] = [
 ];
 
 /// A connection for each role, to a port whose node runs every request.
-async fn callers() -> [Channel; 4] {
+async fn callers() -> [Channel; 5] {
     let home = tempfile::tempdir().unwrap();
     let (all, mut port) = (home.path(), secure_port_with(home.path(), 1, Options::default()).await);
     let reader =
         Authority::open(all).unwrap().issue_to("reports", Role::Client, Permission::Read).unwrap();
-    let callers =
-        [(&*reader, Role::Client), (all, Role::Client), (all, Role::Admin), (all, Role::Node(1))]
-            .map(|(certificates, role)| dial_as(&port, certificates, role));
+    let prefix = Prefix::new("acme/").unwrap();
+    let tenant =
+        Authority::open(all).unwrap().issue_to_tenant("acme", &prefix, Permission::Read).unwrap();
+    let callers = [
+        (&*tenant, Role::Client),
+        (&*reader, Role::Client),
+        (all, Role::Client),
+        (all, Role::Admin),
+        (all, Role::Node(1)),
+    ]
+    .map(|(certificates, role)| dial_as(&port, certificates, role));
     tokio::spawn(async move {
         loop {
             port.take().await.1.reply(done());
@@ -103,6 +114,18 @@ async fn some_fields_need_a_greater_role_than_their_methods() {
     assert_eq!(least_role(callers, "Changes/Now", hold).await, "admin");
     let save = ReadGroupsRequest { destination: Some(<_>::default()), ..<_>::default() };
     assert_eq!(least_role(callers, "Archive/ReadGroups", save).await, "admin");
+    for (role, history_after, names_only) in
+        [("tenant", None, false), ("reader", Some(0), false), ("reader", None, true)]
+    {
+        let cut = Some(Cut { history_after, ..<_>::default() });
+        let read = ReadGroupsRequest { cut, names_only, ..<_>::default() };
+        assert_eq!(least_role(callers, "Archive/ReadGroups", read).await, role);
+    }
+    for (role, prefix) in [("tenant", "ac"), ("tenant", "acme/shop"), ("reader", "acme2")] {
+        let cut = Some(Cut { account_prefix: prefix.into(), ..<_>::default() });
+        let read = ReadGroupsRequest { cut, ..<_>::default() };
+        assert_eq!(least_role(callers, "Archive/ReadGroups", read).await, role);
+    }
     let propose = MendRequest { step: mend_request::Step::Propose.into(), ..<_>::default() };
     assert_eq!(least_role(callers, "Admin/Mend", propose).await, "node");
 }
