@@ -168,6 +168,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 230. [Account rules and holds](230-rules-and-holds.md). They are reserved keys that a vote checks, and a hold expires with no write.
 220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.
 310. [Five voters](310-five-voters.md). A vote or an acknowledgement counts only while its boot lasts.
+311. [Witness nodes](311-witness-nodes.md). A fourth node without data lets three restart while one is down.
 
 ## Checks
 

@@ -13,6 +13,20 @@ zones: []
 # Retire a node before you lower this.
 nodes: 3
 
+# A node that holds no accounts. Gains restarts of three data nodes while one is down. Off because four
+# or more need none. Turn it on if there are three in all: journal/311-witness-nodes.md.
+witness:
+  enabled: false
+  # Best a zone that has no other node.
+  zone: ""
+  size: 10Gi
+  resources:
+    requests:
+      cpu: 1
+      memory: 1Gi
+    limits:
+      memory: 1Gi
+
 storage:
   className: ""
   size: 800Gi

@@ -172,6 +172,7 @@ A write is lost if the responder does not store the boot that asks (`RelayedBoot
 | `MarkTellsOne` | B marks the fence of A when only C has it too. Both go back to before it, and commit with A. B then goes forward to its mark, and C is destroyed. So among five, two others must have the fence. |
 
 A search of a whole move ran out of 9 GB, even with its first change done and only one disk that may go back. So each of the move's four changes has searches of its own, which begin with all members holding the changes before it.
+They let any disk go back and any be destroyed, or else a follower and then the leader go back. For the seal that second search ran out of 7 GB, having found nothing.
 Only the random walks have a member that lags by several changes, or a move beside a write, a fence or a parting.
 
 ## Options

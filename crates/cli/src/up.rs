@@ -24,6 +24,9 @@ pub(crate) struct Arguments {
     /// How many nodes to start
     #[arg(long, default_value_t = 3)]
     nodes: u32,
+    /// How many witnesses to start besides, which hold no accounts; with one, three nodes can restart while another is down
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=2))]
+    witnesses: u32,
     /// How many groups the accounts are spread over; fixed once the cluster is bootstrapped
     #[arg(long, default_value_t = 1000)]
     groups: u64,
@@ -76,11 +79,12 @@ impl FromArgMatches for NodeFlags {
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let _lock = lock(&arguments.data)?;
     check_earlier_cluster(&arguments)?;
-    let Arguments { nodes, groups, data, port, node } = arguments;
+    let Arguments { nodes, witnesses, groups, data, port, node } = arguments;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let tls = node.parsed.tls.as_deref().map(credentials).transpose()?;
     let mut cluster = LocalCluster::start(Options {
+        witnesses,
         base_port: Some(port),
         node_arguments: node.typed,
         tls: tls.clone(),
@@ -110,10 +114,11 @@ fn lock(data: &Path) -> Result<File> {
 }
 
 /// Refuses to write to files that are someone else's, or those of a cluster of another shape.
-fn check_earlier_cluster(Arguments { nodes, groups, data, .. }: &Arguments) -> Result<()> {
+fn check_earlier_cluster(arguments: &Arguments) -> Result<()> {
+    let Arguments { nodes, witnesses, groups, data, .. } = arguments;
     let path = data.join("cluster.toml");
     let is_own = fs::read_to_string(&path).is_ok_and(|text| text.starts_with(FILE_HEADING));
-    let logs = (1..=*nodes).map(|id| data.join(format!("node-{id}.log")));
+    let logs = (1..=nodes.saturating_add(*witnesses)).map(|id| data.join(format!("node-{id}.log")));
     for file in logs.chain([path.clone()]) {
         ensure!(
             is_own || file.symlink_metadata().is_err(),
@@ -123,13 +128,16 @@ fn check_earlier_cluster(Arguments { nodes, groups, data, .. }: &Arguments) -> R
     }
     if is_own {
         let file = ClusterFile::load(&path)?;
+        let (had_nodes, had_witnesses) = (file.data_nodes().count(), file.witnesses().len());
+        let mut flags = format!("--nodes {had_nodes} --groups {}", file.groups);
+        if had_witnesses > 0 || *witnesses > 0 {
+            flags += &format!(" --witnesses {had_witnesses}");
+        }
         ensure!(
-            (file.nodes.len(), file.groups) == (*nodes as usize, *groups),
-            "{} holds a cluster of another size. Start it with --nodes {} --groups {}, or choose \
-             another directory.",
+            (had_nodes, had_witnesses, file.groups)
+                == (*nodes as usize, *witnesses as usize, *groups),
+            "{} holds a cluster of another size. Start it with {flags}, or choose another directory.",
             data.display(),
-            file.nodes.len(),
-            file.groups
         );
     }
     Ok(())
@@ -139,7 +147,8 @@ fn check_earlier_cluster(Arguments { nodes, groups, data, .. }: &Arguments) -> R
 async fn watch(cluster: &mut LocalCluster, tls: Option<&Credentials>) -> Result<()> {
     for node in &cluster.file().nodes {
         let (pid, log) = (cluster.pid(node.id).unwrap_or_default(), cluster.log_path(node.id));
-        println!("node {}  {}  pid {pid}  log {}", node.id, node.client, log.display());
+        let role = if node.witness { "  (witness)" } else { "" };
+        println!("node {}  {}  pid {pid}  log {}{role}", node.id, node.client, log.display());
     }
     let first = await_ready(cluster, tls).await?;
     println!("Ready. Try `quillmark status --address {first}`. Ctrl-C stops the cluster.");

@@ -8,6 +8,25 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{ compact . | join "-" }}
 {{- end }}
 
+{{/* What differs between the StatefulSets, as a list in JSON: one for each zone, and the witness's. */}}
+{{- define "quillmark.sets" -}}
+{{- $sets := list }}
+{{- range $place, $zone := .Values.zones | default (list "") }}
+{{- $name := include "quillmark.set" (list $.Release.Name $zone) }}
+{{- $sets = append $sets (dict "name" $name "zone" $zone "first" (add (mul $place 1000) 1) "count" $.Values.nodes
+      "witness" false "resources" $.Values.resources "size" $.Values.storage.size) }}
+{{- end }}
+{{- with .Values.witness }}
+{{- if and .enabled (has "witness" $.Values.zones) }}
+{{- fail "beside a witness, no zone may be called witness" }}
+{{- else if .enabled }}
+{{- $sets = append $sets (dict "name" (printf "%s-witness" $.Release.Name) "zone" .zone "first" 100001 "count" 1
+      "witness" true "resources" .resources "size" .size) }}
+{{- end }}
+{{- end }}
+{{- toJson $sets }}
+{{- end }}
+
 {{/* Nothing that selects the nodes by their release may match these. */}}
 {{- define "quillmark.adminLabels" -}}
 app.kubernetes.io/name: quillmark-admin

@@ -10,18 +10,20 @@ metadata:
 data:
   cluster.toml: |
     groups = {{ int64 .Values.groups }}
-    {{- range $place, $zone := $zones }}
-    {{- range $index := until (int $.Values.nodes) }}
-    {{- $id := add (mul $place 1000) $index 1 }}
-    {{- $set := include "quillmark.set" (list $.Release.Name $zone) }}
-    {{- $host := printf "%s-%d.%s.%s.svc" $set $id $.Release.Name $.Release.Namespace }}
+    {{- range $set := include "quillmark.sets" . | fromJsonArray }}
+    {{- range $index := until (int $set.count) }}
+    {{- $id := add $set.first $index }}
+    {{- $host := printf "%s-%d.%s.%s.svc" $set.name $id $.Release.Name $.Release.Namespace }}
 
     [[nodes]]
     id = {{ $id }}
     client = "{{ $host }}:7100"
     peer = "{{ $host }}:7200"
-    {{- with $zone }}
+    {{- with $set.zone }}
     zone = {{ quote . }}
+    {{- end }}
+    {{- if $set.witness }}
+    witness = true
     {{- end }}
     {{- end }}
     {{- end }}

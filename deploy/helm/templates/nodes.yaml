@@ -1,17 +1,16 @@
-{{- range $place, $zone := .Values.zones | default (list "") }}
-{{- $set := include "quillmark.set" (list $.Release.Name $zone) }}
+{{- range $set := include "quillmark.sets" . | fromJsonArray }}
 {{- with $ }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ $set }}
+  name: {{ $set.name }}
   labels: {{- include "quillmark.labels" . | nindent 4 }}
 spec:
   serviceName: {{ .Release.Name }}
-  replicas: {{ .Values.nodes }}
+  replicas: {{ int $set.count }}
   ordinals:
-    start: {{ add (mul $place 1000) 1 }}
+    start: {{ int $set.first }}
   podManagementPolicy: Parallel
   # Kubernetes would stop a node though another is down, or has yet to catch up.
   updateStrategy:
@@ -19,12 +18,12 @@ spec:
   selector:
     matchLabels:
       {{- include "quillmark.labels" . | nindent 6 }}
-      app.kubernetes.io/component: {{ $set }}
+      app.kubernetes.io/component: {{ $set.name }}
   template:
     metadata:
       labels:
         {{- include "quillmark.labels" . | nindent 8 }}
-        app.kubernetes.io/component: {{ $set }}
+        app.kubernetes.io/component: {{ $set.name }}
     spec:
       # SIGTERM hands the leaderships over first.
       terminationGracePeriodSeconds: 120
@@ -32,7 +31,7 @@ spec:
       enableServiceLinks: false
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       tolerations: {{ toJson .Values.tolerations }}
-      nodeSelector: {{ merge (empty $zone | ternary (dict) (dict "topology.kubernetes.io/zone" $zone)) .Values.nodeSelector | toJson }}
+      nodeSelector: {{ merge (empty $set.zone | ternary (dict) (dict "topology.kubernetes.io/zone" $set.zone)) .Values.nodeSelector | toJson }}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -93,7 +92,7 @@ spec:
           readinessProbe:
             grpc: { port: 7300 }
             timeoutSeconds: 5
-          resources: {{- toYaml .Values.resources | nindent 12 }}
+          resources: {{- toYaml $set.resources | nindent 12 }}
           securityContext: {{- include "quillmark.containerSecurity" . | nindent 12 }}
           volumeMounts:
             - { name: data, mountPath: /var/lib/quillmark }
@@ -114,8 +113,8 @@ spec:
             items:
               - { key: authority.crt, path: authority.crt }
               - { key: revoked, path: revoked }
-              {{- range $index := until (int .Values.nodes) }}
-              {{- $name := printf "node-%d" (add (mul $place 1000) $index 1) }}
+              {{- range $index := until (int $set.count) }}
+              {{- $name := printf "node-%d" (add $set.first $index) }}
               - { key: {{ $name }}.crt, path: {{ $name }}.crt }
               - { key: {{ $name }}.key, path: {{ $name }}.key }
               {{- end }}
@@ -129,6 +128,6 @@ spec:
         {{- end }}
         resources:
           requests:
-            storage: {{ .Values.storage.size }}
+            storage: {{ $set.size }}
 {{- end }}
 {{- end }}

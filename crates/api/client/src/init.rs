@@ -20,6 +20,8 @@ pub struct Init {
     pub groups: u64,
     /// Every node's client address, by its id.
     pub nodes: BTreeMap<u32, String>,
+    /// The ids of those that hold no accounts, ascending.
+    pub witnesses: Vec<u32>,
     /// An admin's credentials, if the nodes use TLS.
     pub tls: Option<Credentials>,
     /// How long to wait for the nodes to be up, then for the bootstrap, and then for them to be ready.
@@ -91,6 +93,7 @@ impl Init {
         let request = InitRequest {
             groups: self.groups,
             nodes: self.nodes.keys().copied().collect(),
+            witnesses: self.witnesses.clone(),
             cluster: if goal == Goal::Bootstrapped { id.clone() } else { Bytes::new() },
         };
         let mut admin = match NodeConnection::open(address, self.tls.as_ref()).await {

@@ -27,6 +27,11 @@ pub(super) struct Arguments {
     /// Nodes in one zone may fail together
     #[arg(long)]
     zone: Option<String>,
+    // Gains restarts of three data nodes while one is down. Off because a witness holds no accounts.
+    // Turn it on for the fourth machine of such a cluster: journal/311-witness-nodes.md.
+    /// The node holds no accounts, and only helps to keep the map
+    #[arg(long)]
+    witness: bool,
     /// An id that this cluster has never used [default: the next above those that it or the file has]
     #[arg(long)]
     id: Option<u32>,
@@ -34,7 +39,7 @@ pub(super) struct Arguments {
 
 /// A node that is listed already is left as it is.
 pub(super) async fn list_node(arguments: Arguments, target: &Target) -> Result<NodeEntry> {
-    let Arguments { client, peer, zone, id } = arguments;
+    let Arguments { client, peer, zone, witness, id } = arguments;
     let path = &target.cluster_file().context("name the file to add the node to with --cluster")?;
     let file = ClusterFile::load(path)?;
     // The file may be an old copy, and a node that starts under a running one's id takes its place.
@@ -43,7 +48,8 @@ pub(super) async fn list_node(arguments: Arguments, target: &Target) -> Result<N
         known => known.context("only the cluster knows which ids are free; or else pass --id")?,
     };
     let is_named = id.is_some();
-    let mut entry = NodeEntry { id: choose_id(id, &client, &file, &known)?, client, peer, zone };
+    let mut entry =
+        NodeEntry { id: choose_id(id, &client, &file, &known)?, client, peer, zone, witness };
     let is_listed = file.nodes.contains(&entry);
     if !is_listed {
         with_node(&file, entry.clone())?;

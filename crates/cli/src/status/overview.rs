@@ -38,6 +38,7 @@ pub(super) struct Node {
     pub(super) id: u32,
     pub(super) address: String,
     pub(super) zone: String,
+    pub(super) witness: bool,
     pub(super) standing: String,
     pub(super) health: String,
     pub(super) waiting: Vec<String>,
@@ -98,6 +99,7 @@ pub(super) async fn survey(target: &Target, client: &Client) -> Overview {
             id: node.id,
             address: node.client_address.clone(),
             zone: view.zone,
+            witness: view.witness,
             standing: view.standing,
             health: health(sample.as_ref().ok(), views.collect()).to_owned(),
             waiting: match sample {

@@ -60,6 +60,9 @@ impl Display for Overview {
             self.map_version,
             list(&self.metadata)
         )?;
+        for Node { id, .. } in self.nodes.iter().filter(|node| node.witness) {
+            writeln!(out, "Node {id} is a witness, and holds no accounts.")?;
+        }
         if !self.leader_zones.is_empty() {
             let zones: Vec<_> = self.leader_zones.iter().map(|it| format!("{it:?}")).collect();
             writeln!(out, "Leaders prefer zone {}.", zones.join(" or "))?;

@@ -122,5 +122,6 @@ mod unknown_past;
 mod upgrades;
 mod verdicts;
 mod withdrawn_rights;
+mod witnesses;
 mod wrong_values;
 mod zones;

@@ -38,6 +38,9 @@ pub struct NodeEntry {
     /// Nodes in one zone may fail together.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
+    /// Whether it holds no accounts, and only helps to keep the map. That is fixed once it has joined.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub witness: bool,
 }
 
 impl ClusterFile {
@@ -67,9 +70,21 @@ impl ClusterFile {
         self.nodes.iter().find(|node| node.id == id)
     }
 
-    /// What suggests that a zone is missing or misspelt.
+    /// The nodes that hold accounts.
+    pub fn data_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.iter().filter(|node| !node.witness)
+    }
+
+    /// The ids of the others, ascending.
+    pub fn witnesses(&self) -> Vec<u32> {
+        let mut ids = Vec::from_iter(self.nodes.iter().filter(|it| it.witness).map(|it| it.id));
+        ids.sort_unstable();
+        ids
+    }
+
+    /// What suggests that a zone is missing or misspelt. A witness is meant to be alone in its zone.
     pub fn zone_warnings(&self) -> Vec<String> {
-        zone_warnings(self.nodes.iter().map(|node| (node.id, node.zone.as_deref())))
+        zone_warnings(self.data_nodes().map(|node| (node.id, node.zone.as_deref())))
     }
 
     /// Checks that a cluster could run from this file.
@@ -79,6 +94,9 @@ impl ClusterFile {
         }
         if self.nodes.len() < MIN_NODES {
             return Err(Invalid::TooFewNodes(self.nodes.len()));
+        }
+        if self.data_nodes().count() < MIN_NODES {
+            return Err(Invalid::TooFewDataNodes(self.data_nodes().count()));
         }
         let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
         for node in &self.nodes {
@@ -121,6 +139,16 @@ mod tests {
     fn a_file_survives_a_round_trip() {
         let file = ClusterFile::parse(GOOD).unwrap();
         assert_eq!(file.node(1).unwrap().zone.as_deref(), Some("east"));
+        assert_eq!(ClusterFile::parse(&file.to_toml()).unwrap(), file);
+    }
+
+    #[test]
+    fn a_witness_comes_on_top_of_the_nodes_that_hold_accounts() {
+        assert_eq!(error_with("id = 3", "witness = true, id = 3"), Invalid::TooFewDataNodes(2));
+        assert!(error_with("id = 3", "witness = 1, id = 3").to_string().contains("a boolean"));
+        let witness = r#"nodes = [{ id = 4, client = "w:1", peer = "w:2", witness = true },"#;
+        let file = ClusterFile::parse(&GOOD.replace("nodes = [", witness)).unwrap();
+        assert_eq!(file.witnesses(), [4]);
         assert_eq!(ClusterFile::parse(&file.to_toml()).unwrap(), file);
     }
 

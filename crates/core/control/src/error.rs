@@ -48,6 +48,11 @@ pub enum StopReason {
     #[error("cluster.toml says {file} groups, but the cluster has {cluster}; correct the file")]
     GroupCount { file: u64, cluster: u64 },
     #[error(
+        "this node joined the cluster with `witness = {witness}`, which cannot change; correct \
+         cluster.toml, or retire this node and add one with a new id"
+    )]
+    Role { witness: bool },
+    #[error(
         "the cluster is at version {cluster}, and this build runs only {node}; its data has been \
          left alone; start this node with the same build as the others"
     )]

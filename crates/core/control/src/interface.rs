@@ -34,7 +34,12 @@ impl Settings {
     /// Where this node is, by its own file.
     pub(crate) fn location(&self) -> Result<Location, StartError> {
         let entry = self.file.node(self.node).ok_or(StartError::NotListed(self.node))?.clone();
-        Ok(Location { client: entry.client, peer: entry.peer, zone: entry.zone })
+        Ok(Location {
+            client: entry.client,
+            peer: entry.peer,
+            zone: entry.zone,
+            witness: entry.witness,
+        })
     }
 }
 

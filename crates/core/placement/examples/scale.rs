@@ -45,6 +45,7 @@ fn main() {
 fn location(node: NodeId) -> Location {
     let address = |port| format!("10.0.{}.{}:{port}", (node - 1) / 256, node % 256);
     Location {
+        witness: false,
         client: address(7000),
         peer: address(7001),
         zone: Some(format!("machine-{}", (node - 1) / 2)),

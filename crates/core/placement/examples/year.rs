@@ -42,8 +42,12 @@ fn main() {
 }
 
 fn initial_node(node: NodeId) -> InitialNode {
-    let location =
-        Location { client: format!("n{node}:1"), peer: format!("n{node}:2"), zone: None };
+    let location = Location {
+        client: format!("n{node}:1"),
+        peer: format!("n{node}:2"),
+        zone: None,
+        witness: false,
+    };
     InitialNode { node, location, disk: DiskId(node.into()), boot: BootId(1) }
 }
 

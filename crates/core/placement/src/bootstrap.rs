@@ -47,7 +47,6 @@ impl Map {
         peers: usize,
     ) -> Result<Map, Invalid> {
         require((1..=MAX_GROUPS).contains(&groups), Invalid::Groups)?;
-        require(initial_nodes.len() >= REPLICAS && [6, 12].contains(&peers), Invalid::Bootstrap)?;
         let mut nodes = BTreeMap::new();
         for InitialNode { node, location, disk, .. } in initial_nodes {
             let record = NodeRecord::admitted(location.clone(), *disk, 1);
@@ -55,8 +54,13 @@ impl Map {
             require(sound, Invalid::Node(*node))?;
         }
         let zones = Zones::of(&nodes);
-        let spans = bootstrap_spans(layout::shares(&zones, groups, peers));
-        let metadata = settled(metadata::choose(&zones, zones.nodes().collect()));
+        let (witnesses, mut keepers): (Vec<_>, Vec<_>) =
+            zones.nodes().partition(|node| nodes[node].location.witness);
+        require(keepers.len() >= REPLICAS && [6, 12].contains(&peers), Invalid::Bootstrap)?;
+        let spans = bootstrap_spans(layout::shares(&zones.only(&keepers), groups, peers));
+        // A data node without a seat can be fenced at once. But one with data should lead.
+        keepers.splice(2..2, witnesses);
+        let metadata = settled(metadata::choose(&zones, keepers));
         let bootstrap = BootstrapRecord {
             cluster,
             peers,

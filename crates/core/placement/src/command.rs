@@ -218,7 +218,7 @@ pub enum Refused {
     Inadmissible,
     #[error("group {group} could be left without a majority, as node {other} is unavailable too")]
     CostsMajority { group: GroupId, other: NodeId },
-    #[error("fewer than three nodes would be left")]
+    #[error("fewer than three nodes would be left to hold accounts")]
     TooFewNodes,
     #[error("no node can take a replica of group {0}; add one, or resume one that is drained")]
     NowhereToPut(GroupId),
@@ -242,6 +242,10 @@ pub enum Refused {
     TooManySpans,
     #[error("another command has begun or ended a restore meanwhile")]
     RestoreOvertaken,
+    #[error("node {0} is a witness, which holds no accounts")]
+    Witness(NodeId),
+    #[error("node {0} cannot become a witness, or cease to be one; add a node with a new id")]
+    ChangesRole(NodeId),
 }
 
 impl Refused {

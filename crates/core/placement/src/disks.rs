@@ -41,6 +41,8 @@ impl Draft<'_> {
             return Err(Refused::WrongNodeState { node, standing: record.standing });
         } else if record.state(disk) == Some(DiskState::Destroyed) {
             return Err(Refused::Destroyed(node));
+        } else if record.location.witness != location.witness {
+            return Err(Refused::ChangesRole(node));
         } else if is_other_disk && (replaces != Some(record.since()) || self.is_disk_pinned(node)) {
             return Err(Refused::WrongDisk(node));
         }

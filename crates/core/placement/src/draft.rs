@@ -90,9 +90,9 @@ impl<'a> Draft<'a> {
         self.edit_node(node, |record| record.standing = standing);
     }
 
-    /// How many nodes are meant to go on holding replicas.
+    /// How many nodes are meant to go on holding data.
     pub(crate) fn staying(&self) -> usize {
-        self.map.nodes.values().filter(|record| record.stays()).count()
+        self.map.nodes.values().filter(|record| record.stays_for_data()).count()
     }
 
     pub(crate) fn is_down(&self, node: NodeId) -> bool {

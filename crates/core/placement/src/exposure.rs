@@ -58,7 +58,10 @@ impl Map {
 
     /// What suggests that the zone of a node which is meant to stay is missing or misspelt, or a leader zone is gone.
     pub fn zone_warnings(&self) -> Vec<String> {
-        let members = self.nodes.iter().filter(|(_, record)| !record.is_outgoing());
+        let members = self
+            .nodes
+            .iter()
+            .filter(|(_, record)| !record.is_outgoing() && !record.location.witness);
         let mut warnings =
             zone_warnings(members.map(|(&node, record)| (node, record.location.zone.as_deref())));
         let empty = self.leader_zones().iter().filter(|it| self.staying_in(it).next().is_none());
@@ -69,7 +72,7 @@ impl Map {
 
     /// How many zones a group can be in, on the nodes that stay.
     pub(crate) fn best_spread(&self, zones: &Zones) -> usize {
-        let staying = self.nodes.iter().filter(|(_, record)| record.stays());
+        let staying = self.nodes.iter().filter(|(_, record)| record.stays_for_data());
         staying.map(|(&node, _)| zones.zone(node)).collect::<BTreeSet<_>>().len().min(REPLICAS)
     }
 

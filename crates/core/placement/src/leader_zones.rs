@@ -49,7 +49,7 @@ impl Map {
 
     pub(crate) fn staying_in(&self, zone: &str) -> impl Iterator<Item = NodeId> {
         let members = self.nodes.iter().filter(move |(_, record)| {
-            record.stays() && record.location.zone().as_deref() == Some(zone)
+            record.stays_for_data() && record.location.zone().as_deref() == Some(zone)
         });
         members.map(|(&node, _)| node)
     }

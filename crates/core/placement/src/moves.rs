@@ -72,6 +72,9 @@ impl Draft<'_> {
         if to != 0 {
             self.standing(to)?;
         }
+        if self.map.node(to).is_some_and(|it| it.location.witness) {
+            return Err(Refused::Witness(to));
+        }
         if from == to {
             return Err(Refused::SameNode);
         }

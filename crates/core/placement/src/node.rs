@@ -4,8 +4,9 @@ use quillmark_model::{DiskId, MapVersion};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Where a node is.
+/// Where a node is, and what it is there for.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct Location {
     /// The `host:port` that serves clients.
     pub client: String,
@@ -13,6 +14,40 @@ pub struct Location {
     pub peer: String,
     /// Nodes in one zone may fail together. A node without one is a zone of its own.
     pub zone: Option<String>,
+    /// Whether it may hold only the metadata group. That never changes.
+    pub witness: bool,
+}
+
+type Encoded = (String, String, Place);
+
+/// Quillmark 0.3 stored only the zone. The first two variants have the bytes of its `Option`.
+#[derive(Serialize, Deserialize)]
+enum Place {
+    NoZone,
+    Zone(String),
+    /// Since cluster version 11.
+    Witness(Option<String>),
+}
+
+impl From<Location> for Encoded {
+    fn from(Location { client, peer, zone, witness }: Location) -> Encoded {
+        let place = match witness {
+            true => Place::Witness(zone),
+            false => zone.map_or(Place::NoZone, Place::Zone),
+        };
+        (client, peer, place)
+    }
+}
+
+impl From<Encoded> for Location {
+    fn from((client, peer, place): Encoded) -> Location {
+        let (zone, witness) = match place {
+            Place::NoZone => (None, false),
+            Place::Zone(zone) => (Some(zone), false),
+            Place::Witness(zone) => (zone, true),
+        };
+        Location { client, peer, zone, witness }
+    }
 }
 
 impl Location {
@@ -130,6 +165,11 @@ impl NodeRecord {
         !self.is_outgoing() && !self.given_up
     }
 
+    /// Whether that includes replicas of data groups.
+    pub fn stays_for_data(&self) -> bool {
+        self.stays() && !self.location.witness
+    }
+
     /// Whether an operator has had it retired, be that done or not.
     pub(crate) fn is_outgoing(&self) -> bool {
         matches!(self.standing, NodeState::Retiring | NodeState::Retired)
@@ -138,5 +178,26 @@ impl NodeRecord {
     /// Whether the cluster has stopped waiting for the node.
     pub fn is_gone(&self) -> bool {
         self.given_up || self.standing == NodeState::Retired
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_data_node_is_stored_as_it_was_before_there_were_witnesses() {
+        for zone in [None, Some("east".to_owned())] {
+            let old = postcard::to_stdvec(&("a:1", "a:2", &zone)).unwrap();
+            let mut location =
+                Location { client: "a:1".into(), peer: "a:2".into(), zone, witness: false };
+            assert_eq!(postcard::to_stdvec(&location).unwrap(), old);
+            assert_eq!(postcard::from_bytes(&old).as_ref(), Ok(&location));
+            location.witness = true;
+            assert_eq!(
+                postcard::from_bytes(&postcard::to_stdvec(&location).unwrap()),
+                Ok(location)
+            );
+        }
     }
 }

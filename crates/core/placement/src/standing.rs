@@ -8,7 +8,8 @@ impl Map {
     /// places. One that is drained or given up on takes none.
     pub fn group_with_nowhere_to_go(&self, node: NodeId) -> Option<GroupId> {
         let is = |node: &NodeId, standing| self.nodes[node].standing == standing;
-        let takes = |node: &&NodeId| is(node, NodeState::Active) && self.nodes[*node].stays();
+        let takes =
+            |node: &&NodeId| is(node, NodeState::Active) && self.nodes[*node].stays_for_data();
         let takers = self.nodes.keys().filter(takes).count();
         let is_stuck = |trio: [NodeId; REPLICAS]| {
             let retiring = trio.iter().filter(|it| is(it, NodeState::Retiring)).count();

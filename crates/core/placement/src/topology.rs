@@ -20,7 +20,7 @@ pub const MAX_ARRIVING: u64 = 4000;
 /// Making two nodes peers is worth avoiding for this much imbalance, in percent of a node's share.
 const LINK_PERCENT: u64 = 5;
 
-/// The nodes that stay, as they will be once every move that is planned so far is done.
+/// The data nodes that stay, as they will be once every move that is planned so far is done.
 pub(crate) struct Topology<'a> {
     pub(crate) draft: &'a Draft<'a>,
     pub(crate) zones: Zones,
@@ -44,8 +44,8 @@ pub(crate) struct Fit {
 
 impl<'a> Topology<'a> {
     pub(crate) fn of(draft: &'a Draft<'a>) -> Topology<'a> {
-        let staying = draft.map.nodes.iter().filter(|(_, record)| record.stays());
-        let stays = |node| draft.map.node(node).is_some_and(|record| record.stays());
+        let staying = draft.map.nodes.iter().filter(|(_, record)| record.stays_for_data());
+        let stays = |node| draft.map.node(node).is_some_and(|record| record.stays_for_data());
         let tally = |node| {
             let mut tally = Tally { open: draft.is_open(node), ..Tally::default() };
             if let Some(Share { load, peers, .. }) = draft.map.spans.census().share(node) {

@@ -66,6 +66,7 @@ impl Map {
         let sound = added
             .is_some_and(|added| added.iter().all(|&(since, _)| since == self.version))
             && (old.standing != NodeState::Retired || new.standing == NodeState::Retired)
+            && old.location.witness == new.location.witness
             && (!old.departed || new.departed)
             && old.inactive_disks().all(is_lasting)
             && new.inactive_disks().all(is_timely);

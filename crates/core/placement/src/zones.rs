@@ -4,7 +4,7 @@ use crate::NodeRecord;
 use quillmark_model::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Each node's zone, named after the first node in it.
+/// Each node's zone, named after the first node of the cluster in it.
 pub(crate) struct Zones(BTreeMap<NodeId, NodeId>);
 
 impl Zones {
@@ -15,6 +15,11 @@ impl Zones {
             (node, name.map_or(node, |name| *first_in.entry(name).or_insert(node)))
         });
         Zones(zones.collect())
+    }
+
+    /// Those of some `nodes`.
+    pub(crate) fn only(&self, nodes: &[NodeId]) -> Zones {
+        Zones(nodes.iter().map(|&node| (node, self.zone(node))).collect())
     }
 
     pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {

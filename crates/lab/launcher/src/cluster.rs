@@ -50,7 +50,7 @@ impl LocalCluster {
             proxies: JoinSet::new(),
             detours: HashMap::new(),
         };
-        for _ in 0..cluster.options.nodes {
+        for _ in 0..cluster.options.nodes + cluster.options.witnesses {
             cluster.list_node()?;
         }
         cluster.file.validate()?;
@@ -243,13 +243,15 @@ impl LocalCluster {
 
     fn list_node(&mut self) -> Result<u32, Error> {
         let id = self.file.nodes.len() as u32 + 1;
-        let (client, peer) = self.ports.for_node(id, self.options.base_port, self.options.nodes)?;
+        let founders = self.options.nodes + self.options.witnesses;
+        let (client, peer) = self.ports.for_node(id, self.options.base_port, founders)?;
         for port in [client, peer].into_iter().filter(|_| self.options.base_port.is_some()) {
             self.ports.claim(port).map_err(failed_to(format!("use port {port}")))?;
         }
         let (client, peer) = (loopback(client), loopback(peer));
-        let zone = self.options.zones.map(|zones| format!("zone-{}", id % zones));
-        self.file.nodes.push(NodeEntry { id, client, peer, zone });
+        let witness = id > self.options.nodes && id <= founders;
+        let zone = self.options.zones.filter(|_| !witness).map(|it| format!("zone-{}", id % it));
+        self.file.nodes.push(NodeEntry { id, client, peer, zone, witness });
         self.make_volume(id)?;
         Ok(id)
     }

@@ -11,8 +11,10 @@ pub struct Options {
     pub binary: PathBuf,
     /// Receives `cluster.toml`, and for each node a `node-ID` directory and a `node-ID.log`.
     pub directory: PathBuf,
-    /// How many nodes the cluster begins with. Their ids count from 1.
+    /// How many data nodes the cluster begins with. Their ids count from 1.
     pub nodes: u32,
+    /// How many witnesses it begins with besides. Their ids follow.
+    pub witnesses: u32,
     /// How many groups the cluster has.
     pub groups: u64,
     /// How many zones the nodes are dealt out to, in order of id.
@@ -53,6 +55,7 @@ impl Options {
             binary: binary.into(),
             directory: directory.into(),
             nodes,
+            witnesses: 0,
             groups,
             zones: None,
             base_port: None,

@@ -91,7 +91,9 @@ impl Simulation {
         let is_dead = |node: &NodeId| self.machines[*node as usize - 1].is_dead;
         let Some(map) = self.oracle.maps.latest() else { return };
         let living = map.nodes().iter().filter(|(node, record)| {
-            matches!(record.standing, NodeState::Active | NodeState::Drained) && !is_dead(node)
+            matches!(record.standing, NodeState::Active | NodeState::Drained)
+                && !is_dead(node)
+                && !record.location.witness
         });
         if let Some(dead) = self.nodes().find(is_dead).filter(|_| living.count() < REPLICAS) {
             self.counts.note("rescues: a dead machine replaced");

@@ -24,6 +24,8 @@ pub(crate) struct Scenario {
     pub(crate) initial_nodes: NodeId,
     /// How far the operator lets the cluster grow.
     pub(crate) most_nodes: NodeId,
+    /// The node that holds no data, if any. It may be one that has yet to join.
+    pub(crate) witness: Option<NodeId>,
     pub(crate) groups: u64,
     pub(crate) zones: Option<NodeId>,
     pub(crate) limits: Limits,
@@ -107,6 +109,8 @@ pub const SEEDS_WITH_AGING: Range<u64> = 260_000_000..270_000_000;
 pub const SEEDS_WITH_RULES: Range<u64> = 270_000_000..280_000_000;
 /// In these, the clocks of a zone, a half or a neighbourhood are wrong for minutes, while clients make payments.
 pub const SEEDS_WITH_WRONG_CLOCKS: Range<u64> = 170_000_000..180_000_000;
+/// In these, one node is a witness, mostly beside three others.
+pub const SEEDS_WITH_A_WITNESS: Range<u64> = 110_000_000..120_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
 pub const SEEDS_WITH_TRUST: Range<u64> = 300_000_000..400_000_000;
 /// In these, leaderships follow load and leader zones.
@@ -123,6 +127,29 @@ pub const SEEDS_WITH_DAMAGE: Range<u64> = 800_000_000..900_000_000;
 pub const SEEDS_WITH_UNADOPTED_DAMAGE: Range<u64> = 900_000_000..950_000_000;
 
 impl Scenario {
+    pub(crate) fn add_witness(&mut self, rng: &mut Rng) {
+        self.initial_nodes = rng.pick(&[3, 4, 4, 4, 4, 5]);
+        self.witness = Some(match self.initial_nodes {
+            3 => 4,
+            nodes => rng.within(1..u64::from(nodes) + 1) as NodeId,
+        });
+        self.most_nodes = rng.pick(&[self.initial_nodes.max(4), 6]);
+        self.faults.push(Fault::LongAbsence);
+        self.add_any_kind(rng);
+    }
+
+    /// Half the seeds stay as they are, and the others get what some other range has.
+    fn add_any_kind(&mut self, rng: &mut Rng) {
+        match rng.within(0..12) {
+            0 | 1 => self.add_payments(rng),
+            2 => self.add_consumers(rng),
+            3 => self.add_damage(rng),
+            4 => self.add_disaster(),
+            5 => self.add_trust(rng),
+            _ => {}
+        }
+    }
+
     pub(crate) fn add_unadopted_damage(&mut self, rng: &mut Rng) {
         self.damages = Damage::ALL.into_iter().filter(|_| rng.percent(30)).collect();
         self.damages.push(Damage::Record);
@@ -326,6 +353,7 @@ impl Scenario {
         Scenario {
             initial_nodes: rng.pick(&[3, 3, 4, 4, 4, 5, 5, 6, 7]),
             most_nodes: 7,
+            witness: None,
             groups: rng.within(1..7),
             zones: rng.pick(&[None, None, None, Some(2), Some(3)]),
             limits: draw_limits(rng),
@@ -390,6 +418,7 @@ impl Scenario {
             client: format!("node{id}:1"),
             peer: format!("node{id}:2"),
             zone: self.zones.map(|zones| format!("zone{}", id % zones)),
+            witness: self.witness == Some(id),
         };
         let nodes = (1..=node.max(self.initial_nodes)).map(entry).collect();
         ClusterFile { groups: self.groups, nodes }

@@ -7,8 +7,8 @@ use crate::{
     rescue::Stranded,
     rng::Rng,
     scenario::{
-        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_AGING,
-        SEEDS_WITH_CONSUMERS, SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE,
+        FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_A_WITNESS,
+        SEEDS_WITH_AGING, SEEDS_WITH_CONSUMERS, SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE,
         SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK,
         SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS, SEEDS_WITH_RULES,
         SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS,
@@ -74,6 +74,9 @@ impl Simulation {
         }
         if SEEDS_WITH_LARGE_CLUSTERS.contains(&seed) {
             scenario.enlarge(&mut rng);
+        }
+        if SEEDS_WITH_A_WITNESS.contains(&seed) {
+            scenario.add_witness(&mut rng);
         }
         if SEEDS_WITH_TRUST.contains(&seed) {
             scenario.add_trust(&mut rng);

@@ -68,7 +68,9 @@ impl Simulation {
 
     /// Whether one of the group's nodes in `clique` has the cluster clock, or reaches most of the metadata group's nodes.
     fn can_date(&self, group: GroupId, clique: &Clique) -> bool {
-        let Some(map) = self.oracle.maps.latest() else { return true };
+        // The nodes that have a later map may all be away.
+        let maps = self.views(clique).map(View::map);
+        let Some(map) = maps.max_by_key(|it| it.version()) else { return true };
         let voters = &map.metadata().wanted;
         let can_date = |node: NodeId| {
             let view = self.running(node).and_then(|it| it.view.as_ref());

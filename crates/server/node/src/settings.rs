@@ -58,9 +58,12 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// An even part of the cluster's replicas.
+    /// An even part of the cluster's replicas, or a witness's one.
     pub(crate) fn replicas(&self) -> u64 {
-        self.cluster.groups * 3 / self.cluster.nodes.len() as u64
+        match self.cluster.node(self.id).is_some_and(|it| it.witness) {
+            true => 1,
+            false => self.cluster.groups * 3 / self.cluster.data_nodes().count() as u64,
+        }
     }
 
     /// What the governor's shares are of.

@@ -76,7 +76,11 @@ impl Survey {
 impl Unbootstrapped {
     pub(crate) fn new(settings: &Settings, location: Location, disk: DiskId) -> Unbootstrapped {
         let roster: BTreeSet<_> = settings.file.nodes.iter().map(|entry| entry.id).collect();
-        let ids: Vec<u8> = roster.iter().flat_map(|node| node.to_be_bytes()).collect();
+        let ids: Vec<u8> = roster
+            .iter()
+            .chain(&settings.file.witnesses())
+            .flat_map(|node| node.to_be_bytes())
+            .collect();
         Unbootstrapped {
             own: InitialNode { node: settings.node, location, disk, boot: settings.boot },
             versions: settings.versions,

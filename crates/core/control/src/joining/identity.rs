@@ -40,6 +40,7 @@ pub(crate) fn check(settings: &Settings, disk: Disk, map: &Map) -> Result<(), St
             node: settings.versions,
         });
     }
+    let is_witness = settings.file.node(disk.node).is_some_and(|it| it.witness);
     match map.node(disk.node) {
         // A retired disk first has to give its word.
         Some(own)
@@ -48,6 +49,9 @@ pub(crate) fn check(settings: &Settings, disk: Disk, map: &Map) -> Result<(), St
             Err(StopReason::Retired)
         }
         _ if map.state_of(disk) == Some(DiskState::Destroyed) => Err(StopReason::Destroyed),
+        Some(own) if own.location.witness != is_witness => {
+            Err(StopReason::Role { witness: own.location.witness })
+        }
         _ => Ok(()),
     }
 }

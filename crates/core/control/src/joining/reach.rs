@@ -40,9 +40,9 @@ impl Reach {
             return;
         }
         let running = map.nodes().iter().filter(|(_, it)| it.stays() && !it.is_missing());
-        self.unreached = running.map(|(&other, _)| other).collect();
+        self.unreached = running.clone().map(|(&other, _)| other).collect();
         // With fewer, groups have nowhere else to keep their third copy.
-        let is_spare = self.unreached.len() >= REPLICAS;
+        let is_spare = running.filter(|(_, it)| it.stays_for_data()).count() >= REPLICAS;
         self.unreached.retain(|other| is_spare && !self.reached.contains(other));
         if now >= self.next_ping {
             self.next_ping = now + PING_INTERVAL;

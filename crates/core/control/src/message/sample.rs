@@ -19,7 +19,12 @@ const BOOT: BootId = BootId(1_000);
 const PENDING: PendingId = PendingId { boot: BOOT, number: 5 };
 
 fn location(node: NodeId) -> Location {
-    Location { client: format!("n{node}:1"), peer: format!("n{node}:2"), zone: None }
+    Location {
+        client: format!("n{node}:1"),
+        peer: format!("n{node}:2"),
+        zone: None,
+        witness: false,
+    }
 }
 
 fn space() -> Space {

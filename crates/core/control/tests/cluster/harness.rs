@@ -58,8 +58,13 @@ pub(crate) struct Cluster {
 }
 
 pub(crate) fn file(nodes: NodeId, groups: u64) -> Arc<ClusterFile> {
-    let entry =
-        |id| NodeEntry { id, client: format!("n{id}:1"), peer: format!("n{id}:2"), zone: None };
+    let entry = |id| NodeEntry {
+        id,
+        client: format!("n{id}:1"),
+        peer: format!("n{id}:2"),
+        zone: None,
+        witness: false,
+    };
     Arc::new(ClusterFile { groups, nodes: (1..=nodes).map(entry).collect() })
 }
 

@@ -20,7 +20,12 @@ pub(crate) struct Cluster {
 /// With 0 `zones`, nodes name none.
 fn location(node: NodeId, zones: u32) -> Location {
     let zone = node.checked_rem(zones).map(|zone| format!("zone-{zone}"));
-    Location { client: format!("node-{node}:1"), peer: format!("node-{node}:2"), zone }
+    Location {
+        client: format!("node-{node}:1"),
+        peer: format!("node-{node}:2"),
+        zone,
+        witness: false,
+    }
 }
 
 pub(crate) fn initial_nodes(nodes: u32, zones: u32) -> Vec<InitialNode> {

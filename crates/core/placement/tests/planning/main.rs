@@ -18,4 +18,5 @@ mod seats;
 mod space;
 mod stuck;
 mod sums;
+mod witnesses;
 mod zones;

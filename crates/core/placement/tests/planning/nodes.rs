@@ -247,8 +247,12 @@ fn a_node_that_joins_at_other_addresses_than_were_reserved_has_moved() {
         // The same holder with a corrected peer address. Files may still list the first.
         cluster.run(Command::Reserve(node, quillmark_placement::holder_at("a:1", peer))).unwrap();
         assert_eq!(cluster.map.expects_elsewhere(node, peer), node == 6);
-        let location =
-            quillmark_placement::Location { client: client.into(), peer: peer.into(), zone: None };
+        let location = quillmark_placement::Location {
+            client: client.into(),
+            peer: peer.into(),
+            zone: None,
+            witness: false,
+        };
         let disk = quillmark_model::DiskId(node.into());
         cluster.run(Command::Join { node, location, disk, replaces: None }).unwrap();
         assert_eq!(cluster.map.nodes()[&node].moved, node != 4);

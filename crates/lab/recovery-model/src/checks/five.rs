@@ -9,7 +9,6 @@ use crate::{
 
 const F: usize = 5;
 const ONLY_E: Set = bit(E);
-const ONLY_F: Set = bit(F);
 const ABCDE: Set = ALL & !bit(F);
 /// F replaces E.
 const ABCDF: Set = ALL & !bit(E);
@@ -45,16 +44,16 @@ static ORDERLY_MOVE: [Step; 20] = [
     append(F, 3),
 ];
 
-/// A search of a whole move does not fit in 9 GB. So each of its four changes has one, which begins
+/// A search of a whole move does not fit in 9 GB. So each of its `first` changes has one, which begins
 /// with an orderly move up to that change.
-fn each_change(name: &str, model: Model) -> Vec<Check> {
+fn each_change(name: &str, first: u8, model: Model) -> Vec<Check> {
     let stages = [("learner", 2), ("joint", 8), ("leave", 14), ("seal", 20)];
     let search = |(changes, (change, steps))| {
         let name = format!("five, a move's {change}, {name}");
         let checks = check(&name, Model { changes, ..model }, &[(OldBootsCount, Lost)]);
         after(&ORDERLY_MOVE[..steps], checks)
     };
-    (1..).zip(stages).flat_map(search).collect()
+    (1..=first).zip(stages).flat_map(search).collect()
 }
 
 /// B has marked the fence of A while only C had that too, and both have gone back to before the fence.
@@ -153,12 +152,10 @@ pub(super) fn large() -> Vec<Vec<Check>> {
         ),
         each_change(
             "a rollback and a destroyed disk",
+            4,
             Model { rollbacks: &[ALL], destructible: ALL, ..MOVING },
         ),
-        each_change(
-            "two rollbacks",
-            Model { rollbacks: &[ONLY_B | ONLY_E | ONLY_F, ONLY_A], ..MOVING },
-        ),
+        each_change("two rollbacks", 3, Model { rollbacks: &[ONLY_B, ONLY_A], ..MOVING }),
         Vec::from_iter(walks.into_iter().map(|it| Check { walks: Some(20_000), ..it })),
     ]
 }

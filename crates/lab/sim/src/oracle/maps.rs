@@ -57,6 +57,9 @@ impl Maps {
         let earlier = self.versions.insert(map.version(), map.clone());
         assert!(earlier.as_ref().is_none_or(|it| it == map), "two maps are {}", map.version());
         if earlier.is_none() {
+            for (&node, _) in map.nodes().iter().filter(|(_, it)| it.location.witness) {
+                assert!(map.spans_of(node).next().is_none(), "witness {node} is given data");
+            }
             for group in (0..map.groups()).chain([METADATA_GROUP]) {
                 self.listed.extend(replicas(map, group).map(|replica| (group, replica)));
             }

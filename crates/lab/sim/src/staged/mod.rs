@@ -45,6 +45,7 @@ mod trust;
 mod twins;
 mod unadopted;
 mod upgrades;
+mod witnesses;
 mod zones;
 
 use crate::{

@@ -20,6 +20,11 @@ pub(crate) fn answer(node: &Node, request: &InitRequest) -> Result<InitReply, St
             "its cluster.toml has other groups or nodes; make the files agree, and restart it",
         ));
     }
+    if file.witnesses() != request.witnesses {
+        return Err(Status::failed_precondition(
+            "its cluster.toml has other witnesses; make the files agree, and restart it",
+        ));
+    }
     if !request.cluster.is_empty() {
         let id = request.cluster[..].try_into();
         let id = id.map_err(|_| Status::invalid_argument("a cluster's id is 8 bytes"))?;

@@ -45,6 +45,8 @@ fn status_of(refused: &Refused) -> Status {
     match refused {
         _ if refused.is_retryable() => Status::unavailable(refused.to_string()),
         Refused::WrongNodeState { .. }
+        | Refused::Witness(_)
+        | Refused::ChangesRole(_)
         | Refused::CostsMajority { .. }
         | Refused::TooManySpans
         | Refused::Provisional { .. }

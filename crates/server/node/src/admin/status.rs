@@ -206,6 +206,7 @@ fn node_views(node: &Node, view: &View) -> Vec<NodeView> {
                 Strain::Stalled if id == node.settings.id => Health::Stalled.name().into(),
                 _ => view.health(id).name().into(),
             },
+            witness: record.location.witness,
             replicas: load.replicas,
             leaders: load.leaders,
             replicas_leaving: load.leaving,

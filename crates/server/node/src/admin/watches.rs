@@ -107,7 +107,12 @@ mod tests {
     fn call(with_stayer: bool) -> (Map, Call, mpsc::Receiver<Result<Removed, Status>>) {
         let initial_node = |node: NodeId| InitialNode {
             node,
-            location: Location { client: "a:1".into(), peer: "a:2".into(), zone: None },
+            location: Location {
+                client: "a:1".into(),
+                peer: "a:2".into(),
+                zone: None,
+                witness: false,
+            },
             disk: DiskId(node.into()),
             boot: BootId(0),
         };

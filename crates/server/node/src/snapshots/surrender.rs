@@ -54,8 +54,11 @@ pub(super) async fn make_room(
 /// Asks for the group to be moved off this node, and returns whether it cannot be.
 async fn has_nowhere_to_go(node: &Node, header: &Header) -> bool {
     let Some(view) = node.view.load_full() else { return false };
-    let others =
-        view.map().nodes().iter().filter(|&(&id, it)| id != header.to.node() && it.stays());
+    let others = view
+        .map()
+        .nodes()
+        .iter()
+        .filter(|&(&id, it)| id != header.to.node() && it.stays_for_data());
     let evict = Command::Evict(header.group, header.to);
     others.count() < REPLICAS
         || node.control.command(evict).await.is_ok_and(|verdict| verdict.is_err())

@@ -54,7 +54,7 @@ fn an_aged_map_travels_and_is_stored_in_small_pieces() {
 fn bootstrap_map() -> Map {
     let initial_node = |node| {
         let NodeEntry { client, peer, zone, .. } = entry(node);
-        let location = Location { client, peer, zone };
+        let location = Location { client, peer, zone, witness: false };
         InitialNode { node, location, disk: DiskId(node.into()), boot: BootId(1) }
     };
     let initial_nodes: Vec<_> = (1..=NODES).map(initial_node).collect();
@@ -73,7 +73,13 @@ fn aged_map() -> Map {
 }
 
 fn entry(id: NodeId) -> NodeEntry {
-    NodeEntry { id, client: format!("n{id}:1"), peer: format!("n{id}:2"), zone: None }
+    NodeEntry {
+        id,
+        client: format!("n{id}:1"),
+        peer: format!("n{id}:2"),
+        zone: None,
+        witness: false,
+    }
 }
 
 fn moves(map: &Map, groups: &[u64]) -> Vec<Command> {
