@@ -57,6 +57,16 @@ type Change struct {
 	Accounts  int    // How many the write changed.
 	Memo      string
 	Keys      []KeyChange
+
+	FirstAccount string       // That of a transaction's first leg, such as the payer.
+	Caller       string       // Whose certificate made the write.
+	Legs         []ChangedLeg // Only the change of FirstAccount lists them.
+}
+
+// ChangedLeg is one account that a transaction changed.
+type ChangedLeg struct {
+	Account, Currency string
+	Delta             *int64 // What was added to its balance, if that was all that was done to it.
 }
 
 // KeyChange is what one write did to one key.
@@ -103,6 +113,20 @@ func (c *Client) GetAt(ctx context.Context, account, key string, at Time) (Value
 	return Value{Data: string(page.Values[0].Value), Exists: true}, nil
 }
 
+// lastChange is the change that gave a key its value, or nil if it has none.
+func (c *Client) lastChange(ctx context.Context, account, key string) (*Change, error) {
+	wanted := &wire.Statement{Keys: [][]byte{[]byte(key)}, OfKey: true, Limit: 1, Reverse: true}
+	page, err := c.statementPage(ctx, account, wanted)
+	if len(page.GetValues()) == 0 {
+		return nil, err
+	}
+	if len(page.Changes) == 0 {
+		return nil, because(ErrTooOld, "the key exists, but the change that wrote it has expired")
+	}
+	change := changeOf(page.Changes[0])
+	return &change, nil
+}
+
 func (c *Client) statementPage(ctx context.Context, account string, wanted *wire.Statement) (*wire.StatementResult, error) {
 	reply, err := c.send(ctx, account, Op{wire: &wire.Op{Kind: &wire.Op_Statement{Statement: wanted}}})
 	if err == nil {
@@ -122,6 +146,9 @@ func changeOf(it *wire.Change) Change {
 		}
 		return KeyChange{Key: string(it.Key), Value: valueOf(it.Value), Delta: delta}
 	}
+	leg := func(it *wire.ChangedLeg) ChangedLeg {
+		return ChangedLeg{Account: string(it.Account), Currency: it.Currency, Delta: it.Delta}
+	}
 	return Change{
 		Account:   string(it.Account),
 		Time:      Time(it.Time),
@@ -129,5 +156,9 @@ func changeOf(it *wire.Change) Change {
 		Accounts:  int(it.Accounts),
 		Memo:      string(it.Memo),
 		Keys:      each(it.Keys, key),
+
+		FirstAccount: string(it.FirstAccount),
+		Caller:       it.Caller,
+		Legs:         each(it.Legs, leg),
 	}
 }

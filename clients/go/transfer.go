@@ -53,7 +53,7 @@ type Fee struct {
 // Paid says that a transfer has been made, exactly once.
 type Paid struct {
 	Earlier bool // An earlier call with the same key made it.
-	Time    Time // Its ledger time, unless it was made earlier.
+	Time    Time // Its ledger time. That of an earlier one is 0 if its history has expired, or was not read in time.
 }
 
 // Transfer moves money, unless the payer has already paid under this key.
@@ -92,7 +92,28 @@ func (c *Client) Transfer(ctx context.Context, t Transfer) (Paid, error) {
 	if earlier.Data != terms {
 		return Paid{}, &KeyReusedError{Terms: earlier.Data}
 	}
-	return Paid{Earlier: true}, nil
+	paid := Paid{Earlier: true}
+	// It is known to have been paid, which an error would hide.
+	if first, _ := c.lastChange(ctx, t.Payer, key); first != nil {
+		paid.Time = first.Time
+	}
+	return paid, nil
+}
+
+// Payment gives the payer's change for its transfer with this idempotency key, or nil if it made none. That has
+// the time, the memo, the caller and all the legs. It is [ErrTooOld] if the key has paid, but that history has expired.
+func (c *Client) Payment(ctx context.Context, payer, key string) (*Change, error) {
+	if err := checkKey(key); err != nil {
+		return nil, err
+	}
+	return c.lastChange(ctx, payer, keyPrefix+key)
+}
+
+func checkKey(key string) error {
+	if key == "" || len(key) > maxKeyBytes {
+		return because(ErrInvalid, fmt.Sprintf("an idempotency key must be 1 to %d bytes", maxKeyBytes))
+	}
+	return nil
 }
 
 // credits are the payee's, and then the fees' in the order of their accounts.
@@ -105,8 +126,8 @@ func (t Transfer) credits() []Fee {
 
 // legs are the payer's, which begins with the guard, then those of the credits and of an exchange, and then any others.
 func (t Transfer) legs(credits []Fee, guard []Op) ([]Leg, error) {
-	if t.Key == "" || len(t.Key) > maxKeyBytes {
-		return nil, because(ErrInvalid, fmt.Sprintf("an idempotency key must be 1 to %d bytes", maxKeyBytes))
+	if err := checkKey(t.Key); err != nil {
+		return nil, err
 	}
 	legs, places := []Leg{}, map[string]int{}
 	include := func(account string, ops ...Op) {

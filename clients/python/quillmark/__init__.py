@@ -28,7 +28,7 @@ from .errors import (
     TooOld,
 )
 from .feed import Batch
-from .history import Change, KeyChange, ledger_time
+from .history import Change, ChangedLeg, KeyChange, ledger_time
 from .ops import Committed, Leg, Op, Result, Transacted
 from .rules import Account
 from .tls import credentials
@@ -41,6 +41,7 @@ __all__ = [
     "Batch",
     "Busy",
     "Change",
+    "ChangedLeg",
     "Client",
     "Closed",
     "Committed",

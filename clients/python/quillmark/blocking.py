@@ -85,6 +85,7 @@ class Client:
     execute = _blocking(AsyncClient.execute)
     transact = _blocking(AsyncClient.transact)
     transfer = _blocking(AsyncClient.transfer)
+    payment = _blocking(AsyncClient.payment)
     open_account = _blocking(AsyncClient.open_account)
     set_rules = _blocking(AsyncClient.set_rules)
     account = _blocking(AsyncClient.account)

@@ -6,7 +6,7 @@ from datetime import timedelta
 from types import EllipsisType
 from typing import Any, TypeVar
 
-from . import arguments, ops, rules
+from . import arguments, ops, rules, transfers
 from . import quillmark_pb2 as wire
 from .history import Change, Pages, Time, ledger_time
 from .ops import Committed, Data, Leg, Op, Send, State, Transacted
@@ -72,6 +72,14 @@ class Calls(ABC):
             key, payer, credits, floor, memo, also, currency=currency, in_return=in_return
         )
         return transfer.make(self._sender(timeout))
+
+    async def payment(self, payer: Data, key: Data) -> Change | None:
+        """The payer's change for its transfer with this idempotency key, or `None` if it made none.
+
+        That has the time, the memo, the caller and all the legs.
+        It raises `TooOld` if the key has paid, but that history has expired.
+        """
+        return await transfers.find(self._sender(), payer, key)
 
     async def open_account(self, account: Data, currency: str, *, floor: int | None = 0) -> None:
         """Gives an account rules, which the servers then enforce against every caller.

@@ -75,6 +75,15 @@ def _added(key: wire.KeyChange) -> int | None:
 
 
 @dataclass(frozen=True)
+class ChangedLeg:
+    """One account that a transaction changed."""
+
+    account: bytes
+    delta: int | None  # What was added to its balance, if that was all that was done to it.
+    currency: str = ""
+
+
+@dataclass(frozen=True)
 class Change:
     """What one write did to one account."""
 
@@ -84,6 +93,9 @@ class Change:
     accounts: int  # How many the write changed.
     memo: bytes
     keys: dict[bytes, KeyChange]
+    first_account: bytes = b""  # That of a transaction's first leg, such as the payer.
+    caller: str = ""  # Whose certificate made the write.
+    legs: tuple[ChangedLeg, ...] = ()  # Only the change of `first_account` lists them.
 
     @property
     def date(self) -> datetime:
@@ -99,7 +111,12 @@ class Change:
             )
             for key in it.keys
         }
-        return Change(it.account, it.time, it.request_id, it.accounts, it.memo, keys)
+        legs = tuple(
+            ChangedLeg(leg.account, leg.delta if leg.HasField("delta") else None, leg.currency)
+            for leg in it.legs
+        )
+        parties = it.first_account, it.caller, legs
+        return Change(it.account, it.time, it.request_id, it.accounts, it.memo, keys, *parties)
 
 
 class Pages:
@@ -145,6 +162,13 @@ class Pages:
         """What the key held at the end of the period."""
         page = await self._ask(send, wire.Statement(keys=[arguments.data("key", key)]))
         return page.values[0].value if page.values else None
+
+    async def last_change(self, send: Send, key: bytes) -> Change | None:
+        """The change that gave the key its value, or `None` if it has none."""
+        page = await self._ask(send, wire.Statement(keys=[key], of_key=True, limit=1, reverse=True))
+        if page.values and not page.changes:
+            raise errors.TooOld("the key exists, but the change that wrote it has expired")
+        return Change.of(page.changes[0]) if page.values else None
 
     async def _ask(self, send: Send, wanted: wire.Statement) -> wire.StatementResult:
         wanted.after, wanted.through = self._after, self._through

@@ -1,9 +1,10 @@
 """Payments that are safe to repeat at any time."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from types import EllipsisType
 
 from . import arguments, errors, ops
+from .history import Change, Pages
 from .ops import Data, Send
 
 BALANCE = b"balance"
@@ -17,6 +18,19 @@ class Paid:
     """A transfer has been made, exactly once."""
 
     time: int | None  # Its ledger time, or `None` if an earlier call with the same key made it.
+    # Its time, whichever call made it. `None` if that history has expired, or was not read in time.
+    paid_at: int | None = field(default=None, compare=False)
+
+
+def _stored_key(key: object) -> bytes:
+    given = arguments.data("key", key)
+    if not 0 < len(given) <= KEY_BYTES:
+        raise errors.Invalid(f"an idempotency key must be 1 to {KEY_BYTES} bytes")
+    return KEYS + given
+
+
+async def find(send: Send, payer: object, key: object) -> Change | None:
+    return await Pages(payer, None, None).last_change(send, _stored_key(key))
 
 
 class Transfer:
@@ -39,12 +53,10 @@ class Transfer:
         currency = "" if currency is None else arguments.instance("currency", currency, str)
         if floor is ...:
             floor = None if currency else 0
-        self._key, payer = KEYS + arguments.data("key", key), arguments.data("payer", payer)
+        self._key, payer = _stored_key(key), arguments.data("payer", payer)
         amounts = [(account, arguments.integer("an amount", it)) for account, it in credits]
         amounts[1:] = sorted(amounts[1:])
         total = sum(amount for _, amount in amounts)
-        if not 0 < len(self._key) - len(KEYS) <= KEY_BYTES:
-            raise errors.Invalid(f"an idempotency key must be 1 to {KEY_BYTES} bytes")
         if any(amount <= 0 for _, amount in amounts):
             raise errors.Invalid("an amount must be positive")
         if total >= 1 << 63:
@@ -81,11 +93,11 @@ class Transfer:
 
     async def make(self, send: Send) -> Paid:
         try:
-            return Paid((await send(self._request)).time)
+            time = (await send(self._request)).time
         except errors.Aborted as aborted:
             terms = await self._earlier_terms(aborted, send)
             if terms == self._terms:
-                return Paid(None)
+                return Paid(None, await self._earlier_time(send))
             if terms is not None:
                 raise errors.KeyReused("MISMATCH", 0, terms, 0) from None
             if (aborted.leg, aborted.op, aborted.reason) == (0, self._debit, "BELOW_FLOOR"):
@@ -93,6 +105,14 @@ class Transfer:
                     aborted.reason, aborted.op, aborted.current, 0
                 ) from None
             raise
+        return Paid(time, time)
+
+    async def _earlier_time(self, send: Send) -> int | None:
+        try:
+            change = await Pages(self._request.account, None, None).last_change(send, self._key)
+        except errors.Error:
+            return None  # It is known to have been paid, which an error would hide.
+        return change.time if change else None
 
     async def _earlier_terms(self, aborted: errors.Aborted, send: Send) -> bytes | None:
         if aborted.leg == 0:

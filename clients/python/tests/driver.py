@@ -77,6 +77,14 @@ class Calls:
             (await self.client.transfer(*accounts, int(amount), key=data(key), **more)).time
         )
 
+    async def repeat(self, key, payer, payee, amount):
+        return text((await self.client.transfer(payer, payee, int(amount), key=key)).paid_at)
+
+    async def payment(self, payer, key):
+        if it := await self.client.payment(payer, key):
+            legs = [[leg.account, leg.currency, text(leg.delta)] for leg in it.legs]
+            return [text(it.time), it.memo, it.first_account, it.caller, legs]
+
     async def open_account(self, account, currency, floor):
         await self.client.open_account(account, currency, floor=number(floor))
 

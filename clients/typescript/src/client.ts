@@ -15,7 +15,7 @@ import { Places, RetryBudget } from "./places.js";
 import type { Committed, Entry, Leg, Send, Transacted } from "./requests.js";
 import { request, result, runOne, soleResult, transaction } from "./requests.js";
 import { type Account, type Hold, placeHold, readAccount, voidHold } from "./rules.js";
-import { type Paid, pay, type Transfer } from "./transfer.js";
+import { findPayment, type Paid, pay, type Transfer } from "./transfer.js";
 
 const PAGE_ENTRIES = 1000;
 
@@ -77,6 +77,15 @@ export class Client {
    */
   async transfer(transfer: Transfer, options?: CallOptions): Promise<Paid> {
     return pay(this.#sender(options), transfer);
+  }
+
+  /**
+   * The payer's change for its transfer with this idempotency key, or `null` if it made none. That has
+   * the time, the memo, the caller and all the legs. It throws `TooOld` if the key has paid, but that
+   * history has expired.
+   */
+  async payment(payer: Data, key: Data, options?: CallOptions): Promise<Change | null> {
+    return findPayment(this.#sender(options), payer, key);
   }
 
   /**

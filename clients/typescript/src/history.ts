@@ -2,7 +2,7 @@
 
 import { create } from "@bufbuild/protobuf";
 import { type Data, data, fields, flag, ledgerTime, type Time } from "./arguments.js";
-import { Busy, NotRun, NotYet } from "./errors.js";
+import { Busy, NotRun, NotYet, TooOld } from "./errors.js";
 import * as wire from "./generated/quillmark_pb.js";
 import { buffer, request, type Send, soleResult } from "./requests.js";
 
@@ -29,6 +29,14 @@ export interface KeyChange {
   delta: bigint | null;
 }
 
+/** One account that a transaction changed. */
+export interface ChangedLeg {
+  account: Buffer;
+  currency: string;
+  /** What was added to its balance, if that was all that was done to it. */
+  delta: bigint | null;
+}
+
 /** What one write did to one account. */
 export interface Change {
   account: Buffer;
@@ -39,6 +47,12 @@ export interface Change {
   accounts: number;
   memo: Buffer;
   keys: KeyChange[];
+  /** That of a transaction's first leg, such as the payer. It is empty for any other write. */
+  firstAccount: Buffer;
+  /** Whose certificate made the write. */
+  caller: string;
+  /** Only the change of `firstAccount` lists them. */
+  legs: ChangedLeg[];
 }
 
 export async function* changes(send: Send, account: Data, period: Period): AsyncGenerator<Change> {
@@ -72,6 +86,15 @@ export async function pastValue(
   return found ? buffer(found.value) : null;
 }
 
+/** The change that gave a key its value, or `null` if it has none. */
+export async function lastChange(send: Send, account: Data, key: Buffer): Promise<Change | null> {
+  const wanted = { keys: [key], ofKey: true, limit: 1, reverse: true };
+  const { values, changes } = await ask(send, account, create(wire.StatementSchema, wanted));
+  if (!values.length) return null;
+  if (!changes[0]) throw new TooOld("the key exists, but the change that wrote it has expired");
+  return change(changes[0]);
+}
+
 async function ask(
   send: Send,
   account: Data,
@@ -89,7 +112,8 @@ async function ask(
   }
 }
 
-function change({ account, time, requestId, accounts, memo, keys }: wire.Change): Change {
+function change(it: wire.Change): Change {
+  const { account, time, requestId, accounts, memo, keys, firstAccount, caller, legs } = it;
   return {
     account: buffer(account),
     time,
@@ -100,6 +124,13 @@ function change({ account, time, requestId, accounts, memo, keys }: wire.Change)
       key: buffer(key),
       value: value ? buffer(value) : null,
       delta: delta ?? deltaSum ?? null,
+    })),
+    firstAccount: buffer(firstAccount),
+    caller,
+    legs: legs.map(({ account, currency, delta }) => ({
+      account: buffer(account),
+      currency,
+      delta: delta ?? null,
     })),
   };
 }

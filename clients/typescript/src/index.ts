@@ -4,7 +4,7 @@ export { type Amount, type Data, ledgerTime, type Time } from "./arguments.js";
 export { type CallOptions, Client, type Options } from "./client.js";
 export * from "./errors.js";
 export type { Op } from "./generated/quillmark_pb.js";
-export type { Change, KeyChange, Period } from "./history.js";
+export type { Change, ChangedLeg, KeyChange, Period } from "./history.js";
 export type { Range, RulesChange, State } from "./ops.js";
 export * as ops from "./ops.js";
 export type { Committed, Entry, Leg, Result, Transacted } from "./requests.js";

@@ -2,6 +2,7 @@
 
 import { type Amount, amount, type Data, data, fields, list, text } from "./arguments.js";
 import { Aborted, InsufficientFunds, Invalid, KeyReused } from "./errors.js";
+import { type Change, lastChange } from "./history.js";
 import * as ops from "./ops.js";
 import { type Leg, leg, runOne, type Send, transaction } from "./requests.js";
 
@@ -54,6 +55,8 @@ export interface Return {
 export interface Paid {
   /** Its ledger time, or `null` if an earlier call with the same key made it. */
   time: bigint | null;
+  /** Its time, whichever call made it. `null` if that history has expired, or was not read in time. */
+  paidAt: bigint | null;
 }
 
 interface Credit {
@@ -78,10 +81,7 @@ export async function pay(send: Send, it: Transfer): Promise<Paid> {
   ]);
   const { currency = "", floor = currency ? null : 0, memo = "", also = [], keepRest } = it;
   if (keepRest && it.hold === undefined) throw new Invalid("only a capture can keep the rest");
-  const key = Buffer.concat([KEYS, data("key", it.key)]);
-  if (key.length === KEYS.length || key.length > KEYS.length + KEY_BYTES) {
-    throw new Invalid(`an idempotency key must be 1 to ${KEY_BYTES} bytes`);
-  }
+  const key = storedKey(it.key);
   const payer = data("payer", it.payer);
   const credits = creditsOf(it);
   const holds = it.hold === undefined ? [] : [data("hold", it.hold)];
@@ -109,7 +109,8 @@ export async function pay(send: Send, it: Transfer): Promise<Paid> {
   }
 
   try {
-    return { time: (await send(transaction(legs, memo))).time };
+    const { time } = await send(transaction(legs, memo));
+    return { time, paidAt: time };
   } catch (error) {
     if (!(error instanceof Aborted)) throw error;
     if (error.leg === 0 && error.op > 0) {
@@ -118,9 +119,21 @@ export async function pay(send: Send, it: Transfer): Promise<Paid> {
     }
     // Of several legs that fail, any may be named. So this may be a repeat all the same.
     const earlier = error.leg ? (await runOne(send, payer, ops.get(key))).value : error.current;
-    if (earlier?.equals(terms)) return { time: null };
-    throw earlier ? new KeyReused(earlier) : error;
+    if (!earlier?.equals(terms)) throw earlier ? new KeyReused(earlier) : error;
+    // It is known to have been paid, which an error would hide.
+    const first = await lastChange(send, payer, key).catch(() => null);
+    return { time: null, paidAt: first?.time ?? null };
   }
+}
+
+export function findPayment(send: Send, payer: Data, key: Data): Promise<Change | null> {
+  return lastChange(send, payer, storedKey(key));
+}
+
+function storedKey(given: Data): Buffer {
+  const key = data("key", given);
+  if (key.length && key.length <= KEY_BYTES) return Buffer.concat([KEYS, key]);
+  throw new Invalid(`an idempotency key must be 1 to ${KEY_BYTES} bytes`);
 }
 
 /** The payee's, and then the fees' in the order of their accounts' bytes. */

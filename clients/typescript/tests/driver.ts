@@ -75,6 +75,14 @@ const calls: Record<string, (...given: Json[]) => Promise<unknown>> = {
     });
     return paid.time;
   },
+  async repeat(key, payer, payee, amount) {
+    return (await client.transfer({ key, payer, payee, amount: BigInt(amount) })).paidAt;
+  },
+  async payment(payer, key) {
+    const it = await client.payment(payer, key);
+    const legs = it?.legs.map(({ account, currency, delta }) => [account, currency, delta]);
+    return it && [it.time, it.memo, it.firstAccount, it.caller, legs];
+  },
   open_account: (account, currency, floor) =>
     client.openAccount(account, currency, { floor: number(floor) }),
   set_state: (account, state) => client.setRules(account, { state }),

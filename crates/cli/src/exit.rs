@@ -6,11 +6,11 @@ use std::process::ExitCode;
 
 pub(crate) const CODES: &str = "Exit codes:
   0  Done
-  1  Refused or failed; a write has changed nothing, and `get` found no such key
+  1  Refused or failed; a write has changed nothing, and `get` or `payment` found no such key
   2  The command line is wrong
   3  `bench` or `chaos` could not judge
   4  Outcome unknown: it may have taken effect, or may yet
-  5  `get` could not find out
+  5  `get` or `payment` could not find out
   6  Done, but the result could not be printed
   74 A node stopped because its disk failed or ran out of space";
 

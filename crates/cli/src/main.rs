@@ -3,6 +3,7 @@
 // It comes first, since its `println!` and the like take the place of the standard ones.
 #[macro_use]
 mod output;
+mod payment;
 
 mod account;
 mod accounts;
@@ -74,6 +75,8 @@ enum Command {
     Account(account::Arguments),
     /// Move money from one account to another
     Transfer(transfer::Arguments),
+    /// Look up a transfer by its payer and its idempotency key
+    Payment(payment::Arguments),
     /// Reserve some of an account's money for a time
     Hold(hold::Hold),
     /// Pay out of a hold
@@ -136,6 +139,9 @@ fn main() -> ExitCode {
         Command::Init(arguments) => block_on(init::run(arguments)),
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Transfer(arguments) => block_on(transfer::run(arguments)),
+        Command::Payment(arguments) => {
+            runtime().map_err(exit::unanswered).and_then(|it| it.block_on(payment::run(arguments)))
+        }
         Command::Account(arguments) => block_on(account::run(arguments)),
         Command::Hold(arguments) => block_on(hold::place(arguments)),
         Command::Capture(arguments) => block_on(hold::capture(arguments)),

@@ -83,7 +83,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     make(transfer, key, memo, &target).await
 }
 
-/// Prints its time, unless it was made earlier.
+/// Prints its time, which for a repeat is that of the first.
 pub(crate) async fn make(
     transfer: Transfer,
     key: Option<Bytes>,
@@ -102,7 +102,10 @@ pub(crate) async fn make(
     };
     match paid.map_err(|error| transact::explain(error, &legs))? {
         Paid::Now(time) => println!("{time}"),
-        Paid::Earlier => eprintln!("It has been paid already."),
+        Paid::Earlier(time) => {
+            eprintln!("It has been paid already.");
+            time.inspect(|time| println!("{time}"));
+        }
     }
     Ok(())
 }

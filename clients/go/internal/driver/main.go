@@ -80,6 +80,12 @@ func obey(ctx context.Context, name any, it list) (_ any, err error) {
 			return nil, err
 		}
 		return fmt.Sprint(paid.Time), err
+	case "repeat":
+		paid, err := client.Transfer(ctx, transfer(it, nil))
+		return fmt.Sprint(paid.Time), err
+	case "payment":
+		found, err := client.Payment(ctx, data(it[0]), data(it[1]))
+		return payment(found), err
 	case "open_account":
 		return nil, client.OpenAccount(ctx, data(it[0]), data(it[1]), floor(it[2]))
 	case "set_state":
@@ -119,6 +125,18 @@ func transfer(it list, more map[string]any) quillmark.Transfer {
 		t.InReturn = &quillmark.Return{Payer: data(back[0]), Payee: data(back[1]), Amount: number(back[2]), Currency: data(back[3])}
 	}
 	return t
+}
+
+func payment(it *quillmark.Change) any {
+	if it == nil {
+		return nil
+	}
+	return list{fmt.Sprint(it.Time), it.Memo, it.FirstAccount, it.Caller, each(it.Legs, func(it quillmark.ChangedLeg) any {
+		if it.Delta == nil {
+			return list{it.Account, it.Currency, nil}
+		}
+		return list{it.Account, it.Currency, fmt.Sprint(*it.Delta)}
+	})}
 }
 
 func floor(it any) int64 {

@@ -64,4 +64,4 @@ pub use node::{ConnectError, NodeConnection};
 pub use options::{Clock, Options};
 pub use quillmark_proto::{self as proto, Change, Credentials, Leg, Op};
 pub use statement::Period;
-pub use transfer::{Paid, Transfer};
+pub use transfer::{Paid, Transfer, payment_key};

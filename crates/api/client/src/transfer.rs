@@ -2,7 +2,7 @@
 
 use crate::{Client, Error};
 use bytes::Bytes;
-use quillmark_proto::{Leg, Op, aborted::Reason, limits::NAME_BYTES};
+use quillmark_proto::{Change, Leg, Op, Statement, aborted::Reason, limits::NAME_BYTES};
 
 const BALANCE: &str = "balance";
 /// The payer keeps each idempotency key under this, with the terms of its transfer.
@@ -40,8 +40,9 @@ struct Return {
 pub enum Paid {
     /// By this call, at this ledger time.
     Now(u64),
-    /// By an earlier call with the same key.
-    Earlier,
+    /// By an earlier call with the same key, at this time. That is unknown if the payment's history
+    /// has expired, or could not be read in time.
+    Earlier(Option<u64>),
 }
 
 impl Transfer {
@@ -155,11 +156,14 @@ impl Transfer {
         }
         terms.join(&b", "[..]).into()
     }
+}
 
-    /// What it means that its key holds `terms`.
-    fn repeats(&self, terms: Bytes) -> Result<Paid, Error> {
-        if terms == self.terms() { Ok(Paid::Earlier) } else { Err(Error::KeyReused { terms }) }
+/// Where its payer keeps an idempotency key.
+pub fn payment_key(key: &[u8]) -> Result<Bytes, Error> {
+    if !(1..=KEY_BYTES).contains(&key.len()) {
+        return Err(Error::Invalid(format!("an idempotency key must be 1 to {KEY_BYTES} bytes")));
     }
+    Ok([KEYS.as_bytes(), key].concat().into())
 }
 
 fn require(holds: bool, otherwise: &str) -> Result<(), Error> {
@@ -186,29 +190,47 @@ impl Client {
         key: impl AsRef<[u8]>,
         transfer: &Transfer,
     ) -> Result<Paid, Error> {
-        if !(1..=KEY_BYTES).contains(&key.as_ref().len()) {
-            return Err(Error::Invalid(format!(
-                "an idempotency key must be 1 to {KEY_BYTES} bytes"
-            )));
-        }
-        let key = Bytes::from([KEYS.as_bytes(), key.as_ref()].concat());
+        let key = payment_key(key.as_ref())?;
         let mut legs = transfer.legs()?;
         let guard = [Op::expect_missing(key.clone()), Op::put(key.clone(), transfer.terms())];
         legs[0].ops.splice(..0, guard);
         let debit = legs[0].ops.len() - 1;
-        match self.transact(legs, transfer.memo.clone()).await {
-            Ok(done) => Ok(Paid::Now(done.time)),
-            Err(Error::Aborted { leg: 0, op: 0, current: Some(terms), .. }) => {
-                transfer.repeats(terms)
+        let terms = match self.transact(legs, transfer.memo.clone()).await {
+            Ok(done) => return Ok(Paid::Now(done.time)),
+            Err(Error::Aborted { leg: 0, op: 0, current: Some(terms), .. }) => terms,
+            Err(error @ Error::Aborted { leg: 0, op, .. }) if op == debit => {
+                return Err(error.of_debit());
             }
-            Err(error @ Error::Aborted { leg: 0, op, .. }) if op == debit => Err(error.of_debit()),
             // Of several legs that fail, any may be named. So this may be a repeat all the same.
             Err(error @ Error::Aborted { leg: 1.., .. }) => {
-                let terms = self.get(transfer.payer.clone(), key).await?;
-                transfer.repeats(terms.ok_or(error)?)
+                self.get(transfer.payer.clone(), key.clone()).await?.ok_or(error)?
             }
-            Err(error) => Err(error),
+            Err(error) => return Err(error),
+        };
+        if terms != transfer.terms() {
+            return Err(Error::KeyReused { terms });
         }
+        let first = self.last_change(transfer.payer.clone(), key).await;
+        Ok(Paid::Earlier(first.ok().flatten().map(|it| it.time)))
+    }
+
+    /// The payer's change for the transfer that it made with this idempotency `key`, or `None` if it has made none.
+    /// That has the time, the memo, the caller and all the legs. It is [`Error::TooOld`] if the key has paid, but
+    /// that history has expired.
+    pub async fn payment(
+        &self,
+        payer: impl Into<Bytes>,
+        key: impl AsRef<[u8]>,
+    ) -> Result<Option<Change>, Error> {
+        self.last_change(payer.into(), payment_key(key.as_ref())?).await
+    }
+
+    /// That of a key, unless it is missing.
+    async fn last_change(&self, account: Bytes, key: Bytes) -> Result<Option<Change>, Error> {
+        let wanted =
+            Statement { keys: vec![key], of_key: true, limit: 1, reverse: true, ..<_>::default() };
+        let mut page = self.statement_page(account, wanted).await?;
+        page.values.pop().map(|_| page.changes.pop().ok_or(Error::TooOld)).transpose()
     }
 }
 

@@ -29,6 +29,8 @@ pub const HOLD_ID_BYTES: usize = 128;
 pub const LONGEST_HOLD_NANOS: u64 = 36_525 * 86_400 * 1_000_000_000;
 /// The largest request.
 pub const REQUEST_BYTES: usize = 256 << 10;
+/// The most that the name of its caller adds to a request, beyond that.
+pub const CALLER_BYTES: usize = 96;
 /// The largest batch, in either direction.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// The most that the results of a request may take. It leaves room in a batch for their framing.
@@ -60,6 +62,8 @@ pub enum Invalid {
     Account,
     #[error("a request must hold 1 to {OPERATIONS} operations")]
     OperationCount,
+    #[error("a statement with `of_key` must name exactly one key, which must not be `balance`")]
+    OfKey,
     #[error("a request must be at most {REQUEST_BYTES} bytes")]
     TooLarge,
     #[error("a batch must be at most {BATCH_BYTES} bytes")]

@@ -44,6 +44,23 @@ impl Request {
         }
     }
 
+    /// Takes out whatever it says of its caller.
+    pub fn take_caller(&mut self) -> String {
+        let own = std::mem::take(&mut self.caller);
+        match &mut self.ops[..] {
+            [Op { kind: Some(Kind::Transact(it)) }] => std::mem::take(&mut it.caller),
+            _ => own,
+        }
+    }
+
+    /// Names its caller for history. A transaction carries that itself, since its steps keep no request.
+    pub fn set_caller(&mut self, caller: String) {
+        match &mut self.ops[..] {
+            [Op { kind: Some(Kind::Transact(it)) }] => it.caller = caller,
+            _ => self.caller = caller,
+        }
+    }
+
     /// Whether it opens an account, or changes the rules of one.
     pub fn sets_rules(&self) -> bool {
         let [Op { kind: Some(Kind::Transact(it)) }] = &self.ops[..] else { return false };
@@ -190,7 +207,8 @@ impl Op {
 
     /// Runs `legs` together or not at all. It must be its request's only operation.
     pub fn transact(legs: impl Into<Vec<Leg>>, memo: impl Into<Bytes>) -> Op {
-        Kind::Transact(Transact { legs: legs.into(), memo: memo.into() }).into()
+        Kind::Transact(Transact { legs: legs.into(), memo: memo.into(), caller: String::new() })
+            .into()
     }
 
     /// Reads up to `limit` keys in `[start, end)`. An empty `end` means no bound.

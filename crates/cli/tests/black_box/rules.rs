@@ -64,6 +64,15 @@ async fn check_rules(cluster: Cluster, alice: &Value) {
         cluster.shell(line).await.exits_with(1, words);
     }
     assert_eq!(shown(&cluster, "alice").await, *alice);
+    let paid: Value = cluster.shell("payment alice night-1").await.succeeds().parse().unwrap();
+    let leg = |account, delta| json!({"account": account, "currency": "EUR", "delta": delta});
+    assert_eq!(paid["legs"], json!([leg("alice", -30), leg("hotel", 30)]));
+    let repeat = cluster.shell("capture alice stay hotel 30 --currency EUR --key night-1").await;
+    assert_eq!(repeat.succeeds().trim(), paid["time"]);
+    cluster.shell("payment alice night-2").await.exits_with(1, "no payment");
+    assert!(
+        cluster.shell("statement hotel").await.succeeds().contains(r#""first_account":"alice""#)
+    );
     cluster.shell("void alice stay").await.succeeds();
     cluster.shell("transfer alice bank 90 --currency EUR").await.succeeds();
     assert_eq!(cluster.shell("trial-balance").await.succeeds().trim(), "0");

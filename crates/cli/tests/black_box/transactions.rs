@@ -11,7 +11,7 @@ pub(crate) fn transact(legs: impl Into<Vec<Leg>>) -> Request {
     let legs = legs.into();
     Request {
         account: legs[0].account.clone(),
-        ops: vec![Kind::Transact(Transact { legs, memo: "".into() }).into()],
+        ops: vec![Kind::Transact(Transact { legs, memo: "".into(), ..<_>::default() }).into()],
         request_id: rand::random::<[u8; 16]>().to_vec().into(),
         deadline_unix_micros: unix_micros() + 55_000_000,
         ..Request::default()

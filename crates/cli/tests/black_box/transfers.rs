@@ -18,11 +18,13 @@ async fn a_key_pays_once_from_any_client_and_after_any_restart() {
     );
     client.add("alice", "balance", 1, None).await.unwrap();
     let racing = join_all((0..8).map(|_| client.transfer("order", &order))).await;
-    assert_eq!(racing.iter().filter(|it| **it == Ok(Paid::Earlier)).count(), 7, "{racing:?}");
+    let time = client.payment("alice", "order").await.unwrap().unwrap().time;
+    let count = |paid| racing.iter().filter(|it| **it == Ok(paid)).count();
+    assert_eq!([count(Paid::Now(time)), count(Paid::Earlier(Some(time)))], [1, 7], "{racing:?}");
 
     cluster.restart_all().await;
     let is_closed = order.clone().also("shop", [Op::expect("state", "open")]);
-    assert_eq!(client.transfer("order", &is_closed).await, Ok(Paid::Earlier));
+    assert_eq!(client.transfer("order", &is_closed).await, Ok(Paid::Earlier(Some(time))));
     let refused = client.transfer("another", &is_closed.floor(None)).await;
     assert!(matches!(refused, Err(Error::Aborted { leg: 1, op: 0, .. })), "{refused:?}");
     let mut repeat = python("clients/python/tests/payments.py");

@@ -112,7 +112,8 @@ fn attempt(born: u64) -> Attempt {
 
 fn prepare(vote: u64) -> Step {
     let legs = vec![Leg::new(ACCOUNT, [Op::add("balance", 1, None)])];
-    let (transact, deadline) = (Transact { legs, memo: "order 123456".into() }, vote / 1000);
+    let (transact, deadline) =
+        (Transact { legs, memo: "order 123456".into(), ..<_>::default() }, vote / 1000);
     let work =
         Work { attempt: attempt(vote), deadline, transact: transact.into(), own: 1, accounts: 3 };
     Step::Prepare(Prepare { work, role: Role::Away { home: ACCOUNT.into(), place: 2 } }, Vec::new())

@@ -24,6 +24,7 @@ mod oldest;
 mod opening;
 mod outbox;
 mod page;
+mod parties;
 mod pieces;
 mod portable;
 mod preimages;
@@ -49,6 +50,7 @@ pub use news::News;
 pub use oldest::UsedHead;
 pub use outbox::Collection;
 pub(crate) use outbox::OutboxLeg;
+pub(crate) use parties::Parties;
 pub use pieces::pieces_of;
 pub(crate) use recency::has_change_after;
 pub(crate) use statement::answer;
@@ -98,6 +100,7 @@ pub(crate) struct Label<'a> {
     pub(crate) is_transaction: bool,
     /// The [legs](OutboxLeg) that it owes to other groups. Only the first change of a payment has any.
     pub(crate) outbox: &'a [u8],
+    pub(crate) parties: Parties<'a>,
 }
 
 /// The parts of a ledger that history works on.

@@ -34,10 +34,10 @@ impl Part {
         parts
     }
 
-    /// Its legs, and the memo.
+    /// Its legs, the memo and the caller.
     pub(crate) fn cut_from(&self, whole: &Transact) -> Transact {
         let legs = self.legs.iter().map(|&place| whole.legs[place].clone()).collect();
-        Transact { legs, memo: whole.memo.clone() }
+        Transact { legs, memo: whole.memo.clone(), caller: whole.caller.clone() }
     }
 
     /// Its share of the home's `work`, which has `all` these parts, with its [witnesses](Work::witnesses).

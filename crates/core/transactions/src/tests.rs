@@ -58,7 +58,9 @@ fn payment(ticket: u32) -> Event<u32> {
 fn payment_to(payee: String, bytes: usize, ticket: u32) -> Event<u32> {
     let legs = [format!("a{ticket}"), payee]
         .map(|account| Leg::new(account, [Op::put("key", vec![0; bytes])]));
-    let ops = vec![Kind::Transact(Transact { legs: legs.into(), memo: "".into() }).into()];
+    let ops = vec![
+        Kind::Transact(Transact { legs: legs.into(), memo: "".into(), ..<_>::default() }).into(),
+    ];
     let request_id = ticket.to_be_bytes().repeat(4).into();
     let request = Request { ops, request_id, deadline_unix_micros: DEADLINE, ..Request::default() };
     Event::Request { group: 0, request, ticket }

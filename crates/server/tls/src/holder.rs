@@ -80,6 +80,16 @@ impl Holder {
         })
     }
 
+    /// What history calls the caller of its write. Only a node, which forwards others' writes, is believed in what it has `claimed`.
+    pub fn caller_of(&self, claimed: String) -> String {
+        match (self.role, &self.name) {
+            (Role::Node(_), _) if !claimed.is_empty() => claimed,
+            (Role::Client, Some(name)) => name.clone(),
+            (role, Some(name)) => format!("{name} ({role})"),
+            (role, None) => format!("({role})"),
+        }
+    }
+
     pub(crate) fn dns_names(name: &str, permission: Permission) -> Result<Vec<String>, Error> {
         let is_allowed = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
         if !(1..=63).contains(&name.len())

@@ -3,7 +3,7 @@
 use super::{
     Invalid, LEGS, MEMO_BYTES, OPERATIONS, STATEMENT_KEYS, check_operation, is_name, money, require,
 };
-use crate::{Op, Request, Statement, Transact, op::Kind};
+use crate::{Op, Request, Statement, Transact, op::Kind, rules::BALANCE};
 
 pub(super) fn check_transact(request: &Request, transact: &Transact) -> Result<(), Invalid> {
     check_legs(request, transact)?;
@@ -36,7 +36,7 @@ fn check_legs(request: &Request, Transact { legs, .. }: &Transact) -> Result<(),
     })
 }
 
-fn check_form(request: &Request, Transact { legs, memo }: &Transact) -> Result<(), Invalid> {
+fn check_form(request: &Request, Transact { legs, memo, .. }: &Transact) -> Result<(), Invalid> {
     let reads = |op: &Op| matches!(op.kind, Some(Kind::Get(_) | Kind::Scan(_)));
     let mut ops = legs.iter().flat_map(|leg| &leg.ops);
     if !request.writes() {
@@ -49,11 +49,12 @@ fn check_form(request: &Request, Transact { legs, memo }: &Transact) -> Result<(
 }
 
 pub(super) fn check_statement(
-    Statement { after, through, keys, .. }: &Statement,
+    Statement { after, through, keys, of_key, .. }: &Statement,
 ) -> Result<(), Invalid> {
     super::check_span(*after, *through)?;
     let is_new = |place: usize| !keys[..place].contains(&keys[place]);
     require(keys.len() <= STATEMENT_KEYS && (0..keys.len()).all(is_new), Invalid::StatementKeys)?;
+    require(!of_key || matches!(&keys[..], [key] if key != BALANCE), Invalid::OfKey)?;
     require(keys.iter().all(|key| is_name(key)), Invalid::Key(0))
 }
 
@@ -71,7 +72,7 @@ mod tests {
     }
 
     fn transact(legs: Vec<Leg>, memo: usize) -> Request {
-        request(Kind::Transact(Transact { legs, memo: vec![0; memo].into() }))
+        request(Kind::Transact(Transact { legs, memo: vec![0; memo].into(), ..<_>::default() }))
     }
 
     fn post(account: &str) -> Leg {

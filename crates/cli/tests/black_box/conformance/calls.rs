@@ -25,6 +25,7 @@ async fn every_call(cluster: Cluster) {
         transactions(it).await;
         transfers(it).await;
         history(it).await;
+        super::payments::are_found(it, cluster.path("certs").exists()).await;
         match cluster.path("certs").exists() {
             true => rules::rules_are_denied(it).await,
             false => rules::rules_and_holds(it).await,

@@ -6,6 +6,7 @@ mod driver;
 mod faults;
 mod fresh_ids;
 mod outages;
+mod payments;
 mod proxies;
 mod retries;
 mod rules;

@@ -52,8 +52,27 @@ async fn run(client: &Client, name: &str, it: &[Value], shown: usize) -> Result<
         }
         "transfer" => match client.transfer(at(0), &transfer(it)).await? {
             Paid::Now(time) => time.to_string().into(),
-            Paid::Earlier => Value::Null,
+            Paid::Earlier(_) => Value::Null,
         },
+        "repeat" => match client
+            .transfer(at(0), &Transfer::new(at(1), at(2), number(&it[3]).unwrap()))
+            .await?
+        {
+            Paid::Now(time) | Paid::Earlier(Some(time)) => time.to_string().into(),
+            Paid::Earlier(None) => Value::Null,
+        },
+        "payment" => client.payment(at(0), at(1)).await?.map_or(Value::Null, |it| {
+            let legs = it.legs.iter().map(|it| {
+                json!([plain(&it.account), it.currency, it.delta.map(|it| it.to_string())])
+            });
+            json!([
+                it.time.to_string(),
+                plain(&it.memo),
+                plain(&it.first_account),
+                it.caller,
+                Value::from_iter(legs)
+            ])
+        }),
         "open_account" => client.open_account(at(0), text(&it[1]), number(&it[2])).await?.into(),
         "set_state" => {
             let state = AccountState::named(&at(1)).unwrap().into();

@@ -1,12 +1,16 @@
 //! One request of an entry.
 //!
 //! It is its deadline as a word, then its tag, its restore epoch and its allowance as varints, then its id
-//! and its account as strings, and then the length of [its operations](super::op) in four bytes, and those.
+//! and its account as strings, and then the length of [its operations](super::op) in three bytes and that of its
+//! caller in one, and then both of those.
 
 use super::op::{OpRef, Ops};
 use crate::encoding::{Reader, Writer};
 use bytes::Bytes;
 use quillmark_proto::{Request, limits::ID_BYTES};
+
+/// Where the caller's length begins, in the four bytes that earlier releases had for the operations' alone.
+const CALLER_SHIFT: u32 = 24;
 
 /// A request, read where it lies in its entry.
 #[derive(Clone, Copy)]
@@ -18,6 +22,7 @@ pub struct Write<'a> {
     pub(crate) id: Option<&'a [u8; ID_BYTES]>,
     pub(crate) account: &'a [u8],
     pub(crate) encoded_ops: &'a [u8],
+    pub(crate) caller: &'a [u8],
 }
 
 impl<'a> Write<'a> {
@@ -30,6 +35,7 @@ impl<'a> Write<'a> {
             deadline_unix_micros: self.deadline,
             request_id: self.id.map_or_else(Bytes::new, |id| Bytes::copy_from_slice(id)),
             restore_epoch: self.restore_epoch,
+            caller: String::from_utf8_lossy(self.caller).into(),
         }
     }
 
@@ -58,6 +64,7 @@ impl<'a> Write<'a> {
 
     #[inline]
     pub(super) fn read(from: &mut Reader<'a>) -> Option<Write<'a>> {
+        let lengths;
         Some(Write {
             deadline: from.word()?,
             tag: from.varint()?,
@@ -69,9 +76,10 @@ impl<'a> Write<'a> {
             },
             account: from.string()?,
             encoded_ops: {
-                let length = u32::from_le_bytes(*from.array()?);
-                from.0.split_off(..length as usize)?
+                lengths = u32::from_le_bytes(*from.array()?);
+                from.0.split_off(..(lengths % (1 << CALLER_SHIFT)) as usize)?
             },
+            caller: from.0.split_off(..(lengths >> CALLER_SHIFT) as usize)?,
         })
     }
 
@@ -85,13 +93,18 @@ impl<'a> Write<'a> {
         out.extend_from_slice(&[0; 4]);
         let start = out.len();
         request.ops.iter().for_each(|op| OpRef::from(op).encode(out));
-        let length = (out.len() - start) as u32;
-        out[start - 4..start].copy_from_slice(&length.to_le_bytes());
+        let mut lengths = (out.len() - start) as u32;
+        assert!(lengths >> CALLER_SHIFT == 0, "no message is so large");
+        if let Ok(length @ 1..) = u8::try_from(request.caller.len()) {
+            lengths |= u32::from(length) << CALLER_SHIFT;
+            out.extend_from_slice(request.caller.as_bytes());
+        }
+        out[start - 4..start].copy_from_slice(&lengths.to_le_bytes());
     }
 
     /// Roughly the size of `request` when encoded, and seldom less.
     pub(super) fn usual_bytes(request: &Request) -> usize {
         let ops = request.ops.iter().map(|op| OpRef::from(op).usual_bytes());
-        40 + request.account.len() + ops.sum::<usize>()
+        40 + request.account.len() + request.caller.len() + ops.sum::<usize>()
     }
 }

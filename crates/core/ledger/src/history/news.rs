@@ -1,6 +1,6 @@
 //! The changes that one entry settles, ready for the feed, which then need not read them from the store.
 
-use super::{Added, Label, Trail};
+use super::{Added, Label, Trail, parties::ListedLeg};
 use crate::encoding::{OpenField, Writer, string_key, varint_key, zigzag};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,25 @@ pub(super) fn tell(account: &[u8], label: Label<'_>, trail: &Trail, out: &mut Ve
             out.varint(zigzag(delta));
         }
         key.close(out);
+    }
+    let if_any = |field, value: &[u8], out: &mut Vec<u8>| {
+        if !value.is_empty() {
+            string(field, value, out);
+        }
+    };
+    if !label.parties.is_empty() {
+        if_any(7, label.parties.first_account(account), out);
+        if_any(8, label.parties.caller, out);
+        label.visit_legs(account, |ListedLeg { account, currency, delta }| {
+            let leg = OpenField::new(out, 9);
+            string(1, account, out);
+            if_any(2, currency, out);
+            if let Some(delta) = delta {
+                out.push(varint_key(3));
+                out.varint(zigzag(delta));
+            }
+            leg.close(out);
+        });
     }
     change.close(out);
 }

@@ -3,7 +3,7 @@
 //! This is the transactional outbox pattern, but that the outbox is history itself, so nothing is ever deleted.
 
 use super::{
-    Label, RECORD, Recorder, page,
+    Label, Parties, RECORD, Recorder, page,
     settling::lookup,
     walk::{Met, Next, Place, walk},
 };
@@ -36,7 +36,7 @@ impl<'a> OutboxLeg<'a> {
         out.varint(self.amount as u64);
     }
 
-    fn read(from: &mut Reader<'a>) -> Option<OutboxLeg<'a>> {
+    pub(super) fn read(from: &mut Reader<'a>) -> Option<OutboxLeg<'a>> {
         Some(OutboxLeg {
             prepare: PrepareId(from.word()?),
             account: from.string()?,
@@ -80,8 +80,8 @@ impl Collection {
     ) -> (Bytes, Option<Collection>) {
         let mut credits = Vec::new();
         let mut is_whole = true;
-        for label in recorder.into_iter().flat_map(Recorder::unsettled_labels) {
-            is_whole &= self.take(label, &mut credits).is_some();
+        for (payer, label) in recorder.into_iter().flat_map(Recorder::unsettled_labels) {
+            is_whole &= self.take(payer, label, &mut credits).is_some();
         }
         overlay.demand(RECORD, is_whole.then_some(()));
         let mut next = Some(self.from.clone());
@@ -111,8 +111,9 @@ impl Collection {
                 return false;
             }
             let mut is_whole = true;
-            let read =
-                lookup::visit(record, |_, label| is_whole &= self.take(label, credits).is_some());
+            let read = lookup::visit(record, |payer, label| {
+                is_whole &= self.take(payer, label, credits).is_some()
+            });
             bytes += record.len();
             overlay.demand(RECORD, read.filter(|()| is_whole)).is_some()
         });
@@ -135,18 +136,22 @@ impl Collection {
             }
             bytes += value.len();
             let lines = page::decode(last_time, value)?.changes;
-            lines.iter().try_for_each(|it| self.take(it.label, credits)).map(|()| Next::Page)
+            lines
+                .iter()
+                .try_for_each(|it| self.take(account.name, it.label, credits))
+                .map(|()| Next::Page)
         })
     }
 
     /// Appends the credit of one change, if it has any. `None` if it is malformed.
-    fn take(&self, label: Label<'_>, credits: &mut Vec<u8>) -> Option<()> {
-        let Label { time, id, accounts, memo, outbox, .. } = label;
+    fn take(&self, payer: &[u8], label: Label<'_>, credits: &mut Vec<u8>) -> Option<()> {
+        let Label { time, id, accounts, memo, outbox, parties: Parties { caller, .. }, .. } = label;
         let from = &mut Reader(outbox);
         while time > self.after && !from.0.is_empty() {
             let OutboxLeg { prepare, amount, .. } = OutboxLeg::read(from)?;
             if prepare == self.id {
-                Credit { time, id: id.try_into().ok()?, amount, accounts, memo }.encode(credits);
+                Credit { time, id: id.try_into().ok()?, amount, accounts, memo, payer, caller }
+                    .encode(credits);
             }
         }
         Some(())

@@ -5,6 +5,7 @@
 //! The varint is four times its number of accounts, plus 2 for a transaction, plus 1 if a word follows with the
 //! [surplus](super::preimages::add) of its preimages. The balance's key is written as an empty one.
 //! If the varint has [`HAS_OUTBOX`] too, the memo is followed by an [outbox](super::outbox).
+//! If it has [`HAS_PARTIES`], the [parties](super::parties) come next.
 //!
 //! A value begins with a varint. Its lowest bit says whether a delta comes after the value. The rest is
 //! 0 for a missing value, 1 for a long one that is left out, and otherwise 2 more than its length.
@@ -12,7 +13,7 @@
 //!
 //! Changes of equal time are in one page.
 
-use super::{Added, BALANCE, Label, Trail};
+use super::{Added, BALANCE, Label, Parties, Trail};
 use crate::{
     encoding::{Reader, Writer, unzigzag, zigzag},
     keys::Account,
@@ -27,6 +28,7 @@ const PAGE_BYTES: usize = 4 << 10;
 
 /// It is above any number of accounts.
 const HAS_OUTBOX: u32 = 1 << 12;
+const HAS_PARTIES: u32 = 1 << 13;
 /// As a value's varint it would mean a missing one with a delta.
 const SEVERAL_ADDS: u8 = 1;
 
@@ -154,13 +156,17 @@ pub(super) fn append(
     page.string(label.id);
     let flags = u64::from(label.is_transaction) << 1 | u64::from(surplus != 0);
     let outbox = if label.outbox.is_empty() { 0 } else { HAS_OUTBOX };
-    page.varint(u64::from(label.accounts << 2 | outbox) | flags);
+    let parties = if label.parties.is_empty() { 0 } else { HAS_PARTIES };
+    page.varint(u64::from(label.accounts << 2 | outbox | parties) | flags);
     if surplus != 0 {
         page.word(surplus);
     }
     page.string(label.memo);
     if outbox != 0 {
         page.string(label.outbox);
+    }
+    if parties != 0 {
+        label.parties.encode(page);
     }
     page.varint(trail.keys().len() as u64);
     for change in trail.keys() {
@@ -177,10 +183,13 @@ pub(super) fn decode(last_time: u64, page: &[u8]) -> Option<Page<'_>> {
         time = time.checked_add(from.varint()?)?;
         let (id, front) = (from.string()?, from.varint32()?);
         let surplus = if front & 1 == 1 { from.word()? } else { 0 };
-        let (accounts, is_transaction) = ((front & !HAS_OUTBOX) >> 2, front & 2 != 0);
+        let (accounts, is_transaction) =
+            ((front & !(HAS_OUTBOX | HAS_PARTIES)) >> 2, front & 2 != 0);
         let memo = from.string()?;
         let outbox = if front & HAS_OUTBOX == 0 { &[] } else { from.string()? };
-        let label = Label { time, id, accounts, memo, is_transaction, outbox };
+        let parties = if front & HAS_PARTIES == 0 { <_>::default() } else { Parties::read(from)? };
+        let label = Label { time, id, accounts, memo, is_transaction, outbox, parties };
+        label.visit_legs(&[], drop)?;
         let keys = (0..from.varint()?).map(|_| {
             let (key, (value, delta)) = (from.string()?, read_value(from)?);
             Some((if key.is_empty() { BALANCE } else { key }, value, delta))

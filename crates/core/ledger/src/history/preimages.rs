@@ -3,14 +3,14 @@
 //! So one seek finds what a key held at any time, however much has happened since. A preimage's value is
 //! empty if the key was missing, and otherwise is the old value and one more byte.
 
-use super::{BALANCE, page::Line};
+use super::{BALANCE, page::Line, time_of};
 use crate::{
     keys::{self, Account},
     overlay::{Overlay, Span, Value},
     sums::weight,
 };
 use quillmark_model::section::{ENTRIES, PREIMAGES};
-use std::slice;
+use std::{ops::RangeInclusive, slice};
 
 /// With these, an account's preimages sort as its keys do. So a cut can read both side by side.
 const ESCAPED_ZERO: &[u8] = &[0, 0xff];
@@ -64,6 +64,23 @@ pub(super) fn first_after(
     overlay.scan(Span::ascending(&start, &end), &mut |_, value| {
         found = Some(replaced(value));
         false
+    });
+    found
+}
+
+/// The first `count` of those `times` at which a key other than the balance has changed, or the last in `reverse`.
+pub(super) fn times_of(
+    (account, key): (Account<'_>, &[u8]),
+    times: RangeInclusive<u64>,
+    (reverse, count): (bool, usize),
+    overlay: &Overlay<'_>,
+) -> Vec<u64> {
+    let (mut start, mut end, mut found) = (Vec::new(), Vec::new(), Vec::new());
+    write_key(account, key, *times.start(), &mut start);
+    write_key(account, key, times.end().saturating_add(1), &mut end);
+    overlay.scan(Span { start: &start, end: &end, reverse }, &mut |key, _| {
+        found.extend(time_of(key));
+        found.len() < count
     });
     found
 }

@@ -10,7 +10,7 @@
 mod backlog;
 pub(super) mod lookup;
 
-use super::{Added, Group, KeyChange, Label, RECORD, Recorder};
+use super::{Added, Group, KeyChange, Label, Parties, RECORD, Recorder};
 use crate::{
     encoding::Writer,
     keys::Account,
@@ -44,6 +44,7 @@ struct Details<'a> {
     account: &'a [u8],
     accounts: u32,
     memo: &'a [u8],
+    #[serde(borrow)]
     origin: Origin<'a>,
     keys: SmallVec<[(&'a [u8], Effect<'a>); 2]>,
 }
@@ -53,28 +54,37 @@ struct Details<'a> {
 enum Origin<'a> {
     Plain,
     Transaction,
-    /// With its outbox.
-    Payment(&'a [u8]),
+    /// Either, if it has an outbox or parties.
+    Detailed {
+        is_transaction: bool,
+        outbox: &'a [u8],
+        parties: Parties<'a>,
+    },
 }
 
 impl<'a> Details<'a> {
     fn new(
         account: Account<'a>,
-        Label { id, accounts, memo, is_transaction, outbox, .. }: Label<'a>,
+        Label { id, accounts, memo, is_transaction, outbox, parties, .. }: Label<'a>,
         keys: SmallVec<[(&'a [u8], Effect<'a>); 2]>,
     ) -> Details<'a> {
-        let origin = match outbox {
-            [_, ..] => Origin::Payment(outbox),
-            [] if is_transaction => Origin::Transaction,
-            [] => Origin::Plain,
+        let origin = match outbox.is_empty() && parties.is_empty() {
+            false => Origin::Detailed { is_transaction, outbox, parties },
+            true if is_transaction => Origin::Transaction,
+            true => Origin::Plain,
         };
         Details { id, account: account.name, accounts, memo, origin, keys }
     }
 
     fn label(&self, time: u64) -> Label<'a> {
         let Details { id, accounts, memo, origin, .. } = *self;
-        let outbox = if let Origin::Payment(outbox) = origin { outbox } else { &[] };
-        Label { time, id, accounts, memo, is_transaction: !matches!(origin, Origin::Plain), outbox }
+        let (is_transaction, outbox, parties) = match origin {
+            Origin::Detailed { is_transaction, outbox, parties } => {
+                (is_transaction, outbox, parties)
+            }
+            _ => (matches!(origin, Origin::Transaction), &[][..], Parties::default()),
+        };
+        Label { time, id, accounts, memo, is_transaction, outbox, parties }
     }
 }
 
@@ -145,7 +155,7 @@ impl Recorder {
         let waiting = old.waiting.saturating_add(credits.len() as u64);
         let new = encode(&Standing { waiting, ..old });
         overlay.edits.set(slot, Some(&new));
-        let mut all = Vec::with_capacity(96 * credits.len());
+        let mut all = Vec::with_capacity(128 * credits.len());
         let ends = Vec::from_iter(credits.map(|(label, amount)| {
             all.value(&Details::new(account, label, smallvec![(key, Effect::Add(amount))]));
             (label.time, all.len())

@@ -4,6 +4,7 @@ use super::{
     BALANCE, Group, RECORD,
     cutoff::Cutoff,
     page::{self, Line, Page, Value},
+    parties::ListedLeg,
     preimages, time_of,
 };
 use crate::{
@@ -14,13 +15,15 @@ use crate::{
 use bytes::Bytes;
 use prost::Message;
 use quillmark_proto::{
-    Change, Entry, KeyChange, OpResult, Refusal, Reply, Statement, StatementResult,
+    Change, ChangedLeg, Entry, KeyChange, OpResult, Refusal, Reply, Statement, StatementResult,
     limits::{Invalid, RESULT_BYTES},
     refusal::Reason,
 };
 use std::ops::RangeInclusive;
 
 const MAX_CHANGES: u32 = 1000;
+/// Each change of one key takes seeks of its own.
+const MAX_CHANGES_OF_KEY: u32 = 32;
 /// It stops once its changes are this large, which keeps a turn short.
 pub(super) const CHANGES_BYTES: usize = 128 << 10;
 
@@ -120,7 +123,8 @@ impl Past<'_, '_> {
         times: RangeInclusive<u64>,
         asked: &Statement,
     ) -> (Vec<Change>, Option<u64>) {
-        let limit = asked.limit.min(MAX_CHANGES) as usize;
+        let only_key = asked.keys.first().filter(|_| asked.of_key);
+        let limit = asked.limit.min(only_key.map_or(MAX_CHANGES, |_| MAX_CHANGES_OF_KEY)) as usize;
         let is_full = |last: Option<&Change>, next_time, count, bytes| match last {
             None => false,
             Some(last) if last.time == next_time => asked.may_split && bytes >= CHANGES_BYTES,
@@ -132,7 +136,10 @@ impl Past<'_, '_> {
                 .is_some_and(|last| if asked.reverse { own >= last } else { own <= last })
         };
         let (mut sketches, mut bytes, mut next_time) = (Vec::<Sketch>::new(), 0, None);
-        self.scan_changes(times, asked.reverse, &mut |line| {
+        let mut take = |line: &Line<'_>| {
+            if only_key.is_some_and(|key| line.keys.iter().all(|it| it.0 != key)) {
+                return true;
+            }
             if is_full(sketches.last().map(|it| &it.0), line.label.time, sketches.len(), bytes) {
                 next_time = Some(line.label.time);
             } else if !was_given(line) {
@@ -140,7 +147,17 @@ impl Past<'_, '_> {
                 bytes += sketches[sketches.len() - 1].0.encoded_len();
             }
             next_time.is_none()
-        });
+        };
+        match only_key {
+            None => _ = self.scan_changes(times, asked.reverse, &mut take),
+            Some(key) => {
+                // The first time may have been given already, and one beyond the limit shows that there is more.
+                let order = (asked.reverse, limit + 2);
+                let times =
+                    preimages::times_of((self.account, key), times, order, self.group.overlay);
+                times.into_iter().all(|it| self.scan_changes(it..=it, asked.reverse, &mut take));
+            }
+        }
         let (mut changes, mut bytes) = (Vec::<Change>::with_capacity(sketches.len()), 0);
         for sketch in sketches {
             if is_full(changes.last(), sketch.0.time, changes.len(), bytes) {
@@ -161,23 +178,26 @@ impl Past<'_, '_> {
         change
     }
 
-    /// Shows `visit` the changes of a span, until it returns false.
+    /// Shows `visit` the changes of a span, until it returns false. Says whether it took them all.
     fn scan_changes(
         &self,
         times: RangeInclusive<u64>,
         reverse: bool,
         visit: &mut dyn FnMut(&Line<'_>) -> bool,
-    ) {
+    ) -> bool {
         // The page that holds the end of the span may be kept under a later time.
-        let mut last = *times.end();
+        let (mut last, mut took_all) = (*times.end(), true);
         self.scan_pages(last..=u64::MAX, false, &mut |time, _| {
             last = time;
             false
         });
         self.scan_pages(*times.start()..=last, reverse, &mut |_, page| {
             let mut within = page.changes.iter().filter(|it| times.contains(&it.label.time));
-            if reverse { within.rev().all(&mut *visit) } else { within.all(&mut *visit) }
+            took_all =
+                if reverse { within.rev().all(&mut *visit) } else { within.all(&mut *visit) };
+            took_all
         });
+        took_all
     }
 
     /// Shows `visit` the pages that end in a span, each with its last time, until it returns false.
@@ -234,6 +254,10 @@ pub(super) fn sketch(account: Account<'_>, Line { label, keys, .. }: &Line<'_>) 
         };
         KeyChange { key: own(key), value, delta: added.one(), delta_sum: added.several() }
     });
+    let (text, mut legs) = (|it| String::from_utf8_lossy(it).into_owned(), Vec::new());
+    label.visit_legs(account.name, |ListedLeg { account, currency, delta }| {
+        legs.push(ChangedLeg { account: own(account), currency: text(currency), delta });
+    });
     let change = Change {
         account: own(account.name),
         time: label.time,
@@ -241,6 +265,9 @@ pub(super) fn sketch(account: Account<'_>, Line { label, keys, .. }: &Line<'_>) 
         accounts: label.accounts,
         memo: own(label.memo),
         keys: keys.collect(),
+        first_account: own(label.parties.first_account(account.name)),
+        caller: text(label.parties.caller),
+        legs,
     };
     (change, long)
 }

@@ -5,7 +5,7 @@ use crate::{
     EncodedReply, Oversized, Step, Write,
     entry::OpRef,
     format::SIGNED_VERSION,
-    history::{self, Label},
+    history::{self, Label, Parties},
     keys::Account,
     numbers::NumberNames,
     operations::{self, Context, Ending},
@@ -212,8 +212,16 @@ impl Ledger<'_> {
             let (recorder, mut group) = self.history();
             recorder.forgo(account, time, &mut group);
         } else if ending == Ending::Changed && is_kept {
-            let label =
-                Label { time, id, accounts: 1, memo: &[], is_transaction: false, outbox: &[] };
+            let parties = Parties { caller: write.caller, ..Parties::default() };
+            let label = Label {
+                time,
+                id,
+                accounts: 1,
+                memo: &[],
+                is_transaction: false,
+                outbox: &[],
+                parties,
+            };
             self.record(account, label, self.must_defer());
         } else if ending == Ending::Changed {
             self.end_pages();

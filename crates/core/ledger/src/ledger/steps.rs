@@ -6,8 +6,9 @@ use crate::{
     Trace, Traced, Work,
     draft::chain,
     entry::OpRef,
-    history::{Label, has_change_after},
+    history::{Label, Parties, has_change_after},
     keys::Account,
+    lease::Lease,
     operations::{Context, Ending},
     outcomes::Identity,
     overlay::Span,
@@ -163,9 +164,20 @@ impl Books for Ledger<'_> {
 
     fn commit(&mut self, commit: Commit<'_>) {
         // Only after a recovery that has lost votes could it be earlier. What has settled is final.
-        let Commit { accounts, memo, ref id, outbox, .. } = commit;
+        let Commit { accounts, transact, first_account, ref id, outbox, owed, .. } = commit;
+        let (memo, caller) = (&transact.memo, transact.caller.as_bytes());
+        let (mut parties, mut listed) = (Parties::default(), Lease::<Vec<u8>>::default());
+        if self.heading.is_third {
+            parties = Parties { caller, first_account, legs: &[] };
+            if commit.legs.first().is_some_and(|it| it.account == first_account) {
+                Parties::list(&transact.legs, owed, &mut listed);
+            }
+        }
         let time = commit.time.max(self.open_from);
-        let mut label = Label { time, id, accounts, memo, is_transaction: true, outbox };
+        let mut label = Label { time, id, accounts, memo, is_transaction: true, outbox, parties };
+        if !listed.is_empty() {
+            label.parties = Parties { caller, first_account: &[], legs: &listed };
+        }
         // A payment has the time of its own step, as a plain write does.
         let is_deferred = outbox.is_empty() || self.must_defer();
         self.summary.time = self.summary.time.max(label.time);
@@ -182,6 +194,7 @@ impl Books for Ledger<'_> {
                 self.record(account, label, is_deferred);
                 label.outbox = &[];
             }
+            label.parties = parties;
         }
     }
 
@@ -196,9 +209,23 @@ impl Books for Ledger<'_> {
         let ending = self.run_operations((account, context), [add].into_iter(), Some(usize::MAX));
         // Its lock and its escrow leave only damage as a cause.
         if self.demand((ending == Ending::Changed).then_some(())).is_some() {
-            let changes = credits.iter().map(|&Credit { time, id, amount, accounts, memo }| {
-                (Label { time, id, accounts, memo, is_transaction: true, outbox: &[] }, amount)
-            });
+            let changes = credits.iter().map(
+                |&Credit { time, id, amount, accounts, memo, payer, caller }| {
+                    let parties = Parties { caller, first_account: payer, legs: &[] };
+                    (
+                        Label {
+                            time,
+                            id,
+                            accounts,
+                            memo,
+                            is_transaction: true,
+                            outbox: &[],
+                            parties,
+                        },
+                        amount,
+                    )
+                },
+            );
             let (recorder, mut group) = self.history();
             recorder.defer_credits(account, changes, &mut group);
         }

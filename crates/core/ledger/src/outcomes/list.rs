@@ -4,7 +4,7 @@
 
 use crate::{
     Work,
-    encoding::{Reader, Writer},
+    encoding::{Reader, Writer, framed},
     entry::Write,
     keys::Account,
 };
@@ -40,7 +40,10 @@ impl Identity {
 
     /// Of a transaction. Only its home can tell.
     pub(crate) fn of_work(work: &Work, is_strong: bool) -> Identity {
-        let (id, legs) = (work.attempt.id, work.transact.bytes());
+        let (id, whole) = (work.attempt.id, work.transact.bytes());
+        // A resend is the same write under any certificate. The caller is the last field.
+        let caller = Some(work.transact.caller.len()).filter(|&it| it > 0).map_or(0, framed);
+        let legs = &whole[..whole.len().saturating_sub(caller)];
         let digest = if is_strong { strong_digest(&id, &[], legs) } else { xxh3_64(legs) };
         Identity { id, deadline: work.deadline, digest, is_strong }
     }

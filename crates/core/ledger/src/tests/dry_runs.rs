@@ -17,7 +17,8 @@ fn keeping_history() -> Group {
 
 fn prepare(born: u64, legs: Vec<Leg>) -> Request {
     let attempt = Attempt { born, id: u128::from(born).to_be_bytes(), coordinator: 1 };
-    let (own, transact) = ((1 << legs.len()) - 1, Transact { legs, memo: "".into() });
+    let (own, transact) =
+        ((1 << legs.len()) - 1, Transact { legs, memo: "".into(), ..<_>::default() });
     let work = Work { attempt, deadline: born, transact: transact.into(), own, accounts: 3 };
     let role = Role::Away { home: "payer".into(), place: 1 };
     Step::Prepare(Prepare { work, role }, Vec::new()).to_request("shop".into())

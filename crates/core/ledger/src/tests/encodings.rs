@@ -47,6 +47,7 @@ fn requests(op: impl Strategy<Value = Op>) -> impl Strategy<Value = Vec<Request>
             deadline_unix_micros: deadline as u64,
             request_id: id.map(Vec::from).unwrap_or_default().into(),
             restore_epoch: (tag % 3) as u64,
+            caller: "c".repeat(deadline.rem_euclid(80) as usize / 2),
         });
     vec(request, 1..6)
 }

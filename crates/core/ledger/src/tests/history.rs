@@ -2,6 +2,7 @@
 
 mod beginning;
 mod expiry;
+mod parties;
 mod races;
 mod replay;
 
@@ -29,7 +30,7 @@ fn attempt(id: u128) -> Attempt {
 }
 
 fn prepare(id: u128, leg: Leg) -> Request {
-    let transact = Transact { legs: vec![leg], memo: "rent".into() };
+    let transact = Transact { legs: vec![leg], memo: "rent".into(), ..<_>::default() };
     let work =
         Work { attempt: attempt(id), deadline: 9, transact: transact.into(), own: 1, accounts: 2 };
     let role = Role::Away { home: "payer".into(), place: 1 };

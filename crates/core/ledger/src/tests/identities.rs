@@ -14,6 +14,7 @@ fn transact(memo: &[u8]) -> Transact {
     Transact {
         legs: vec![Leg::new("shop", [Op::add("balance", 1, None)])],
         memo: memo.to_vec().into(),
+        ..<_>::default()
     }
 }
 
@@ -57,4 +58,15 @@ fn a_write_that_is_resent_across_an_upgrade_gets_its_first_reply() {
         assert!(first.iter().all(|it| it.refusal().is_none()));
         assert_eq!(first, again);
     }
+}
+
+#[test]
+fn a_write_that_is_resent_under_another_certificate_gets_its_first_reply() {
+    let mut group = Group::default();
+    let [first, second, third] = ["", "billing", &"x".repeat(71)].map(|caller| {
+        let transact = Transact { caller: caller.into(), ..transact(b"rent") };
+        group.apply(0, vec![run(transact), Request { caller: caller.into(), ..deposit(1, 9) }])
+    });
+    assert!(first.iter().all(|it| it.refusal().is_none()));
+    assert_eq!([&first, &first], [&second, &third]);
 }

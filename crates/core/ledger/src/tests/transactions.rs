@@ -15,7 +15,8 @@ fn attempt(born: u64) -> Attempt {
 }
 
 fn work(born: u64, ops: impl Into<Vec<Op>>) -> Work {
-    let transact = Transact { legs: vec![Leg::new("shop", ops)], memo: "".into() };
+    let transact =
+        Transact { legs: vec![Leg::new("shop", ops)], memo: "".into(), ..<_>::default() };
     Work { attempt: attempt(born), deadline: born, transact: transact.into(), own: 1, accounts: 2 }
 }
 
@@ -80,8 +81,11 @@ fn a_second_look_overlooks_other_accounts_but_no_change_to_its_own_though_that_w
     for is_unsettled in [false, true] {
         let mut group = Group::default();
         let put = |value: &'static str| request([Op::put("key", value)]);
-        let legs =
-            Transact { legs: vec![Leg::new(put("").account, [Op::get("key")])], memo: "".into() };
+        let legs = Transact {
+            legs: vec![Leg::new(put("").account, [Op::get("key")])],
+            memo: "".into(),
+            ..<_>::default()
+        };
         group.step(Step::Forget(Vec::new()));
         group.apply(0, vec![put("1")]);
         let Reply { version, time, .. } =

@@ -3,7 +3,7 @@
 use crate::{
     Answer, Collection, Credit, Expiry, Oversized, Payee, Promotion, Stretch, Trace, Traced, Work,
 };
-use quillmark_proto::{Leg, Reply, Request, limits::ID_BYTES, reply::Outcome};
+use quillmark_proto::{Leg, Reply, Request, Transact, limits::ID_BYTES, reply::Outcome};
 
 /// A copy, to be read.
 pub(crate) trait Records {
@@ -82,9 +82,13 @@ pub(crate) struct Commit<'a> {
     pub(crate) legs: Vec<&'a Leg>,
     pub(crate) time: u64,
     pub(crate) id: [u8; ID_BYTES],
-    pub(crate) memo: &'a [u8],
+    /// For its memo and its caller. In the first account's group it has all the legs.
+    pub(crate) transact: &'a Transact,
+    pub(crate) first_account: &'a [u8],
     /// How many accounts the write changes, in all groups.
     pub(crate) accounts: u32,
     /// The credits that it owes under standing prepares, for its first change to keep.
     pub(crate) outbox: &'a [u8],
+    /// A bit for each leg that is in there.
+    pub(crate) owed: u16,
 }

@@ -92,7 +92,7 @@ pub(super) fn resolve(
         tally.remove(slot, &intent, books);
         // One with another vote came from a late copy of the Prepare, after the first had ended.
         if let Some(counted) = counted.filter(|it| intent.undecided() == Some(it.vote)) {
-            books.commit(intent.prepare.work.at(counted.time));
+            books.commit(intent.prepare.at(counted.time));
         }
     }
     Answer::Ended

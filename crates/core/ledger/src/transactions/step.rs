@@ -220,10 +220,13 @@ impl Work {
         u128::from(self.deadline) << u32::BITS | u128::from(self.attempt.born as u32)
     }
 
+    /// As its home commits it.
     pub(super) fn at(&self, time: u64) -> Commit<'_> {
         let legs = self.legs().map(|(_, leg)| leg).filter(|leg| leg.writes()).collect();
         let Work { attempt: Attempt { id, .. }, accounts, .. } = *self;
-        Commit { legs, time, id, memo: &self.transact.memo, accounts, outbox: &[] }
+        let transact = &*self.transact;
+        let first_account = transact.legs.first().map_or(&[][..], |it| &it.account);
+        Commit { legs, time, id, transact, first_account, accounts, outbox: &[], owed: 0 }
     }
 
     /// Its locks, and then its values and their history.
@@ -231,6 +234,16 @@ impl Work {
         let of =
             |leg: &Leg| leg.encoded_len() + leg.ops.len() * (leg.account.len() + OVERHEAD_BYTES);
         self.legs().map(|(_, leg)| 2 * of(leg) + self.transact.memo.len()).sum::<usize>() as u32
+    }
+}
+
+impl Prepare {
+    /// As the group that it is for commits it.
+    pub(super) fn at(&self, time: u64) -> Commit<'_> {
+        match &self.role {
+            Role::Home { .. } => self.work.at(time),
+            Role::Away { home, .. } => Commit { first_account: home, ..self.work.at(time) },
+        }
     }
 }
 

@@ -309,7 +309,8 @@ impl<T> State<T> {
             let Some(held) = self.prepares.get_mut(&id) else { continue };
             if let Some((time, (_, amount))) = time.zip(Payee::of(leg)) {
                 let (id, accounts, memo) = (&attempt.id, *accounts, &transact.memo);
-                held.owed.add(Credit { time, id, amount, accounts, memo });
+                let (payer, caller) = (&transact.legs[0].account, transact.caller.as_bytes());
+                held.owed.add(Credit { time, id, amount, accounts, memo, payer, caller });
             }
             is_due |= held.end_payment(paying.born());
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 /// A deposit takes no further time once it is this large.
 const DEPOSIT_BYTES: usize = 48 << 10;
-/// Roughly what a credit takes beside its memo.
+/// Roughly what a credit takes beside its texts.
 const CREDIT_BYTES: usize = 32;
 
 /// Each is kept once, however often it is found.
@@ -21,7 +21,9 @@ pub(super) struct Owed {
 struct Rest {
     amount: i64,
     accounts: u32,
-    memo: SmallVec<[u8; 32]>,
+    /// Its memo, its payer and its caller, and where the first two end.
+    texts: SmallVec<[u8; 64]>,
+    ends: [u16; 2],
 }
 
 impl Owed {
@@ -30,10 +32,15 @@ impl Owed {
         self.bytes
     }
 
-    pub(super) fn add(&mut self, Credit { time, id, amount, accounts, memo }: Credit<'_>) {
-        let rest = Rest { amount, accounts, memo: SmallVec::from_slice(memo) };
-        if self.credits.insert((time, *id), rest).is_none() {
-            self.bytes += CREDIT_BYTES + memo.len();
+    pub(super) fn add(&mut self, credit: Credit<'_>) {
+        let Credit { time, id, amount, accounts, memo, payer, caller } = credit;
+        let mut texts = SmallVec::from_slice(memo);
+        texts.extend_from_slice(payer);
+        let ends = [memo.len() as u16, texts.len() as u16];
+        texts.extend_from_slice(caller);
+        let bytes = CREDIT_BYTES + texts.len();
+        if self.credits.insert((time, *id), Rest { amount, accounts, texts, ends }).is_none() {
+            self.bytes += bytes;
         }
     }
 
@@ -46,7 +53,7 @@ impl Owed {
     /// Forgets those that the account has.
     pub(super) fn forget_through(&mut self, time: u64) {
         while let Some(first) = self.credits.first_entry().filter(|it| it.key().0 <= time) {
-            self.bytes -= CREDIT_BYTES + first.remove().memo.len();
+            self.bytes -= CREDIT_BYTES + first.remove().texts.len();
         }
     }
 
@@ -54,14 +61,16 @@ impl Owed {
     pub(super) fn encode(&self, after: u64, through: u64) -> (Bytes, u64) {
         let (mut encoded, mut last) = (Vec::with_capacity(self.bytes.min(DEPOSIT_BYTES)), after);
         let later = self.credits.range((after.saturating_add(1), [0; ID_BYTES])..);
-        for (&(time, ref id), &Rest { amount, accounts, ref memo }) in later {
+        for (&(time, ref id), &Rest { amount, accounts, ref texts, ends }) in later {
             if time > through {
                 break;
             }
             if encoded.len() >= DEPOSIT_BYTES && time > last {
                 return (encoded.into(), last);
             }
-            Credit { time, id, amount, accounts, memo }.encode(&mut encoded);
+            let (front, caller) = texts.split_at(ends[1].into());
+            let (memo, payer) = front.split_at(ends[0].into());
+            Credit { time, id, amount, accounts, memo, payer, caller }.encode(&mut encoded);
             last = time;
         }
         (encoded.into(), through)

@@ -6,7 +6,11 @@ use quillmark_proto::{Leg, LegResult, Op, OpResult, Refusal, Reply, Transact, re
 
 /// Another node's look at so many keys.
 fn look(group: u64, keys: usize) -> Event<u32> {
-    let legs = Transact { legs: vec![Leg::new("a", vec![Op::get("key"); keys])], memo: "".into() };
+    let legs = Transact {
+        legs: vec![Leg::new("a", vec![Op::get("key"); keys])],
+        memo: "".into(),
+        ..<_>::default()
+    };
     let request = Step::Look { legs, reader: None }.to_request("a".into());
     Event::Request { group, request, ticket: 0 }
 }

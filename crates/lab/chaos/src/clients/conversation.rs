@@ -53,7 +53,7 @@ pub(crate) async fn converse(run: &Run, plan: Plan) -> Record {
         ops: wire::operations(number, action),
         deadline_unix_micros: unix_micros().saturating_add_signed(plan.lifetime),
         request_id: if plan.identified && action.writes() { id.into() } else { Default::default() },
-        restore_epoch: 0,
+        ..<_>::default()
     };
     // Read after the wall clock, so that the recorded deadline is never earlier than the real one.
     let deadline = run.now() + plan.lifetime;

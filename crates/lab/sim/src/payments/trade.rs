@@ -178,7 +178,10 @@ impl Trade {
 
 pub(crate) fn whole(legs: Vec<Leg>, memo: &'static str) -> Leg {
     let account = legs[0].account.clone();
-    Leg::new(account, [Kind::Transact(Transact { legs, memo: memo.into() }).into()])
+    Leg::new(
+        account,
+        [Kind::Transact(Transact { legs, memo: memo.into(), ..<_>::default() }).into()],
+    )
 }
 
 fn any_floor(rng: &mut Rng) -> Option<i64> {
@@ -212,7 +215,7 @@ fn any_read(rng: &mut Rng) -> Op {
 }
 
 fn any_statement([one, other]: [u64; 2], rng: &mut Rng) -> Op {
-    let statement = Statement {
+    let mut statement = Statement {
         after: rng.pick(&[0, one.min(other)]),
         through: rng.pick(&[0, 0, one.max(other)]),
         limit: rng.pick(&[0, 1, 3, 50]),
@@ -220,5 +223,9 @@ fn any_statement([one, other]: [u64; 2], rng: &mut Rng) -> Op {
         keys: KEYS.into_iter().rev().filter(|_| rng.percent(60)).map(Bytes::from).collect(),
         ..Statement::default()
     };
+    // It takes no draw of its own, so that every seed keeps its course.
+    if let Some(key) = statement.keys.first().filter(|it| *it != BALANCE && one % 3 == 0) {
+        (statement.keys, statement.of_key) = (vec![key.clone()], true);
+    }
     Kind::Statement(statement).into()
 }

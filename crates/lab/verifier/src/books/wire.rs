@@ -43,7 +43,9 @@ impl Spelling {
         let (request_id, memo) =
             if call.writes() { (self.id(call.token), memo(call.token)) } else { <_>::default() };
         let ops = match call.is_transact {
-            true => vec![api::Op { kind: Some(Kind::Transact(api::Transact { legs, memo })) }],
+            true => vec![api::Op {
+                kind: Some(Kind::Transact(api::Transact { legs, memo, ..<_>::default() })),
+            }],
             false => legs.remove(0).ops,
         };
         let deadline_unix_micros = call.deadline;

@@ -54,6 +54,7 @@ pub(crate) fn check(
     allows_writes_without_id: bool,
 ) -> Result<Request, Refusal> {
     let mut request = outline.decode().map_err(invalid)?;
+    let claimed_caller = request.take_caller();
     limits::check(&request, now.unix_micros).map_err(|why| match why {
         limits::Invalid::DeadlineTooFar => now.refuse(invalid(why)),
         _ if request.ops.iter().any(|op| matches!(op.kind, Some(Kind::Step(_)))) => {
@@ -104,6 +105,9 @@ pub(crate) fn check(
     request.deadline_unix_micros = call.resolve(request.deadline_unix_micros, now.unix_micros);
     if request.deadline_unix_micros <= now.unix_micros {
         return Err(now.refuse(expired()));
+    }
+    if let Some(holder) = caller.holder.as_ref().filter(|_| outline.writes) {
+        request.set_caller(holder.caller_of(claimed_caller));
     }
     Ok(request)
 }

@@ -7,7 +7,7 @@ use crate::requests::wire::{Field, take_field};
 use prost::Message;
 use quillmark_proto::{
     Request,
-    limits::{Invalid, LEGS, NAME_BYTES, OPERATIONS, REQUEST_BYTES, STATEMENT_KEYS},
+    limits::{CALLER_BYTES, Invalid, LEGS, NAME_BYTES, OPERATIONS, REQUEST_BYTES, STATEMENT_KEYS},
     shared_copy,
 };
 
@@ -138,7 +138,7 @@ impl<'a> Outline<'a> {
     /// The limits that make it safe to admit and to decode. The others are checked afterwards.
     fn check(&self) -> Result<(), Invalid> {
         let Nested { legs, operations, keys, too_deep } = self.nested;
-        if self.bytes.len() > REQUEST_BYTES {
+        if self.bytes.len() > REQUEST_BYTES + CALLER_BYTES {
             Err(Invalid::TooLarge)
         } else if !(1..=NAME_BYTES).contains(&self.account.len()) {
             Err(Invalid::Account)

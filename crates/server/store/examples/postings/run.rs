@@ -121,7 +121,7 @@ fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Entry {
         ops: vec![check, put, Op::add("balance", 1, None)],
         deadline_unix_micros: unix_micros + DEADLINE_MICROS,
         request_id: noise(random, 16),
-        restore_epoch: 0,
+        ..<_>::default()
     };
     let heading = Heading {
         agreed: None,

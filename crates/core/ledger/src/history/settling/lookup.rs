@@ -12,9 +12,9 @@ impl Unsettled {
 }
 
 impl Recorder {
-    /// Those of the changes that the present entry has deferred.
-    pub(crate) fn unsettled_labels(&self) -> impl Iterator<Item = Label<'_>> {
-        self.unsettled.iter().filter_map(Unsettled::label).map(|(_, label)| label)
+    /// Those of the changes that the present entry has deferred, each after its account.
+    pub(crate) fn unsettled_labels(&self) -> impl Iterator<Item = (&[u8], Label<'_>)> {
+        self.unsettled.iter().filter_map(Unsettled::label)
     }
 
     /// Shows the account and label of each change that waits, of this entry or an earlier one, at least `through` a time.
@@ -24,10 +24,7 @@ impl Recorder {
         group: &Group<'_, '_>,
         show: &mut dyn FnMut(&[u8], Label<'_>),
     ) {
-        self.unsettled
-            .iter()
-            .filter_map(Unsettled::label)
-            .for_each(|(name, label)| show(name, label));
+        self.unsettled_labels().for_each(|(name, label)| show(name, label));
         let [start, end] = keys_through(through);
         group.overlay.scan(Span::ascending(&start, &end), &mut |_, record| {
             group.overlay.demand(RECORD, visit(record, &mut *show)).is_some()

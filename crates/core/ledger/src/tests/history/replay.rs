@@ -40,10 +40,11 @@ fn event() -> impl Strategy<Value = Event> {
 
 fn statement() -> impl Strategy<Value = (&'static str, Statement)> {
     let time = || prop_oneof![1 => Just(0), 4 => 99..150u64];
-    (select(&ACCOUNTS[..]), time(), time(), 0..12u32, any::<bool>()).prop_map(
-        |(account, one, other, limit, reverse)| {
-            let (after, keys) =
-                (if other == 0 { one } else { one.min(other) }, KEYS.map(Bytes::from));
+    let only_key = select(&[None, None, None, Some(KEYS[0]), Some(KEYS[2]), Some(KEYS[3])][..]);
+    (select(&ACCOUNTS[..]), time(), time(), 0..12u32, any::<bool>(), only_key).prop_map(
+        |(account, one, other, limit, reverse, only_key)| {
+            let after = if other == 0 { one } else { one.min(other) };
+            let keys = KEYS.into_iter().filter(|&it| only_key.is_none_or(|only| only == it));
             (
                 account,
                 Statement {
@@ -51,7 +52,8 @@ fn statement() -> impl Strategy<Value = (&'static str, Statement)> {
                     through: other,
                     limit,
                     reverse,
-                    keys: keys.into(),
+                    keys: keys.map(Bytes::from).collect(),
+                    of_key: only_key.is_some(),
                     ..<_>::default()
                 },
             )
@@ -168,8 +170,14 @@ impl Run {
             ),
             Event::Prepare(account, ops) => {
                 let request_id = self.ids.to_be_bytes().to_vec().into();
-                let change =
-                    Change { request_id, accounts: 2, memo: "rent".into(), ..change(account) };
+                let first_account = if self.group.heading.is_third { "payer" } else { "" }.into();
+                let change = Change {
+                    request_id,
+                    accounts: 2,
+                    memo: "rent".into(),
+                    first_account,
+                    ..change(account)
+                };
                 (prepare(self.ids, Leg::new(account, ops.clone())), Some((change, ops)))
             }
             Event::Resolve(intent, grain) => {
@@ -211,9 +219,13 @@ impl Run {
         let mut past = self.replay(account);
         past.retain(|it| it.0.time <= through);
         let keys = past.last().map(|it| it.1.clone()).unwrap_or_default();
-        let values = keys.into_iter().map(|(key, value)| quillmark_proto::Entry { key, value });
+        let values = keys
+            .into_iter()
+            .filter(|it| asked.keys.contains(&it.0))
+            .map(|(key, value)| quillmark_proto::Entry { key, value });
         let mut due: Vec<_> =
             past.into_iter().map(|it| it.0).filter(|it| it.time > asked.after).collect();
+        due.retain(|it| !asked.of_key || it.keys.iter().any(|it| it.key == asked.keys[0]));
         if asked.reverse {
             due.reverse();
         }

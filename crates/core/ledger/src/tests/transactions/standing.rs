@@ -37,7 +37,8 @@ fn deposit((after, through): (u64, u64), times: &[u64], is_last: bool) -> Step {
     let mut credits = Vec::new();
     for &time in times {
         let id = &attempt(time).id;
-        Credit { time, id, amount: 1, accounts: 2, memo: b"" }.encode(&mut credits);
+        Credit { time, id, amount: 1, accounts: 2, memo: b"", payer: b"alice", caller: b"till" }
+            .encode(&mut credits);
     }
     let (clock, credits) = (through, credits.into());
     Step::Deposit(Deposit {
@@ -55,7 +56,7 @@ fn deposit((after, through): (u64, u64), times: &[u64], is_last: bool) -> Step {
 fn payment(number: u64, expiry: u64) -> Step {
     let payer = Leg::new(format!("payer{}", number % 300), [Op::add("balance", -1, None)]);
     let legs = vec![payer, Leg::new("far", [Op::add("balance", 1, None)])];
-    let transact = Transact { legs, memo: vec![b'm'; 200].into() };
+    let transact = Transact { legs, memo: vec![b'm'; 200].into(), ..<_>::default() };
     let work = Work {
         attempt: attempt(number),
         deadline: 9,
@@ -185,7 +186,11 @@ fn a_collection_finds_each_credit_in_pages_in_the_backlog_and_in_its_own_entry_w
         let (mut reply, mut found) = (replies.remove(0), BTreeSet::new());
         for step in 1.. {
             let Some(Answer::Credits(credits, next)) = Answer::of(&reply) else { panic!() };
-            found.extend(Credit::all_in(&credits).unwrap().iter().map(|it| it.time));
+            for Credit { time, id, payer, .. } in Credit::all_in(&credits).unwrap() {
+                let number = (1..=2_001).find(|&it| attempt(it).id == *id).unwrap();
+                assert_eq!(payer, format!("payer{}", number % 300).as_bytes());
+                found.insert(time);
+            }
             let Some(next) = next else { break };
             group.steps((step == settles_at).then(|| Step::Resolve(attempt(9_999), None)));
             reply = group.step(Step::Collect(next));

@@ -54,6 +54,8 @@ pub struct Credit<'a> {
     /// How many the payment changes.
     pub accounts: u32,
     pub memo: &'a [u8],
+    pub payer: &'a [u8],
+    pub caller: &'a [u8],
 }
 
 impl<'a> Credit<'a> {
@@ -63,7 +65,7 @@ impl<'a> Credit<'a> {
         out.extend_from_slice(self.id);
         out.varint(self.amount as u64);
         out.varint(self.accounts.into());
-        out.string(self.memo);
+        [self.memo, self.payer, self.caller].into_iter().for_each(|it| out.string(it));
     }
 
     /// Those that were appended to `encoded`. `None` if it is malformed.
@@ -76,6 +78,8 @@ impl<'a> Credit<'a> {
                 amount: from.varint()?.try_into().ok()?,
                 accounts: from.varint32()?,
                 memo: from.string()?,
+                payer: from.string()?,
+                caller: from.string()?,
             });
         }
         Some(all)

@@ -64,7 +64,7 @@ pub(in crate::transactions) fn pay(
     }
     books.allow_moves(work)?;
     let reply = Reply::done(OpResult::default(), time);
-    books.commit(Commit { outbox: &outbox, ..work.at(time) });
+    books.commit(Commit { outbox: &outbox, owed: !work.own, ..work.at(time) });
     books.remember(work, &reply);
     Ok(Reply { version: books.version(), ..reply })
 }

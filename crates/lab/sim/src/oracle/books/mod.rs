@@ -87,9 +87,10 @@ impl Books {
         };
         let request_id = if leg.writes() { id_of(self.orders.len()) } else { Bytes::new() };
         let Leg { account, ops, .. } = leg;
-        let request =
+        let mut request =
             Request { account, ops, request_id, deadline_unix_micros: deadline, ..<_>::default() };
         limits::check(&request, deadline).expect("clients here send only valid requests");
+        request.set_caller(["", "till", "ann (admin)"][self.orders.len() % 3].into());
         self.orders.push(Order { request, legs, first_sent: None, unrefused: 0, answer: None });
         self.orders.len() - 1
     }

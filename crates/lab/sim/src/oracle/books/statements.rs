@@ -5,7 +5,9 @@ use super::{
     replay::{Replay, Version},
 };
 use bytes::Bytes;
-use quillmark_proto::{Change, Done, Entry, KeyChange, Statement, StatementResult, op::Kind};
+use quillmark_proto::{
+    Change, ChangedLeg, Done, Entry, KeyChange, Leg, Op, Statement, StatementResult, op::Kind,
+};
 use std::collections::BTreeMap;
 
 impl Replay<'_> {
@@ -41,6 +43,7 @@ impl Replay<'_> {
         let within =
             self.versions(account).iter().filter(|it| after < it.time && it.time <= through);
         let mut due: Vec<_> = within.filter(|_| asked.limit > 0).collect();
+        due.retain(|it| !asked.of_key || it.written.iter().any(|it| it.0 == asked.keys[0]));
         if asked.reverse {
             due.reverse();
         }
@@ -95,12 +98,30 @@ pub(super) fn change(
             .and_then(|sum| sum.try_into().ok())
             .filter(|_| deltas.len() > 1),
     };
+    let first = Some(&order.legs[0].account).filter(|_| order.is_transact());
+    let listed = order.legs.iter().filter(|leg| leg.writes() && first == Some(account));
     Change {
+        first_account: first.cloned().unwrap_or_default(),
+        caller: order.request.clone().take_caller(),
+        legs: listed.map(changed_leg).collect(),
         account: account.clone(),
         time,
         request_id: order.request.request_id.clone(),
         accounts: order.legs.iter().filter(|leg| leg.writes()).count() as u32,
         memo: if let Kind::Transact(it) = order.kind() { it.memo.clone() } else { Bytes::new() },
         keys: deltas.into_iter().map(of_key).collect(),
+    }
+}
+
+fn changed_leg(Leg { account, ops, currency }: &Leg) -> ChangedLeg {
+    let delta = |op: &Op| {
+        if let Some(Kind::Add(it)) = &op.kind { Some(i128::from(it.delta)) } else { None }
+    };
+    let writes = ops.iter().filter(|op| op.writes() && op.key().is_some_and(|it| it == "balance"));
+    let sum = writes.map(delta).reduce(|sum, next| Some(sum? + next?)).flatten();
+    ChangedLeg {
+        account: account.clone(),
+        currency: currency.clone(),
+        delta: sum.and_then(|it| it.try_into().ok()),
     }
 }
