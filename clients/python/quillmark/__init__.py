@@ -31,6 +31,7 @@ from .feed import Batch
 from .history import Change, ChangedLeg, KeyChange, ledger_time
 from .ops import Committed, Leg, Op, Result, Transacted
 from .rules import Account
+from .sums import Sums
 from .tls import credentials
 from .transfers import Paid
 
@@ -60,6 +61,7 @@ __all__ = [
     "OutcomeUnknown",
     "Paid",
     "Result",
+    "Sums",
     "TooOld",
     "Transacted",
     "credentials",

@@ -19,12 +19,13 @@ from .calls import Calls
 from .discovery import Discovery
 from .feed import Batch, Feed
 from .fresh_ids import Offers, request_for_id
-from .history import Time
+from .history import EARLIEST, Time, ledger_time
 from .links import Links
 from .node import M, Node, has_inherited_grpc
-from .ops import Send
+from .ops import Data, Send
 from .places import Places, RetryBudget
 from .routing import Map
+from .sums import Sums
 
 REFRESH_SECONDS, LONGEST_REFRESH_SECONDS = 2.0, 10.0
 # How long the finding that only another cluster answers is trusted. It outlasts the next search.
@@ -251,6 +252,25 @@ class AsyncClient(Calls):
         request = wire.ListAccountsRequest(page_token=token)
         page = await self._ask_any(Question("Accounts/List", request, wire.ListAccountsReply))
         return [*page.accounts], page.next_page_token or None
+
+    async def sum(
+        self, prefix: Data = b"", *, key: Data = b"balance", at: Time | None = None
+    ) -> Sums:
+        """Has the nodes add up a key at one cut, over the accounts whose names have a prefix.
+
+        To sum further prefixes at the same cut, give the first one's time as `at`.
+        """
+        request = wire.SumRequest(
+            key=arguments.data("key", key),
+            prefix=arguments.data("prefix", prefix),
+            time=0 if at is None else max(ledger_time(at), EARLIEST),
+        )
+        while True:
+            self._enter()
+            page = await self._ask_any(Question("Accounts/Sum", request, wire.SumReply))
+            if not page.next_page_token:
+                return Sums.of(page)
+            request.page_token = page.next_page_token
 
     async def now(self) -> int:
         """A ledger time for a cut, which holds every write that has been answered."""

@@ -25,6 +25,7 @@ POLL_SECONDS = 0.1
 FINAL = {
     grpc.StatusCode.INVALID_ARGUMENT: errors.Invalid,
     grpc.StatusCode.PERMISSION_DENIED: errors.Denied,
+    grpc.StatusCode.OUT_OF_RANGE: errors.TooOld,
 }
 
 

@@ -97,6 +97,7 @@ class Client:
     put = _blocking(AsyncClient.put)
     add = _blocking(AsyncClient.add)
     list_accounts = _blocking(AsyncClient.list_accounts)
+    sum = _blocking(AsyncClient.sum)
     now = _blocking(AsyncClient.now)
 
     def statement(

@@ -105,6 +105,11 @@ class Calls:
     async def void(self, account, id):
         await self.client.void(account, id)
 
+    async def sum(self, prefix, key, time):
+        it = await self.client.sum(prefix, key=key, at=number(time))
+        sums = [[code, text(total), it.accounts[code]] for code, total in it.totals.items()]
+        return [text(it.time), sums]
+
     async def now(self):
         return text(await self.client.now())
 

@@ -17,12 +17,12 @@ const PATIENCE_MS = 1000;
 /** A brief call waits only a third of its time, but at least this long. */
 const LEAST_PATIENCE_MS = 250;
 const MAX_BYTES = 256 << 10;
-const SHUN_MS = 5000;
+export const SHUN_MS = 5000;
 const FIRST_PAUSE_MS = 4;
 const LONGEST_PAUSE_MS = 250;
 
 /** Every other node would say the same. */
-const FINAL: Partial<Record<Refusal["reason"], typeof errors.QuillmarkError>> = {
+export const FINAL: Partial<Record<Refusal["reason"], typeof errors.QuillmarkError>> = {
   INVALID: errors.Invalid,
   DENIED: errors.Denied,
   TOO_OLD: errors.TooOld,

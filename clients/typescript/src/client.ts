@@ -1,6 +1,7 @@
 // The handle that callers hold.
 
 import type { ChannelCredentials } from "@grpc/grpc-js";
+import { type Ask, askAny } from "./any-node.js";
 import type { Amount, Data, Time } from "./arguments.js";
 import * as check from "./arguments.js";
 import { Call } from "./call.js";
@@ -15,6 +16,7 @@ import { Places, RetryBudget } from "./places.js";
 import type { Committed, Entry, Leg, Send, Transacted } from "./requests.js";
 import { request, result, runOne, soleResult, transaction } from "./requests.js";
 import { type Account, type Hold, placeHold, readAccount, voidHold } from "./rules.js";
+import { type SumOf, type Sums, sum } from "./sums.js";
 import { findPayment, type Paid, pay, type Transfer } from "./transfer.js";
 
 const PAGE_ENTRIES = 1000;
@@ -191,6 +193,16 @@ export class Client {
   /** What each write in the period did to the account, fetched a page at a time. It is final. */
   statement(account: Data, period: Period = {}, options?: CallOptions): AsyncGenerator<Change> {
     return changes(this.#sender(options), account, period);
+  }
+
+  /** Has the nodes add up a key at one cut, for each currency. The timeout is for each of its calls. */
+  async sum(of: SumOf = {}, options?: CallOptions): Promise<Sums> {
+    return sum(this.#asker(options), of);
+  }
+
+  #asker(options: CallOptions = {}): Ask {
+    const { timeoutMs = this.#timeoutMs } = check.fields("options", options, ["timeoutMs"]);
+    return askAny(this.#cluster, check.timeout(timeoutMs), () => this.#isClosed);
   }
 
   #sender(options: CallOptions = {}): Send {

@@ -9,5 +9,6 @@ export type { Range, RulesChange, State } from "./ops.js";
 export * as ops from "./ops.js";
 export type { Committed, Entry, Leg, Result, Transacted } from "./requests.js";
 export type { Account, Hold } from "./rules.js";
+export type { CurrencySum, SumOf, Sums } from "./sums.js";
 export { credentials } from "./tls.js";
 export type { Fee, Paid, Return, Transfer } from "./transfer.js";

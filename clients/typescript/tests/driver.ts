@@ -83,6 +83,10 @@ const calls: Record<string, (...given: Json[]) => Promise<unknown>> = {
     const legs = it?.legs.map(({ account, currency, delta }) => [account, currency, delta]);
     return it && [it.time, it.memo, it.firstAccount, it.caller, legs];
   },
+  async sum(prefix, key, at) {
+    const { time, sums } = await client.sum({ prefix, key, at: number(at) ?? undefined });
+    return [time, sums.map((it) => [it.currency, it.sum, it.accounts])];
+  },
   open_account: (account, currency, floor) =>
     client.openAccount(account, currency, { floor: number(floor) }),
   set_state: (account, state) => client.setRules(account, { state }),

@@ -86,6 +86,10 @@ func obey(ctx context.Context, name any, it list) (_ any, err error) {
 	case "payment":
 		found, err := client.Payment(ctx, data(it[0]), data(it[1]))
 		return payment(found), err
+	case "sum":
+		found, err := client.Sum(ctx, quillmark.SumOf{Prefix: data(it[0]), Key: data(it[1]), At: quillmark.Time(number(it[2]))})
+		one := func(it quillmark.CurrencySum) any { return list{it.Currency, it.Sum.String(), it.Accounts} }
+		return list{fmt.Sprint(found.Time), each(found.Currencies, one)}, err
 	case "open_account":
 		return nil, client.OpenAccount(ctx, data(it[0]), data(it[1]), floor(it[2]))
 	case "set_state":

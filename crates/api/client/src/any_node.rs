@@ -56,6 +56,7 @@ impl Client {
                 Some(Err(status)) => match status.code() {
                     Code::InvalidArgument => return Err(Error::Invalid(status.message().into())),
                     Code::PermissionDenied => return Err(Error::Denied(status.message().into())),
+                    Code::OutOfRange => return Err(Error::TooOld),
                     _ if status.metadata().contains_key(CLUSTER_HEADER) => met_stranger = true,
                     _ => met_member = true,
                 },

@@ -50,6 +50,7 @@ mod route;
 mod rules;
 mod seeds;
 mod statement;
+mod sums;
 mod throttle;
 mod transfer;
 mod windows;

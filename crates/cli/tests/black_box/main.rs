@@ -112,6 +112,7 @@ mod startup;
 mod stops;
 mod stranded;
 mod stuck_file;
+mod sums;
 mod surrender;
 mod tenants;
 mod transaction_faults;

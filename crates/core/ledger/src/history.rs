@@ -8,7 +8,7 @@
 //! Decisions arrive out of order. So while a group has intents, its changes wait until they [settle](settling).
 //!
 //! Old changes [expire](expiry), but for an account's [opening]. The feed takes the newest as [news], and reads others by the [stretch].
-//! A [cut] undoes the changes after its time, and a restore [loads](load) the others.
+//! A [cut] undoes the changes after its time, and a restore [loads](load) the others. A [survey] does the same for one key, and freezes nothing.
 
 mod audit;
 mod beginning;
@@ -33,6 +33,7 @@ mod section;
 mod settling;
 mod statement;
 mod stretch;
+mod survey;
 mod trace;
 mod trail;
 mod walk;
@@ -55,6 +56,7 @@ pub use pieces::pieces_of;
 pub(crate) use recency::has_change_after;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};
+pub use survey::Survey;
 pub use trace::{Trace, Traced, visit_commits};
 pub(crate) use trail::{Added, KeyChange, Trail};
 pub use walk::Place;

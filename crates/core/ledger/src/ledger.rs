@@ -183,7 +183,9 @@ impl<'a> Ledger<'a> {
 
     /// Whatever else may miss belongs in here too.
     fn run_writes(&mut self, writes: Writes<'_>, answer: Respond<'_>) {
-        let version = self.summary.version;
+        let Summary { version, sums, adoptions, .. } = self.summary;
+        self.summary.numbers.has_all_balances |=
+            sums.entries() == 0 && adoptions > 0 && self.heading.is_third;
         self.open_from = self.summary.tally.oldest_vote().unwrap_or(self.next_time());
         let (mut rest, mut ahead) = (writes, ReadAhead::default());
         while let Some(write) = rest.next() {
@@ -226,6 +228,7 @@ impl<'a> Ledger<'a> {
     pub(crate) fn adopt(&mut self, adoption: &Adoption) {
         if self.summary.adoptions == adoption.after {
             self.summary.sums = self.summary.sums.plus(adoption.surplus);
+            self.summary.numbers.has_all_balances = false;
             self.summary.adoptions = adoption.after.saturating_add(1);
         }
     }

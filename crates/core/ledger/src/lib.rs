@@ -29,6 +29,7 @@ mod summary;
 mod sums;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod transactions;
 
 pub use contents::{Cursor, Scanner, is_well_formed, revision};
@@ -37,8 +38,8 @@ pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
 pub use history::{
     Audit, Beginning, Collection, CutReader, Errand, Excerpt, Expiry, Extent, Legibility, Load,
-    News, NoCut, Place, Remains, RoomToSettle, Stretch, Thresholds, Trace, Traced, UsedHead,
-    pieces_of, visit_commits,
+    News, NoCut, Place, Remains, RoomToSettle, Stretch, Survey, Thresholds, Trace, Traced,
+    UsedHead, pieces_of, visit_commits,
 };
 pub use keys::{account_of, entry_key};
 pub use lease::{Lease, Reusable, Shelf};
@@ -50,6 +51,7 @@ pub use preview::preview;
 pub use promotion::{ColdNumbers, Promotion};
 pub use reply::EncodedReply;
 pub use sums::{Sums, weight_of};
+pub use totals::Totals;
 pub use transactions::{
     Answer, Attempt, CREDIT_LIMIT, Counted, Credit, Credited, Demand, Deposit, Encoded, Leftover,
     Mark, Payee, PayerGroups, Payment, Prepare, PrepareId, Role, STANDING_TERM_NANOS, Seen,

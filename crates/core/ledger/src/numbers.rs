@@ -21,21 +21,32 @@ const RULES_BITS: u64 = 0x1_0000_0020_0080;
 /// A Bloom filter of the keys that have been added to, in any account. Applications use few such
 /// names. One that uses hundreds fills it, and then pays a second lookup for each key.
 #[derive(Debug, Default, Clone, Copy)]
-pub(crate) struct NumberNames(pub(crate) u64);
+pub(crate) struct NumberNames {
+    pub(crate) filter: u64,
+    /// Whether it is known that no balance is among the entries, so that a sum of balances need not read those.
+    /// A group comes to know that whenever it has no entries, as a new one has.
+    pub(crate) has_all_balances: bool,
+}
 
 impl NumberNames {
     pub(crate) fn insert(&mut self, name: &[u8]) {
-        self.0 |= bits(name);
+        self.filter |= bits(name);
+    }
+
+    /// A value has been stored under `name` among the entries.
+    #[inline]
+    pub(crate) fn note_entry(&mut self, name: &[u8]) {
+        self.has_all_balances &= name != BALANCE;
     }
 
     pub(crate) fn may_contain(self, name: &[u8]) -> bool {
-        bits(name) & !self.0 == 0
+        bits(name) & !self.filter == 0
     }
 
     /// Whether a value that is put under `name` belongs among the numbers.
     #[inline]
     pub(crate) fn calls_for_number(self, name: &[u8], value: &[u8]) -> bool {
-        let is_known = || self.0.count_ones() <= MAX_TRUSTED_BITS && self.may_contain(name);
+        let is_known = || self.filter.count_ones() <= MAX_TRUSTED_BITS && self.may_contain(name);
         let is_as_added = |number: i64| itoa::Buffer::new().format(number).as_bytes() == value;
         if name == RULES {
             return Rules::parse(value).is_some();
@@ -48,11 +59,11 @@ impl NumberNames {
     /// If not, no account of the group has rules.
     #[inline]
     pub(crate) fn may_have_rules(self) -> bool {
-        RULES_BITS & !self.0 == 0
+        RULES_BITS & !self.filter == 0
     }
 
     pub(crate) fn is_empty(self) -> bool {
-        self.0 == 0
+        self.filter == 0
     }
 }
 

@@ -268,6 +268,9 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
         let is_number = |value| self.puts_numbers && self.names.calls_for_number(key, value);
         let section =
             if delta.is_some() || value.is_some_and(is_number) { NUMBERS } else { ENTRIES };
+        if section == ENTRIES && value.is_some() {
+            self.names.note_entry(key);
+        }
         self.last = Some((key, self.replace(old, section, key, value, delta)));
     }
 

@@ -90,5 +90,7 @@ pub(crate) fn promote(
         let new = edits.slot(|out| account.write_key(NUMBERS, key, out));
         edits.overwrite(new, 0, Some(&value));
         names.insert(key);
+    } else if edits.key(old)[0] == ENTRIES && edits.value(old).is_some() {
+        names.note_entry(key);
     }
 }

@@ -11,6 +11,10 @@ use crate::{
     transactions::Tally,
 };
 
+/// These two share the byte before the extent's times.
+const HAS_TRANSACTED: u8 = 1;
+const HAS_ALL_BALANCES: u8 = 2;
+
 /// It is stored as its format's version, and then its fields in this order.
 #[derive(Default)]
 pub(crate) struct Summary {
@@ -54,7 +58,7 @@ impl Summary {
         self.version = from.varint().filter(|&it| it < format::LARGEST_COUNT)?;
         self.changed_unix_micros = style.read(from)?;
         self.resendable_until_unix_micros = style.read(from)?;
-        self.numbers = NumberNames(style.read(from)?);
+        self.numbers.filter = style.read(from)?;
         self.outcomes.decode(from, style)?;
         self.adoptions = (self.version == 0 && !self.outcomes.has_records()).into();
         match format {
@@ -65,7 +69,9 @@ impl Summary {
                 self.sums = Sums::decode(from)?;
                 self.adoptions = from.varint32()?;
                 self.time = from.word()?;
-                self.extent = Extent::decode(from, self.time)?;
+                let flags = from.byte()?;
+                self.numbers.has_all_balances = flags & HAS_ALL_BALANCES != 0;
+                self.extent = Extent::decode(from, self.time, flags & HAS_TRANSACTED != 0)?;
                 if from.0.len() > SIGNATURE_BYTES {
                     ((self.tally, self.settlement), from.0) =
                         postcard::take_from_bytes(from.0).ok()?;
@@ -97,13 +103,18 @@ impl Summary {
         out.varint(self.version);
         style.write(out, self.changed_unix_micros);
         style.write(out, self.resendable_until_unix_micros);
-        style.write(out, self.numbers.0);
+        style.write(out, self.numbers.filter);
         self.outcomes.encode(out, style);
         if format == format::SIGNED_VERSION {
             out.varint(self.restore_epoch);
             self.sums.encode(out);
             out.varint(self.adoptions.into());
             out.word(self.time);
+            let flag = |is_set, bit| if is_set { bit } else { 0 };
+            out.push(
+                flag(self.extent.has_transacted, HAS_TRANSACTED)
+                    | flag(self.numbers.has_all_balances, HAS_ALL_BALANCES),
+            );
             self.extent.encode(self.time, out);
             if (self.tally, self.settlement) != Default::default() {
                 out.value(&(self.tally, self.settlement));

@@ -29,6 +29,17 @@ impl Sums {
         self.0[0].wrapping_add(self.0[1])
     }
 
+    /// The part of that which is kept among the entries.
+    #[inline]
+    pub(crate) fn entries(self) -> u64 {
+        self.0[0]
+    }
+
+    /// The other part.
+    pub(crate) fn numbers(self) -> u64 {
+        self.0[1]
+    }
+
     /// The sum of all that tells of its past.
     pub fn history(self) -> u64 {
         self.0[3]

@@ -53,7 +53,7 @@ pub(crate) fn carry<R: PartialEq + Send>(
 
 /// One of no kind stands for as much reading as a block does.
 fn is_small(piece: &Piece) -> bool {
-    !matches!(piece.kind, None | Some(Kind::Block(_)))
+    !matches!(piece.kind, None | Some(Kind::Block(_) | Kind::Surveyed(_)))
 }
 
 #[cfg(test)]

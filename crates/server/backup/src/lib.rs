@@ -8,9 +8,12 @@
 //! For a listing, or the export of one copy, the barrier is an ordinary read. The copy must have reached the version
 //! in its reply, and be final through its time.
 //!
+//! A trial balance and a listing first try a `survey`, which freezes nothing, and read only the groups that it skips in those ways.
+//!
 //! ```text
 //! listing, export, slice, cut -> unadopted -> walk -> reader -> any replica's server
 //! trial_balance, audit, contents -> cut
+//! sum_pages -> trial_balance, listing -> survey -> reader -> any replica's surveyor
 //! server -> copies -> pack -> repository
 //! save -> slice
 //! save -> series -> repository
@@ -53,6 +56,9 @@ mod scan;
 mod series;
 mod server;
 mod slice;
+mod sum_pages;
+mod survey;
+mod surveyor;
 mod tally;
 mod throttle;
 mod trial_balance;
@@ -65,13 +71,14 @@ pub use bookmark::{Bookmark, ensure_no_restore};
 pub use export::{export, export_copy};
 pub use freezer::Room;
 pub use listing::{list_accounts, list_accounts_until};
+pub use quillmark_ledger::Totals;
 pub use reader::Reader;
 pub use repository::Repository;
 pub use restore::{Restored, restore};
 pub use save::{Mode, Saved, back_up};
 pub use server::{Server, Source};
 pub use tally::{Counts, Tally};
-pub use trial_balance::{TrialBalance, trial_balance};
+pub use trial_balance::trial_balance;
 pub use verify::{Backup, Verified};
 
 type Pieces = futures::stream::BoxStream<'static, Result<quillmark_proto::Piece, tonic::Status>>;

@@ -1,26 +1,35 @@
 //! The names of all accounts, a page at a time.
 //!
-//! Proving a copy would read every key, so two copies give just their names. They are not as of one
+//! A [survey] gives those of the groups that are small or empty.
+//!
+//! Proving a larger copy would read every key, so two copies give just their names. They are not as of one
 //! moment, so a name that only one has shows no damage. An ordinary read then decides, and that has
 //! been checked by a second copy itself. Only a group that has no second copy to ask is proved.
 
 use crate::{
     Reader, block,
+    survey::survey,
     unadopted::next_confirmed,
     walk::{Step, Walk},
 };
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quillmark_client::{Error, Op, Page};
-use quillmark_proto::{ReadGroupsRequest, WantedGroup, account_hash};
+use quillmark_proto::{Cut, ReadGroupsRequest, WantedGroup, account_hash};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
-const GROUPS_AT_ONCE: u64 = 512;
+/// Of those that a survey has skipped.
+const GROUPS_AT_ONCE: usize = 512;
+/// A page begins with few groups, since each may have many accounts. It goes on with as many as it seems to need.
+const SURVEYED_AT_ONCE: RangeInclusive<u64> = 8..=64 << 10;
+const SURVEY_GROWTH: u64 = 8;
+/// A listing can do without a survey, and so without a time.
+const TIME_PATIENCE: Duration = Duration::from_millis(500);
 const READS_AT_ONCE: usize = 16;
 /// Copies that differ about one name so often in a row are left to the leader.
 const COMPARISONS: u32 = 8;
@@ -87,12 +96,29 @@ pub(crate) async fn page(
     limit: usize,
     end: Instant,
 ) -> Result<Names> {
-    let (mut page, mut next) = (Names::default(), reader.group_at(first_hash));
-    for batch in batches(next..reader.groups(), end) {
-        next = batch.end;
-        let lister =
-            Lister { reader, first_hash, limit: limit.saturating_sub(page.found.len()).max(1) };
-        let mut more = lister.compare(&reader.barriers(batch).await?).await?;
+    let now = tokio::time::timeout(TIME_PATIENCE, reader.client.now()).await;
+    let cut = now.ok().and_then(Result::ok).map(|it| Cut { time: it.time, ..Cut::default() });
+    let (mut page, first) = (Names::default(), reader.group_at(first_hash));
+    let mut next = first;
+    // Without one batch, the next page would start at the beginning of this one's first group, and repeat accounts.
+    while next == first || next < reader.groups() && Instant::now() < end {
+        let wanted = limit.saturating_sub(page.found.len()).max(1);
+        let batch =
+            next..reader.groups().min(next + batch_size(next - first, page.found.len(), wanted));
+        let (findings, mut skipped) = match &cut {
+            Some(cut) => {
+                survey(reader, cut, batch.clone()).map(|it| (it.findings, it.skipped)).await
+            }
+            None => (Vec::new(), batch.clone().collect()),
+        };
+        next = skipped.get(GROUPS_AT_ONCE).copied().unwrap_or(batch.end);
+        let names = findings.into_iter().filter(|it| it.group < next).flat_map(|it| it.names);
+        page.found.extend(names.map(|it| (account_hash(&it), it)).filter(|it| it.0 >= first_hash));
+        page.keep_first(limit);
+        skipped
+            .retain(|&it| it < next && page.horizon.is_none_or(|end| it <= reader.group_at(end)));
+        let lister = Lister { reader, first_hash, limit: wanted };
+        let mut more = lister.compare(&reader.barriers(skipped).await?).await?;
         page.found.append(&mut more.found);
         page.abandoned.append(&mut more.abandoned);
         page.end_at(more.horizon);
@@ -104,13 +130,11 @@ pub(crate) async fn page(
     Ok(Names { horizon: reader.first_hash(next), ..page })
 }
 
-/// Until the page's time is up, but at least one. Without it the next page would start at the
-/// beginning of this one's first group, and repeat accounts.
-fn batches(groups: Range<u64>, until: Instant) -> impl Iterator<Item = Range<u64>> {
-    let Range { start: first, end } = groups;
-    let starts = groups.step_by(GROUPS_AT_ONCE as usize);
-    let starts = starts.take_while(move |&start| start == first || Instant::now() < until);
-    starts.map(move |start| start..(start + GROUPS_AT_ONCE).min(end))
+/// How many groups to take next, if so many are `done` and have given the names that were `found`.
+fn batch_size(done: u64, found: usize, wanted: usize) -> u64 {
+    let likely = done.saturating_mul(wanted as u64 + 1) / (found as u64).max(1);
+    let size = (likely + likely / 4).min(done * SURVEY_GROWTH);
+    size.clamp(*SURVEYED_AT_ONCE.start(), *SURVEYED_AT_ONCE.end())
 }
 
 struct Lister<'a> {
@@ -234,8 +258,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_page_whose_time_was_up_before_it_began_still_gets_somewhere() {
-        let mut batches = batches(7..2_000, Instant::now());
-        assert_eq!((batches.next(), batches.next()), (Some(7..519), None));
+    fn batches_grow_over_empty_groups_and_stay_small_over_full_ones() {
+        assert_eq!([0, 8, 1 << 20].map(|done| batch_size(done, 0, 1_000)), [8, 64, 64 << 10]);
+        assert_eq!([batch_size(8, 900, 100), batch_size(1_000, 500, 499)], [8, 1_250]);
     }
 }

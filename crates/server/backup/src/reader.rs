@@ -12,6 +12,7 @@ use quillmark_client::{Client, Committed, Error, Op};
 use quillmark_proto::{Piece, ReadGroupsRequest, Request, WantedGroup, group_of, piece::Kind};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tonic::Status;
@@ -32,11 +33,11 @@ pub struct Reader {
     pub(crate) client: Client,
     pub(crate) timeout: Duration,
     /// For each group, a number whose bytes name an account there.
-    probes: Vec<u32>,
+    probes: Arc<[u32]>,
     detours: Detours,
     /// If this is a node's own, its [further way](crate::Source::barrier) to a barrier.
     pub(crate) barrier_of_node: Option<Box<Barrier>>,
-    failures: Mutex<BTreeMap<u32, Instant>>,
+    failures: Arc<Mutex<BTreeMap<u32, Instant>>>,
     /// The same, by the nodes of the group too. Groups on the same nodes are cut off alike.
     failed_copies: Mutex<BTreeMap<Vec<u32>, BTreeMap<u32, Instant>>>,
     /// The nodes that cannot store their own blocks, and why.
@@ -51,7 +52,20 @@ pub struct Reader {
 impl Reader {
     /// `timeout` bounds the wait for each answer. With millions of groups, this takes a second.
     pub fn new(client: Client, timeout: Duration) -> Reader {
-        let probes = probes(client.map().groups());
+        let probes = probes(client.map().groups()).into();
+        Reader::with_probes(client, timeout, probes)
+    }
+
+    /// One for another cut, which knows of the same failures.
+    pub(crate) fn for_new_cut(&self) -> Reader {
+        let failures = self.failures.clone();
+        Reader {
+            failures,
+            ..Reader::with_probes(self.client.clone(), self.timeout, self.probes.clone())
+        }
+    }
+
+    fn with_probes(client: Client, timeout: Duration, probes: Arc<[u32]>) -> Reader {
         let (detours, failures, failed_copies, relayed, awaited_in_vain, restore_edits) =
             Default::default();
         Reader {

@@ -1,4 +1,4 @@
-//! The node's side: sending its copies, and listing accounts for a caller.
+//! The node's side: sending its copies, and listing or summing accounts for a caller.
 
 use crate::{
     Pieces, Reader, Repository,
@@ -12,14 +12,16 @@ use crate::{
     page_token::PageToken,
     patience::Patience,
     scan::SEEK_BYTES,
+    sum_pages, surveyor,
+    trial_balance::Final,
 };
 use anyhow::{Context, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quillmark_client::{Client, Clock, Options};
-use quillmark_model::Applied;
+use quillmark_model::{Applied, Data};
 use quillmark_proto::{
     BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest,
-    ReadGroupsRequest, WantedGroup,
+    ReadGroupsRequest, SumReply, SumRequest, WantedGroup,
 };
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 use tokio::{
@@ -87,7 +89,17 @@ pub trait Source: Send + Sync + 'static {
     /// The head of the node's copy. May block.
     fn applied(&self, group: u64) -> Option<Applied>;
 
-    /// Whether that would not block.
+    /// The node's copies as they change, for surveys.
+    fn data(&self) -> Option<&dyn Data> {
+        None
+    }
+
+    /// Whether what has been read of the copy with this head may leave the node now. May block.
+    fn may_show(&self, _group: u64, _head: &Applied) -> bool {
+        false
+    }
+
+    /// Whether reading a head would not block.
     fn has_head_in_memory(&self, _group: u64) -> bool {
         false
     }
@@ -198,7 +210,14 @@ impl Server {
             inspects,
             cut,
             checks_restore: _,
+            surveys,
         } = request;
+        if surveys {
+            let cut = cut.filter(|it| it.time != 0);
+            let cut = cut.ok_or_else(|| Status::invalid_argument("a survey needs a cut"))?;
+            let pieces = surveyor::answer(source, groups.iter().map(|it| it.group).collect(), cut);
+            return Ok(carry(&self.runtime, pieces, S::reads_under_way));
+        }
         if cut.is_some() && (names_only || shelved > 0) {
             return Err(Status::invalid_argument("a cut goes with neither names_only nor shelved"));
         }
@@ -252,16 +271,43 @@ impl Server {
         let token = PageToken::decode(&page_token);
         let token = token.ok_or_else(|| Status::invalid_argument("that is not a page token"))?;
         let limit = if limit == 0 { DEFAULT_PAGE_ACCOUNTS } else { limit.min(MAX_PAGE_ACCOUNTS) };
+        let hash = token.hash;
+        let list = move |reader: Arc<Reader>| async move {
+            list_accounts(&reader, hash, limit as usize).await
+        };
+        let (accounts, next) = self.with_reader(source, list).await?;
+        Ok(token.page(accounts, next, MAX_PAGE_ACCOUNTS as usize))
+    }
+
+    /// `Accounts.Sum`.
+    pub async fn sum_accounts(
+        &self,
+        source: Arc<impl Source>,
+        request: SumRequest,
+    ) -> Result<SumReply, Status> {
+        let sum = |reader: Arc<Reader>| async move {
+            sum_pages::page(&reader.for_new_cut(), request).await
+        };
+        self.with_reader(source, sum).await
+    }
+
+    /// Has the node do one page of `work` as a client of its own cluster.
+    async fn with_reader<T: Send + 'static, F: Future<Output = anyhow::Result<T>> + Send>(
+        &self,
+        source: Arc<impl Source>,
+        work: impl FnOnce(Arc<Reader>) -> F + Send + 'static,
+    ) -> Result<T, Status> {
         let room = self.listings.clone().acquire_owned().await;
         let reader = self.reader.clone();
-        let listed = self.runtime.spawn(async move {
+        let done = self.runtime.spawn(async move {
             let _held_even_if_the_caller_leaves = room;
-            let reader = reader.get(&source).await?;
-            list_accounts(&reader, token.hash, limit as usize).await
+            work(reader.get(&source).await?).await
         });
-        let listed = listed.await.map_err(|_| Status::unavailable("the node is stopping"))?;
-        let (accounts, next) = listed.map_err(|error| Status::unavailable(format!("{error:#}")))?;
-        Ok(token.page(accounts, next, MAX_PAGE_ACCOUNTS as usize))
+        let done = done.await.map_err(|_| Status::unavailable("the node is stopping"))?;
+        done.map_err(|error| match error.downcast() {
+            Ok(Final(refusal)) => refusal.into(),
+            Err(error) => Status::unavailable(format!("{error:#}")),
+        })
     }
 }
 

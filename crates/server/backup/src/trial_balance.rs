@@ -1,18 +1,24 @@
-//! The sum of one key over all accounts.
+//! The sum of one key over all accounts, for each currency.
+//!
+//! The nodes add their groups up in a [survey](crate::survey). Only the groups that it skips are cut, and send records.
 
-use crate::{Reader, block::Record, cut};
-use anyhow::{Result, bail};
+use crate::{Reader, block::Record, cut, survey::survey};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use quillmark_proto::Cut;
+use quillmark_ledger::Totals;
+use quillmark_proto::{
+    Cut, Refusal,
+    refusal::Reason,
+    rules::{BALANCE, RULES},
+};
 
-/// What a key adds up to.
-#[derive(Debug, Default)]
-pub struct TrialBalance {
-    /// It may be beyond 64 bits.
-    pub sum: i128,
-    /// How many hold the key.
-    pub accounts: u64,
-}
+/// Each group takes a few dozen bytes while it is surveyed, so they are taken in rounds.
+const GROUPS_AT_ONCE: usize = 1 << 20;
+
+/// A failure that no retry would cure, with the refusal that the API gives for it.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .0.message)]
+pub(crate) struct Final(pub(crate) Refusal);
 
 /// Adds up `key` as of `time`, over the accounts with a prefix. It fails if an account holds anything but a number there.
 pub async fn trial_balance(
@@ -20,32 +26,74 @@ pub async fn trial_balance(
     key: Bytes,
     account_prefix: Bytes,
     time: u64,
-) -> Result<TrialBalance> {
-    let cut = Cut { time, history_after: None, only_key: Some(key.clone()), account_prefix };
-    let add = |(group, odd): &mut (TrialBalance, Option<Bytes>), records: Vec<Record>| {
-        for Record { account, value, .. } in records {
-            match str::from_utf8(&value).ok().and_then(|it| it.parse::<i64>().ok()) {
-                Some(number) => group.add(TrialBalance { sum: number.into(), accounts: 1 }),
-                None => *odd = Some(account),
-            }
-        }
-    };
-    let mut total = TrialBalance::default();
-    let end = |(group, odd): (TrialBalance, Option<Bytes>), _| {
-        if let Some(account) = odd {
-            let (account, key) = (account.escape_ascii(), key.escape_ascii());
-            bail!("the key `{key}` of the account `{account}` does not hold a number");
-        }
-        total.add(group);
-        Ok(())
-    };
-    cut::gather(reader, (cut, reader.all_groups()), Default::default, add, end).await?;
-    Ok(total)
+) -> Result<Totals> {
+    let (cut, mut totals) = (cut_of(key, account_prefix, time), Totals::default());
+    for groups in reader.all_groups().chunks(GROUPS_AT_ONCE) {
+        add_groups(reader, &cut, groups.into(), &mut totals).await?;
+    }
+    Ok(totals)
 }
 
-impl TrialBalance {
-    fn add(&mut self, other: TrialBalance) {
-        self.sum += other.sum;
-        self.accounts += other.accounts;
+pub(crate) fn cut_of(key: Bytes, account_prefix: Bytes, time: u64) -> Cut {
+    Cut {
+        time,
+        history_after: None,
+        with_rules: key == BALANCE,
+        only_key: Some(key),
+        account_prefix,
+    }
+}
+
+/// Adds the accounts of some groups to `totals`.
+pub(crate) async fn add_groups(
+    reader: &Reader,
+    cut: &Cut,
+    groups: Vec<u64>,
+    totals: &mut Totals,
+) -> Result<()> {
+    let surveyed = survey(reader, cut, groups).await;
+    surveyed.restore_edits.into_iter().try_for_each(|it| reader.check_restore_edits(it))?;
+    for finding in surveyed.findings {
+        totals.merge(&finding.sums).context("a node has given a sum that is no number")?;
+    }
+    let add = |group: &mut Counter, records: Vec<Record>| {
+        records.into_iter().for_each(|it| group.take(it, cut.with_rules));
+    };
+    let end = |mut group: Counter, _| {
+        group.count_last(None);
+        if let Some(Record { account, key, .. }) = group.odd {
+            let (account, key) = (account.escape_ascii(), key.escape_ascii());
+            let why = format!("the key `{key}` of the account `{account}` does not hold a number");
+            return Err(anyhow!(Final(Refusal::new(Reason::Invalid, why))));
+        }
+        totals.merge(&group.totals.to_sums()).context("a sum is no number")
+    };
+    cut::gather(reader, (cut.clone(), surveyed.skipped), Counter::default, add, end).await
+}
+
+/// Adds up the records of one group's cut, in which an account's rules follow its balance.
+#[derive(Default)]
+struct Counter {
+    totals: Totals,
+    /// Its account's rules may be yet to come.
+    last: Option<Record>,
+    /// One that is no number.
+    odd: Option<Record>,
+}
+
+impl Counter {
+    fn take(&mut self, record: Record, with_rules: bool) {
+        if with_rules && record.key == RULES {
+            let is_its = self.last.as_ref().is_some_and(|it| it.account == record.account);
+            self.count_last(is_its.then_some(&record.value));
+        } else {
+            self.count_last(None);
+            self.last = Some(record);
+        }
+    }
+
+    fn count_last(&mut self, rules: Option<&[u8]>) {
+        let uncounted = self.last.take().filter(|it| self.totals.count(&it.value, rules).is_none());
+        self.odd = self.odd.take().or(uncounted);
     }
 }

@@ -1,9 +1,11 @@
 //! Reading a run of groups in order, each from a replica that can serve it and passes its proof.
 
-use crate::{Pieces, Reader, Repository, pack::pack};
+use crate::{Pieces, Reader, Repository, pack::pack, trial_balance::Final};
 use anyhow::{Result, bail};
 use futures::{StreamExt, future::join_all};
-use quillmark_proto::{Block, Extent, ReadGroupsRequest, Revision, WantedGroup, piece::Kind};
+use quillmark_proto::{
+    Block, Extent, ReadGroupsRequest, Refusal, Revision, WantedGroup, piece::Kind, refusal::Reason,
+};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
@@ -160,6 +162,7 @@ impl<'a> Walk<'a> {
             Kind::Extent(extent) => Step::Extent(extent),
             Kind::End(revision) => self.end(Step::End(Ended { wanted, node, revision })),
             Kind::Unchanged(revision) => self.end(Step::Unchanged(wanted.group, revision)),
+            Kind::Surveyed(_) => bail!("node {node} has sent a survey that was not asked for"),
             Kind::Refuted(revision) => {
                 self.groups.pop_front();
                 self.reject(Ended { wanted, node, revision })
@@ -223,7 +226,9 @@ impl<'a> Walk<'a> {
         self.calls.clear();
         let (reason, is_nodes_fault) =
             (status.message(), status.code() != Code::FailedPrecondition);
-        if let Code::PermissionDenied | Code::Unimplemented | Code::OutOfRange = status.code() {
+        if status.code() == Code::OutOfRange {
+            bail!(Final(Refusal::new(Reason::TooOld, format!("node {node} refused: {reason}"))));
+        } else if let Code::PermissionDenied | Code::Unimplemented = status.code() {
             bail!("node {node} refused: {reason}");
         } else if is_nodes_fault {
             self.reader.note_failed_copy(group, node);

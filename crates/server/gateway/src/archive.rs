@@ -5,8 +5,8 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use quillmark_proto::{
     BackupDestination, BeginBackupReply, BeginBackupRequest, HOLDER_HEADER, InitRequest,
-    ListAccountsReply, ListAccountsRequest, ReadGroupsRequest, Refusal, accounts_server::Accounts,
-    archive_client::ArchiveClient, archive_server::Archive,
+    ListAccountsReply, ListAccountsRequest, ReadGroupsRequest, Refusal, SumReply, SumRequest,
+    accounts_server::Accounts, archive_client::ArchiveClient, archive_server::Archive,
 };
 use std::{collections::HashSet, hash::BuildHasher};
 use tonic::{Request, Response, Status};
@@ -67,6 +67,12 @@ impl<B: Backend> Accounts for AdminService<B> {
         let listing = self.backend.list_accounts(call.get_ref().clone());
         let listed = self.group_reads.list(Caller::of(&call), listing).await;
         listed.ok_or_else(|| self.too_many_reads())?.map(Response::new)
+    }
+
+    async fn sum(&self, call: Request<SumRequest>) -> Result<Response<SumReply>, Status> {
+        let sum = self.backend.sum_accounts(call.get_ref().clone());
+        let summed = self.group_reads.list(Caller::of(&call), sum).await;
+        summed.ok_or_else(|| self.too_many_reads())?.map(Response::new)
     }
 }
 

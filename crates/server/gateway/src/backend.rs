@@ -8,7 +8,8 @@ use quillmark_proto::{
     InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection, Intents, ListAccountsReply,
     ListAccountsRequest, ListIntentsRequest, ListSurvivorsRequest, MendReply, MendRequest,
     MoveRequest, NodeHorizon, NodeStatus, NowReply, Piece, ReadGroupsRequest, ReadMembershipReply,
-    ReadMembershipRequest, ReadRecordsRequest, Records, Removed, Request, ReviveRequest, Survivors,
+    ReadMembershipRequest, ReadRecordsRequest, Records, Removed, Request, ReviveRequest, SumReply,
+    SumRequest, Survivors,
 };
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -200,6 +201,11 @@ pub trait Backend: Send + Sync + 'static {
     /// end when the stream is dropped.
     fn read_groups(&self, _: ReadGroupsRequest, _: Room) -> Result<Pieces, Status> {
         Err(Status::unimplemented(""))
+    }
+
+    /// One page of a sum over the whole cluster. The work must be done on other threads.
+    fn sum_accounts(&self, _: SumRequest) -> impl Future<Output = Result<SumReply, Status>> + Send {
+        async { Err(Status::unimplemented("")) }
     }
 
     /// One page of the whole cluster's accounts. The work must be done on other threads.

@@ -43,6 +43,14 @@ impl Source for Node {
         self.state.applied(group)
     }
 
+    fn data(&self) -> Option<&dyn Data> {
+        Some(&self.state)
+    }
+
+    fn may_show(&self, group: u64, head: &Applied) -> bool {
+        group < self.settings.cluster.groups && Node::may_show(self, group, head).is_ok()
+    }
+
     fn has_head_in_memory(&self, group: u64) -> bool {
         self.state.engine().has_head_in_memory(group)
     }

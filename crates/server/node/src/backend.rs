@@ -199,6 +199,13 @@ impl Backend for Front {
         Ok(beginning::screen_cut(self.0.clone(), time, pieces))
     }
 
+    async fn sum_accounts(
+        &self,
+        request: quillmark_proto::SumRequest,
+    ) -> Result<quillmark_proto::SumReply, Status> {
+        self.0.archive.sum_accounts(self.0.clone(), request).await
+    }
+
     async fn list_accounts(
         &self,
         request: ListAccountsRequest,

@@ -74,4 +74,12 @@ pub(super) async fn rules_and_holds(it: &Driver) {
     it.gives(json!(["account", purse]), json!(["USD", "open", "0", "92", "0"])).await;
     it.ok(json!(["set_floor", alice, null])).await;
     it.gives(json!(["account", alice]), json!(["EUR", "open", null, "-10", "0"])).await;
+
+    let (all, odd) = (format!("{it}-ruled-"), format!("{it}-ruled-odd"));
+    let sums = it.ok(json!(["sum", all, "balance", null])).await;
+    assert_eq!(sums[1], json!([["EUR", "0", 3], ["USD", "0", 2]]), "{it}");
+    it.ok(json!(["put", odd, "balance", "much"])).await;
+    it.fails(json!(["sum", all, "balance", null]), json!(["Invalid"])).await;
+    it.gives(json!(["sum", all, "balance", sums[0]]), sums.clone()).await;
+    it.gives(json!(["sum", purse, "balance", sums[0]]), json!([sums[0], [["USD", "92", 1]]])).await;
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use quillmark_client::{Change, Client, Error, Leg, Op, Options, Paid, Period, Transfer};
-use quillmark_proto::{AccountState, Entry, KeyChange, OpResult, SetRules};
+use quillmark_proto::{AccountState, Entry, KeyChange, OpResult, SetRules, SumRequest};
 use quillmark_tls::{Identity, Role};
 use serde_json::{Value, json};
 use std::{path::Path, str::FromStr, time::Duration};
@@ -98,6 +98,12 @@ async fn run(client: &Client, name: &str, it: &[Value], shown: usize) -> Result<
             client.hold(at(0), at(1), amount, text(&it[3]), lifetime).await?.into()
         }
         "void" => client.void(at(0), at(1)).await?.into(),
+        "sum" => {
+            let (prefix, key, time) = (at(0), at(1), number(&it[2]).unwrap_or(0));
+            let reply = client.sum(SumRequest { prefix, key, time, ..<_>::default() }).await?;
+            let sums = reply.sums.iter().map(|it| json!([it.currency, it.sum, it.accounts]));
+            json!([reply.time.to_string(), Value::from_iter(sums)])
+        }
         "now" => client.now().await?.time.to_string().into(),
         "accounts" => {
             let (mut names, mut token) = (Vec::new(), Bytes::new());

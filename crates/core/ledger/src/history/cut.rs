@@ -21,7 +21,7 @@ use crate::{
     weight_of,
 };
 use quillmark_model::section::{ENTRIES, HISTORY, NUMBERS, PREIMAGES, STANDINGS};
-use quillmark_proto::Cut;
+use quillmark_proto::{Cut, rules::RULES};
 
 /// Is given an account, a key and a value. An empty key marks a [record of history](super::portable).
 type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8], &[u8]);
@@ -238,7 +238,7 @@ impl CutReader {
         let past = self.balance.take(name).or(self.replaced.take(name));
         let (account, key) = keys::split(&self.key).filter(|it| !it.1.is_empty())?;
         if let Some(value) = past.as_ref().map_or(settled.unwrap_or(present), Option::as_deref)
-            && self.output.cut.only_key.as_ref().is_none_or(|only| only == key)
+            && self.output.is_wanted(key)
             && account.starts_with(&self.output.cut.account_prefix)
         {
             self.output.sum = self.output.sum.wrapping_add(weight_of(account, key, value));
@@ -259,6 +259,11 @@ impl Past {
 }
 
 impl Output {
+    fn is_wanted(&self, key: &[u8]) -> bool {
+        self.cut.only_key.as_ref().is_none_or(|only| only == key)
+            || self.cut.with_rules && key == RULES
+    }
+
     fn show_history(&mut self, account: &[u8], record: Portable<'_>, visit: Visit<'_>) {
         let Some(after) = self.cut.history_after else { return };
         if time_of(record.suffix).is_none_or(|time| time > after) {

@@ -84,7 +84,6 @@ impl Extent {
     /// Each time is stored by its distance from the group's, which is `now`.
     #[inline]
     pub(crate) fn encode(&self, now: u64, out: &mut Vec<u8>) {
-        out.push(self.has_transacted.into());
         out.varint(now.wrapping_sub(self.last_change));
         for time in [self.kept_after, self.bare_through.all, self.bare_through.plain] {
             let distance = ((now >> FINE_BITS) as u32).wrapping_sub((time >> FINE_BITS) as u32);
@@ -101,8 +100,8 @@ impl Extent {
     }
 
     #[inline]
-    pub(crate) fn decode(from: &mut Reader<'_>, now: u64) -> Option<Extent> {
-        let (has_transacted, last_change) = (from.byte()? != 0, now.wrapping_sub(from.varint()?));
+    pub(crate) fn decode(from: &mut Reader<'_>, now: u64, has_transacted: bool) -> Option<Extent> {
+        let last_change = now.wrapping_sub(from.varint()?);
         let mut time = || {
             let Some(front) = from.varint()?.checked_sub(2) else { return Some(0) };
             let fine = if front % 2 == 1 { u32::from_le_bytes(*from.array()?) } else { 0 };

@@ -85,7 +85,7 @@ proptest! {
         before.into_iter().for_each(|op| _ = group.run([op]));
         let [mut plain, mut tried] =
             [(); 2].map(|()| Overlay::new(&group.data, (0, CopyId::BOOTSTRAP), &[], false));
-        let (shop, mut names) = (Account::new(b"shop"), NumberNames(u64::MAX));
+        let (shop, mut names) = (Account::new(b"shop"), NumberNames { filter: u64::MAX, has_all_balances: false });
         for ops in &writes {
             let (ops, [mut real, mut dry, mut after]) = (ops.iter().map(OpRef::from), <[_; 3]>::default());
             operations::run((shop, <_>::default()), ops.clone(), &mut plain, (&mut names, true), None, &mut real);

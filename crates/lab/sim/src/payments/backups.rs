@@ -6,9 +6,12 @@ use crate::{
     world::{Cargo, EPOCH, Event, Waiter},
 };
 use quillmark_feed::{Question, Report, is_closed};
-use quillmark_ledger::{CutReader, Head};
-use quillmark_model::{Data, GroupId, NodeId};
-use quillmark_proto::Cut;
+use quillmark_ledger::{CutReader, Head, Survey, Totals};
+use quillmark_model::{Applied, Data, GroupId, NodeId};
+use quillmark_proto::{
+    Cut,
+    rules::{BALANCE, RULES},
+};
 use quillmark_runtime::cuts::barrier;
 use std::collections::BTreeMap;
 
@@ -96,6 +99,33 @@ impl Simulation {
             Some(_) if head.has_changed_after(time) => "cuts: readings that undid changes",
             Some(_) => "cuts: other readings",
         });
+        if let Some(records) = records.as_ref().filter(|_| self.scenario.damages.is_empty()) {
+            self.check_survey((node, group), (&applied, is_closed), time, records);
+        }
         records
+    }
+
+    /// A survey of the same copy must find the balances that its cut has, in the same currencies.
+    fn check_survey(
+        &mut self,
+        (node, group): (NodeId, GroupId),
+        (applied, is_closed): (&Applied, bool),
+        time: u64,
+        records: &[crate::oracle::Record],
+    ) {
+        let mut due = Totals::default();
+        let counted =
+            records.iter().filter(|it| it[1] == BALANCE).try_for_each(|[account, _, value]| {
+                let rules = records.iter().find(|it| it[0] == account && it[1] == RULES);
+                due.count(value, rules.map(|it| &it[2][..]))
+            });
+        let cut = Cut { time, only_key: Some(BALANCE.into()), ..Cut::default() };
+        let found = Survey::new(&self.process(node).data, group, &cut).run(applied, is_closed);
+        assert_eq!(
+            found.map(|it| it.sums),
+            counted.map(|()| due.to_sums()),
+            "a survey of group {group} differs from its cut"
+        );
+        self.counts.note("cuts: surveys");
     }
 }

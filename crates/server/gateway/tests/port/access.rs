@@ -20,7 +20,7 @@ const METHODS: [(&str, &str); 4] = [
     (
         "tenant",
         "Ledger/Execute Ledger/Pipeline Cluster/GetMap Cluster/GetStatus \
-         Changes/Now Changes/Follow",
+         Accounts/Sum Changes/Now Changes/Follow",
     ),
     (
         "reader",

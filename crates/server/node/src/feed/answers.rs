@@ -82,7 +82,7 @@ async fn report(node: Arc<Node>, question: Question) -> Option<Answer> {
 }
 
 /// May block.
-pub(super) fn report_now(node: &Node, question: &Question) -> Option<Report> {
+fn report_now(node: &Node, question: &Question) -> Option<Report> {
     let glimpse = |group| node.replicas.inspect(group, Glimpse::of)?;
     wiring::report(node, question, glimpse, |group| node.state.applied(group))
 }

@@ -1,6 +1,6 @@
 //! Finds the groups that a cut can read without a barrier.
 
-use super::{answers::report_now, decode, encode};
+use super::{answers::answer, decode, encode};
 use crate::{Node, copies::peers};
 use futures::future::join_all;
 use quillmark_feed::{Answer, Question, Report, is_closed};
@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 use tokio::{task::block_in_place, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 /// After this, barriers are the quicker way.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -48,13 +49,15 @@ pub(crate) async fn closed(
 
 async fn ask(node: &Node, holder: ReplicaId, groups: Vec<GroupId>, heard: u64) -> Option<Report> {
     let question = Question::Close { groups, heard };
-    if holder.node() == node.settings.id {
-        await_closing(node, heard).await;
-        return block_in_place(|| report_now(node, &question));
-    }
-    let message = encode(&question);
-    let reply = peers::ask(node, holder, message);
-    if let Answer::Report(report) = decode(&reply.await?)? { Some(report) } else { None }
+    let answer = if holder.node() == node.settings.id {
+        // A report holds replicas' locks, so it must not be made at the caller's bulk priority.
+        let shared = node.this.upgrade()?;
+        let task = node.feed.runtime.spawn(async move { answer(&shared, question).await });
+        AbortOnDropHandle::new(task).await.ok()?
+    } else {
+        decode(&peers::ask(node, holder, encode(&question)).await?)?
+    };
+    if let Answer::Report(report) = answer { Some(report) } else { None }
 }
 
 /// Waits for a while until the node's stored ceiling is past `time`.

@@ -6,9 +6,9 @@ use quillmark_model::{Applied, GroupId, PackedChanges, section::STANDINGS};
 use std::{cell::Cell, ops::Range};
 
 /// A store that goes from one state to another after so many reads.
-struct Overtaken<'a> {
-    states: [&'a MemoryData; 2],
-    reads_left: Cell<usize>,
+pub(super) struct Overtaken<'a> {
+    pub(super) states: [&'a MemoryData; 2],
+    pub(super) reads_left: Cell<usize>,
 }
 
 type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;

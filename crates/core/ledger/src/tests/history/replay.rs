@@ -1,6 +1,7 @@
 //! Statements against a replay of the writes in the order of their times.
 
 mod cuts;
+mod surveys;
 
 use super::*;
 use crate::{CutReader, Head, Scanner, weight_of};
@@ -115,7 +116,7 @@ impl Run {
             time,
             only_key: Some("balance".into()),
             account_prefix: account.into(),
-            history_after: None,
+            ..Cut::default()
         };
         let mut reader = CutReader::new(Head::of(&self.group.head()).unwrap(), cut).unwrap();
         let (copy, mut in_cut, mut sum) =
