@@ -35,6 +35,8 @@ pub enum Violation {
     WrongFeed,
     #[strum(to_string = "books that did not balance")]
     Unbalanced,
+    #[strum(to_string = "broken rules, or needless declines")]
+    BrokenRule,
     #[strum(to_string = "payments in no serial order")]
     NotSerializable,
     #[strum(to_string = "non-linearizable accounts")]

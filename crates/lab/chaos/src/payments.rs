@@ -67,6 +67,7 @@ fn kind(promise: Promise) -> Violation {
         Promise::History => Violation::WrongStatement,
         Promise::Feed => Violation::WrongFeed,
         Promise::Conservation => Violation::Unbalanced,
+        Promise::Rules => Violation::BrokenRule,
         Promise::Backups => Violation::WrongExtract,
         Promise::Service => Violation::GroupUnavailable,
         _ => Violation::WrongValue,

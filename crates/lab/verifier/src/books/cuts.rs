@@ -4,7 +4,7 @@ use super::record::{Books, Contents, Cut, Key, Shown};
 use super::{Teller, wire, wire::Spelling};
 use crate::recorder::now;
 use anyhow::Result;
-use std::{path::Path, process::Stdio};
+use std::{collections::BTreeMap, path::Path, process::Stdio};
 use tokio::process::Command;
 
 /// The time of a cut, from what its command said.
@@ -17,17 +17,29 @@ pub fn printed_time(said: &[u8]) -> Option<u64> {
 pub struct Extract {
     spelling: Spelling,
     accounts: Vec<Contents>,
+    /// The balances of those with rules.
+    ruled: BTreeMap<usize, i64>,
 }
 
 impl Extract {
     /// With nothing in it yet.
     pub fn new(books: &Books) -> Extract {
-        Extract { spelling: books.spelling(), accounts: vec![<_>::default(); books.accounts.len()] }
+        Extract {
+            spelling: books.spelling(),
+            accounts: vec![<_>::default(); books.accounts.len()],
+            ruled: BTreeMap::new(),
+        }
     }
 
     /// Returns whether this is something that the payments may have written.
     pub fn take(&mut self, account: &[u8], key: &[u8], value: &[u8]) -> bool {
         let mut read = || {
+            if let Some(place) = self.spelling.ruled_place_of(account) {
+                if key == b"balance" {
+                    self.ruled.insert(place, wire::value(Some(&value.into()))??);
+                }
+                return Some(());
+            }
             let place = self.spelling.place_of(account)?;
             let (key, value) = (self.spelling.read_key(key)?, wire::value(Some(&value.into()))?);
             self.accounts[place].replace(key, None, value);
@@ -55,8 +67,10 @@ impl Teller {
 
     /// Records an export or a backup that ran between two moments, and `said` what its time is.
     pub fn record(&self, extract: Extract, from: u64, to: u64, said: &[u8]) {
-        let cut = self.time_in(said).map(|time| extract.into_cut(from, to, time));
-        self.books.lock().cuts.extend(cut);
+        let Some(time) = self.time_in(said) else { return };
+        let mut books = self.books.lock();
+        books.ruled.cuts.push((time, extract.ruled.clone()));
+        books.cuts.push(extract.into_cut(from, to, time));
     }
 
     /// Records `quillmark trial-balance`. If that fails, it returns what the command said.

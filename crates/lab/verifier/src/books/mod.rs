@@ -8,6 +8,7 @@ mod feed;
 pub(crate) mod lies;
 pub mod record;
 mod routes;
+pub mod rules;
 mod statements;
 mod teller;
 #[cfg(test)]

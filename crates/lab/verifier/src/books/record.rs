@@ -25,6 +25,8 @@ pub struct Books {
     pub restored: Option<(u64, Vec<Page>)>,
     pub cuts: Vec<Cut>,
     pub feed: Feed,
+    #[serde(default)]
+    pub ruled: super::rules::record::Ruled,
     /// Answers that fit their request in no history.
     pub malformed: Vec<String>,
 }

@@ -2,7 +2,7 @@
 
 use super::record::{Attempt, Books, Call, Outcome};
 use super::work::{ACCOUNTS, Work};
-use super::{routes::Routes, wire::Spelling};
+use super::{routes::Routes, rules, wire::Spelling};
 use crate::{api, record::SECOND, recorder::names_in, recorder::now};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
@@ -18,6 +18,8 @@ const MAX_ATTEMPTS: usize = 7;
 const BACKLOG_SECONDS: usize = 8;
 /// Calls are sent this many at a time, so that they race.
 const VOLLEY: u32 = 4;
+/// There is one call to the accounts with rules for this many others.
+const RULED_RARITY: u32 = 3;
 
 /// A record of payments, in progress.
 pub struct Teller {
@@ -29,6 +31,7 @@ pub struct Teller {
     pub(super) is_closing: AtomicBool,
     /// How long a cluster that is left in peace may take to answer, in microseconds.
     pub(super) patience: u64,
+    pub(super) ruled_work: Mutex<rules::Work>,
     work: Mutex<Work>,
     tasks: Mutex<JoinSet<()>>,
     /// It outlasts the others.
@@ -47,7 +50,10 @@ impl Teller {
         let groups = groups[..groups.len().min(ACCOUNTS / 2)].iter().cycle().take(ACCOUNTS);
         let accounts: Vec<_> =
             groups.flat_map(|&group| Some((names_in(group, all_groups).next()?, group))).collect();
-        let books = Books { run: rand::random(), accounts, ..Books::default() };
+        let mut books = Books { run: rand::random(), accounts, ..Books::default() };
+        // Each is in the group of the account that has its number, and so has its route.
+        books.ruled.accounts =
+            rules::names(books.run, books.accounts.iter().map(|it| it.1), all_groups);
         let teller = Teller {
             spelling: books.spelling(),
             routes: Routes::new(),
@@ -55,6 +61,7 @@ impl Teller {
             latest: AtomicU64::new(0),
             is_closing: AtomicBool::new(false),
             patience: patience.as_micros() as u64,
+            ruled_work: Mutex::new(rules::Work::new(seed)),
             work: Mutex::new(Work::new(seed)),
             tasks: Mutex::default(),
             follower: Mutex::default(),
@@ -70,7 +77,7 @@ impl Teller {
 
     /// Opens the accounts, and begins to send `rate` calls a second and to read statements and the feed.
     pub async fn begin(self: &Arc<Self>, rate: u32) -> Result<()> {
-        let is_open = self.deposit_in_each(OPENING_BALANCE, true).await;
+        let is_open = self.deposit_in_each(OPENING_BALANCE, true).await && self.open_ruled().await;
         ensure!(
             is_open,
             "an account could not be opened: {:?}",
@@ -79,6 +86,8 @@ impl Teller {
         self.follower.lock().spawn(self.clone().keep_following(self.latest.load(Relaxed)));
         let mut tasks = self.tasks.lock();
         tasks.spawn(self.clone().keep_paying(rate.max(1)));
+        tasks.spawn(self.clone().keep_racing((rate / RULED_RARITY).max(1)));
+        tasks.spawn(self.clone().keep_summing());
         tasks.spawn(self.clone().keep_reading_pages());
         tasks.spawn(self.clone().keep_reading_cuts());
         Ok(())
@@ -97,6 +106,7 @@ impl Teller {
     pub async fn close(&self) {
         let last = self.books.lock().calls.iter().map(|call| call.deadline).max().unwrap_or(0);
         sleep(Duration::from_micros((last + SECOND / 2).saturating_sub(now()))).await;
+        self.close_ruled().await;
         if self.deposit_in_each(1, false).await {
             let end = self.latest.load(Relaxed);
             let pages = self.histories(&self.routes, end).await;

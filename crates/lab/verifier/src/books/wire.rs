@@ -10,6 +10,8 @@ use crate::api::{self, aborted, op::Kind, refusal::Reason, reply};
 pub(super) struct Spelling {
     pub(super) run: u64,
     pub(super) accounts: Vec<String>,
+    /// Those with rules.
+    pub(super) ruled: Vec<String>,
 }
 
 impl Spelling {
@@ -33,7 +35,7 @@ impl Spelling {
         keys.find(|&key| self.key(key).as_bytes() == name)
     }
 
-    fn id(&self, token: Token) -> Vec<u8> {
+    pub(super) fn id(&self, token: Token) -> Vec<u8> {
         [token.to_be_bytes(), self.run.to_be_bytes()].concat()
     }
 
@@ -181,6 +183,8 @@ pub(super) fn value(text: Option<&Vec<u8>>) -> Option<Value> {
 
 impl Books {
     pub(super) fn spelling(&self) -> Spelling {
-        Spelling { run: self.run, accounts: self.accounts.iter().map(|it| it.0.clone()).collect() }
+        let [accounts, ruled] = [&self.accounts, &self.ruled.accounts]
+            .map(|all| all.iter().map(|it| it.0.clone()).collect());
+        Spelling { run: self.run, accounts, ruled }
     }
 }

@@ -31,6 +31,8 @@ pub enum Promise {
     Feed,
     /// At any one ledger time, the accounts hold just the money that was deposited.
     Conservation,
+    /// No write breaks a rule or spends what is held, and nothing is declined that breaks none.
+    Rules,
     /// A replica whose removal was acknowledged never answers or takes a role again.
     RemovalsAreFinal,
     /// Every copy of a group ends up holding what its leader answers.

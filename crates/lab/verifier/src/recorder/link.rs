@@ -1,5 +1,6 @@
 //! A connection to one node, which sends one copy of a request and never retries.
 
+use crate::api::accounts_client::AccountsClient;
 use crate::api::admin_client::AdminClient;
 use crate::api::archive_client::ArchiveClient;
 use crate::api::changes_client::ChangesClient;
@@ -41,6 +42,10 @@ impl Link {
 
     pub(crate) fn cluster(&self) -> ClusterClient<Channel> {
         ClusterClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
+    }
+
+    pub(crate) fn accounts(&self) -> AccountsClient<Channel> {
+        AccountsClient::new(self.channel.clone())
     }
 
     pub(crate) fn admin(&self) -> AdminClient<Channel> {

@@ -17,6 +17,7 @@ pub fn check(books: &Books, report: &mut Report) {
     for answer in &books.malformed {
         report.require(Promise::Atomic, false, || format!("malformed: {answer}"));
     }
+    super::rules::check(&books.ruled, report);
     let is_closed = statements::are_whole(&books.closing, books);
     report.require(Promise::Service, is_closed, || "the books could not be closed".into());
     if !is_closed {
@@ -40,6 +41,14 @@ pub fn writes_by_group(books: &Books) -> BTreeMap<u64, Vec<u64>> {
         let legs = write.call.legs.iter().filter(|leg| leg.writes());
         for group in BTreeSet::from_iter(legs.map(|leg| books.accounts[leg.account].1)) {
             groups.entry(group).or_default().push(write.call.first_sent());
+        }
+    }
+    let times = books.ruled.times();
+    for call in books.ruled.calls.iter().filter(|it| times.contains_key(&it.token)) {
+        for group in
+            BTreeSet::from_iter(call.legs.iter().map(|leg| books.ruled.accounts[leg.account].1))
+        {
+            groups.entry(group).or_default().push(call.sent);
         }
     }
     groups
