@@ -91,7 +91,7 @@ async fn the_commands_pay_and_show_what_was_paid() {
     let funded = shell("transfer bank alice 100 --no-floor").await;
     let tea = "transfer alice shop 30 --fee fees 1 --floor -5 --memo tea --key -X17";
     let paid = shell(tea).await;
-    assert_eq!(shell(tea).await, "");
+    assert_eq!(shell(tea).await, paid);
     for (line, code, words) in [
         (
             "transfer alice shop 69 --fee fees 1 --floor 0",
