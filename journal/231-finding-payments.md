@@ -27,7 +27,7 @@ The digest that tells a resend from another write leaves the caller out. Otherwi
 
 ## What it costs
 
-FIGURES
+A credit stores its payer's name and four bytes more, and the payer's change about ten bytes. With TLS each change also stores its caller's name.
 
 ## What went wrong
 

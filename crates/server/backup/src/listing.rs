@@ -100,11 +100,16 @@ pub(crate) async fn page(
     let cut = now.ok().and_then(Result::ok).map(|it| Cut { time: it.time, ..Cut::default() });
     let (mut page, first) = (Names::default(), reader.group_at(first_hash));
     let mut next = first;
-    // Without one batch, the next page would start at the beginning of this one's first group, and repeat accounts.
-    while next == first || next < reader.groups() && Instant::now() < end {
+    // A page that is late still takes so many. With none, the next would start at the beginning of this one's first group, and repeat accounts.
+    let least = first + GROUPS_AT_ONCE as u64;
+    while next < reader.groups() {
         let wanted = limit.saturating_sub(page.found.len()).max(1);
-        let batch =
-            next..reader.groups().min(next + batch_size(next - first, page.found.len(), wanted));
+        let until = match Instant::now() < end {
+            true => next + batch_size(next - first, page.found.len(), wanted),
+            false if next < least => least,
+            false => break,
+        };
+        let batch = next..until.min(reader.groups());
         let (findings, mut skipped) = match &cut {
             Some(cut) => {
                 survey(reader, cut, batch.clone()).map(|it| (it.findings, it.skipped)).await

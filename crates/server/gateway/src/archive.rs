@@ -70,7 +70,9 @@ impl<B: Backend> Accounts for AdminService<B> {
     }
 
     async fn sum(&self, call: Request<SumRequest>) -> Result<Response<SumReply>, Status> {
-        let sum = self.backend.sum_accounts(call.get_ref().clone());
+        let mut request = call.get_ref().clone();
+        Caller::of(&call).confine(&mut request.prefix)?;
+        let sum = self.backend.sum_accounts(request);
         let summed = self.group_reads.list(Caller::of(&call), sum).await;
         summed.ok_or_else(|| self.too_many_reads())?.map(Response::new)
     }

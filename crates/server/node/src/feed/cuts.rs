@@ -32,6 +32,8 @@ pub(crate) async fn closed(
             holders.entry(id.node()).or_insert((id, Vec::new())).1.push(group);
         }
     }
+    // A node that is silent would cost every batch its whole patience.
+    holders.retain(|&holder, (id, _)| holder == node.settings.id || view.hears(*id));
     let asked = holders.into_values().map(|(id, groups)| async move {
         let report = timeout(PATIENCE, ask(node, id, groups, time)).await;
         Some((id.node(), report.ok()??))
