@@ -56,7 +56,7 @@ pub use pieces::pieces_of;
 pub(crate) use recency::has_change_after;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};
-pub use survey::Survey;
+pub use survey::GroupSurvey;
 pub use trace::{Trace, Traced, visit_commits};
 pub(crate) use trail::{Added, KeyChange, Trail};
 pub use walk::Place;

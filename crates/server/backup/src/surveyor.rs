@@ -2,7 +2,7 @@
 
 use crate::{Pieces, Source};
 use futures::{StreamExt, stream};
-use quillmark_ledger::Survey;
+use quillmark_ledger::GroupSurvey;
 use quillmark_proto::{Cut, Piece, Revision, Surveyed, piece::Kind};
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::task::block_in_place;
@@ -49,7 +49,7 @@ impl<S: Source> Batch<S> {
         while let Some(&group) = self.groups.get(self.done).filter(|_| bytes < STEP_BYTES) {
             let finding =
                 self.source.data().zip(self.source.applied(group)).and_then(|(data, head)| {
-                    let mut survey = Survey::new(data, group, &self.cut);
+                    let mut survey = GroupSurvey::new(data, group, &self.cut);
                     let finding = survey.run(&head, self.closed.contains(&group));
                     bytes += survey.bytes();
                     finding.filter(|_| self.source.may_show(group, &head))

@@ -19,7 +19,9 @@ impl Access {
     pub(crate) fn of(method: &str) -> Option<Access> {
         Some(match method {
             "Ledger/Execute" | "Ledger/Pipeline" | "Cluster/GetMap" | "Cluster/GetStatus"
-            | "Accounts/Sum" | "Archive/ReadGroups" | "Changes/Now" | "Changes/Follow" => Access::Tenant,
+            | "Accounts/Sum" | "Archive/ReadGroups" | "Changes/Now" | "Changes/Follow" => {
+                Access::Tenant
+            }
             "Admin/Inspect" | "Admin/GetCensus" | "Admin/GetHealth" | "Admin/GetFigures"
             | "Admin/ListSlow" | "Admin/GetRetention" | "Accounts/List" => Access::Client,
             "Cluster/Move"

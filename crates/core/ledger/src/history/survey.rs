@@ -33,7 +33,7 @@ const MAX_LISTED_BYTES: usize = 64 << 10;
 const SEEK_BYTES: usize = 1 << 10;
 
 /// The survey of one group's copy.
-pub struct Survey<'a> {
+pub struct GroupSurvey<'a> {
     data: &'a dyn Data,
     group: GroupId,
     cut: &'a Cut,
@@ -43,10 +43,10 @@ pub struct Survey<'a> {
 /// By account, what it holds under the key and as its rules.
 type Values = BTreeMap<Vec<u8>, [Option<Vec<u8>>; 2]>;
 
-impl<'a> Survey<'a> {
+impl<'a> GroupSurvey<'a> {
     /// It sums the cut's only key, or if that has none, finds names.
-    pub fn new(data: &'a dyn Data, group: GroupId, cut: &'a Cut) -> Survey<'a> {
-        Survey { data, group, cut, bytes: 0 }
+    pub fn new(data: &'a dyn Data, group: GroupId, cut: &'a Cut) -> GroupSurvey<'a> {
+        GroupSurvey { data, group, cut, bytes: 0 }
     }
 
     /// What its reading so far counts as, in pacing.

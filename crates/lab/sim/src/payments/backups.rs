@@ -6,7 +6,7 @@ use crate::{
     world::{Cargo, EPOCH, Event, Waiter},
 };
 use quillmark_feed::{Question, Report, is_closed};
-use quillmark_ledger::{CutReader, Head, Survey, Totals};
+use quillmark_ledger::{CutReader, GroupSurvey, Head, Totals};
 use quillmark_model::{Applied, Data, GroupId, NodeId};
 use quillmark_proto::{
     Cut,
@@ -120,7 +120,7 @@ impl Simulation {
                 due.count(value, rules.map(|it| &it[2][..]))
             });
         let cut = Cut { time, only_key: Some(BALANCE.into()), ..Cut::default() };
-        let found = Survey::new(&self.process(node).data, group, &cut).run(applied, is_closed);
+        let found = GroupSurvey::new(&self.process(node).data, group, &cut).run(applied, is_closed);
         assert_eq!(
             found.map(|it| it.sums),
             counted.map(|()| due.to_sums()),

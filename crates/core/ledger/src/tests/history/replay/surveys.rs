@@ -2,7 +2,7 @@
 
 use super::super::races::Overtaken;
 use super::*;
-use crate::{Survey, Totals, entry_key, keys::as_number};
+use crate::{GroupSurvey, Totals, entry_key, keys::as_number};
 use quillmark_proto::Finding;
 use std::cell::Cell;
 
@@ -19,7 +19,7 @@ fn current() -> Group {
 impl Group {
     /// With what it counts as in pacing.
     fn survey(&self, cut: &Cut) -> (Option<Finding>, usize) {
-        let mut survey = Survey::new(&self.data, 0, cut);
+        let mut survey = GroupSurvey::new(&self.data, 0, cut);
         (survey.run(&self.head(), true), survey.bytes())
     }
 
@@ -56,7 +56,7 @@ proptest! {
                 keys.unwrap_or_default().get(key.as_bytes()).map(|value| due.count(value, None));
             }
             let data = Overtaken { states: [&before, &run.group.data], reads_left: Cell::new(reads) };
-            let found = Survey::new(&data, 0, &of_key(key, time)).run(&head, false);
+            let found = GroupSurvey::new(&data, 0, &of_key(key, time)).run(&head, false);
             prop_assert_eq!(found.map(|it| (it.sums, it.is_proved)), Some((due.to_sums(), false)));
         }
     }
