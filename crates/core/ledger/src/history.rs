@@ -123,6 +123,8 @@ pub(crate) struct Recorder {
     /// The time of the last change before this entry, if its news is wanted.
     pub(crate) news_after: Option<u64>,
     told: Vec<u8>,
+    /// Room for the legs that a change lists. It is empty between changes.
+    pub(crate) listed_legs: Vec<u8>,
 }
 
 impl Recorder {

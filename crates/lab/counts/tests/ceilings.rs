@@ -9,7 +9,7 @@ use quillmark_counts::{Cluster, Counts, GROUPS, Kind};
 const CEILINGS: [(&str, [f64; 3]); 11] = [
     ("turns", [7.0, 35.0, 8.0]),
     ("pieces of mail", [10.0, 50.5, 11.5]),
-    ("turns in the apply pool", [0.0, 0.0, 0.06]),
+    ("turns in the apply pool", [0.0, 0.0, 0.05]),
     ("rebuilds", [0.0, 0.0, 0.0]),
     ("messages", [6.0, 30.0, 9.0]),
     ("log writes", [3.0, 15.0, 3.5]),
@@ -17,7 +17,7 @@ const CEILINGS: [(&str, [f64; 3]); 11] = [
     ("turns of managers", [0.0, 18.5, 0.48]),
     ("calls", [0.0, 4.0, 0.18]),
     ("allocations", [10.5, 500.0, 80.0]),
-    ("bytes allocated", [3_000.0, 96_500.0, 16_500.0]),
+    ("bytes allocated", [3_000.0, 101_000.0, 18_000.0]),
 ];
 /// A count that falls below this part of its ceiling needs a lower one.
 const LEAST_SHARE: f64 = 0.8;

@@ -235,7 +235,7 @@ pub(super) fn standing_in<'a>(slot: Slot, overlay: &'a Overlay<'_>) -> Option<St
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(128);
+    let mut bytes = Vec::with_capacity(160);
     bytes.value(value);
     bytes
 }

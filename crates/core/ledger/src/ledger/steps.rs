@@ -8,7 +8,6 @@ use crate::{
     entry::OpRef,
     history::{Label, Parties, has_change_after},
     keys::Account,
-    lease::Lease,
     operations::{Context, Ending},
     outcomes::Identity,
     overlay::Span,
@@ -166,10 +165,11 @@ impl Books for Ledger<'_> {
         // Only after a recovery that has lost votes could it be earlier. What has settled is final.
         let Commit { accounts, transact, first_account, ref id, outbox, owed, .. } = commit;
         let (memo, caller) = (&transact.memo, transact.caller.as_bytes());
-        let (mut parties, mut listed) = (Parties::default(), Lease::<Vec<u8>>::default());
+        let (mut parties, mut listed) = (Parties::default(), Vec::new());
         if self.heading.is_third {
             parties = Parties { caller, first_account, legs: &[] };
             if commit.legs.first().is_some_and(|it| it.account == first_account) {
+                listed = std::mem::take(&mut self.history().0.listed_legs);
                 Parties::list(&transact.legs, owed, &mut listed);
             }
         }
@@ -195,6 +195,10 @@ impl Books for Ledger<'_> {
                 label.outbox = &[];
             }
             label.parties = parties;
+        }
+        if !listed.is_empty() {
+            listed.clear();
+            self.history().0.listed_legs = listed;
         }
     }
 
