@@ -9,7 +9,7 @@ use quillmark_counts::{Cluster, Counts, GROUPS, Kind};
 const CEILINGS: [(&str, [f64; 3]); 11] = [
     ("turns", [7.0, 35.0, 8.0]),
     ("pieces of mail", [10.0, 50.5, 11.5]),
-    ("turns in the apply pool", [0.0, 0.0, 0.05]),
+    ("turns in the apply pool", [0.0, 0.0, 0.046]),
     ("rebuilds", [0.0, 0.0, 0.0]),
     ("messages", [6.0, 30.0, 9.0]),
     ("log writes", [3.0, 15.0, 3.5]),
