@@ -50,7 +50,7 @@ pub fn submit<I: Io>(
             _ if !is_here(group) => return Some((group, request, ticket)),
             Waiter::Client(mut ticket) if may_be_payment(io, group, &request) => {
                 I::leave_untimed(&mut ticket);
-                candidates.push(Unbegun { group, request, ticket });
+                candidates.push(Unbegun { group, request, ticket: Waiter::Client(ticket) });
             }
             _ => io.manage(Managed::Request { group, request, ticket }),
         }
@@ -68,12 +68,9 @@ pub fn submit<I: Io>(
     }
 }
 
-/// One that would wait for an election, or for a reader, must not keep a busy account's deposits waiting too.
 fn may_be_payment(io: &impl Io, group: GroupId, request: &Request) -> bool {
     matches!(request.ops[..], [Op { kind: Some(Kind::Transact(_)) }])
-        && io.payments().is_some()
-        && !io.is_shut(group)
-        && io.budget().led_groups.contains(group)
+        && payments::may_pay_in(io, group)
 }
 
 /// A write with a restore epoch can alter the past. No client reaches the metadata group, which has none.
@@ -104,7 +101,7 @@ pub(crate) fn submit_to_replicas<I: Io>(
 pub(crate) fn is_withdrawn<I: Io>(waiter: &Waiter<I::Ticket>) -> bool {
     match waiter {
         Waiter::Client(ticket) => I::is_withdrawn(ticket),
-        Waiter::Payment(it) => I::is_withdrawn(&it.ticket),
+        Waiter::Payment(it) => is_withdrawn::<I>(&it.ticket),
         Waiter::Manager(_, caller) => caller.has_left(is_withdrawn::<I>),
         Waiter::ControlPlane(_) | Waiter::Local(_) => false,
     }

@@ -9,7 +9,7 @@ use crate::{
 use quillmark_control::View;
 use quillmark_ledger::{Answer, Step};
 use quillmark_model::{Body, Envelope, GroupId, Moment, NodeId, ReplicaId, Urgency, World};
-use quillmark_proto::{Reply, Request};
+use quillmark_proto::{Leg, Reply, Request};
 use quillmark_transactions::{
     Event, Token,
     standing::{
@@ -24,7 +24,7 @@ use std::{
 /// A node's two parts in standing prepares that its threads share. `T` is whatever it takes to answer a client.
 #[allow(missing_docs)]
 pub struct Payments<T> {
-    pub holder: Holder<T>,
+    pub holder: Holder<Waiter<T>>,
     neighbour: Neighbour,
     askers: Mutex<Askers<T>>,
 }
@@ -47,14 +47,35 @@ impl<T> Payments<T> {
     }
 }
 
+type Pending<I> = Paying<Waiter<<I as Io>::Ticket>>;
+
+/// A payment that would wait for an election, or for a reader, must not keep a busy account's deposits waiting too.
+pub(crate) fn may_pay_in(io: &impl Io, group: GroupId) -> bool {
+    io.payments().is_some() && !io.is_shut(group) && io.budget().led_groups.contains(group)
+}
+
+/// See [`Holder::covered`].
+pub(crate) fn covered(io: &impl Io, payer: GroupId, legs: &[Leg]) -> u16 {
+    let payments = io.payments().filter(|_| may_pay_in(io, payer));
+    payments.map_or(0, |it| with_context(io, |context| it.holder.covered(payer, legs, context)))
+}
+
+/// Takes coordinators' payments whose other legs have been voted for.
+pub(crate) fn conclude<I: Io>(io: &I, mut all: Vec<Pending<I>>) {
+    let payments = io.payments().expect("only then is any leg covered");
+    let unfit = Vec::from_iter(all.extract_if(.., |it| !may_pay_in(io, it.group)));
+    reply(io, unfit.into_iter().map(|it| (it.ticket, Answer::Absent.at(0))));
+    carry_out(io, with_context(io, |context| payments.holder.conclude(all, context)));
+}
+
 /// Takes clients' transactions whose first groups are led here.
-pub(crate) fn take<I: Io>(io: &I, requests: Vec<Unbegun<I::Ticket>>) {
+pub(crate) fn take<I: Io>(io: &I, requests: Vec<Unbegun<Waiter<I::Ticket>>>) {
     let payments = io.payments().expect("only then is any request taken for a payment");
     carry_out(io, with_context(io, |context| payments.holder.take(requests, context)));
 }
 
 /// Takes what their payers' groups have made of some payments.
-pub(crate) fn end<I: Io>(io: &I, ended: Vec<(Box<Paying<I::Ticket>>, Reply)>) {
+pub(crate) fn end<I: Io>(io: &I, ended: Vec<(Box<Pending<I>>, Reply)>) {
     let payments = io.payments().expect("it has begun them");
     carry_out(io, payments.holder.end(ended, &io.budget().clock));
 }
@@ -153,14 +174,14 @@ fn neighbour_after(view: &View, last: NodeId) -> Option<Process> {
     view.present_nodes().filter(is_fit).min_by_key(|&(node, _)| (node <= last, node))
 }
 
-fn carry_out<I: Io>(io: &I, output: Output<I::Ticket>) {
+fn carry_out<I: Io>(io: &I, output: Output<Waiter<I::Ticket>>) {
     let Output { proposals, declined, replies, announcement, answers, needs_upkeep, .. } = output;
     for (asker, answer) in answers {
         let waiter = io.payments().and_then(|it| it.askers().waiting.remove(&asker));
         reply(io, waiter.map(|it| (it, answer)));
     }
     if !replies.is_empty() {
-        io.reply(replies);
+        reply(io, replies);
     }
     if let Some((node, announcement)) = announcement {
         send_to_node(io, node, Body::Announce(announcement.into()));
@@ -173,7 +194,7 @@ fn carry_out<I: Io>(io: &I, output: Output<I::Ticket>) {
         );
     }
     for Unbegun { group, request, ticket } in declined {
-        io.manage(Event::Request { group, request, ticket: Waiter::Client(ticket) });
+        io.manage(Event::Request { group, request, ticket });
     }
     if needs_upkeep {
         io.manage(Event::Wake);

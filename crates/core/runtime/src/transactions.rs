@@ -14,7 +14,7 @@ use quillmark_proto::{Request, account_hash, limits::check_time};
 use quillmark_time::WallTime;
 use quillmark_transactions::{
     Action, Event, KnownVoters, LONGEST_STEP, MAX_ASKED_GROUPS, Manager, Surroundings, Token,
-    TooFew, time_for_cut,
+    TooFew, standing::Paying, time_for_cut,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -58,10 +58,11 @@ pub fn take_turn<I: Io>(
         },
         lacks_room: &|group, account| lacks_room(&view, group, account),
         is_led: &|group| io.budget().led_groups.contains(group),
+        covered: &|payer, legs| payments::covered(io, payer, legs),
         is_withdrawn: is_withdrawn::<I>,
     };
     let (mut actions, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());
-    let mut for_holder = Vec::new();
+    let (mut for_holder, mut concluded) = (Vec::new(), Vec::new());
     let events = events.into_iter().filter_map(|event| match event {
         Event::Reply { token, reply } if token.is_for_holder() => {
             for_holder.push((token, reply));
@@ -80,6 +81,9 @@ pub fn take_turn<I: Io>(
             Action::Call { group, request, token, timeout } => {
                 own.call(group, request, token, timeout)
             }
+            Action::Pay { group, payment, token, caller } => {
+                concluded.push(Paying::new(group, *payment, Waiter::Manager(token, caller)))
+            }
             Action::Reply(waiter, it) => replies.push((waiter, it)),
             Action::Shut(group, is_shut) => own.set_shut(group, is_shut),
             Action::Doubt(group, attempt) => own.note_doubt(group, attempt),
@@ -87,6 +91,9 @@ pub fn take_turn<I: Io>(
     }
     reply(io, replies);
     submit_to_replicas(io, requests);
+    if !concluded.is_empty() {
+        payments::conclude(io, concluded);
+    }
     timer.into_iter().chain(holders_timer).min()
 }
 

@@ -13,10 +13,21 @@ pub enum Waiter<T> {
     ControlPlane(u64),
     /// The manager of transactions, and whoever may yet cancel the request.
     Manager(Token, Caller<Waiter<T>>),
-    /// A client whose payment is under standing prepares.
-    Payment(Box<Paying<T>>),
+    /// A client or a coordinator whose payment is under standing prepares.
+    Payment(Box<Paying<Waiter<T>>>),
     /// Some other part of the node. This must not block.
     Local(Box<dyn FnOnce(Reply) + Send>),
+}
+
+impl<T> Waiter<T> {
+    /// The ticket of the client that it is, or whose payment it has in hand.
+    pub fn client_mut(&mut self) -> Option<&mut T> {
+        match self {
+            Waiter::Client(ticket) => Some(ticket),
+            Waiter::Payment(paying) => paying.ticket.client_mut(),
+            _ => None,
+        }
+    }
 }
 
 /// A write, and who waits for it.

@@ -2,9 +2,9 @@
 
 use crate::{Caller, paces::Paces};
 use bytes::Bytes;
-use quillmark_ledger::{Attempt, Step, Unfinished};
+use quillmark_ledger::{Attempt, Payment, Step, Unfinished};
 use quillmark_model::{GroupId, Moment, NodeId};
-use quillmark_proto::{Reply, Request, group_of, limits::DEADLINE_AHEAD_MICROS};
+use quillmark_proto::{Leg, Reply, Request, group_of, limits::DEADLINE_AHEAD_MICROS};
 use quillmark_time::{LedgerClock, WallTime};
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub enum Action<T> {
     /// number of times. Exactly one reply must come of that, if need be `OUTCOME_UNKNOWN` after `timeout`.
     /// Its account need not be in that group, and its receiver gives it a deadline.
     Call { group: GroupId, request: Request, token: Token, timeout: Duration },
+    /// Give this to the node's [`Holder`](crate::standing::Holder::conclude). It ends as a `Submit` does.
+    Pay { group: GroupId, payment: Box<Payment>, token: Token, caller: Caller<T> },
     /// Answer a request.
     Reply(T, Reply),
     /// Sets whether all writes to a group must come to the manager.
@@ -92,6 +94,8 @@ pub struct Surroundings<'a, T> {
     pub lacks_room: &'a dyn Fn(GroupId, &[u8]) -> bool,
     /// Whether this node's replica of a group takes itself for the leader.
     pub is_led: &'a dyn Fn(GroupId) -> bool,
+    /// See [`Holder::covered`](crate::standing::Holder::covered).
+    pub covered: &'a dyn Fn(GroupId, &[Leg]) -> u16,
     /// Whether a request's caller has cancelled it.
     pub is_withdrawn: fn(&T) -> bool,
 }

@@ -102,6 +102,9 @@ impl<T> Manager<T> {
                 desk.leave_replica(passage, Refusal::held(true).into(), turn);
             }
         }
+        while let Some(group) = desk.gates.piggybacks.next_due(outside.now) {
+            desk.gates.flush(group, turn);
+        }
         desk.watches.ring(turn);
         desk.standing.ring(turn);
         desk.inspect_tasks(turn);
@@ -114,6 +117,7 @@ impl<T> Manager<T> {
             &desk.windows.timers,
             &desk.standing.timers,
             &desk.readers.timers,
+            &desk.gates.piggybacks.timers,
         ];
         timers.into_iter().map(|it| it.next()).chain(others).flatten().min()
     }

@@ -14,6 +14,7 @@ use smallvec::{SmallVec, smallvec};
 const LONGEST_SCAN: usize = SCAN_BYTES + VALUE_BYTES;
 
 /// The legs that one group has.
+#[derive(Clone)]
 pub(crate) struct Part {
     pub(crate) group: GroupId,
     /// Their places in the transaction, ascending.

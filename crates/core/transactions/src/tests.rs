@@ -45,6 +45,7 @@ fn turn_amid(
         remnant: &|_| None,
         lacks_room: &|_, _| false,
         is_led: &|_| true,
+        covered: &|_, _| 0,
         is_withdrawn,
     };
     manager.turn(events, &outside, &mut actions);
@@ -79,6 +80,7 @@ fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended(
                 refused.push((ticket, reply.refusal().unwrap().reason()))
             }
             Action::Shut(..) | Action::Doubt(..) => panic!("nothing conflicts"),
+            Action::Pay { .. } => panic!("no leg is covered"),
         }
     }
     // Each counts for 65 KiB and a little, of 16 MiB.

@@ -1,6 +1,6 @@
 //! Finds the work that is left over in the groups that this node leads, or has led.
 //!
-//! A group is searched once it has been without a moment free of intents and decisions for a while. That goes
+//! A group is searched once it has had an intent, or has not been free of decisions, for a while. That goes
 //! on until a search finds nothing old, whoever leads by then.
 
 use crate::{
@@ -109,7 +109,13 @@ impl Watches {
         let now = turn.outside.now;
         while let Some(group) = self.timers.take_due(now) {
             let Some(watch) = self.groups.get_mut(&group) else { continue };
-            if let Some((_, through)) = watch.planned.take_if(|(at, _)| *at <= now) {
+            let due = watch.planned.take_if(|(at, _)| *at <= now).map(|it| it.1);
+            if due.is_some_and(|through| watch.has_only_later_intents(through)) {
+                (watch.first_intents, watch.fruitful, watch.blocked_since) = ([None; 2], 0, None);
+                watch.planned = Some((now + OVERDUE_AFTER, watch.time));
+                self.timers.set(group, now + OVERDUE_AFTER);
+                self.stuck.remove(&group);
+            } else if let Some(through) = due {
                 let token = Token { owner: turn.new_owner(), part: 0 };
                 watch.is_searching = true;
                 self.searches.insert(token.owner, (group, through));
@@ -177,6 +183,13 @@ impl Watches {
             watch.planned = Some((at, watch.time));
             self.timers.set(group, at);
         }
+    }
+}
+
+impl Watch {
+    /// Whether the group's head shows that a search `through` some time would find nothing.
+    fn has_only_later_intents(&self, through: u64) -> bool {
+        self.left.oldest_vote > through && self.left.decisions as usize <= self.followed.len()
     }
 }
 

@@ -26,8 +26,8 @@ pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub(crate) use revival::note_revival;
 pub use standing::{
-    CREDIT_LIMIT, Credit, Credited, Demand, Deposit, Mark, Payee, PayerGroups, Payment, PrepareId,
-    STANDING_TERM_NANOS, StandingPrepare, Survey, Terms,
+    CREDIT_LIMIT, Conclusion, Credit, Credited, Demand, Deposit, Mark, Payee, PayerGroups, Payment,
+    PrepareId, STANDING_TERM_NANOS, StandingPrepare, Survey, Terms,
 };
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Verdict, Work};
 
@@ -45,7 +45,7 @@ pub(crate) fn run(
         // A cut or a sweep raises the time of every group, which the manager need not hear of.
         Some(Step::Forget(attempts)) if attempts.is_empty() => {}
         Some(Step::Collect(_)) => {}
-        Some(Step::Pay(_)) => tally.has_paid = true,
+        Some(Step::Pay(it)) if it.conclusion.is_none() => tally.has_paid = true,
         _ => tally.has_news = true,
     }
     let answer = match step {

@@ -50,9 +50,8 @@ pub(super) fn prepare(
     if work.attempt.born <= tally.bar {
         return Ok(Answer::Absent.at(time.max(tally.bar)));
     }
-    if tally.is_full() {
-        let message = "a group has too many transactions under way".into();
-        return Ok(Refusal { message, ..Refusal::busy(20_000) }.into());
+    if let Some(refusal) = refuse_if_full(tally) {
+        return Ok(refusal);
     }
     let claims = Claim::all(work, is_home, tally, books);
     let moved = match objection(work, &claims, books) {
@@ -67,6 +66,11 @@ pub(super) fn prepare(
     claims.into_iter().for_each(|claim| claim.take(work.rank(), books));
     tally.insert(slot, &Record::new(vec![time], moved, prepare), books);
     Ok(Answer::Vote(time).at(time))
+}
+
+pub(super) fn refuse_if_full(tally: &Tally) -> Option<Reply> {
+    let message = || "a group has too many transactions under way".into();
+    tally.is_full().then(|| Refusal { message: message(), ..Refusal::busy(20_000) }.into())
 }
 
 pub(super) fn remember_failure(

@@ -58,6 +58,8 @@ pub struct Unfinished {
     pub decisions: u32,
     /// What those intents may yet come to store.
     pub room: u32,
+    /// No vote of those intents is earlier.
+    pub oldest_vote: u64,
     /// The earliest time that its standing prepares keep open, or 0 if it has none.
     pub standing_from: u64,
     /// Whether the last entry has ended an intent, or taken a deposit.
@@ -105,6 +107,7 @@ impl Tally {
             intents: self.intents,
             decisions: self.decisions,
             room: self.room,
+            oldest_vote: self.oldest_intent().unwrap_or(0),
             standing_from: self.standing_from,
             has_released: std::mem::take(&mut self.has_released),
         };

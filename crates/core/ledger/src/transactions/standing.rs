@@ -15,7 +15,7 @@ pub(super) mod reads;
 
 pub use credits::{CREDIT_LIMIT, Credit, Payee};
 pub use payer_groups::PayerGroups;
-pub use payment::Payment;
+pub use payment::{Conclusion, Payment};
 pub use reads::{Credited, Mark, Survey};
 
 use super::{

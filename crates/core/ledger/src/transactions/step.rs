@@ -123,7 +123,7 @@ pub enum Step {
     Retract(Attempt),
     /// Asks for a standing prepare, at this ledger time.
     Open(Box<StandingPrepare>, u64),
-    /// A whole payment, whose other legs are credits under standing prepares.
+    /// A whole payment, whose other legs are credits under standing prepares, or have been voted for.
     Pay(Payment),
     /// Brings such credits to their account.
     Deposit(Deposit),

@@ -36,7 +36,7 @@ impl<T> Desk<T> {
     pub(super) fn take(&mut self, arrival: Arrival<T>, turn: &mut Turn<'_, T>) {
         let Arrival { group, mut request, ticket, since, repeat } = arrival;
         let is_repeat = repeat.is_some();
-        let parts = match &request.ops[..] {
+        let mut parts = match &request.ops[..] {
             [Op { kind: Some(Kind::Transact(transact)) }] => Part::all(transact, turn),
             [Op { kind: Some(Kind::Statement(_)) }] => vec![Part { group, legs: <_>::default() }],
             _ => return self.pass_on(group, request, ticket, turn),
@@ -55,6 +55,10 @@ impl<T> Desk<T> {
                 turn,
             );
         }
+        // If the request must go to another node, it should meet no intents of its own there.
+        let is_home_first = is_repeat || !(turn.outside.is_led)(group);
+        let covered =
+            if writes && !is_home_first { put_covered_last(&mut parts, &request, turn) } else { 0 };
         let groups = parts.iter().map(|it| it.group).collect();
         let mut weight =
             Weight { request_bytes: request.encoded_len(), groups, ..Weight::default() };
@@ -84,11 +88,9 @@ impl<T> Desk<T> {
                     );
                 }
                 let is_shared = |it: &Part| self.windows.open_in(it.group) >= self.thrift.sharers;
-                let is_thrifty =
-                    self.jobs.len() >= self.thrift.tasks && parts[1..].iter().all(is_shared);
-                // If the request must go to another node, it should meet no intents of its own there.
-                let is_home_first = is_repeat || !(turn.outside.is_led)(group);
-                let mut coordination = Coordination::begin((work, parts, ticket), repeat);
+                let is_thrifty = covered > 0
+                    || self.jobs.len() >= self.thrift.tasks && parts[1..].iter().all(is_shared);
+                let mut coordination = Coordination::begin((work, parts, ticket), covered, repeat);
                 if !is_home_first {
                     coordination.ask_others(owner, turn);
                 }
@@ -110,6 +112,7 @@ impl<T> Desk<T> {
                 Task::Reading(reading)
             }
             Some(Kind::Statement(it)) => {
+                self.gates.flush(group, turn);
                 let has_prepares = self.standing.has_prepares(group);
                 Task::Stating(Stating::begin(
                     (group, request, it, ticket),
@@ -136,4 +139,22 @@ impl<T> Desk<T> {
         let request = Request { deadline_unix_micros, ..request_for(step) };
         self.gates.enter(Passage::new(group, request, Some(step), asker), turn);
     }
+}
+
+/// Moves the parts that are wholly under this node's standing prepares to the end, and returns how many they are.
+///
+/// If that is all but the home, the holder has just tried the payment and handed it back. So none counts then.
+fn put_covered_last<T>(parts: &mut [Part], request: &Request, turn: &Turn<'_, T>) -> usize {
+    let ([home, others @ ..], [Op { kind: Some(Kind::Transact(transact)) }]) =
+        (parts, &request.ops[..])
+    else {
+        return 0;
+    };
+    if others.len() < 2 {
+        return 0;
+    }
+    let legs = (turn.outside.covered)(home.group, &transact.legs);
+    let is_covered = |it: &Part| it.mask() & !legs == 0;
+    others.sort_by_key(is_covered);
+    others.iter().filter(|it| is_covered(it)).count() % others.len()
 }

@@ -3,12 +3,13 @@
 use super::Desk;
 use crate::{
     gates::{Asker, Passage},
-    interface::{Token, Turn},
+    interface::{Action, Token, Turn},
     jobs::Job,
     tasks::{Standing, Task},
     windows::Arrival,
 };
-use quillmark_ledger::Step;
+use quillmark_ledger::{Attempt, Step};
+use quillmark_model::{GroupId, Moment};
 
 impl<T> Desk<T> {
     /// [`Desk::fill_room`] must follow in the same turn.
@@ -35,17 +36,19 @@ impl<T> Desk<T> {
                 self.gates.enter(Passage::new(group, request, step.as_ref(), asker), turn);
             }
             Standing::Preparing(prepare, votes) => {
-                // A search would find them again while the step waits.
-                let followed = if self.gates.is_shut(group) {
-                    Vec::new()
-                } else {
-                    self.watches.take_followed(group, now)
-                };
+                let followed = self.take_followed(group, now);
                 let step = match votes {
                     Some(votes) => Step::Conclude(*prepare, followed, votes),
                     None => Step::Prepare(*prepare, followed),
                 };
                 self.begin_at_home(group, &step, asker, turn);
+            }
+            Standing::Paying(mut payment) => {
+                let Asker::Task(token, caller) = asker else { unreachable!("it is a task") };
+                if let Some(conclusion) = &mut payment.conclusion {
+                    conclusion.forgotten = self.take_followed(group, now);
+                }
+                turn.actions.push(Action::Pay { group, payment, token, caller });
             }
             Standing::Followed => {
                 self.watches.note_followed(group, attempt, now);
@@ -69,6 +72,11 @@ impl<T> Desk<T> {
                 }
             }
         }
+    }
+
+    /// The decisions for the home's next step to forget. A search would find them again while that waits at a gate.
+    fn take_followed(&mut self, home: GroupId, now: Moment) -> Vec<Attempt> {
+        if self.gates.is_shut(home) { Vec::new() } else { self.watches.take_followed(home, now) }
     }
 
     /// Begins the payments and the passes that there has come to be room for.

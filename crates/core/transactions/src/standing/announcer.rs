@@ -40,7 +40,7 @@ impl<T> Announcer<T> {
         payments: Vec<Paying<T>>,
         now: Moment,
     ) -> Announcement {
-        let serial = payments.last().map_or(0, Paying::born);
+        let serial = payments.last().map_or(0, |it| it.born);
         let groups = payments.iter().map(|it| it.group).collect();
         self.unanswered.push_back(Batch { to, serial, sent_at: now, payments });
         Announcement { neighbour: to.1, serial, groups, checkpoint: self.checkpoint }

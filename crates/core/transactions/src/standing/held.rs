@@ -3,8 +3,11 @@
 use super::{Process, TERM, owed::Owed, pause::Pause};
 use quillmark_ledger::{CREDIT_LIMIT, Deposit, Mark, Payee, PayerGroups, PrepareId, Terms};
 use quillmark_model::{GroupId, Moment};
+use quillmark_proto::Leg;
 use std::collections::VecDeque;
 
+/// A larger credit would use up too much of its escrow.
+pub(super) const LARGEST_CREDIT: i64 = CREDIT_LIMIT / 4;
 /// Payments wait while it owes this much, which bounds the wait for its end.
 const MOST_OWED_BYTES: usize = 1 << 20;
 
@@ -57,8 +60,8 @@ pub(super) enum Phase {
     Ending,
 }
 
-/// What a payment may do about one of its credits. The worst comes last.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// What a payment may do about one of its credits.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Readiness {
     Ready,
     Soon,
@@ -100,18 +103,20 @@ impl Held {
 
     pub(super) fn readiness(
         &self,
-        (payee, amount): &(Payee, i64),
+        leg: &Leg,
         (payer, groups): (GroupId, u64),
         now: Moment,
     ) -> Readiness {
+        let Some(amount @ ..=LARGEST_CREDIT) = self.payee.amount_in(leg) else {
+            return Readiness::No;
+        };
         match self.phase {
-            _ if *payee != self.payee => Readiness::No,
             Phase::Opening { is_awaited: true } => Readiness::Soon,
             Phase::Opening { .. } | Phase::Ending => Readiness::No,
             // Ledger time may stand still. A group that has lost this prepare must not be paid for long.
             _ if now - self.answered_at >= TERM => Readiness::No,
             _ if !self.payers.contains(payer, groups) => Readiness::No,
-            _ if *amount > CREDIT_LIMIT - self.spent => Readiness::No,
+            _ if amount > CREDIT_LIMIT - self.spent => Readiness::No,
             _ if self.owed.bytes() < MOST_OWED_BYTES => Readiness::Ready,
             _ if self.is_behind => Readiness::Soon,
             _ => Readiness::No,

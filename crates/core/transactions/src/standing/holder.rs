@@ -6,8 +6,8 @@ use super::{
     Paying, Policy, Process, Unbegun,
     announcer::Announcer,
     busy_accounts::BusyAccounts,
-    held::{Held, Phase, Readiness},
-    paying::Credits,
+    held::{Held, Phase},
+    intake::Candidate,
     upkeep::Upkeep,
 };
 use crate::Token;
@@ -17,14 +17,13 @@ use quillmark_model::{Announcement, GroupId, Moment, NodeId};
 use quillmark_proto::{Reply, Request, group_of, refusal::Reason};
 use quillmark_time::LedgerClock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use smallvec::SmallVec;
 use std::{
     hash::BuildHasher,
     sync::{Mutex, MutexGuard},
 };
 
 /// The most that a node holds. Each costs up to a hundred entries a second.
-const MOST_PREPARES: usize = 256;
+pub(super) const MOST_PREPARES: usize = 256;
 
 /// One node's standing prepares. `T` is whatever it takes to answer a client.
 pub struct Holder<T>(Mutex<State<T>>);
@@ -50,7 +49,7 @@ pub struct Output<T> {
     pub proposals: Vec<Paying<T>>,
     /// Give these to the manager, as any other transactions.
     pub declined: Vec<Unbegun<T>>,
-    /// Answer these clients.
+    /// Answer these clients, or coordinators.
     pub replies: Vec<(T, Reply)>,
     /// Send this to a node's [`Neighbour`](super::Neighbour), and give its answer to [`Holder::hear_neighbour`].
     pub announcement: Option<(NodeId, Announcement)>,
@@ -75,8 +74,8 @@ pub(super) struct State<T> {
     pub(super) busy: BusyAccounts,
     /// The groups in which this node has had payments to busy accounts.
     pub(super) payers: PayerGroups,
-    /// The payments that wait for a prepare, and since when.
-    pub(super) waiting: Vec<(Unbegun<T>, Credits, Moment)>,
+    /// The payments that wait for a prepare.
+    pub(super) waiting: Vec<Candidate<T>>,
     pub(super) announcer: Announcer<T>,
     /// The payments that have been begun and announced, and wait for a pause to end.
     pub(super) kept: Vec<Paying<T>>,
@@ -113,21 +112,6 @@ impl<T> Holder<T> {
         Holder(Mutex::new(state))
     }
 
-    /// Takes valid transactions whose first groups are led here, and begins those that it can.
-    pub fn take(&self, requests: Vec<Unbegun<T>>, context: &Context<'_>) -> Output<T> {
-        let (mut output, mut payments) = (Output::default(), Vec::with_capacity(requests.len()));
-        for request in requests {
-            match request.credits(context.groups) {
-                Some(credits) => payments.push((request, credits, context.now)),
-                None => output.declined.push(request),
-            }
-        }
-        if !payments.is_empty() {
-            self.lock().begin_all(payments, context, &mut output);
-        }
-        output
-    }
-
     /// Takes a neighbour's answer to the announcement with this `serial` number.
     pub fn hear_neighbour(
         &self,
@@ -154,8 +138,8 @@ impl<T> Holder<T> {
         output.replies.reserve(ended.len());
         for (paying, reply) in ended {
             match reply.is_held() || Answer::of(&reply).is_some() {
-                true => output.declined.push(paying.into_unbegun()),
-                false => output.replies.push((paying.ticket, Reply { version: 0, ..reply })),
+                true => output.decline(*paying),
+                false => output.replies.push(paying.into_reply(reply)),
             }
         }
         output
@@ -182,91 +166,6 @@ impl<T> Holder<T> {
 }
 
 impl<T> State<T> {
-    pub(super) fn begin_all(
-        &mut self,
-        payments: Vec<(Unbegun<T>, Credits, Moment)>,
-        context: &Context<'_>,
-        output: &mut Output<T>,
-    ) {
-        self.begin_period_if_due(context, output);
-        let mut begun = Vec::with_capacity(payments.len());
-        for (request, credits, since) in payments {
-            let (readiness, prepares) = self.prepares_for(&credits, request.group, context);
-            match readiness {
-                Readiness::Ready => begun.push(self.begin(request, &credits, prepares, context)),
-                Readiness::Soon if context.now - since < self.policy.patience => {
-                    self.waiting.push((request, credits, since));
-                }
-                _ => {
-                    output.needs_upkeep |= self.note_demand(&credits, request.group, context);
-                    output.declined.push(request);
-                }
-            }
-        }
-        match self.announcer.neighbour {
-            Some(to) if !begun.is_empty() => {
-                output.announcement = Some((to.0, self.announcer.announce(to, begun, context.now)));
-            }
-            _ => self.propose(begun, output),
-        }
-    }
-
-    fn prepares_for(
-        &self,
-        credits: &Credits,
-        payer: GroupId,
-        context: &Context<'_>,
-    ) -> (Readiness, SmallVec<[PrepareId; 2]>) {
-        let (mut worst, mut prepares) = (Readiness::Ready, SmallVec::new());
-        for credit in &credits.each {
-            let Some(id) = self.current.get(&credit.0.account) else {
-                return (Readiness::No, prepares);
-            };
-            let readiness =
-                self.prepares[id].readiness(credit, (payer, context.groups), context.now);
-            worst = worst.max(readiness);
-            prepares.push(*id);
-        }
-        (worst, prepares)
-    }
-
-    fn begin(
-        &mut self,
-        request: Unbegun<T>,
-        credits: &Credits,
-        prepares: SmallVec<[PrepareId; 2]>,
-        context: &Context<'_>,
-    ) -> Paying<T> {
-        let (born, mut expiry) = ((context.next_time)(), u64::MAX);
-        for (id, &(_, amount)) in prepares.iter().zip(&credits.each) {
-            let held = self.prepares.get_mut(id).expect("it is ready");
-            held.begin_payment(born, amount);
-            expiry = expiry.min(held.expiry);
-        }
-        request.begin(credits, prepares, (born, expiry))
-    }
-
-    /// Counts a payment that goes without, and asks for the prepares that it lacks if all its payees are busy.
-    /// Returns whether it has asked for any.
-    fn note_demand(&mut self, credits: &Credits, payer: GroupId, context: &Context<'_>) -> bool {
-        let mut lacking = SmallVec::<[&Payee; 2]>::new();
-        let mut are_busy = true;
-        for (payee, _) in credits.each.iter().filter(|it| !self.current.contains_key(&it.0.account))
-        {
-            are_busy &= self.busy.count(&payee.account) >= self.policy.busy_credits;
-            lacking.push(payee);
-        }
-        if !are_busy || self.prepares.len() + lacking.len() > MOST_PREPARES {
-            return false;
-        }
-        self.payers.add(payer, context.groups);
-        if self.current.is_empty() {
-            self.choose_neighbour(context.process.0, context);
-        }
-        lacking.iter().for_each(|payee| self.ask_for(payee.detached(), false, context));
-        !lacking.is_empty()
-    }
-
     /// No prepare may be current.
     pub(super) fn choose_neighbour(&mut self, after: NodeId, context: &Context<'_>) {
         let wanted = self.policy.has_neighbour;
@@ -288,9 +187,7 @@ impl<T> State<T> {
     /// Returns whether upkeep is due.
     fn end(&mut self, paying: &Paying<T>, reply: &Reply) -> bool {
         if reply.refusal().is_some_and(|it| it.reason() == Reason::OutcomeUnknown) {
-            paying
-                .credits()
-                .for_each(|(id, _)| self.upkeep.inquire(id, paying.group, paying.born()));
+            paying.credits().for_each(|(id, _)| self.upkeep.inquire(id, paying.group, paying.born));
             return true;
         }
         self.committed += u64::from(Payment::has_committed(reply));
@@ -307,12 +204,12 @@ impl<T> State<T> {
         for (id, leg) in paying.credits() {
             // A recovery may have ended it, and has then seen to this credit.
             let Some(held) = self.prepares.get_mut(&id) else { continue };
-            if let Some((time, (_, amount))) = time.zip(Payee::of(leg)) {
+            if let Some((time, (_, amount))) = time.zip(Payee::credit_in(leg)) {
                 let (id, accounts, memo) = (&attempt.id, *accounts, &transact.memo);
                 let (payer, caller) = (&transact.legs[0].account, transact.caller.as_bytes());
                 held.owed.add(Credit { time, id, amount, accounts, memo, payer, caller });
             }
-            is_due |= held.end_payment(paying.born());
+            is_due |= held.end_payment(paying.born);
         }
         is_due
     }

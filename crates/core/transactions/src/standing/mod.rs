@@ -14,6 +14,7 @@ mod announcer;
 mod busy_accounts;
 mod held;
 mod holder;
+mod intake;
 mod neighbour;
 mod owed;
 mod pause;

@@ -81,7 +81,8 @@ impl<T> State<T> {
             }
             is_paused
         }));
-        output.proposals.append(&mut payments);
+        payments.splice(..0, mem::take(&mut output.proposals));
+        output.proposals = payments;
     }
 
     fn propose_kept(&mut self, output: &mut Output<T>) {

@@ -1,12 +1,8 @@
 //! A client's payment, before it is begun and while its payer's group has it.
 
-use quillmark_ledger::{Attempt, CREDIT_LIMIT, Payee, Payment, PrepareId, Step, Work};
+use quillmark_ledger::{Answer, Attempt, Payee, Payment, PrepareId, Step, Work};
 use quillmark_model::GroupId;
-use quillmark_proto::{Leg, Op, Request, Transact, group_of, limits::ID_BYTES, op::Kind};
-use smallvec::SmallVec;
-
-/// A larger credit would use up too much of a prepare's escrow.
-const LARGEST_CREDIT: i64 = CREDIT_LIMIT / 4;
+use quillmark_proto::{Leg, Op, Reply, Request, Transact, group_of, limits::ID_BYTES, op::Kind};
 
 /// A client's request, which has had no effect.
 #[allow(missing_docs)]
@@ -20,78 +16,96 @@ pub struct Unbegun<T> {
 pub struct Paying<T> {
     /// Its payer's.
     pub group: GroupId,
-    /// Its client's.
+    /// Its client's, or its coordinator's if it has a [conclusion](Payment::conclusion).
     pub ticket: T,
     pub(super) payment: Payment,
+    /// No entry that is proposed after it was begun has this time, or an earlier one.
+    pub(super) born: u64,
 }
 
-/// The legs of a request that lie outside its payer's group.
-pub(super) struct Credits {
-    pub(super) each: SmallVec<[(Payee, i64); 2]>,
-    /// A bit for each other leg.
-    own: u16,
+/// The legs of a transaction that lie outside its payer's group, with a bit for each place.
+#[derive(Clone, Copy)]
+pub(super) struct ForeignLegs {
+    pub(super) all: u16,
+    pub(super) credits: u16,
+}
+
+impl ForeignLegs {
+    /// `None` unless some of them could be made under standing prepares, in a cluster of so many `groups`.
+    pub(super) fn of(legs: &[Leg], payer: GroupId, groups: u64) -> Option<ForeignLegs> {
+        let mut it = ForeignLegs { all: 0, credits: 0 };
+        for (place, leg) in legs.iter().enumerate().skip(1) {
+            if group_of(&leg.account, groups) != payer {
+                it.all |= 1 << place;
+                it.credits |= u16::from(Payee::credit_in(leg).is_some()) << place;
+            }
+        }
+        (it.credits != 0 && legs[0].writes()).then_some(it)
+    }
+
+    /// The credits among `legs`, with their places.
+    pub(super) fn credits_in(self, legs: &[Leg]) -> impl Iterator<Item = (usize, &Leg)> {
+        legs.iter().enumerate().filter(move |(place, _)| self.credits >> place & 1 == 1)
+    }
 }
 
 impl<T> Unbegun<T> {
-    /// `None` unless it could be made under standing prepares, in a cluster of so many `groups`.
-    pub(super) fn credits(&self, groups: u64) -> Option<Credits> {
-        let [Op { kind: Some(Kind::Transact(Transact { legs, .. })) }] = &self.request.ops[..]
-        else {
-            return None;
-        };
-        let mut credits = Credits { each: SmallVec::new(), own: 1 };
-        for (place, leg) in legs.iter().enumerate().skip(1) {
-            if group_of(&leg.account, groups) == self.group {
-                credits.own |= 1 << place;
-            } else {
-                credits.each.push(Payee::of(leg).filter(|it| it.1 <= LARGEST_CREDIT)?);
+    /// There are none unless it is a transaction with an id.
+    pub(super) fn legs(&self) -> &[Leg] {
+        match &self.request.ops[..] {
+            [Op { kind: Some(Kind::Transact(Transact { legs, .. })) }]
+                if self.request.request_id.len() == ID_BYTES =>
+            {
+                legs
             }
+            _ => &[],
         }
-        let has_id = self.request.request_id.len() == ID_BYTES;
-        (has_id && !credits.each.is_empty() && legs[0].writes()).then_some(credits)
     }
 
-    pub(super) fn begin(
-        self,
-        credits: &Credits,
-        prepares: SmallVec<[PrepareId; 2]>,
-        (born, expiry): (u64, u64),
-    ) -> Paying<T> {
+    /// It has yet to get its prepares, and its birth.
+    pub(super) fn into_payment(self, foreign: ForeignLegs) -> Paying<T> {
         let Unbegun { group, mut request, ticket } = self;
         let Some(Kind::Transact(transact)) = request.ops.pop().and_then(|it| it.kind) else {
-            unreachable!("it has credits")
+            unreachable!("it has legs")
         };
-        let id = request.request_id[..].try_into().expect("it has credits");
+        let id = request.request_id[..].try_into().expect("it has legs");
         let (attempt, deadline) =
-            (Attempt { born, id, coordinator: 0 }, request.deadline_unix_micros);
+            (Attempt { id, ..Attempt::default() }, request.deadline_unix_micros);
         let accounts = transact.legs.iter().filter(|leg| leg.writes()).count() as u32;
-        let work =
-            Work { attempt, deadline, transact: transact.into(), own: credits.own, accounts };
-        Paying { group, ticket, payment: Payment { work, prepares, expiry } }
+        let own = !foreign.all & u16::MAX >> (u16::BITS as usize - transact.legs.len());
+        let work = Work { attempt, deadline, transact: transact.into(), own, accounts };
+        let payment = Payment { work, prepares: <_>::default(), expiry: 0, conclusion: None };
+        Paying::new(group, payment, ticket)
     }
 }
 
 impl<T> Paying<T> {
+    /// One that has yet to get its prepares.
+    pub fn new(group: GroupId, payment: Payment, ticket: T) -> Paying<T> {
+        Paying { group, ticket, payment, born: 0 }
+    }
+
     /// Returns it with its step, which must be submitted at most once, and only to this node's own replica.
     pub fn with_step(self) -> (Paying<T>, Request) {
-        let Paying { group, ticket, payment } = self;
+        let Paying { group, ticket, payment, born } = self;
         let (account, deadline_unix_micros) = (payer_of(&payment), payment.work.deadline);
         let step = Step::Pay(payment);
         let request = Request { deadline_unix_micros, ..step.to_request(account) };
         let Step::Pay(payment) = step else { unreachable!("it has just been made") };
-        (Paying { group, ticket, payment }, request)
-    }
-
-    /// No entry that is proposed after it was begun has this time, or an earlier one.
-    pub(super) fn born(&self) -> u64 {
-        self.payment.work.attempt.born
+        (Paying { group, ticket, payment, born }, request)
     }
 
     /// Each with its prepare.
     pub(super) fn credits(&self) -> impl Iterator<Item = (PrepareId, &Leg)> {
-        let Payment { work: Work { transact, own, .. }, prepares, .. } = &self.payment;
-        let foreign = transact.legs.iter().enumerate().filter(move |it| own >> it.0 & 1 == 0);
-        prepares.iter().copied().zip(foreign.map(|(_, leg)| leg))
+        self.payment.prepares.iter().copied().zip(self.payment.credits())
+    }
+
+    /// What its ticket is told, given the `reply` of its payer's group.
+    pub(super) fn into_reply(self, reply: Reply) -> (T, Reply) {
+        match self.payment.conclusion.filter(|_| Payment::has_committed(&reply)) {
+            Some(it) => (self.ticket, Answer::Committed(it.votes_at(reply.time)).at(reply.time)),
+            None => (self.ticket, Reply { version: 0, ..reply }),
+        }
     }
 
     /// The request that it was made of.

@@ -165,7 +165,7 @@ impl<T> State<T> {
             is_late |= Some(to) == neighbour;
             for paying in payments {
                 self.end_at(&paying, None);
-                output.declined.push(paying.into_unbegun());
+                output.decline(paying);
             }
         }
         if self.current.is_empty() || !self.policy.has_neighbour {

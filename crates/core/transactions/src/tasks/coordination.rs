@@ -5,8 +5,10 @@
 //! every group holds the intent, and aborts only once one has barred it.
 //!
 //! A *thrifty* coordinator asks the home last, which then votes and decides in one entry and takes no locks. To the
-//! other groups that is only a Prepare that reached the home late. The client waits for two rounds.
+//! other groups that is only a Prepare that reached the home late. The client waits for two rounds. It is always so if some legs are
+//! [covered] by standing prepares.
 
+mod covered;
 mod lateness;
 mod retraction;
 
@@ -16,6 +18,7 @@ use crate::{
     interface::{Token, Turn},
     parts::Part,
 };
+use covered::Covered;
 use quillmark_ledger::{Answer, Attempt, Counted, Prepare, Role, Step, Verdict, Work};
 use quillmark_model::{GroupId, Moment};
 use quillmark_proto::{OpResult, Refusal, Reply, refusal::Reason, reply::Outcome};
@@ -31,6 +34,7 @@ pub(crate) struct Coordination<T> {
     /// What the home has yet to be asked, and the others.
     withheld: Option<Box<Prepare>>,
     unsent: Vec<Prepare>,
+    covered: Option<Covered>,
     /// Until the client is answered.
     pub(super) ticket: Caller<T>,
     /// A group's refusal for want of room, which the client is told if the attempt is given up.
@@ -78,25 +82,27 @@ enum Phase {
 
 impl<T> Coordination<T> {
     /// [`Self::ask_others`] or [`Self::ask_home`] must follow, or both. Whoever is left is asked once those votes are in.
+    ///
+    /// The last so many parts are `covered` by standing prepares. The others must then be asked first.
     pub(crate) fn begin(
-        (work, parts, ticket): (Work, Vec<Part>, T),
+        (work, mut parts, ticket): (Work, Vec<Part>, T),
+        covered: usize,
         repeat: Option<Duration>,
     ) -> Coordination<T> {
         let account_of = |part: &Part| work.transact.legs[part.legs[0]].account.clone();
-        let unsent = (0..).zip(&parts).skip(1).map(|(place, part)| {
-            let role = Role::Away { home: account_of(&parts[HOME]), place };
-            Prepare { work: part.share_of(&work, &parts), role }
-        });
-        let (unsent, deadline) = (unsent.collect(), work.deadline);
+        let (voters, deadline) = (parts.len() - covered, work.deadline);
+        let unsent = (1..voters).map(|place| prepare_for(place, &parts, &work)).collect();
         let role = Role::Home { others: parts[1..].iter().map(account_of).collect() };
+        let covered = (covered > 0).then(|| Covered::new(parts.split_off(voters)));
         let it = Coordination::new(work.attempt, parts, Some(ticket));
         let withheld = Some(Box::new(Prepare { work, role }));
         let (is_repeat, usual_vote) = (repeat.is_some(), repeat.unwrap_or_default());
-        Coordination { withheld, unsent, deadline, is_repeat, usual_vote, ..it }
+        Coordination { withheld, unsent, covered, deadline, is_repeat, usual_vote, ..it }
     }
 
     pub(crate) fn ask_others(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
-        for (part, prepare) in (1..).zip(std::mem::take(&mut self.unsent)) {
+        let first = (self.participants.len() - self.unsent.len()) as u8;
+        for (part, prepare) in (first..).zip(std::mem::take(&mut self.unsent)) {
             let it = &mut self.participants[usize::from(part)];
             (it.awaited, it.asked_at, it.must_be_told) =
                 (Some(Awaited::Vote), turn.outside.now, true);
@@ -110,7 +116,15 @@ impl<T> Coordination<T> {
         self.participants[HOME].asked_at = now;
         self.participants[HOME].awaited = Some(Awaited::Vote);
         let prepare = self.withheld.take().expect("the home is asked once");
-        Standing::Preparing(prepare, self.participants[1..].iter().map(|it| it.vote).collect())
+        if let Some(votes) = self.other_votes().filter(|_| self.covered.is_some()) {
+            return Standing::Paying(self.pay(prepare, votes));
+        }
+        self.uncover();
+        Standing::Preparing(prepare, self.other_votes())
+    }
+
+    fn other_votes(&self) -> Option<Vec<u64>> {
+        self.participants[1..].iter().map(|it| it.vote).collect()
     }
 
     /// Takes up an intent or a decision that has these `votes`. The home is the first of `groups`.
@@ -137,14 +151,8 @@ impl<T> Coordination<T> {
     }
 
     fn new(attempt: Attempt, parts: Vec<Part>, ticket: Option<T>) -> Coordination<T> {
-        let participant = |part| Participant {
-            part,
-            vote: None,
-            awaited: None,
-            asked_at: Moment::default(),
-            must_be_told: ticket.is_none(),
-            has_followed: false,
-        };
+        let participant =
+            |part| Participant { must_be_told: ticket.is_none(), ..Participant::new(part) };
         let participants = parts.into_iter().map(participant).collect();
         let (phase, is_first) = (Phase::Voting(None), ticket.is_some());
         Coordination {
@@ -154,6 +162,7 @@ impl<T> Coordination<T> {
             is_first,
             withheld: None,
             unsent: Vec::new(),
+            covered: None,
             ticket: ticket.map_or(Caller::NOBODY, Caller::new),
             full_disk: None,
             deadline: 0,
@@ -168,6 +177,12 @@ impl<T> Coordination<T> {
 
     pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
         let (place, answer) = (usize::from(token.part), Answer::of(&reply));
+        if place == HOME
+            && (answer == Some(Answer::Absent) || reply.is_held())
+            && self.fall_back(token.owner, turn)
+        {
+            return Standing::Waiting;
+        }
         self.note_pace(place, &reply, answer == Some(Answer::Absent), turn);
         let from = &mut self.participants[place];
         match (from.awaited.take().expect("each request has one reply"), answer) {
@@ -305,6 +320,20 @@ impl<T> Coordination<T> {
         self.participants[place].asked_at = turn.outside.now;
         turn.call(self.participants[place].part.group, step, Token { owner, part: place as u8 });
     }
+}
+
+impl Participant {
+    fn new(part: Part) -> Participant {
+        let (vote, awaited, asked_at, must_be_told, has_followed) = Default::default();
+        Participant { part, vote, awaited, asked_at, must_be_told, has_followed }
+    }
+}
+
+/// What the group at `place` among all `parts` is asked, given the home's `work`.
+fn prepare_for(place: usize, parts: &[Part], work: &Work) -> Prepare {
+    let home = work.transact.legs[parts[HOME].legs[0]].account.clone();
+    let role = Role::Away { home, place: place as u8 };
+    Prepare { work: parts[place].share_of(work, parts), role }
 }
 
 fn is_unknown(reply: &Reply) -> bool {

@@ -16,7 +16,7 @@ use crate::{
     Caller,
     interface::{Token, Turn},
 };
-use quillmark_ledger::Prepare;
+use quillmark_ledger::{Payment, Prepare};
 use quillmark_proto::{Reply, Request};
 
 pub(crate) enum Task<T> {
@@ -34,6 +34,8 @@ pub(crate) enum Standing {
     Asking(Request),
     /// The same for its home's vote. It may have those of all the others.
     Preparing(Box<Prepare>, Option<Vec<u64>>),
+    /// The same, if it has those of all but the groups that have standing prepares for it.
+    Paying(Box<Payment>),
     /// It needs room for the results of a pass.
     Queued {
         bytes: usize,

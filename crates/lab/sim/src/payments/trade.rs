@@ -37,6 +37,8 @@ pub(crate) enum Sort {
     Payment,
     /// A payment to one or both of the first two accounts.
     Sale,
+    /// A plain read of the first account's balance.
+    Takings,
     /// Sets money aside, or captures it.
     Hold,
     /// Any writes and conditions on the keys that are not money.
@@ -83,11 +85,12 @@ impl Trade {
         self.standing = Some(Policy {
             busy_credits: 1,
             period: millis(&[500, 1_500, 1_500]),
-            interval: millis(&[40, 150, 300]),
+            interval: millis(&[40, 40, 150, 300]),
             patience: millis(&[60, 150, 600]),
             has_neighbour: rng.percent(70),
         });
         self.sorts.extend(vec![Sort::Sale; rng.pick(&[1, 2, 6]) * self.sorts.len() / 2 + 1]);
+        self.sorts.extend(vec![Sort::Takings; rng.pick(&[0, 1, 3]) * self.sorts.len() / 8]);
         self.leaps = self.leaps.min(rng.pick(&[0, 5, 5, 50]));
     }
 
@@ -128,6 +131,10 @@ impl Trade {
                 let floor = any_floor(rng).filter(|_| rng.percent(20));
                 let debit = Op::add(BALANCE, -amount * legs.len() as i64, floor);
                 legs.insert(0, Leg::new(first, [debit]));
+                // With a floor, the second account must vote.
+                if let Some(leg) = legs.get_mut(2).filter(|_| rng.percent(50)) {
+                    leg.ops = vec![Op::add(BALANCE, amount, Some(-1_000))];
+                }
                 legs
             }
             Sort::Hold if accounts.len() < 2 || rng.percent(40) => {
@@ -152,6 +159,7 @@ impl Trade {
                 return Leg::new(first, ops.split_off(rng.pick(&[0, 1, 2, 2])));
             }
             Sort::PlainRead => return Leg::new(first, [any_read(rng), any_read(rng)]),
+            Sort::Takings => return Leg::new(self.accounts[0].clone(), [Op::get(BALANCE)]),
             Sort::Read => return whole(each(&mut || vec![any_read(rng)]), ""),
             Sort::TrialBalance => {
                 let leg = |account: &Bytes| Leg::new(account.clone(), MONEY.map(Op::get));

@@ -44,8 +44,7 @@ impl Worker {
 /// Stamps the clients' requests among `inputs`. Returns the time, if there are any.
 fn note_turn(inputs: &mut [Input<Waiter>], now: &mut Option<Instant>) -> Option<Instant> {
     let tickets = inputs.iter_mut().filter_map(|input| match input {
-        Input::Request(_, Waiter::Client(ticket)) => Some(ticket),
-        Input::Request(_, Waiter::Payment(paying)) => Some(&mut paying.ticket),
+        Input::Request(_, waiter) => waiter.client_mut(),
         _ => None,
     });
     tickets.fold(None, |_, ticket| {

@@ -86,7 +86,7 @@ impl Shop {
     }
 
     fn stand(&mut self, currency: &str) -> bool {
-        let payee = Payee::of(&Leg::new("shop", [add(0)]).in_currency(currency)).unwrap().0;
+        let payee = Payee::of(&Leg::new("shop", [add(0)]).in_currency(currency)).unwrap();
         let (id, holder, payers) = (PrepareId(7), (1, BootId(1)), PayerGroups::default());
         let asked = StandingPrepare { id, payee, holder, neighbour: None, payers };
         matches!(Answer::of(&self.0.step(Step::Open(asked.into(), 0))), Some(Answer::Standing(..)))

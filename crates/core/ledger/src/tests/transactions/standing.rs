@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 const ID: PrepareId = PrepareId(7);
 
 fn open() -> Step {
-    let payee = Payee::of(&Leg::new("shop", [Op::add("balance", 0, None)])).unwrap().0;
+    let payee = Payee::of(&Leg::new("shop", [Op::add("balance", 0, None)])).unwrap();
     let (holder, payers) = ((1, BootId(1)), PayerGroups::default());
     Step::Open(StandingPrepare { id: ID, payee, holder, neighbour: None, payers }.into(), 0)
 }
@@ -64,7 +64,7 @@ fn payment(number: u64, expiry: u64) -> Step {
         own: 1,
         accounts: 2,
     };
-    Step::Pay(Payment { work, prepares: [ID][..].into(), expiry })
+    Step::Pay(Payment { work, prepares: [ID][..].into(), expiry, conclusion: None })
 }
 
 #[test]

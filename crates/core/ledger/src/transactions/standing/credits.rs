@@ -18,23 +18,28 @@ pub struct Payee {
 }
 
 impl Payee {
-    /// With the amount, if `leg` is a credit: one `Add` that is not negative, and has no floor.
-    pub fn of(leg: &Leg) -> Option<(Payee, i64)> {
-        // Any field that a leg gains must be kept here, or rule the leg out.
-        let Leg { account, ops, currency } = leg;
-        match &ops[..] {
+    /// The key and the amount, if `leg` is a credit: one `Add` that is not negative, and has no floor.
+    pub fn credit_in(leg: &Leg) -> Option<(&Bytes, i64)> {
+        match &leg.ops[..] {
             [Op { kind: Some(Kind::Add(Add { key, delta: amount @ 0.., floor: None })) }] => {
-                let (account, key, currency) = (account.clone(), key.clone(), currency.clone());
-                Some((Payee { account, key, currency }, *amount))
+                Some((key, *amount))
             }
             _ => None,
         }
     }
 
-    /// The same in memory of its own, so that it does not keep a whole batch of requests alive.
-    pub fn detached(&self) -> Payee {
-        let [account, key] = [&self.account, &self.key].map(|it| Bytes::copy_from_slice(it));
-        Payee { account, key, currency: self.currency.clone() }
+    /// That of a credit, in memory of its own, so that it does not keep a whole batch of requests alive.
+    pub fn of(leg: &Leg) -> Option<Payee> {
+        let [account, key] =
+            [&leg.account, Payee::credit_in(leg)?.0].map(|it| Bytes::copy_from_slice(it));
+        Some(Payee { account, key, currency: leg.currency.clone() })
+    }
+
+    /// The amount, if `leg` is a credit to it.
+    pub fn amount_in(&self, leg: &Leg) -> Option<i64> {
+        // Any field that a leg gains must be compared here, or rule the leg out.
+        let (Leg { account, ops: _, currency }, (key, amount)) = (leg, Payee::credit_in(leg)?);
+        ((account, key, currency) == (&self.account, &self.key, &self.currency)).then_some(amount)
     }
 
     /// The reverse of [`Payee::of`].

@@ -5,16 +5,19 @@ use crate::{
     Oversized,
     history::OutboxLeg,
     transactions::{
-        Answer, Books, Commit, Tally, Work,
+        Answer, Attempt, Books, Commit, Prepare, Role, Tally, Work, decide,
         locks::Claim,
-        prepare::{objection, remember_failure},
+        prepare::{objection, refuse_if_full, remember_failure},
+        records::Record,
     },
 };
-use quillmark_proto::{OpResult, Reply};
+use bytes::Bytes;
+use quillmark_proto::{Leg, OpResult, Reply, Transact};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// A transaction whose first leg writes, and whose legs in other groups are all credits under standing prepares.
+/// A transaction whose first leg writes, and whose legs in other groups are credits under standing prepares,
+/// or else have been voted for.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Payment {
     /// All of it.
@@ -23,6 +26,21 @@ pub struct Payment {
     pub prepares: SmallVec<[PrepareId; 2]>,
     /// The earliest of theirs.
     pub expiry: u64,
+    /// Present if some groups hold intents for it. Its entry is then their home's vote and decision too.
+    pub conclusion: Option<Box<Conclusion>>,
+}
+
+/// What a payment needs in order to end the intents of other groups, as a [`Step::Conclude`](crate::Step::Conclude) does.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Conclusion {
+    /// A bit for each of their legs.
+    pub legs: u16,
+    /// An account in each.
+    pub others: Vec<Bytes>,
+    /// Theirs, in that order.
+    pub votes: Vec<u64>,
+    /// Earlier decisions to forget.
+    pub forgotten: Vec<Attempt>,
 }
 
 impl Payment {
@@ -32,32 +50,68 @@ impl Payment {
         reply.version != 0
     }
 
+    /// The legs that are under standing prepares.
+    pub fn credits(&self) -> impl Iterator<Item = &Leg> {
+        let others = self.work.own | self.conclusion.as_ref().map_or(0, |it| it.legs);
+        let legs = (0..u16::BITS).zip(&self.work.transact.legs);
+        legs.filter(move |(place, _)| others >> place & 1 == 0).map(|(_, leg)| leg)
+    }
+
     /// `None` if it is malformed.
     fn outbox(&self) -> Option<Vec<u8>> {
         let (Work { transact, own, .. }, mut prepares) = (&self.work, self.prepares.iter());
         let mut outbox = Vec::with_capacity(64 * self.prepares.len());
-        for (_, leg) in transact.legs.iter().enumerate().filter(|it| own >> it.0 & 1 == 0) {
-            let ((Payee { account, key, .. }, amount), &prepare) =
-                Payee::of(leg).zip(prepares.next())?;
-            OutboxLeg { prepare, account: &account, key: &key, amount }.encode(&mut outbox);
+        for leg in self.credits() {
+            let ((key, amount), &prepare) = Payee::credit_in(leg).zip(prepares.next())?;
+            OutboxLeg { prepare, account: &leg.account, key, amount }.encode(&mut outbox);
         }
         (own & 1 == 1 && transact.legs.first()?.writes()).then_some(outbox)
+    }
+}
+
+impl Conclusion {
+    /// All the votes, the home's first, if it has committed at `time`.
+    pub fn votes_at(&self, time: u64) -> Vec<u64> {
+        [&[time], &self.votes[..]].concat()
+    }
+
+    /// Whether the attempt may still commit at `time`. After an inquiry, its intents may have been aborted.
+    fn allows(&self, attempt: Attempt, time: u64, tally: &Tally) -> bool {
+        attempt.born > tally.bar && self.votes.iter().all(|&vote| vote <= time)
+    }
+
+    /// Keeps the decision until the other groups have followed it. It needs no legs.
+    fn record(&self, work: &Work, tally: &mut Tally, books: &mut impl Books) {
+        let (work, others) =
+            (Work { transact: Transact::default().into(), ..*work }, self.others.clone());
+        let (slot, _) = Record::find(work.attempt, tally, books);
+        let prepare = Prepare { work, role: Role::Home { others } };
+        tally.insert(slot, &Record::new(self.votes_at(books.time()), 0, prepare), books);
     }
 }
 
 /// The reply is the payment's outcome, or says why it has had no effect: [`Answer::Absent`] if it comes too late.
 pub(in crate::transactions) fn pay(
     payment: &Payment,
-    tally: &Tally,
+    tally: &mut Tally,
     books: &mut impl Books,
 ) -> Result<Reply, Oversized> {
-    let (work, time) = (&payment.work, books.time());
+    let (work, time, conclusion) = (&payment.work, books.time(), payment.conclusion.as_deref());
+    if let Some(conclusion) = conclusion {
+        decide::forget(&conclusion.forgotten, tally, books);
+    }
     if let Some(reply) = books.recall(work) {
         return Ok(reply);
     }
     let Some(outbox) = payment.outbox().filter(|_| time <= payment.expiry) else {
         return Ok(Answer::Absent.at(time));
     };
+    if conclusion.is_some_and(|it| !it.allows(work.attempt, time, tally)) {
+        return Ok(Answer::Absent.at(time));
+    }
+    if let Some(refusal) = conclusion.and_then(|_| refuse_if_full(tally)) {
+        return Ok(refusal);
+    }
     let claims = if tally.has_intents() { Claim::all(work, true, tally, books) } else { vec![] };
     if let Some(objection) = objection(work, &claims, books) {
         return remember_failure(work, objection, books);
@@ -66,5 +120,6 @@ pub(in crate::transactions) fn pay(
     let reply = Reply::done(OpResult::default(), time);
     books.commit(Commit { outbox: &outbox, owed: !work.own, ..work.at(time) });
     books.remember(work, &reply);
+    conclusion.inspect(|it| it.record(work, tally, books));
     Ok(Reply { version: books.version(), ..reply })
 }

@@ -51,15 +51,19 @@ impl Oracle {
                 }
             }
         }
-        for (payer, Payment { work, prepares, .. }, time) in payments {
+        for (payer, payment, time) in payments {
+            let Payment { work, prepares, conclusion, .. } = &payment;
             let is_payer_lost = self.revivals.keys().any(|it| it.0 == payer)
                 || self.books.lost_groups.contains(&payer);
+            let voters = Vec::from_iter(conclusion.iter().flat_map(|it| &it.others));
+            let has_voted =
+                |group| group == payer || voters.iter().any(|it| group_of(it, groups) == group);
             let credits =
-                work.transact.legs.iter().filter(|it| group_of(&it.account, groups) != payer);
+                work.transact.legs.iter().filter(|it| !has_voted(group_of(&it.account, groups)));
             for (leg, prepare) in credits.zip(prepares) {
                 let payee = (group_of(&leg.account, groups), &leg.account);
                 let Some(made) = self.changes_at(payee, time, &work.attempt.id) else { continue };
-                let is_excused = opened.get(&prepare).is_none_or(|&at| at > time)
+                let is_excused = opened.get(prepare).is_none_or(|&at| at > time)
                     || is_payer_lost
                     || self.books.is_void && time <= self.books.expired.0;
                 assert!(

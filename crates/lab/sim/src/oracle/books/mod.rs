@@ -295,6 +295,12 @@ fn describe(step: Option<&Step>, answer: Option<&Answer>, reply: &Reply) -> &'st
     match (step, answer) {
         _ if reply.refusal().is_some_and(|it| it.is_outranked()) => "steps: outranked",
         _ if reply.is_held() => "steps: held",
+        (Some(Step::Pay(it)), _) if it.conclusion.is_some() => {
+            match Payment::has_committed(reply) {
+                true => "standing: payments with intents",
+                false => "standing: payments with intents that had no effect",
+            }
+        }
         (Some(Step::Pay(_)), Some(_)) => "standing: payments after the expiry",
         (Some(Step::Pay(it)), _) if Payment::has_committed(reply) => {
             let has_rules = !it.work.transact.legs[0].currency.is_empty();

@@ -3,6 +3,7 @@
 mod failures;
 mod reads;
 mod revivals;
+mod warm;
 
 use super::{GROUPS, market, on, transfer};
 use crate::{

@@ -10,7 +10,7 @@ use quillmark_ledger::Step;
 use quillmark_proto::{Op, reply::Outcome};
 
 impl Simulation {
-    fn capture_steps(&mut self, matches: impl Fn(&Step) -> bool + 'static) -> Captured {
+    pub(super) fn capture_steps(&mut self, matches: impl Fn(&Step) -> bool + 'static) -> Captured {
         self.capture(move |it| {
             matches!(it, Packet::Step(.., step) if Step::of(step).is_some_and(|it| matches(&it)))
         })
