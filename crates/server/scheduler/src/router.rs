@@ -87,6 +87,11 @@ impl<S, M: Send> Router<S, M> {
         self.find(key).map_or(0, |slot| slot.head.home.lane().into())
     }
 
+    /// The calling thread's lane, or if it runs none, the open one that `key` falls to.
+    pub fn nearest_lane(&self, key: u64) -> usize {
+        self.0.lane_for(key).into()
+    }
+
     /// Keeps the group with its lane until a matching [`Router::unpin`], and returns that lane.
     pub fn pin(&self, key: u64) -> usize {
         self.home(key).pin().into()

@@ -8,7 +8,7 @@ use crate::{
 use arc_swap::Guard;
 use quillmark_control::{Event, FrameFilter, View};
 use quillmark_gateway::Ticket;
-use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
+use quillmark_model::{Body, BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_runtime::{Handling, Io, Job, Mail, Payments, Write};
@@ -132,7 +132,12 @@ impl Io for Node {
 
     fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>) {
         let with_lane = |(envelope, urgency): (Envelope, Urgency)| {
-            let lane = self.replicas.lane_of(envelope.group);
+            let lane = match &envelope.body {
+                // The answer returns to this lane, which then proposes the payments. No group's lane could do that for all.
+                Body::Announce(it) => self.replicas.nearest_lane(it.groups.first().copied().unwrap_or(0)),
+                Body::Announced { serial, .. } => self.replicas.nearest_lane(*serial),
+                _ => self.replicas.lane_of(envelope.group),
+            };
             (envelope, urgency, lane)
         };
         let lanes = self.transport.queue(messages.into_iter().map(with_lane));

@@ -6,7 +6,7 @@
 use super::{
     arena::{Arena, Place},
     order::{Numbered, sort},
-    write::Span,
+    write::{Span, prefix_of},
 };
 use hashbrown::{HashTable, hash_table::Entry};
 use itertools::Either;
@@ -25,6 +25,8 @@ pub(super) struct Index {
     latest: Vec<Place>,
     /// The numbers of the first keys, in sorted runs.
     runs: Vec<u32>,
+    /// The first bytes of each further key. A scan passes over most by these, without a miss of the cache for each.
+    unsorted_prefixes: Vec<u64>,
 }
 
 impl Index {
@@ -42,9 +44,11 @@ impl Index {
             Entry::Vacant(new) => _ = new.insert((hash, latest.len() as u32)),
         }
         latest.push(place);
+        self.unsorted_prefixes.push(prefix_of(key));
         if self.unsorted().len() == RUN_KEYS {
             let run = self.sorted(self.unsorted(), arena);
             self.runs.extend(run);
+            self.unsorted_prefixes.clear();
         }
     }
 
@@ -65,7 +69,9 @@ impl Index {
                 .map_or(0, |_| rest.partition_point(is_within));
             Either::Left(rest[..count].iter().copied())
         });
-        let newest = self.sorted(self.unsorted().filter(|it| span.contains(key(it))), arena);
+        let (prefixes, unsorted) = (span.prefixes(), self.unsorted().zip(&self.unsorted_prefixes));
+        let near = unsorted.filter(|(_, prefix)| prefixes.contains(prefix)).map(|(it, _)| it);
+        let newest = self.sorted(near.filter(|it| span.contains(key(it))), arena);
         let all = older.chain([Either::Right(newest.into_iter())]);
         all.map(|run| run.map(|number| self.latest[number as usize]))
     }

@@ -2,7 +2,7 @@
 
 use crate::state::keys::{COPY_PREFIX_BYTES, Table, number_in};
 use quillmark_model::PackedChanges;
-use std::{ops::Range, sync::LazyLock};
+use std::{ops::{Range, RangeInclusive}, sync::LazyLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Changes to one group, [packed](PackedChanges). Of two to one key, the later counts.
@@ -66,6 +66,11 @@ impl<'a> Span<'a> {
         Span { copy, start: start.max(least), end: Some(limit.map_or(end, |it| end.min(it))) }
     }
 
+    /// No key within it has a [prefix](prefix_of) outside these.
+    pub(super) fn prefixes(self) -> RangeInclusive<u64> {
+        prefix_of(self.start)..=self.end.map_or(u64::MAX, prefix_of)
+    }
+
     pub(super) fn begins_after(self, key: &[u8]) -> bool {
         key < self.start
     }
@@ -83,4 +88,11 @@ impl<'a> Span<'a> {
 pub(super) fn hash(key: &[u8]) -> u64 {
     static SEED: LazyLock<u64> = LazyLock::new(rand::random);
     xxh3_64_with_seed(key, *SEED)
+}
+
+/// The first eight bytes of a key, filled up with zeros. A greater key never has a smaller one.
+pub(super) fn prefix_of(key: &[u8]) -> u64 {
+    let (mut bytes, length) = ([0; 8], key.len().min(8));
+    bytes[..length].copy_from_slice(&key[..length]);
+    u64::from_be_bytes(bytes)
 }
