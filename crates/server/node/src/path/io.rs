@@ -134,7 +134,9 @@ impl Io for Node {
         let with_lane = |(envelope, urgency): (Envelope, Urgency)| {
             let lane = match &envelope.body {
                 // The answer returns to this lane, which then proposes the payments. No group's lane could do that for all.
-                Body::Announce(it) => self.replicas.nearest_lane(it.groups.first().copied().unwrap_or(0)),
+                Body::Announce(it) => {
+                    self.replicas.nearest_lane(it.groups.first().copied().unwrap_or(0))
+                }
                 Body::Announced { serial, .. } => self.replicas.nearest_lane(*serial),
                 _ => self.replicas.lane_of(envelope.group),
             };

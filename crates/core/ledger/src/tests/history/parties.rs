@@ -22,7 +22,7 @@ fn pay(id: u128, legs: Vec<Leg>, own: u16) -> Request {
     let work = Work { attempt: attempt(id), deadline: 9, transact, own, accounts };
     let step = match own {
         u16::MAX => Step::Run(work),
-        _ => Step::Pay(Payment { work, prepares, expiry: u64::MAX }),
+        _ => Step::Pay(Payment { work, prepares, expiry: u64::MAX, conclusion: None }),
     };
     step.to_request("shop".into())
 }

@@ -52,9 +52,13 @@ impl Payment {
 
     /// The legs that are under standing prepares.
     pub fn credits(&self) -> impl Iterator<Item = &Leg> {
-        let others = self.work.own | self.conclusion.as_ref().map_or(0, |it| it.legs);
-        let legs = (0..u16::BITS).zip(&self.work.transact.legs);
-        legs.filter(move |(place, _)| others >> place & 1 == 0).map(|(_, leg)| leg)
+        let (owed, legs) = (self.owed_legs(), (0..u16::BITS).zip(&self.work.transact.legs));
+        legs.filter(move |(place, _)| owed >> place & 1 == 1).map(|(_, leg)| leg)
+    }
+
+    /// A bit for each of those.
+    fn owed_legs(&self) -> u16 {
+        !(self.work.own | self.conclusion.as_ref().map_or(0, |it| it.legs))
     }
 
     /// `None` if it is malformed.
@@ -118,7 +122,7 @@ pub(in crate::transactions) fn pay(
     }
     books.allow_moves(work)?;
     let reply = Reply::done(OpResult::default(), time);
-    books.commit(Commit { outbox: &outbox, owed: !work.own, ..work.at(time) });
+    books.commit(Commit { outbox: &outbox, owed: payment.owed_legs(), ..work.at(time) });
     books.remember(work, &reply);
     conclusion.inspect(|it| it.record(work, tally, books));
     Ok(Reply { version: books.version(), ..reply })

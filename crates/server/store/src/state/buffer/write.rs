@@ -2,7 +2,10 @@
 
 use crate::state::keys::{COPY_PREFIX_BYTES, Table, number_in};
 use quillmark_model::PackedChanges;
-use std::{ops::{Range, RangeInclusive}, sync::LazyLock};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::LazyLock,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Changes to one group, [packed](PackedChanges). Of two to one key, the later counts.
