@@ -23,6 +23,8 @@ var (
 	ErrOtherCluster = fmt.Errorf("%w: another cluster answers", ErrNotRun)
 	// History is no longer kept as far back as was asked.
 	ErrTooOld = errors.New("quillmark: too old")
+	// The feed's cursor is another cluster's, or an operator has changed the ledger's past.
+	ErrCursorVoid = errors.New("quillmark: the cursor is void")
 	// The request breaks a limit, and would be refused again.
 	ErrInvalid = errors.New("quillmark: invalid")
 	// This certificate does not allow the request.

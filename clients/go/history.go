@@ -128,6 +128,9 @@ func (c *Client) lastChange(ctx context.Context, account, key string) (*Change, 
 }
 
 func (c *Client) statementPage(ctx context.Context, account string, wanted *wire.Statement) (*wire.StatementResult, error) {
+	if c.isTooEarlyFor(ctx, Time(wanted.Through)) || c.isTooEarlyFor(ctx, Time(wanted.After)) {
+		return nil, ErrNotYet
+	}
 	reply, err := c.send(ctx, account, Op{wire: &wire.Op{Kind: &wire.Op_Statement{Statement: wanted}}})
 	if err == nil {
 		return reply.GetDone().Results[0].Statement, nil

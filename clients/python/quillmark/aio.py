@@ -33,6 +33,8 @@ VERDICT_SECONDS = 5.0
 MAX_TIMEOUT_SECONDS = 55.0
 # A node that has not told the time by then may be stopped, so the next is asked too.
 NOW_HEAD_START_SECONDS = 0.5
+# How long the ledger's time is asked for, to see whether a statement is worth waiting for.
+PRESENT_PATIENCE_SECONDS = 1.0
 # The least pause after BUSY once the retry budget is spent.
 SLOW_RETRY_SECONDS = 0.1
 MAX_REQUEST_BYTES = 256 << 10
@@ -110,6 +112,8 @@ class AsyncClient(Calls):
 
     async def _send(self, request: wire.Request, timeout: float) -> wire.Reply:
         self._enter()
+        if request.ops and request.ops[0].HasField("statement"):
+            await self._refuse_if_early(request.ops[0].statement, timeout)
         request.deadline_unix_micros = int((time.time() + timeout) * 1e6)
         is_write = any(map(ops.writes, request.ops))
         request.request_id = os.urandom(16) if is_write else b""
@@ -119,6 +123,19 @@ class AsyncClient(Calls):
         call = Call(timeout)
         run = functools.partial(self._run, request, call, is_write, timeout)
         return await self._places.run(request, call.last_chance, run)
+
+    async def _refuse_if_early(self, wanted: wire.Statement, timeout: float) -> None:
+        """This machine's clock may be behind the ledger's time, so only that can confirm it."""
+        due = max(wanted.after, wanted.through) - int(timeout * 1e9)
+        if due <= time.time_ns():
+            return
+        try:
+            async with asyncio.timeout(min(PRESENT_PATIENCE_SECONDS, timeout / 4)):
+                present = await self.now()
+        except (TimeoutError, errors.NotRun):
+            return
+        if due > present:
+            raise errors.NotYet("that time is still in the future")
 
     async def _run(
         self, request: wire.Request, call: Call, is_write: bool, timeout: float

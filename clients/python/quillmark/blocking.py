@@ -16,6 +16,7 @@ from .aio import AsyncClient
 from .feed import Batch
 from .history import Change, Pages, Time
 from .ops import Data
+from .scans import Scan
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -110,6 +111,14 @@ class Client:
     ) -> Iterator[Change]:
         """The account's changes with times in `(after, through]`, fetched a page at a time."""
         pages = Pages(account, after, through, reverse)
+        while pages.has_more:
+            yield from self._wait(pages.next(self._inner._sender()))
+
+    def scan(
+        self, account: Data, start: Data = b"", end: Data = b"", *, reverse: bool = False
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Each key in `[start, end)` with its value: see `AsyncClient.scan`."""
+        pages = Scan(account, start, end, reverse)
         while pages.has_more:
             yield from self._wait(pages.next(self._inner._sender()))
 

@@ -11,6 +11,7 @@ from . import quillmark_pb2 as wire
 from .history import Change, Pages, Time, ledger_time
 from .ops import Committed, Data, Leg, Op, Send, State, Transacted
 from .rules import Account
+from .scans import Scan
 from .transfers import Paid, Transfer
 
 T = TypeVar("T")
@@ -154,6 +155,15 @@ class Calls(ABC):
 
     async def get(self, account: Data, key: Data) -> bytes | None:
         return (await self.execute(account, [ops.get(key)])).results[0].value
+
+    async def scan(
+        self, account: Data, start: Data = b"", end: Data = b"", *, reverse: bool = False
+    ) -> AsyncIterator[tuple[bytes, bytes]]:
+        """Each key in `[start, end)` with its value. Each page shows a moment of its own."""
+        pages = Scan(account, start, end, reverse)
+        while pages.has_more:
+            for entry in await pages.next(self._sender()):
+                yield entry
 
     async def get_at(self, account: Data, key: Data, time: Time) -> bytes | None:
         """What the key held at that time. Any accounts that are read at one time show one cut."""

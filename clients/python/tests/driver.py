@@ -117,13 +117,13 @@ class Calls:
         return [it async for it in self.client.accounts()]
 
     async def scan(self, account, start, end, reverse):
-        scan = ops.scan(data(start), data(end), 1000, reverse)
-        [page] = (await self.client.execute(data(account), [scan])).results
-        if not page.more:
-            return page.entries
-        last = page.entries[-1][0]
-        rest = (start, last) if reverse else (last + b"\0", end)
-        return page.entries + await self.scan(account, *rest, reverse)
+        entries = self.client.scan(data(account), data(start), data(end), reverse=reverse)
+        return [it async for it in entries]
+
+    async def follow(self, start, through, *share):
+        start = bytes(start) if isinstance(start, list) else int(start)
+        batches = [it async for it in self.client.follow(start, through=int(through), share=share)]
+        return [[it.account for batch in batches for it in batch.changes], [*batches[-1].cursor]]
 
     async def statement(self, account, after, through, reverse):
         period = {"after": number(after), "through": number(through), "reverse": reverse}

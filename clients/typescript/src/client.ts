@@ -7,8 +7,10 @@ import * as check from "./arguments.js";
 import { Call } from "./call.js";
 import { Cluster } from "./cluster.js";
 import { Closed } from "./errors.js";
+import { type Batch, type FeedPart, feedRequest, follow } from "./feed.js";
 import type { Op } from "./generated/quillmark_pb.js";
 import { type Change, changes, type Period, pastValue } from "./history.js";
+import { accounts, confirmEarly, now, seemsEarly } from "./ledger.js";
 import { Node } from "./node.js";
 import * as ops from "./ops.js";
 import { Pacer } from "./pacer.js";
@@ -20,6 +22,8 @@ import { type SumOf, type Sums, sum } from "./sums.js";
 import { findPayment, type Paid, pay, type Transfer } from "./transfer.js";
 
 const PAGE_ENTRIES = 1000;
+/** How long the ledger's time is asked for, to see whether a statement is worth waiting for. */
+const PRESENT_PATIENCE_MS = 1000;
 
 export interface CallOptions {
   /** How long a request may take, with all its retries. Anything over 55,000 counts as that. */
@@ -200,6 +204,21 @@ export class Client {
     return sum(this.#asker(options), of);
   }
 
+  /** A ledger time for a cut, which holds every write that has been answered. */
+  async now(options?: CallOptions): Promise<bigint> {
+    return now(this.#asker(options));
+  }
+
+  /** The name of each account that holds a key from the first page to the last, once. */
+  accounts(options?: CallOptions): AsyncGenerator<Buffer> {
+    return accounts(this.#asker(options));
+  }
+
+  /** Every change after a time or a cursor, at least once. It reconnects by itself. */
+  follow(start: Time | Uint8Array, part: FeedPart = {}): AsyncGenerator<Batch> {
+    return follow(this.#cluster, feedRequest(start, part), this.#timeoutMs, () => this.#isClosed);
+  }
+
   #asker(options: CallOptions = {}): Ask {
     const { timeoutMs = this.#timeoutMs } = check.fields("options", options, ["timeoutMs"]);
     return askAny(this.#cluster, check.timeout(timeoutMs), () => this.#isClosed);
@@ -208,7 +227,7 @@ export class Client {
   #sender(options: CallOptions = {}): Send {
     const { timeoutMs = this.#timeoutMs } = check.fields("options", options, ["timeoutMs"]);
     const allowedMs = check.timeout(timeoutMs);
-    return (request) =>
+    const send: Send = (request) =>
       new Promise((resolve, reject) => {
         if (this.#isClosed) throw new Closed("the client is closed");
         const call = new Call(this.#cluster, this.#retries, request, allowedMs, (outcome) => {
@@ -226,5 +245,10 @@ export class Client {
         });
         if (!hasPlace) call.expireUnsent(allowedMs * 0.7);
       });
+    return (request) => {
+      if (!seemsEarly(request, allowedMs)) return send(request);
+      const ask = this.#asker({ timeoutMs: Math.min(PRESENT_PATIENCE_MS, allowedMs / 4) });
+      return confirmEarly(ask, request, allowedMs).then(() => send(request));
+    };
   }
 }

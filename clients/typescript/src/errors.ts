@@ -76,6 +76,9 @@ export class OtherCluster extends NotRun {}
 /** History is no longer kept as far back as was asked. */
 export class TooOld extends QuillmarkError {}
 
+/** The feed's cursor is another cluster's, or an operator has changed the ledger's past. */
+export class CursorVoid extends QuillmarkError {}
+
 /** It was not run, because the client was closed. */
 export class Closed extends QuillmarkError {}
 

@@ -8,7 +8,7 @@ import { buffer, request, type Send, soleResult } from "./requests.js";
 
 const PAGE_CHANGES = 1000;
 /** Before every write. On the wire, 0 would leave the choice of a time to the node. */
-const EARLIEST = 1n;
+export const EARLIEST = 1n;
 
 /** The times in `(after, through]`. */
 export interface Period {
@@ -112,7 +112,7 @@ async function ask(
   }
 }
 
-function change(it: wire.Change): Change {
+export function change(it: wire.Change): Change {
   const { account, time, requestId, accounts, memo, keys, firstAccount, caller, legs } = it;
   return {
     account: buffer(account),

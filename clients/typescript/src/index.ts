@@ -3,6 +3,7 @@
 export { type Amount, type Data, ledgerTime, type Time } from "./arguments.js";
 export { type CallOptions, Client, type Options } from "./client.js";
 export * from "./errors.js";
+export type { Batch, FeedPart } from "./feed.js";
 export type { Op } from "./generated/quillmark_pb.js";
 export type { Change, ChangedLeg, KeyChange, Period } from "./history.js";
 export type { Range, RulesChange, State } from "./ops.js";

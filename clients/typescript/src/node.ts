@@ -8,8 +8,11 @@ const CLUSTER_HEADER = "quillmark-cluster";
 const REFUSAL_TRAILER = "quillmark-refusal";
 const FRESH_ID_TRAILER = "quillmark-fresh-id-bin";
 const INDIRECT_TRAILER = "quillmark-indirect";
-/** A node that finds this among a connection's HTTP/2 settings knows that no proxy is between. */
-const DIRECT_MARK = 71_011;
+/**
+ * A node that finds this among a connection's HTTP/2 settings knows that no proxy is between. The
+ * window is the only setting that grpc-js lets us choose, and it never grows, so it is the wide mark.
+ */
+const DIRECT_MARK = 7_101_100;
 /** The refusals after which a copy has had no effect. */
 const REASONS = ["BUSY", "EXPIRED", "NOT_LEADER", "INVALID", "DENIED", "TOO_OLD"] as const;
 
@@ -36,6 +39,17 @@ export interface Refusal {
   freshId?: Buffer;
   /** A proxy may have made another copy, which may have run. */
   isIndirect?: boolean;
+}
+
+/** How a stream has ended early. */
+export class StreamFailure extends Error {
+  constructor(
+    readonly code: grpc.status,
+    message: string,
+    readonly isFromStranger = false,
+  ) {
+    super(message);
+  }
 }
 
 export class Node {
@@ -88,6 +102,41 @@ export class Node {
     const path = `/quillmark.v1.${method}`;
     const call = this.#client.makeUnaryRequest(path, same, same, request, headers, finish);
     return () => call.cancel();
+  }
+
+  /** The messages of a call. It fails as `DEADLINE_EXCEEDED` if one is awaited for over `silenceMs`. */
+  async *stream(
+    method: string,
+    cluster: string,
+    request: Buffer,
+    silenceMs: number,
+  ): AsyncGenerator<Buffer> {
+    const [path, headers] = [`/quillmark.v1.${method}`, new grpc.Metadata()];
+    headers.set(CLUSTER_HEADER, cluster);
+    const call = this.#client.makeServerStreamRequest(path, same, same, request, headers);
+    // Cancelling it is reported as an error too, once nobody reads it.
+    call.on("error", () => {});
+    let isSilent = false;
+    const watch = () =>
+      setTimeout(() => {
+        isSilent = true;
+        call.cancel();
+      }, silenceMs);
+    let watchdog = watch();
+    try {
+      for await (const message of call) {
+        clearTimeout(watchdog);
+        yield message;
+        watchdog = watch();
+      }
+    } catch (error) {
+      if (isSilent) throw new StreamFailure(grpc.status.DEADLINE_EXCEEDED, "the node fell silent");
+      const { code, details, metadata } = error as grpc.ServiceError;
+      throw new StreamFailure(code, details, metadata?.get(CLUSTER_HEADER).length > 0);
+    } finally {
+      clearTimeout(watchdog);
+      call.cancel();
+    }
   }
 
   close(): void {

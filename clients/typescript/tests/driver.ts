@@ -87,6 +87,15 @@ const calls: Record<string, (...given: Json[]) => Promise<unknown>> = {
     const { time, sums } = await client.sum({ prefix, key, at: number(at) ?? undefined });
     return [time, sums.map((it) => [it.currency, it.sum, it.accounts])];
   },
+  now: () => client.now(),
+  accounts: () => collect(client.accounts()),
+  async follow(start, through, place, count) {
+    const from = Array.isArray(start) ? data(start) : BigInt(start);
+    const part = { through: BigInt(through), share: [place, count] as const };
+    const batches = await collect(client.follow(from, part));
+    const names = batches.flatMap((batch) => batch.changes.map((it) => it.account));
+    return [names, [...(batches.at(-1)?.cursor ?? [])]];
+  },
   open_account: (account, currency, floor) =>
     client.openAccount(account, currency, { floor: number(floor) }),
   set_state: (account, state) => client.setRules(account, { state }),

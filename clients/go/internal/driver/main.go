@@ -90,6 +90,13 @@ func obey(ctx context.Context, name any, it list) (_ any, err error) {
 		found, err := client.Sum(ctx, quillmark.SumOf{Prefix: data(it[0]), Key: data(it[1]), At: quillmark.Time(number(it[2]))})
 		one := func(it quillmark.CurrencySum) any { return list{it.Currency, it.Sum.String(), it.Accounts} }
 		return list{fmt.Sprint(found.Time), each(found.Currencies, one)}, err
+	case "now":
+		now, err := client.Now(ctx)
+		return fmt.Sprint(now), err
+	case "accounts":
+		return collect(client.Accounts(ctx), plain)
+	case "follow":
+		return follow(ctx, it)
 	case "open_account":
 		return nil, client.OpenAccount(ctx, data(it[0]), data(it[1]), floor(it[2]))
 	case "set_state":
@@ -113,6 +120,22 @@ func obey(ctx context.Context, name any, it list) (_ any, err error) {
 		period := quillmark.Period{After: after, Through: through, Reverse: it[3].(bool)}
 		return collect(client.Statement(ctx, data(it[0]), period), change)
 	}
+}
+
+func follow(ctx context.Context, it list) (_ any, failure error) {
+	feed := quillmark.Feed{Through: quillmark.Time(number(it[1])), Share: uint64(it[2].(float64)), Shares: uint64(it[3].(float64))}
+	if _, isTime := it[0].(string); isTime {
+		feed.After = quillmark.Time(number(it[0]))
+	} else {
+		feed.Cursor = []byte(data(it[0]))
+	}
+	names, cursor := list{}, []byte{}
+	client.Follow(ctx, feed)(func(batch quillmark.Batch, err error) bool {
+		names = append(names, each(batch.Changes, func(it quillmark.Change) any { return plain(it.Account) })...)
+		cursor, failure = batch.Cursor, err
+		return true
+	})
+	return list{names, each(cursor, func(it byte) int { return int(it) })}, failure
 }
 
 func transfer(it list, more map[string]any) quillmark.Transfer {

@@ -1,11 +1,15 @@
 //! An account's history, and its past values.
 
-use crate::{Client, Error};
+use crate::{Client, Error, client::MAX_REQUEST_TIMEOUT};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use quillmark_proto::{Change, Statement, StatementResult, op::Kind};
+use std::time::Duration;
+use tokio::time::timeout;
 
 const PAGE_CHANGES: u32 = 1000;
+/// How long the ledger's time is asked for, to see whether a statement is worth waiting for.
+const PRESENT_PATIENCE: Duration = Duration::from_secs(1);
 /// Before every write. On the wire, 0 would leave the choice of a time to the node.
 const EARLIEST: u64 = 1;
 
@@ -51,10 +55,25 @@ impl Client {
         wanted: Statement,
     ) -> Result<StatementResult, Error> {
         let latest = wanted.after.max(wanted.through);
+        if self.is_too_early_for(latest).await {
+            return Err(Error::NotYet);
+        }
         match self.execute_one(account, Kind::Statement(wanted).into()).await {
             Err(Error::Busy) if latest / 1000 > self.options.clock.0() => Err(Error::NotYet),
             result => result?.statement.map(|page| *page).ok_or(Error::Unavailable),
         }
+    }
+
+    /// Whether `time` will not have come by the end of a call. This machine's clock may be behind the
+    /// ledger's time, so only that can confirm it.
+    async fn is_too_early_for(&self, time: u64) -> bool {
+        let allowed = self.options.timeout.min(MAX_REQUEST_TIMEOUT);
+        let due = time.saturating_sub(allowed.as_nanos() as u64);
+        if due / 1000 <= self.options.clock.0() {
+            return false;
+        }
+        let present = timeout(PRESENT_PATIENCE.min(allowed / 4), self.now()).await;
+        matches!(present, Ok(Ok(present)) if due > present.time)
     }
 
     /// What `key` held at a ledger `time`. Any accounts that are read at one time show one cut.

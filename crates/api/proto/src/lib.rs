@@ -20,7 +20,7 @@ mod text;
 pub use cluster_name::{CLUSTER_HEADER, ClusterName, NODE_HEADER, NamedChannel};
 pub use credentials::{Credentials, Verifier, endpoint};
 pub use generated::*;
-pub use refusals::{DIRECT_MARK, INDIRECT_TRAILER, REFUSAL_TRAILER};
+pub use refusals::{DIRECT_MARK, INDIRECT_TRAILER, REFUSAL_TRAILER, WIDE_DIRECT_MARK};
 pub use requests::step_class;
 pub use shared_bytes::shared_copy;
 pub use text::shown;

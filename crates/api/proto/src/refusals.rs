@@ -11,6 +11,8 @@ pub const INDIRECT_TRAILER: &str = "quillmark-indirect";
 
 /// The value of an HTTP/2 setting by which a caller is spared [`Refusal::indirect`].
 pub const DIRECT_MARK: u32 = 71_011;
+/// The same, for a library whose only setting that can be chosen is its window.
+pub const WIDE_DIRECT_MARK: u32 = 100 * DIRECT_MARK;
 
 /// The trailer for [`Refusal::fresh_id`].
 const FRESH_ID_TRAILER: &str = "quillmark-fresh-id-bin";

@@ -12,6 +12,7 @@ mod retries;
 mod rules;
 mod rust;
 mod split_pages;
+mod whole_ledger;
 
 use crate::harness::{Cluster, TIMEOUT};
 use driver::{Driver, Language};

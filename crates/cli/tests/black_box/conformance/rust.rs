@@ -4,8 +4,13 @@ use super::driver::{Failure, Outcome};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use quillmark_client::{Change, Client, Error, Leg, Op, Options, Paid, Period, Transfer};
-use quillmark_proto::{AccountState, Entry, KeyChange, OpResult, SetRules, SumRequest};
+use quillmark_client::{
+    Change, Client, Error, FeedError, Leg, Op, Options, Paid, Period, Transfer,
+};
+use quillmark_proto::{
+    AccountState, Entry, FollowRequest, KeyChange, OpResult, SetRules, SumRequest,
+    follow_request::Start,
+};
 use quillmark_tls::{Identity, Role};
 use serde_json::{Value, json};
 use std::{path::Path, str::FromStr, time::Duration};
@@ -116,6 +121,7 @@ async fn run(client: &Client, name: &str, it: &[Value], shown: usize) -> Result<
                 }
             }
         }
+        "follow" => follow(client, it).await?,
         "scan" => scan(client, it).await?.iter().take(shown).map(entry).collect(),
         _ => {
             let period =
@@ -124,6 +130,33 @@ async fn run(client: &Client, name: &str, it: &[Value], shown: usize) -> Result<
             changes.iter().take(shown).map(change).collect()
         }
     })
+}
+
+async fn follow(client: &Client, it: &[Value]) -> Result<Value, Error> {
+    let start = if it[0].is_string() {
+        Start::After(number(&it[0]).unwrap())
+    } else {
+        Start::Cursor(data(&it[0]))
+    };
+    let [share, shares] = [2, 3].map(|place| u128::from(it[place].as_u64().unwrap()));
+    let place = (share + shares - 1) % shares;
+    let [first, end] = [place, place + 1].map(|it| (it << 64).div_ceil(shares));
+    let mut feed = client.follow(FollowRequest {
+        start: Some(start),
+        first_hash: first as u64,
+        last_hash: Some((end - 1) as u64),
+        through: number(&it[1]).unwrap(),
+    });
+    let failed = |error| match error {
+        FeedError::Invalid(why) => Error::Invalid(why),
+        other => panic!("{other}"),
+    };
+    let (mut names, mut cursor) = (Vec::new(), Vec::new());
+    while let Some(batch) = feed.next().await.map_err(failed)? {
+        names.extend(batch.changes.iter().map(|it| plain(&it.account)));
+        cursor = batch.cursor.to_vec();
+    }
+    Ok(json!([names, cursor]))
 }
 
 async fn scan(client: &Client, it: &[Value]) -> Result<Vec<Entry>, Error> {

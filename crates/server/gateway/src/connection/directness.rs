@@ -4,7 +4,7 @@
 //! passes bytes on, such as a forwarded port, keeps the mark, and cannot repeat a call either.
 
 use axum::http::{HeaderMap, HeaderValue};
-use quillmark_proto::{DIRECT_MARK, INDIRECT_TRAILER, REFUSAL_TRAILER, Refusal};
+use quillmark_proto::{DIRECT_MARK, INDIRECT_TRAILER, REFUSAL_TRAILER, Refusal, WIDE_DIRECT_MARK};
 use tonic::Status;
 
 const SETTINGS: u8 = 4;
@@ -26,7 +26,8 @@ impl Opening {
         self.0.extend(bytes.iter().take(room));
         let [0, 0, length, SETTINGS, _, _, _, _, _, rest @ ..] = &self.0[..] else { return false };
         let settings = &rest[..rest.len().min((*length).into())];
-        settings.chunks_exact(SETTING_BYTES).any(|it| it[2..] == DIRECT_MARK.to_be_bytes())
+        let marks = [DIRECT_MARK, WIDE_DIRECT_MARK].map(u32::to_be_bytes);
+        settings.chunks_exact(SETTING_BYTES).any(|it| marks.iter().any(|mark| it[2..] == *mark))
     }
 }
 
