@@ -62,6 +62,11 @@ impl Target {
         self.tls.clone().or_else(|| inherited_path(TLS_VARIABLE))
     }
 
+    /// Whether its certificate is limited to a prefix of account names.
+    pub(crate) fn is_tenant(&self) -> Result<bool> {
+        self.tls().map_or(Ok(false), |directory| Ok(identity(&directory)?.is_tenant()))
+    }
+
     /// The addresses to try first.
     pub(crate) fn seeds(&self) -> Result<Vec<String>> {
         if !self.address.is_empty() {
@@ -223,12 +228,16 @@ pub(crate) fn inherited_path(variable: &str) -> Option<PathBuf> {
 }
 
 /// The admin's certificate if `directory` has it, or else the client's.
-pub(crate) fn credentials(directory: &Path) -> Result<Credentials> {
+fn identity(directory: &Path) -> Result<Identity> {
     let identity = match Identity::load(directory, Role::Admin) {
         Err(quillmark_tls::Error::File { .. }) => Identity::load(directory, Role::Client),
         admin => admin,
     };
-    Ok(identity?.credentials())
+    Ok(identity?)
+}
+
+pub(crate) fn credentials(directory: &Path) -> Result<Credentials> {
+    Ok(identity(directory)?.credentials())
 }
 
 /// An answer that asking again, or asking another node, would not change.

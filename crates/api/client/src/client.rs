@@ -178,7 +178,18 @@ impl Client {
         page_token: impl Into<Bytes>,
         limit: u32,
     ) -> Result<ListAccountsReply, Error> {
-        let request = ListAccountsRequest { page_token: page_token.into(), limit };
+        self.list_accounts_with_prefix(Bytes::new(), page_token, limit).await
+    }
+
+    /// The same, for the accounts whose names begin with `prefix`.
+    pub async fn list_accounts_with_prefix(
+        &self,
+        prefix: impl Into<Bytes>,
+        page_token: impl Into<Bytes>,
+        limit: u32,
+    ) -> Result<ListAccountsReply, Error> {
+        let request =
+            ListAccountsRequest { page_token: page_token.into(), limit, prefix: prefix.into() };
         let list = |node: NodeConnection| {
             let request = request.clone();
             async move { node.accounts().list(request).await }

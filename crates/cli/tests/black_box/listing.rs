@@ -51,7 +51,9 @@ async fn a_listing_whose_pages_are_all_late_still_has_every_account_once() {
     for limit in [10, 100].into_iter().cycle() {
         let Some(start) = next else { break };
         let page;
-        (page, next) = list_accounts_until(&reader, start, limit, Instant::now()).await.unwrap();
+        (page, next) = list_accounts_until(&reader, &<_>::default(), start, limit, Instant::now())
+            .await
+            .unwrap();
         assert!(next.is_none_or(|next| next > start), "{next:?} follows {start}");
         listed.extend(page);
     }

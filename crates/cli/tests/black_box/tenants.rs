@@ -69,7 +69,7 @@ async fn a_tenant_is_refused_every_call_that_names_anothers_account() {
 async fn what_covers_the_whole_ledger_shows_a_tenant_only_its_own() {
     let tenants = Tenants::start().await;
     let now = tenants.0.client.now().await.unwrap().time;
-    for line in ["export".into(), format!("changes --through {now}")] {
+    for line in ["export".into(), "accounts".into(), format!("changes --through {now}")] {
         let printed = tenants.shell("acme", &line).await.succeeds();
         assert!(printed.contains("acme/shop") && printed.contains("acme/bank"), "{printed}");
         assert!(!printed.contains("acme2"), "{printed}");

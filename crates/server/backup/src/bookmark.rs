@@ -92,7 +92,7 @@ pub(crate) async fn other_account(reader: &Reader, pages: u32) -> Result<Option<
     let mut next = Some(0);
     for _ in 0..pages {
         let Some(first_hash) = next else { break };
-        let names = page(reader, first_hash, 1, Instant::now() + PAGE_TIME).await?;
+        let names = page(reader, &Bytes::new(), first_hash, 1, Instant::now() + PAGE_TIME).await?;
         next = names.horizon;
         if let Some((_, account)) = names.found.into_iter().find(|it| it.1 != ACCOUNT) {
             return Ok(Some(account));

@@ -36,24 +36,27 @@ const COMPARISONS: u32 = 8;
 /// A page ends after about this long, even if it has found nothing.
 pub(crate) const PAGE_TIME: Duration = Duration::from_millis(500);
 
-/// Up to `limit` accounts from `first_hash` on, and the hash that the next page starts at.
-/// Accounts of equal hash share a page, even beyond the limit.
+/// Up to `limit` accounts with a `prefix` from `first_hash` on, and the hash that the next page starts at.
+/// Accounts of equal hash share a page, even beyond the limit. No other account's hash ends a page.
 pub async fn list_accounts(
     reader: &Reader,
+    prefix: &Bytes,
     first_hash: u64,
     limit: usize,
 ) -> Result<(Vec<Bytes>, Option<u64>)> {
-    list_accounts_until(reader, first_hash, limit, Instant::now() + PAGE_TIME).await
+    list_accounts_until(reader, prefix, first_hash, limit, Instant::now() + PAGE_TIME).await
 }
 
 /// Like [`list_accounts`], for a page whose time is up at `end`.
 pub async fn list_accounts_until(
     reader: &Reader,
+    prefix: &Bytes,
     first_hash: u64,
     limit: usize,
     end: Instant,
 ) -> Result<(Vec<Bytes>, Option<u64>)> {
-    let Names { found, horizon, abandoned, .. } = page(reader, first_hash, limit, end).await?;
+    let Names { found, horizon, abandoned, .. } =
+        page(reader, prefix, first_hash, limit, end).await?;
     if let Some(group) = abandoned.first() {
         bail!("no copy of group {group} could be proved, so its accounts are not known");
     }
@@ -92,12 +95,17 @@ impl Names {
 
 pub(crate) async fn page(
     reader: &Reader,
+    prefix: &Bytes,
     first_hash: u64,
     limit: usize,
     end: Instant,
 ) -> Result<Names> {
     let now = tokio::time::timeout(TIME_PATIENCE, reader.client.now()).await;
-    let cut = now.ok().and_then(Result::ok).map(|it| Cut { time: it.time, ..Cut::default() });
+    let cut = now.ok().and_then(Result::ok).map(|it| Cut {
+        time: it.time,
+        account_prefix: prefix.clone(),
+        ..Cut::default()
+    });
     let (mut page, first) = (Names::default(), reader.group_at(first_hash));
     let mut next = first;
     // A page that is late still takes so many. With none, the next would start at the beginning of this one's first group, and repeat accounts.
@@ -122,7 +130,7 @@ pub(crate) async fn page(
         page.keep_first(limit);
         skipped
             .retain(|&it| it < next && page.horizon.is_none_or(|end| it <= reader.group_at(end)));
-        let lister = Lister { reader, first_hash, limit: wanted };
+        let lister = Lister { reader, prefix, first_hash, limit: wanted };
         let mut more = lister.compare(&reader.barriers(skipped).await?).await?;
         page.found.append(&mut more.found);
         page.abandoned.append(&mut more.abandoned);
@@ -144,6 +152,7 @@ fn batch_size(done: u64, found: usize, wanted: usize) -> u64 {
 
 struct Lister<'a> {
     reader: &'a Reader,
+    prefix: &'a [u8],
     first_hash: u64,
     limit: usize,
 }
@@ -197,6 +206,7 @@ impl Lister<'_> {
                 Step::Block(block) => {
                     let (group, node) = walk.source().expect("it is under way");
                     let names = block::decode(&block.data)?.into_iter();
+                    let names = names.filter(|it| it.account.starts_with(self.prefix));
                     let names = names.map(|it| (account_hash(&it.account), it.account));
                     // A damaged name may have any hash, and must not move the horizon past a group.
                     under_way.found.extend(names.filter(|it| self.reader.group_at(it.0) == group));

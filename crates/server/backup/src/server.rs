@@ -266,14 +266,14 @@ impl Server {
     pub async fn list_accounts(
         &self,
         source: Arc<impl Source>,
-        ListAccountsRequest { page_token, limit }: ListAccountsRequest,
+        ListAccountsRequest { page_token, limit, prefix }: ListAccountsRequest,
     ) -> Result<ListAccountsReply, Status> {
         let token = PageToken::decode(&page_token);
         let token = token.ok_or_else(|| Status::invalid_argument("that is not a page token"))?;
         let limit = if limit == 0 { DEFAULT_PAGE_ACCOUNTS } else { limit.min(MAX_PAGE_ACCOUNTS) };
         let hash = token.hash;
         let list = move |reader: Arc<Reader>| async move {
-            list_accounts(&reader, hash, limit as usize).await
+            list_accounts(&reader, &prefix, hash, limit as usize).await
         };
         let (accounts, next) = self.with_reader(source, list).await?;
         Ok(token.page(accounts, next, MAX_PAGE_ACCOUNTS as usize))

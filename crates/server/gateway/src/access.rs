@@ -19,11 +19,10 @@ impl Access {
     pub(crate) fn of(method: &str) -> Option<Access> {
         Some(match method {
             "Ledger/Execute" | "Ledger/Pipeline" | "Cluster/GetMap" | "Cluster/GetStatus"
-            | "Accounts/Sum" | "Archive/ReadGroups" | "Changes/Now" | "Changes/Follow" => {
-                Access::Tenant
-            }
+            | "Accounts/Sum" | "Archive/ReadGroups" | "Accounts/List" | "Changes/Now"
+            | "Changes/Follow" => Access::Tenant,
             "Admin/Inspect" | "Admin/GetCensus" | "Admin/GetHealth" | "Admin/GetFigures"
-            | "Admin/ListSlow" | "Admin/GetRetention" | "Accounts/List" => Access::Client,
+            | "Admin/ListSlow" | "Admin/GetRetention" => Access::Client,
             "Cluster/Move"
             | "Admin/NoteBackup"
             | "Admin/Init"

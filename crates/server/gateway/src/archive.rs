@@ -64,7 +64,9 @@ impl<B: Backend> Accounts for AdminService<B> {
         &self,
         call: Request<ListAccountsRequest>,
     ) -> Result<Response<ListAccountsReply>, Status> {
-        let listing = self.backend.list_accounts(call.get_ref().clone());
+        let mut request = call.get_ref().clone();
+        Caller::of(&call).confine(&mut request.prefix)?;
+        let listing = self.backend.list_accounts(request);
         let listed = self.group_reads.list(Caller::of(&call), listing).await;
         listed.ok_or_else(|| self.too_many_reads())?.map(Response::new)
     }

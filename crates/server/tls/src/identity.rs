@@ -54,6 +54,7 @@ struct Files {
     tonic: ClientTlsConfig,
     verifier: Arc<WebPkiServerVerifier>,
     expiries: [(&'static str, u64); 2],
+    is_tenant: bool,
     trust: Trust,
 }
 
@@ -103,6 +104,11 @@ impl Identity {
     /// The role that it proves.
     pub fn role(&self) -> Role {
         self.role
+    }
+
+    /// Whether its certificate is limited to a [`Prefix`](crate::Prefix).
+    pub fn is_tenant(&self) -> bool {
+        self.files.borrow().is_tenant
     }
 
     /// When its `own` certificate and the first `authority`'s run out, in Unix seconds.
@@ -182,6 +188,8 @@ impl Files {
             return Err(Error::WrongRole { path, role });
         }
 
+        let is_tenant = Holder::of(&chain).is_some_and(|it| it.prefix.is_some());
+
         let mut roots = RootCertStore::empty();
         authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let roots = Arc::new(roots);
@@ -216,7 +224,17 @@ impl Files {
         http_server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         let (server, http_server, client) = (server.into(), http_server.into(), client.into());
         let trust = Trust::new(authorities, of_clients, read_revoked(&directory.join(REVOKED))?);
-        Ok(Files { generation, server, http_server, client, tonic, verifier, expiries, trust })
+        Ok(Files {
+            generation,
+            server,
+            http_server,
+            client,
+            tonic,
+            verifier,
+            expiries,
+            is_tenant,
+            trust,
+        })
     }
 }
 

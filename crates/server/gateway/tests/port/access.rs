@@ -20,12 +20,12 @@ const METHODS: [(&str, &str); 4] = [
     (
         "tenant",
         "Ledger/Execute Ledger/Pipeline Cluster/GetMap Cluster/GetStatus \
-         Accounts/Sum Changes/Now Changes/Follow",
+         Accounts/Sum Accounts/List Changes/Now Changes/Follow",
     ),
     (
         "reader",
         "Admin/Inspect Admin/GetCensus Admin/GetHealth Admin/GetFigures Admin/ListSlow \
-         Admin/GetRetention Accounts/List Archive/ReadGroups",
+         Admin/GetRetention Archive/ReadGroups",
     ),
     (
         "admin",
@@ -125,6 +125,8 @@ async fn some_fields_need_a_greater_role_than_their_methods() {
         let cut = Some(Cut { account_prefix: prefix.into(), ..<_>::default() });
         let read = ReadGroupsRequest { cut, ..<_>::default() };
         assert_eq!(least_role(callers, "Archive/ReadGroups", read).await, role);
+        let list = ListAccountsRequest { prefix: prefix.into(), ..<_>::default() };
+        assert_eq!(least_role(callers, "Accounts/List", list).await, role);
     }
     let propose = MendRequest { step: mend_request::Step::Propose.into(), ..<_>::default() };
     assert_eq!(least_role(callers, "Admin/Mend", propose).await, "node");

@@ -189,7 +189,7 @@ async fn a_client_that_reads_groups_gives_way_to_a_backup() {
 async fn a_caller_that_has_every_listing_gives_one_up() {
     let port = Port::open().await;
     let list = async |channel, page_token: &'static str| {
-        let request = ListAccountsRequest { page_token: page_token.into(), limit: 0 };
+        let request = ListAccountsRequest { page_token: page_token.into(), ..<_>::default() };
         accounts_client::AccountsClient::new(channel).list(request).await
     };
     let greedy = port.channel();
