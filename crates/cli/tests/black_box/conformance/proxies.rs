@@ -13,7 +13,8 @@ use http_body_util::{BodyExt, Full};
 use prost::Message;
 use quillmark_client::Op;
 use quillmark_proto::{
-    ClusterMap, DIRECT_MARK, Refusal, ledger_client::LedgerClient, refusal::Reason, unix_micros,
+    ClusterMap, DIRECT_MARK, Refusal, WIDE_DIRECT_MARK, ledger_client::LedgerClient,
+    refusal::Reason, unix_micros,
 };
 use serde_json::json;
 use std::{convert::Infallible, time::Duration};
@@ -217,7 +218,8 @@ async fn every_client_marks_its_connections() {
             settings = read_settings => settings,
             outcome = it.connect(&address, TIMEOUT, None) => panic!("{it}: {outcome:?}"),
         };
-        assert!(settings.chunks(6).any(|it| it[2..] == DIRECT_MARK.to_be_bytes()), "{it}");
+        let mark = if it.to_string() == "TypeScript" { WIDE_DIRECT_MARK } else { DIRECT_MARK };
+        assert!(settings.chunks(6).any(|it| it[2..] == mark.to_be_bytes()), "{it}");
     }))
     .await;
 }
