@@ -1,6 +1,6 @@
 //! The wiring's I/O, done with real clocks, queues, sockets and files.
 
-use super::{Awaited, Waiter};
+use super::{Awaited, Waiter, output};
 use crate::{
     Node, manager,
     snapshots::{self, Order},
@@ -142,8 +142,7 @@ impl Io for Node {
             };
             (envelope, urgency, lane)
         };
-        let lanes = self.transport.queue(messages.into_iter().map(with_lane));
-        lanes.for_each(|lane| self.lanes.port(lane).ring_for_output());
+        output::note_queued(self, self.transport.queue(messages.into_iter().map(with_lane)));
     }
 
     fn boot(&self) -> BootId {

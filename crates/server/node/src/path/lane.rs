@@ -4,7 +4,7 @@
 //! links, and serves the calm alone. A quiet write meets no other thread on its way through a node, except
 //! the one that syncs it.
 
-use super::{Worker, beat::Beat, cores::Escape, synced::Announcer};
+use super::{Worker, beat::Beat, cores::Escape, synced::announce};
 use crate::Node;
 use quillmark_gateway::run_ready_connections;
 use quillmark_priority::Priority;
@@ -21,8 +21,7 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
     Priority::Prompt.adopt();
     let (node, index) = (&*node, lane.adopt_thread());
     let port = node.lanes.port(index);
-    let (mut beat, mut escape, mut announcer) =
-        (Beat::default(), Escape::default(), Announcer::default());
+    let (mut beat, mut escape) = (Beat::default(), Escape::default());
     let (recorder, mut meter, mut due) = (node.recorder(), Meter::new(Stage::Lane), Instant::now());
     loop {
         // Has the runtime look for sockets that are ready, and run their tasks. That is a round's only such look.
@@ -36,9 +35,9 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
             meter.note_waking(recorder, idle_since..began);
             run_ready_connections().await;
         }
-        announcer.announce(node, port);
+        announce(node, port);
         lane.run_batch();
-        announcer.announce(node, port);
+        announce(node, port);
         flush(node, index);
         run_ready_connections().await;
 

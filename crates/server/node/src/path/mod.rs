@@ -14,6 +14,7 @@ mod io;
 pub(crate) mod lane;
 mod lanes;
 mod mailboxes;
+mod output;
 mod peers;
 mod port;
 mod priority;

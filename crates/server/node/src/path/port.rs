@@ -1,5 +1,6 @@
 //! How other threads call a lane.
 
+use super::synced::Announcer;
 use parking_lot::Mutex;
 use quillmark_runtime::AfterSync;
 use std::{
@@ -21,6 +22,8 @@ pub(crate) struct Port {
     /// Its groups' jobs that are durable, in the order written.
     synced: Mutex<Vec<AfterSync>>,
     has_synced: AtomicBool,
+    /// Held by whoever announces those, so that they keep their order. Nobody waits for it.
+    pub(super) announcer: Mutex<Announcer>,
     /// The sum of the squares of its recent rounds' lengths, in microseconds.
     pub(super) squared_rounds: AtomicU64,
 }
@@ -54,7 +57,11 @@ impl Port {
     }
 
     pub(super) fn has_news(&self) -> bool {
-        self.has_output.load(Acquire) || self.has_synced.load(Acquire)
+        self.has_output.load(Acquire) || self.has_synced()
+    }
+
+    pub(super) fn has_synced(&self) -> bool {
+        self.has_synced.load(Acquire)
     }
 
     /// Whether there is output, which the caller must then flush.
@@ -64,10 +71,8 @@ impl Port {
 
     /// Swaps the jobs that are durable into `empty`.
     pub(super) fn take_synced(&self, empty: &mut Vec<AfterSync>) {
-        if self.has_synced.load(Acquire) {
-            let mut synced = self.synced.lock();
-            self.has_synced.store(false, Release);
-            mem::swap(&mut *synced, empty);
-        }
+        let mut synced = self.synced.lock();
+        self.has_synced.store(false, Release);
+        mem::swap(&mut *synced, empty);
     }
 }
