@@ -80,9 +80,13 @@ impl Buffer {
         self.bytes() < self.max_bytes / 16 * 15
     }
 
-    /// Whether the flush under way can take its time.
-    pub(super) fn has_slack(&self) -> bool {
-        self.bytes() < self.flush_bytes() / 8 * 9
+    /// How much of their room the writes since the last freeze have filled. The flush should end before
+    /// they have it all, which is before the next is due, and before large writes would have to wait.
+    pub(super) fn filled_part(&self) -> f64 {
+        let new = self.bytes[turn(self.freezes.load(Relaxed))].load(Relaxed);
+        let frozen = self.bytes().saturating_sub(new);
+        let room = (self.max_bytes / 16 * 11).saturating_sub(frozen).min(self.flush_bytes() / 4 * 3);
+        (new + 1) as f64 / room as f64
     }
 
     pub(super) fn max_bytes(&self) -> usize {

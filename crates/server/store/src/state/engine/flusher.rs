@@ -1,6 +1,6 @@
 //! Moves the buffer's writes into RocksDB, as seldom as memory and those who wait allow.
 
-use super::{Engine, vouching::stamp};
+use super::{Engine, progress::Progress, vouching::stamp};
 use crate::{
     error::OrFatal,
     signal::{self, Signal},
@@ -25,7 +25,7 @@ use std::{
 
 const FLUSH: &str = "flush the state store";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The pace of a flush while the buffer has slack. A burst would hold up the log's syncs.
+/// The pace of a flush while it is ahead of the new writes.
 const BYTES_PER_SECOND: f64 = 64e6;
 const SLICE_KEYS: usize = 1024;
 const MAX_PAUSE: Duration = Duration::from_millis(10);
@@ -171,15 +171,18 @@ impl Engine {
         self.flusher.logged_bytes.store(0, Relaxed);
         let frozen = buffer.freeze();
         let stamp = stamp(self.synced());
-        let write = |share| self.write_share(share, (&stamp_key, &stamp));
+        let write = |share, progress: &mut _| self.write_share(share, progress, (&stamp_key, &stamp));
         let [meta, garbage, entries, numbers, outcomes, past] = frozen.shares();
         // At the peak rate one thread could not keep up. Entries and history are each about a third of the work.
         let files = thread::scope(|scope| {
             let helpers = [entries, past].map(|share| {
                 let helper = thread::Builder::new().name("flusher".into());
-                helper.spawn_scoped(scope, move || write(share)).or_fatal(FLUSH)
+                let mut progress = Progress::of(share.bytes());
+                helper.spawn_scoped(scope, move || write(share, &mut progress)).or_fatal(FLUSH)
             });
-            let [meta, garbage, numbers, outcomes] = [meta, garbage, numbers, outcomes].map(write);
+            let own = [meta, garbage, numbers, outcomes];
+            let mut progress = Progress::of(own.iter().map(Share::bytes).sum());
+            let [meta, garbage, numbers, outcomes] = own.map(|share| write(share, &mut progress));
             let [entries, past] =
                 helpers.map(|it| it.join().expect("files are written, or the node stops"));
             [meta, garbage, entries, numbers, outcomes, past].concat()
@@ -195,7 +198,7 @@ impl Engine {
     }
 
     /// Returns the files, which are synced.
-    fn write_share(&self, share: Share<'_>, (stamp_key, stamp): (&[u8], &[u8])) -> Vec<PathBuf> {
+    fn write_share(&self, share: Share<'_>, progress: &mut Progress, (stamp_key, stamp): (&[u8], &[u8])) -> Vec<PathBuf> {
         let options = match share.table {
             Table::History => &self.tables.history_options,
             _ => &self.tables.flush_options,
@@ -203,8 +206,10 @@ impl Engine {
         let mut ingestion = Ingestion::new(&self.tables, options, FLUSH);
         let mut balances =
             (share.table == Table::Numbers).then(|| self.tables.caches.balances.updates());
-        ingestion.add_run((Writer::Flush, share.table), share.bytes(), |ingestion| {
-            self.drain_at_pace(share, |key, value| {
+        let bytes = share.bytes();
+        progress.begin_table(bytes);
+        ingestion.add_run((Writer::Flush, share.table), bytes, |ingestion| {
+            self.drain_at_pace(share, progress, |key, value| {
                 balances.iter_mut().for_each(|balances| balances.set(key, value));
                 if key[0] == Table::History as u8 && Cutoffs::is_cutoff(&key[COPY_PREFIX_BYTES..]) {
                     self.flusher.has_cutoff.store(true, Relaxed);
@@ -215,7 +220,7 @@ impl Engine {
         ingestion.into_files()
     }
 
-    fn drain_at_pace(&self, share: Share<'_>, mut add: impl FnMut(&[u8], Option<&[u8]>)) {
+    fn drain_at_pace(&self, share: Share<'_>, progress: &mut Progress, mut add: impl FnMut(&[u8], Option<&[u8]>)) {
         let (buffer, table) = (&self.buffer, share.table as u8);
         let (mut began, mut keys, mut bytes) = (Instant::now(), 0, 0);
         let writers = &self.flusher.writers;
@@ -226,7 +231,8 @@ impl Engine {
             if keys == SLICE_KEYS {
                 self.tables.compaction.note_flushed(table, bytes);
                 buffer.limit_spare_memory();
-                if buffer.has_slack() {
+                progress.advance(bytes);
+                if progress.is_ahead_of(buffer.filled_part()) {
                     let due = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
                     let due = due.min(MAX_PAUSE) * writers.load(Relaxed);
                     thread::sleep(due.saturating_sub(began.elapsed()));

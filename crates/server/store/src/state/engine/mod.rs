@@ -1,6 +1,7 @@
 //! An ordered map of encoded keys: the write buffer on top of the tables.
 
 pub(crate) mod flusher;
+mod progress;
 pub(crate) mod reads;
 pub(crate) mod snapshot;
 pub(crate) mod vouching;
