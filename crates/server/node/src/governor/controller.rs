@@ -22,6 +22,11 @@ const EXCUSED_SHARE: f64 = 0.55;
 /// These settle where one reading in four is slow.
 const STEP_UP: f64 = 0.04;
 const STEP_DOWN: f64 = 3.0 * STEP_UP;
+/// A p99 this far above what is tolerated is no noise. Each such reading in a row doubles the step down.
+const FAR_OVER: f64 = 1.25;
+const MAX_DOUBLINGS: i32 = 2;
+/// With this part of the target to spare, a hot spot starts at the greatest share.
+const AMPLE_SLACK: f64 = 0.25;
 /// The level may rise so far above the greatest share, so that a lone stall costs nothing.
 const HEADROOM: f64 = 1.0 + STEP_DOWN;
 /// A p99 so far above the target may still keep the promise.
@@ -39,6 +44,8 @@ pub(super) struct Controller {
     /// The greatest share, which is at least a whole one.
     most: f64,
     level: f64,
+    /// Readings in a row that were [far over](FAR_OVER).
+    far_over: i32,
     /// The readings so far, while the calm is being measured.
     measuring: Option<Vec<Duration>>,
     calm: Option<Calm>,
@@ -55,7 +62,7 @@ struct Calm {
 
 impl Controller {
     pub(super) fn new(most: f64) -> Controller {
-        Controller { most, level: most * HEADROOM, measuring: None, calm: None, unloaded: None }
+        Controller { most, level: most * HEADROOM, far_over: 0, measuring: None, calm: None, unloaded: None }
     }
 
     pub(super) fn share(&self) -> f64 {
@@ -68,10 +75,16 @@ impl Controller {
     }
 
     /// Notes that no group is hot, and the usual p99. A share that nobody has used is not known to be
-    /// harmless, so the next hot spot starts at about a whole one, or lower on a host that has lately missed its target.
-    pub(super) fn note_unused(&mut self, usual: Option<Duration>, now: Moment) {
+    /// harmless, so the next hot spot starts at about a whole one. It starts higher as far as the usual p99 leaves
+    /// slack under the `target`, and lower on a host that has lately missed that and still does.
+    pub(super) fn note_unused(&mut self, usual: Option<Duration>, target: Duration, now: Moment) {
         self.unloaded = usual.map(|p99| (p99, now));
-        let first = if self.calm.is_some() { MIN_BACKGROUND_SHARE } else { HEADROOM };
+        let slack = usual.map_or(0.0, |p99| 1.0 - p99.div_duration_f64(target));
+        let first = match slack > 0.0 {
+            true => HEADROOM * (1.0 + (self.most - 1.0) * (slack / AMPLE_SLACK).min(1.0)),
+            false if self.calm.is_some() => MIN_BACKGROUND_SHARE,
+            false => HEADROOM,
+        };
         self.level = self.level.min(first);
     }
 
@@ -108,7 +121,11 @@ impl Controller {
             calm.better_readings = if is_better { calm.better_readings + 1 } else { 0 };
             now - calm.measured_at >= CALM_LIFETIME || calm.better_readings == 2 * CALM_READINGS
         });
-        let step = if p99 > self.tolerated(target) { -STEP_DOWN } else { STEP_UP };
+        let tolerated = self.tolerated(target);
+        let is_far_over = p99 > tolerated.mul_f64(FAR_OVER);
+        let down = STEP_DOWN * 2f64.powi(if is_far_over { self.far_over } else { 0 });
+        self.far_over = if is_far_over { MAX_DOUBLINGS.min(self.far_over + 1) } else { 0 };
+        let step = if p99 > tolerated { -down } else { STEP_UP };
         let step = step * self.share().max(1.0);
         let is_fresh = |calm: &Calm| now - calm.measured_at < MEASURING_INTERVAL;
         if self.level + step < MIN_SHARE && !self.calm.as_ref().is_some_and(is_fresh) {
@@ -122,6 +139,8 @@ impl Controller {
 mod tests {
     use super::*;
     use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    const TARGET: Duration = Duration::from_millis(7);
 
     /// A node whose p99 depends on the share, give or take a fifth, and stalls now and then.
     struct Host {
@@ -149,7 +168,7 @@ mod tests {
                     p99_millis(self.controller.share()) * self.noise.random_range(0.8..1.2) + stall;
                 self.controller.observe(
                     Duration::from_secs_f64(millis / 1e3),
-                    Duration::from_millis(7),
+                    TARGET,
                     self.now,
                 );
                 sum += self.controller.share();
@@ -162,12 +181,40 @@ mod tests {
     fn more_than_a_whole_share_is_had_only_once_it_has_proved_harmless() {
         let share_at = |millis| {
             let mut host = Host { controller: Controller::new(2.0), ..Host::new() };
-            host.controller.note_unused(None, host.now);
+            host.controller.note_unused(None, TARGET, host.now);
             assert_eq!(host.controller.share(), HEADROOM);
             host.run(60, |share| if share > HEADROOM { millis } else { 4.0 })
         };
         assert!(share_at(4.0) > 1.9);
         assert!((1.0..1.3).contains(&share_at(7.5)));
+    }
+
+    #[test]
+    fn a_hot_spot_starts_as_high_as_the_slack_allows_whatever_an_earlier_spell_was_like() {
+        let first_share = |micros| {
+            let mut host = Host { controller: Controller::new(2.0), ..Host::new() };
+            host.run(3, |_| 9.0);
+            assert!(host.controller.calm.is_some());
+            for _ in 0..100 {
+                let usual = Duration::from_micros(micros);
+                host.controller.observe(usual, TARGET, host.now);
+                host.controller.note_unused(Some(usual), TARGET, host.now);
+            }
+            host.controller.share()
+        };
+        assert_eq!(first_share(4_000), 2.0);
+        assert!(first_share(8_000) <= MIN_BACKGROUND_SHARE);
+        assert!((1.2..1.8).contains(&first_share(6_300)));
+    }
+
+    #[test]
+    fn one_stall_costs_next_to_nothing_but_a_slow_spell_takes_the_share_within_half_a_second() {
+        let mut controller = Controller::new(2.0);
+        let shares = [(); 5].map(|()| {
+            controller.observe(2 * TARGET, TARGET, Moment::default());
+            controller.share()
+        });
+        assert!(shares[0] > 1.99 && shares[4] <= MIN_SHARE, "{shares:?}");
     }
 
     #[test]
@@ -194,7 +241,7 @@ mod tests {
     fn where_the_promise_is_only_just_kept_even_a_little_harm_is_too_much() {
         let share_at = |unloaded: f64| {
             let mut host = Host::new();
-            host.controller.note_unused(Some(Duration::from_secs_f64(unloaded / 1e3)), host.now);
+            host.controller.note_unused(Some(Duration::from_secs_f64(unloaded / 1e3)), TARGET, host.now);
             host.run(120, |share| unloaded + share)
         };
         assert!((0.15..0.3).contains(&share_at(8.5)));
@@ -206,7 +253,7 @@ mod tests {
         for (calm, share) in [(3.0, 1.0), (15.0, MIN_BACKGROUND_SHARE)] {
             let mut host = Host::new();
             host.run(8, |_| calm);
-            host.controller.note_unused(None, host.now);
+            host.controller.note_unused(None, TARGET, host.now);
             assert_eq!(host.controller.share(), share);
         }
     }
@@ -214,7 +261,7 @@ mod tests {
     #[test]
     fn harm_that_outlasts_a_pause_is_only_half_excused_on_a_host_that_was_fast() {
         let mut host = Host::new();
-        host.controller.note_unused(Some(Duration::from_millis(4)), host.now);
+        host.controller.note_unused(Some(Duration::from_millis(4)), TARGET, host.now);
         let share = host.run(120, |_| 11.0);
         assert!((0.4..EXCUSED_SHARE).contains(&share), "{share}");
         host.run(200, |_| 11.0);

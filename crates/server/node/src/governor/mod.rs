@@ -90,7 +90,7 @@ impl Governor {
             }
         }
         if !node.budget.has_hot_work(now) {
-            self.controller.note_unused(self.transfers.usual(), now);
+            self.controller.note_unused(self.transfers.usual(), target, now);
         }
         let Shares { hot, moving, copying, merging } = self.shares(node.state.tables().is_behind());
         node.budget.set_hot_share(hot);

@@ -4,7 +4,7 @@
 //! hardly anything to the p99 from before they began. A wave of moves can be over before any harm
 //! has been measured, so they start slowly, as TCP does.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 /// Three nodes that receive at this share still take well over 100 MB/s off a fourth.
 pub(super) const MIN_SHARE: f64 = 0.3;
@@ -12,21 +12,21 @@ pub(super) const MIN_SHARE: f64 = 0.3;
 const STEP_UP: f64 = 0.005;
 const STEP_DOWN: f64 = 3.0 * STEP_UP;
 const TOLERATED_OVER_USUAL: f64 = 1.25;
-/// How fast the usual p99 follows the readings.
-const DRIFT: f64 = 0.02;
+/// The usual p99 is taken from so many readings, which is about three seconds of them.
+const USUAL_READINGS: usize = 32;
 /// Transfers are over once this many readings in a row have seen none.
 const READINGS_OF_REST: u32 = 20;
 
 pub(super) struct Transfers {
     share: f64,
-    /// The p99 that three readings in four are under, while there are no transfers.
-    usual: Option<Duration>,
+    /// The latest readings while there were no transfers.
+    resting: VecDeque<Duration>,
     readings_since_active: u32,
 }
 
 impl Default for Transfers {
     fn default() -> Transfers {
-        Transfers { share: 1.0, usual: None, readings_since_active: READINGS_OF_REST }
+        Transfers { share: 1.0, resting: VecDeque::new(), readings_since_active: READINGS_OF_REST }
     }
 }
 
@@ -41,9 +41,11 @@ impl Transfers {
         self.readings_since_active < READINGS_OF_REST && self.share < 1.0
     }
 
-    /// The usual p99 while there are no transfers.
+    /// The p99 that three readings in four are under, while there are no transfers.
     pub(super) fn usual(&self) -> Option<Duration> {
-        self.usual
+        let mut readings = Vec::from(self.resting.clone());
+        readings.sort_unstable();
+        readings.get(readings.len() * 3 / 4).copied()
     }
 
     /// Takes the p99 of the latest quiet requests, which should be under `target` in any case.
@@ -51,11 +53,11 @@ impl Transfers {
         self.readings_since_active =
             if is_active { 0 } else { READINGS_OF_REST.min(self.readings_since_active + 1) };
         if self.readings_since_active == READINGS_OF_REST {
-            let usual = self.usual.unwrap_or(p99);
-            let drift = if p99 > usual { 3.0 * DRIFT } else { -DRIFT };
-            (self.usual, self.share) = (Some(usual.mul_f64(1.0 + drift)), MIN_SHARE);
+            self.resting.truncate(USUAL_READINGS - 1);
+            self.resting.push_front(p99);
+            self.share = MIN_SHARE;
         } else if is_active {
-            let tolerated = self.usual.map_or(target, |it| it.mul_f64(TOLERATED_OVER_USUAL));
+            let tolerated = self.usual().map_or(target, |it| it.mul_f64(TOLERATED_OVER_USUAL));
             let step = if p99 > tolerated.max(target / 2) { -STEP_DOWN } else { STEP_UP };
             self.share = (self.share + step).clamp(MIN_SHARE, 1.0);
         }
@@ -84,6 +86,15 @@ mod tests {
             assert_eq!(run(transfers, 200, true, |_| usual), 1.0);
             assert_eq!(run(transfers, 100, false, |_| usual), MIN_SHARE);
         }
+    }
+
+    #[test]
+    fn the_usual_p99_forgets_a_bulk_load_within_seconds_and_ignores_a_stall() {
+        let transfers = &mut Transfers::default();
+        run(transfers, 100, false, |_| 64.0);
+        run(transfers, 30, false, |_| 4.0);
+        run(transfers, 2, false, |_| 64.0);
+        assert_eq!(transfers.usual(), Some(Duration::from_millis(4)));
     }
 
     #[test]
