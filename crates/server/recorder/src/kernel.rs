@@ -4,24 +4,26 @@ use crate::time::Micros;
 use rustix::time::{ClockId, clock_gettime};
 use std::{fs::File, os::unix::fs::FileExt};
 
-/// A thread's time so far.
+/// A thread's time so far, in microseconds.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct ThreadTimes {
+pub struct ThreadTimes {
     /// On a core. What the hypervisor says that it stole is left out.
-    pub(crate) running: Micros,
+    pub running: Micros,
     /// Ready, and waiting for one.
-    pub(crate) queued: Micros,
+    pub queued: Micros,
 }
 
 /// Reads the times of the thread that made it, for two system calls.
-pub(crate) struct ThreadClock(Option<File>);
+pub struct ThreadClock(Option<File>);
 
 impl ThreadClock {
-    pub(crate) fn open() -> ThreadClock {
+    /// For the calling thread.
+    pub fn open() -> ThreadClock {
         ThreadClock(File::open("/proc/thread-self/schedstat").ok())
     }
 
-    pub(crate) fn read(&self) -> ThreadTimes {
+    /// Only that thread may call it.
+    pub fn read(&self) -> ThreadTimes {
         // The file has this too, but only as of the last tick.
         let running = clock_gettime(ClockId::ThreadCPUTime);
         let queued = first_numbers::<2>(self.0.as_ref()).map_or(0, |[_, nanos]| nanos / 1_000);

@@ -32,6 +32,7 @@ pub use bulk::{Bulk, note_bulk};
 pub use exchange::is_recorder_note;
 pub use explain::Members;
 pub use findings::Findings;
+pub use kernel::{ThreadClock, ThreadTimes};
 pub use meter::Meter;
 pub use stall::{Cause, Stage};
 pub use trace::{Class, Kind, Outcome, SLOW, Trace};

@@ -76,7 +76,7 @@ impl Options {
             // A full node flushes about as often anyway.
             deletion_timeout: Duration::from_secs(30),
             idle_spare_lifetime: Duration::from_secs(2),
-            overlapping_syncs: 3,
+            overlapping_syncs: 4,
             merges_per_table: 5,
             log_file_bytes: checkpoint_bytes / 8,
             // Under a flood the log's length swings by several checkpoints, as those wait for flushes.

@@ -4,13 +4,17 @@
 //! each round, and whatever arrives meanwhile shares the next. A round and its rest are a *beat*, which
 //! follows what rounds cost on this machine and under this load. A lane that has been idle for a beat
 //! acts at once, and one whose rounds take longer than the longest beat never rests.
+//!
+//! The longest beat is short while cores are idle, and twice as long once they are [crowded](super::crowding).
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 /// A beat is so many hundredths of a usual round.
 const PERCENT_OF_ROUND: u32 = 160;
-/// A write waits for four beats at worst.
-const MAX_BEAT: Duration = Duration::from_micros(450);
+/// With idle cores. A write waits for three beats at worst.
+const MAX_BEAT: Duration = Duration::from_micros(300);
+/// Over this range of crowding, that grows to twice as much.
+const CROWDED: Range<f64> = 0.08..0.3;
 /// The beat follows about this many rounds.
 const SMOOTHING: u32 = 16;
 
@@ -21,8 +25,9 @@ pub(super) struct Beat {
 
 impl Beat {
     /// The least time from the start of a round of this `length`, to the next.
-    pub(super) fn next(&mut self, length: Duration) -> Duration {
-        let wanted = (length * PERCENT_OF_ROUND / 100).min(MAX_BEAT);
+    pub(super) fn next(&mut self, length: Duration, crowding: f64) -> Duration {
+        let stretch = ((crowding - CROWDED.start) / (CROWDED.end - CROWDED.start)).clamp(0.0, 1.0);
+        let wanted = (length * PERCENT_OF_ROUND / 100).min(MAX_BEAT.mul_f64(1.0 + stretch));
         self.usual = (self.usual * (SMOOTHING - 1) + wanted) / SMOOTHING;
         self.usual
     }
@@ -35,11 +40,21 @@ mod tests {
     #[test]
     fn the_beat_follows_the_length_of_rounds_and_one_stall_hardly_moves_it() {
         let mut beat = Beat::default();
-        let mut settle = |micros| (0..200).map(|_| beat.next(Duration::from_micros(micros))).last();
+        let mut settle = |micros| (0..200).map(|_| beat.next(Duration::from_micros(micros), 0.0)).last();
         let after_short_rounds = settle(100).unwrap().as_micros() as u32;
         assert!((PERCENT_OF_ROUND - 1..=PERCENT_OF_ROUND).contains(&after_short_rounds));
         assert!(settle(5_000).is_some_and(|beat| beat <= MAX_BEAT && beat > MAX_BEAT / 2));
         assert!(settle(10).is_some_and(|beat| beat.as_micros() <= 30));
-        assert!(beat.next(Duration::from_secs(1)) < Duration::from_micros(100));
+        assert!(beat.next(Duration::from_secs(1), 0.0) < Duration::from_micros(100));
+    }
+
+    #[test]
+    fn a_lane_that_waits_for_cores_goes_round_less_often_unless_its_rounds_are_short() {
+        let settled = |micros, crowding| {
+            let (mut beat, length) = (Beat::default(), Duration::from_micros(micros));
+            (0..400).map(|_| beat.next(length, crowding)).last().unwrap().as_nanos().div_ceil(1_000)
+        };
+        assert_eq!([0.0, 0.05, 0.19, 0.9].map(|it| settled(500, it)), [300, 300, 450, 600]);
+        assert_eq!(settled(50, 0.9), 80);
     }
 }

@@ -4,7 +4,7 @@
 //! links, and serves the calm alone. A quiet write meets no other thread on its way through a node, except
 //! the one that syncs it.
 
-use super::{Worker, beat::Beat, cores::Escape, synced::announce};
+use super::{Worker, beat::Beat, cores::Escape, crowding::Crowding, synced::announce};
 use crate::Node;
 use quillmark_gateway::run_ready_connections;
 use quillmark_priority::Priority;
@@ -19,9 +19,11 @@ const WAIT_PER_OVERRUN: u32 = 12;
 /// Must be a task of the runtime that its sockets run on, which has no other thread.
 pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
     Priority::Prompt.adopt();
+    // Or each rest would be 50 µs longer than asked for.
+    _ = nix::sys::prctl::set_timerslack(1);
     let (node, index) = (&*node, lane.adopt_thread());
     let port = node.lanes.port(index);
-    let (mut beat, mut escape) = (Beat::default(), Escape::default());
+    let (mut beat, mut escape, mut crowding) = (Beat::default(), Escape::default(), Crowding::new());
     let (recorder, mut meter, mut due) = (node.recorder(), Meter::new(Stage::Lane), Instant::now());
     loop {
         // Has the runtime look for sockets that are ready, and run their tasks. That is a round's only such look.
@@ -42,10 +44,11 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
         run_ready_connections().await;
 
         let written = Instant::now();
-        let end_of_beat = began + beat.next(written - began);
+        let crowding = crowding.at(written);
+        let end_of_beat = began + beat.next(written - began, crowding);
         escape.note_round(written - began);
         let ended = run_deferred(node, &mut lane, index, end_of_beat).await;
-        node.lanes.note_round(node, index, ended - began, ended);
+        node.lanes.note_round(node, index, began..ended, crowding);
         meter.note(recorder, began..ended);
         due = end_of_beat.max(ended);
         // Asleep and not polling, it costs those who send it packets or mail no wake-up.

@@ -3,6 +3,7 @@
 //! Each round has a fixed cost in packets and system calls, so one lane serves a light load more cheaply than
 //! two. A lane that rests little may still serve well, since its rounds then grow and share that cost. So what opens
 //! another is the *wait*: how long a packet that arrives at a random moment waits for a round under way to end.
+//! What a lane waits for a core does not count, since another lane would only add to that.
 //!
 //! Only an open lane is given client connections, or mail from other threads. Any lane follows the groups whose
 //! leaders' messages come on its links.
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use quillmark_telemetry::{Counter, Gauge, Telemetry};
 use quillmark_transport::MAX_LANES;
 use std::{
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -25,10 +27,12 @@ use tokio::runtime::Handle;
 /// How often the load is judged.
 const INTERVAL: Duration = Duration::from_millis(40);
 /// Another lane opens once the wait at any is longer than this, in two intervals in a row.
-const OPEN_AT: Duration = Duration::from_micros(300);
-/// One closes once the wait at all has been under this for a whole [`CLOSE_AFTER`].
-const CLOSE_AT: Duration = Duration::from_micros(130);
-const CLOSE_AFTER: Duration = Duration::from_millis(500);
+const OPEN_AT: Duration = Duration::from_micros(240);
+/// One closes if the others could have taken its work at a mean wait of under this, for a whole [`CLOSE_AFTER`].
+const CLOSE_AT: Duration = Duration::from_micros(200);
+const CLOSE_AFTER: Duration = Duration::from_millis(480);
+/// A lane with even less of a core than this is still judged as if it had so much, so that overload opens others.
+const LEAST_PART_OF_CORE: f64 = 0.5;
 /// Whatever arrives during a longer round counts as if it had met one of this length, so that a stall weighs little.
 const LONGEST_ROUND: Duration = Duration::from_micros(1500);
 /// How often the cores are counted.
@@ -78,9 +82,10 @@ impl Lanes {
     }
 
     /// Counts a round of `lane`, and opens or closes lanes if that is due.
-    pub(super) fn note_round(&self, node: &Node, lane: usize, length: Duration, now: Instant) {
+    pub(super) fn note_round(&self, node: &Node, lane: usize, round: Range<Instant>, crowding: f64) {
+        let (length, now) = (round.end - round.start, round.end);
         self.rounds.add(1);
-        self.ports[lane].squared_rounds.fetch_add(square(length), Relaxed);
+        self.ports[lane].squared_rounds.fetch_add(square(length, crowding), Relaxed);
         let Some(mut opener) = self.opener.try_lock().filter(|it| it.is_due(now)) else { return };
         let squares = self.ports.iter().map(|port| port.squared_rounds.swap(0, Relaxed));
         let wait = mean_wait(squares.fold(0, u64::max), now - opener.judged);
@@ -92,8 +97,9 @@ impl Lanes {
 }
 
 /// What a round adds to [`Port::squared_rounds`].
-fn square(length: Duration) -> u64 {
-    (length.as_micros() * length.min(LONGEST_ROUND).as_micros()) as u64
+fn square(length: Duration, crowding: f64) -> u64 {
+    let own = length.min(LONGEST_ROUND).mul_f64((1.0 - crowding).max(LEAST_PART_OF_CORE));
+    (length.as_micros() * own.as_micros()) as u64
 }
 
 /// Renewal theory's mean residual time, for a lane whose rounds came to `squares` in this `time`.
@@ -108,13 +114,15 @@ struct Opener {
     judged: Instant,
     /// Whether the wait was too long in the last interval, and no lane was opened for that.
     was_long: bool,
-    /// Since when the wait has been short, or since the last lane closed.
-    short_since: Instant,
+    /// Since when the waits have been gathered for closing a lane.
+    gathered_since: Instant,
+    /// Their sum, with each weighed by the part of [`CLOSE_AFTER`] that it lasted.
+    gathered: Duration,
 }
 
 impl Opener {
     fn new(least: usize, now: Instant) -> Opener {
-        Opener { least, open: least, judged: now, was_long: false, short_since: now }
+        Opener { least, open: least, judged: now, was_long: false, gathered_since: now, gathered: Duration::ZERO }
     }
 
     fn is_due(&self, now: Instant) -> bool {
@@ -125,12 +133,12 @@ impl Opener {
     fn judge(&mut self, wait: Duration, most: usize, now: Instant) -> usize {
         let is_long = wait > OPEN_AT;
         let opening = usize::from(is_long && self.was_long);
-        if wait >= CLOSE_AT {
-            self.short_since = now;
-        }
-        let closing = (now - self.short_since).div_duration_f64(CLOSE_AFTER) as usize;
-        if closing > 0 {
-            self.short_since = now;
+        self.gathered += wait.mul_f64((now - self.judged).div_duration_f64(CLOSE_AFTER));
+        let periods = (now - self.gathered_since).div_duration_f64(CLOSE_AFTER);
+        let tolerated = CLOSE_AT.mul_f64(periods * (1.0 - 1.0 / self.open as f64));
+        let closing = if self.gathered < tolerated { periods as usize } else { 0 };
+        if periods >= 1.0 || opening > 0 {
+            (self.gathered_since, self.gathered) = (now, Duration::ZERO);
         }
         self.open = (self.open + opening).saturating_sub(closing).min(most).max(self.least);
         (self.judged, self.was_long) = (now, is_long && opening == 0);
@@ -159,19 +167,34 @@ mod tests {
             assert_eq!(open_after(opener, 1, OPEN_AT, 4), 1);
         }
         assert_eq!([(); 4].map(|()| open_after(opener, 2, LONG, 4)), [2, 3, 4, 4]);
-        for _ in 0..5 {
-            assert_eq!(open_after(opener, TO_CLOSE - 1, Duration::ZERO, 4), 4);
-            assert_eq!(open_after(opener, 1, CLOSE_AT, 4), 4);
-        }
+        assert_eq!(open_after(opener, 5 * TO_CLOSE, CLOSE_AT, 4), 4);
+        assert_eq!(open_after(opener, TO_CLOSE - 1, Duration::ZERO, 4), 4);
         assert_eq!([(); 4].map(|()| open_after(opener, TO_CLOSE, Duration::ZERO, 4)), [3, 2, 1, 1]);
+    }
+
+    #[test]
+    fn a_lane_closes_if_the_others_have_room_for_its_work_and_a_stall_does_not_keep_it_open() {
+        let opener = &mut Opener::new(1, Instant::now());
+        assert_eq!(open_after(opener, 6, LONG, 4), 4);
+        let wait = |percent| CLOSE_AT * percent / 100;
+        assert_eq!([70, 60].map(|it| open_after(opener, 5 * TO_CLOSE, wait(it), 4)), [3, 2]);
+        assert_eq!(open_after(opener, 1, LONG, 4), 2);
+        assert_eq!(open_after(opener, TO_CLOSE - 1, wait(30), 4), 1);
+    }
+
+    #[test]
+    fn rounds_that_are_long_only_for_want_of_a_core_open_no_lane() {
+        let length = Duration::from_micros(700);
+        let waits = [0.0, 0.4].map(|crowding| mean_wait(square(length, crowding), length));
+        assert!(waits[0] > OPEN_AT && waits[1] < OPEN_AT);
     }
 
     #[test]
     fn a_lane_that_never_rests_is_too_slow_however_long_its_rounds_are_but_one_stall_is_not() {
         for length in [1, 2, 5, 40, 1_000].map(Duration::from_millis) {
-            assert!(mean_wait(100 * square(length), 100 * length) > OPEN_AT);
+            assert!(mean_wait(100 * square(length, 0.9), 100 * length) > OPEN_AT);
         }
-        assert!(mean_wait(square(Duration::from_millis(5)), INTERVAL) < CLOSE_AT);
+        assert!(mean_wait(square(Duration::from_millis(5), 0.0), INTERVAL) < CLOSE_AT / 2);
     }
 
     #[test]

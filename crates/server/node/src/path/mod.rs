@@ -10,6 +10,7 @@
 mod appliers;
 mod beat;
 mod cores;
+mod crowding;
 mod io;
 pub(crate) mod lane;
 mod lanes;
