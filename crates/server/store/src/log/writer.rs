@@ -114,6 +114,7 @@ impl Writer {
             let (used_bytes, records) = (place.used_bytes, batch.commit.records().into());
             let is_open = self.backlog.push(Synced { index, used_bytes, records });
             shared.recent_sync_micros.store(finished.advance(sync_time), Relaxed);
+            self.state.tables().note_sync(sync_time, started + sync_time);
             drop(finished);
             self.finished.notify();
 

@@ -29,6 +29,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const BYTES_PER_SECOND: f64 = 64e6;
 const SLICE_KEYS: usize = 1024;
 const MAX_PAUSE: Duration = Duration::from_millis(10);
+/// A flush gives way to slow syncs for no longer than this, since cleanup and others may wait for it.
+const MAX_YIELDING: Duration = Duration::from_secs(8);
 /// This much is flushed as soon as writes pause, when that disturbs nobody.
 const IDLE_FLUSH_BYTES: usize = 8 << 20;
 /// Any write may have replaced a large value, so none waits more than so many times as long as a deletion.
@@ -232,17 +234,26 @@ impl Engine {
                 self.tables.compaction.note_flushed(table, bytes);
                 buffer.limit_spare_memory();
                 progress.advance(bytes);
-                if progress.is_ahead_of(buffer.filled_part()) {
-                    let due = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
-                    let due = due.min(MAX_PAUSE) * writers.load(Relaxed);
-                    thread::sleep(due.saturating_sub(began.elapsed()));
-                }
+                let due = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+                self.pause_flush(began, due.min(MAX_PAUSE) * writers.load(Relaxed), progress);
                 (began, keys, bytes) = (Instant::now(), 0, 0);
             }
         });
         writers.fetch_sub(1, Relaxed);
         if keys > 0 {
             self.tables.compaction.note_flushed(table, bytes);
+        }
+    }
+
+    /// Lets a slice that `began` then take its `usual` time, or longer while syncs are slow, unless the flush falls behind.
+    fn pause_flush(&self, began: Instant, usual: Duration, progress: &Progress) {
+        while progress.is_ahead_of(self.buffer.filled_part()) {
+            let may_yield = began < progress.began + MAX_YIELDING;
+            let share = if may_yield { self.tables.share_beside_syncs() } else { 1.0 };
+            match usual.div_f64(share).checked_sub(began.elapsed()) {
+                Some(rest) => thread::sleep(rest.min(MAX_PAUSE)),
+                None => return,
+            }
         }
     }
 }

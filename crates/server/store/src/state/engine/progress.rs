@@ -3,8 +3,11 @@
 //! A burst of writing holds up the log's syncs. So a flush goes only as fast as it must to end before the writes
 //! that arrive meanwhile have filled their room, as PostgreSQL spreads a checkpoint over the log's growth.
 
+use std::time::Instant;
+
 /// How far one of a flush's threads has got with its bytes.
 pub(super) struct Progress {
+    pub(super) began: Instant,
     done: usize,
     /// Where the table that it is writing ends.
     table_end: usize,
@@ -13,7 +16,7 @@ pub(super) struct Progress {
 
 impl Progress {
     pub(super) fn of(total: usize) -> Progress {
-        Progress { done: 0, table_end: 0, total }
+        Progress { began: Instant::now(), done: 0, table_end: 0, total }
     }
 
     /// The last table counts as whole, though it may have written less, since overwritten values are left out.

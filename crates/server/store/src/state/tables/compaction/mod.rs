@@ -201,6 +201,16 @@ impl Tables {
         self.compaction.filters.pace.bulk_bytes_per_second() as u64
     }
 
+    /// Takes in how long a sync of the log has just taken.
+    pub(crate) fn note_sync(&self, time: Duration, now: Instant) {
+        self.compaction.filters.pace.backoff.note_sync(time, now);
+    }
+
+    /// The part of its pace that those syncs leave to work that can wait.
+    pub(crate) fn share_beside_syncs(&self) -> f64 {
+        self.compaction.filters.pace.backoff.share(Instant::now())
+    }
+
     /// Lets compaction have only this fraction of the pace that it would choose. It chooses a
     /// higher one while it `is_awaited` by large writes.
     pub fn set_compaction_share(&self, share: f64, is_awaited: bool) {

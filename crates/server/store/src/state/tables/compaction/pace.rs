@@ -6,7 +6,7 @@
 
 use crate::{
     signal::Signal,
-    state::{keys::TABLES, tables::budget::Budget},
+    state::{keys::TABLES, tables::{backoff::Backoff, budget::Budget}},
 };
 use parking_lot::Mutex;
 use std::{
@@ -61,6 +61,7 @@ pub(in crate::state) struct Pace {
     pub(super) is_hurried: AtomicBool,
     pub(super) is_short: AtomicBool,
     budget: Budget,
+    pub(in crate::state::tables) backoff: Backoff,
     pub(super) stop: Signal<()>,
 }
 
@@ -129,8 +130,11 @@ impl Pace {
             Speed::Table(table) => {
                 let geared = (GEAR * self.inflow(table, now)).max(MIN_BYTES_PER_SECOND);
                 let debt = self.debts[table].load(Relaxed);
-                let share =
-                    self.share().max(if debt < HARMLESS_DEBT { 0.0 } else { SHARE_IN_DEBT });
+                let share = match self.can_wait(speed) {
+                    true => self.share().min(self.backoff.share(now)),
+                    false if debt < HARMLESS_DEBT => self.share(),
+                    false => self.share().max(SHARE_IN_DEBT),
+                };
                 let pressing = match self.is_awaited.load(Relaxed) {
                     true => debt + AWAITED_DEBT,
                     false => debt.saturating_sub(HARMLESS_DEBT),
@@ -166,6 +170,18 @@ mod tests {
         assert!(pace.rate(Speed::Table(0), Instant::now()) < MIN_BYTES_PER_SECOND / 10.0);
         pace.debts[0].store(HARMLESS_DEBT, Relaxed);
         assert!(pace.rate(Speed::Table(0), Instant::now()) > MIN_BYTES_PER_SECOND / 3.0);
+    }
+
+    #[test]
+    fn a_merge_gives_way_to_slow_syncs_unless_something_waits_for_it() {
+        let (pace, now) = (Pace::default(), Instant::now() + Duration::from_secs(1));
+        pace.backoff.note_sync(Duration::from_millis(1), now - Duration::from_millis(50));
+        pace.backoff.note_sync(Duration::from_millis(50), now);
+        assert!(pace.rate(Speed::Table(0), now) < MIN_BYTES_PER_SECOND / 10.0);
+        pace.debts[1].store(HARMLESS_DEBT, Relaxed);
+        assert_eq!(pace.rate(Speed::Table(1), now), MIN_BYTES_PER_SECOND);
+        pace.set_share(1.0, true);
+        assert!(pace.rate(Speed::Table(0), now) >= MIN_BYTES_PER_SECOND);
     }
 
     #[test]
