@@ -22,8 +22,10 @@ use transfers::Transfers;
 const INTERVAL: Duration = Duration::from_millis(90);
 /// The p99 to keep a quiet request under, with its way from the client and back. The rest of the
 /// promised 10 ms is for the control to act in, and for the waits in sockets and in the client, which
-/// a node cannot see. Those reach 2 ms when cores are short.
+/// a node cannot see.
 const TARGET: Duration = Duration::from_millis(6);
+/// Those waits grow by about 2 ms when cores are short, and the target then falls by this much.
+const UNSEEN_WAIT: Duration = Duration::from_millis(1);
 /// Clients further away than this cannot have 10 ms, whatever heavy work gives up.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(4);
 /// A wave of moves ends, and merges can wait for that. The store overrules this once it is in debt.
@@ -75,7 +77,8 @@ impl Governor {
         (self.looked_at, self.hot_time) = (now, node.budget.hot_time());
         let metrics = &node.metrics;
         let round_trip = Duration::from_micros(metrics.client_round_trip.get());
-        let target = TARGET - round_trip.min(MAX_ROUND_TRIP);
+        let unseen = UNSEEN_WAIT.mul_f64(node.lanes.shortage_of_cores());
+        let target = TARGET - (round_trip + unseen).min(MAX_ROUND_TRIP);
         match self.tail.advance(metrics.telemetry.stage(Stage::Total, false)) {
             tail::Reading::Pending => {}
             tail::Reading::Idle => {

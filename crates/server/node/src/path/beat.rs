@@ -7,14 +7,13 @@
 //!
 //! The longest beat is short while cores are idle, and twice as long once they are [crowded](super::crowding).
 
-use std::{ops::Range, time::Duration};
+use super::crowding::shortage;
+use std::time::Duration;
 
 /// A beat is so many hundredths of a usual round.
 const PERCENT_OF_ROUND: u32 = 160;
 /// With idle cores. A write waits for three beats at worst.
 const MAX_BEAT: Duration = Duration::from_micros(300);
-/// Over this range of crowding, that grows to twice as much.
-const CROWDED: Range<f64> = 0.08..0.3;
 /// The beat follows about this many rounds.
 const SMOOTHING: u32 = 16;
 
@@ -26,8 +25,7 @@ pub(super) struct Beat {
 impl Beat {
     /// The least time from the start of a round of this `length`, to the next.
     pub(super) fn next(&mut self, length: Duration, crowding: f64) -> Duration {
-        let stretch = ((crowding - CROWDED.start) / (CROWDED.end - CROWDED.start)).clamp(0.0, 1.0);
-        let wanted = (length * PERCENT_OF_ROUND / 100).min(MAX_BEAT.mul_f64(1.0 + stretch));
+        let wanted = (length * PERCENT_OF_ROUND / 100).min(MAX_BEAT.mul_f64(1.0 + shortage(crowding)));
         self.usual = (self.usual * (SMOOTHING - 1) + wanted) / SMOOTHING;
         self.usual
     }

@@ -4,12 +4,20 @@
 //! take time from each other. It is the kernel's pressure stall figure, for one thread. A CPU limit shows in it too.
 
 use quillmark_recorder::{ThreadClock, ThreadTimes};
-use std::time::{Duration, Instant};
+use std::{ops::Range, time::{Duration, Instant}};
 
 /// How often the kernel is asked.
 const INTERVAL: Duration = Duration::from_millis(20);
 /// What an interval's times still count for after the next, so that they are mostly forgotten in 200 ms.
 const KEPT: f64 = 0.85;
+
+/// Below this a machine has idle cores, and beyond it none.
+const CROWDED: Range<f64> = 0.08..0.3;
+
+/// How short of cores a machine is at this `crowding`, from 0 to 1.
+pub(super) fn shortage(crowding: f64) -> f64 {
+    ((crowding - CROWDED.start) / (CROWDED.end - CROWDED.start)).clamp(0.0, 1.0)
+}
 
 /// Must stay on the thread that made it.
 pub(super) struct Crowding {

@@ -8,7 +8,7 @@
 //! Only an open lane is given client connections, or mail from other threads. Any lane follows the groups whose
 //! leaders' messages come on its links.
 
-use super::port::Port;
+use super::{crowding::shortage, port::Port};
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_telemetry::{Counter, Gauge, Telemetry};
@@ -48,6 +48,8 @@ pub(crate) struct Lanes {
     pub(crate) of_gateway: Arc<quillmark_gateway::Lanes>,
     /// How many the machine has room for.
     most: AtomicUsize,
+    /// How crowded a lane was at the last judgement, in hundredths.
+    crowding: AtomicUsize,
     opener: Mutex<Opener>,
     open: Gauge,
     rounds: Counter,
@@ -61,6 +63,7 @@ impl Lanes {
             ports: runtimes.iter().map(|_| Port::default()).collect(),
             of_gateway: Arc::new(quillmark_gateway::Lanes::new(runtimes.iter().cloned())),
             most: 1.into(),
+            crowding: 0.into(),
             opener: Mutex::new(Opener::new(least.clamp(1, runtimes.len()), Instant::now())),
             open,
             rounds: telemetry
@@ -70,6 +73,11 @@ impl Lanes {
 
     pub(crate) fn port(&self, lane: usize) -> &Port {
         &self.ports[lane]
+    }
+
+    /// How short of cores the lanes have lately been, from 0 to 1.
+    pub(crate) fn shortage_of_cores(&self) -> f64 {
+        shortage(self.crowding.load(Relaxed) as f64 / 100.0)
     }
 
     /// Lets half of the process's cores have a lane, however they change. Its thread must be free to run on all of them.
@@ -93,6 +101,7 @@ impl Lanes {
         node.replicas.set_open_lanes(open);
         self.of_gateway.set_open(open);
         self.open.set(open as u64);
+        self.crowding.store((crowding * 100.0) as usize, Relaxed);
     }
 }
 
