@@ -62,7 +62,14 @@ struct Calm {
 
 impl Controller {
     pub(super) fn new(most: f64) -> Controller {
-        Controller { most, level: most * HEADROOM, far_over: 0, measuring: None, calm: None, unloaded: None }
+        Controller {
+            most,
+            level: most * HEADROOM,
+            far_over: 0,
+            measuring: None,
+            calm: None,
+            unloaded: None,
+        }
     }
 
     pub(super) fn share(&self) -> f64 {
@@ -166,11 +173,7 @@ mod tests {
                 let stall = if self.noise.random_bool(0.03) { 50.0 } else { 0.0 };
                 let millis =
                     p99_millis(self.controller.share()) * self.noise.random_range(0.8..1.2) + stall;
-                self.controller.observe(
-                    Duration::from_secs_f64(millis / 1e3),
-                    TARGET,
-                    self.now,
-                );
+                self.controller.observe(Duration::from_secs_f64(millis / 1e3), TARGET, self.now);
                 sum += self.controller.share();
             }
             sum / f64::from(seconds * 10)
@@ -241,7 +244,11 @@ mod tests {
     fn where_the_promise_is_only_just_kept_even_a_little_harm_is_too_much() {
         let share_at = |unloaded: f64| {
             let mut host = Host::new();
-            host.controller.note_unused(Some(Duration::from_secs_f64(unloaded / 1e3)), TARGET, host.now);
+            host.controller.note_unused(
+                Some(Duration::from_secs_f64(unloaded / 1e3)),
+                TARGET,
+                host.now,
+            );
             host.run(120, |share| unloaded + share)
         };
         assert!((0.15..0.3).contains(&share_at(8.5)));

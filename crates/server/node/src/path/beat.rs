@@ -25,7 +25,8 @@ pub(super) struct Beat {
 impl Beat {
     /// The least time from the start of a round of this `length`, to the next.
     pub(super) fn next(&mut self, length: Duration, crowding: f64) -> Duration {
-        let wanted = (length * PERCENT_OF_ROUND / 100).min(MAX_BEAT.mul_f64(1.0 + shortage(crowding)));
+        let wanted =
+            (length * PERCENT_OF_ROUND / 100).min(MAX_BEAT.mul_f64(1.0 + shortage(crowding)));
         self.usual = (self.usual * (SMOOTHING - 1) + wanted) / SMOOTHING;
         self.usual
     }
@@ -38,7 +39,8 @@ mod tests {
     #[test]
     fn the_beat_follows_the_length_of_rounds_and_one_stall_hardly_moves_it() {
         let mut beat = Beat::default();
-        let mut settle = |micros| (0..200).map(|_| beat.next(Duration::from_micros(micros), 0.0)).last();
+        let mut settle =
+            |micros| (0..200).map(|_| beat.next(Duration::from_micros(micros), 0.0)).last();
         let after_short_rounds = settle(100).unwrap().as_micros() as u32;
         assert!((PERCENT_OF_ROUND - 1..=PERCENT_OF_ROUND).contains(&after_short_rounds));
         assert!(settle(5_000).is_some_and(|beat| beat <= MAX_BEAT && beat > MAX_BEAT / 2));

@@ -4,7 +4,10 @@
 //! take time from each other. It is the kernel's pressure stall figure, for one thread. A CPU limit shows in it too.
 
 use quillmark_recorder::{ThreadClock, ThreadTimes};
-use std::{ops::Range, time::{Duration, Instant}};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 /// How often the kernel is asked.
 const INTERVAL: Duration = Duration::from_millis(20);

@@ -23,7 +23,8 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
     _ = nix::sys::prctl::set_timerslack(1);
     let (node, index) = (&*node, lane.adopt_thread());
     let port = node.lanes.port(index);
-    let (mut beat, mut escape, mut crowding) = (Beat::default(), Escape::default(), Crowding::new());
+    let (mut beat, mut escape, mut crowding) =
+        (Beat::default(), Escape::default(), Crowding::new());
     let (recorder, mut meter, mut due) = (node.recorder(), Meter::new(Stage::Lane), Instant::now());
     loop {
         // Has the runtime look for sockets that are ready, and run their tasks. That is a round's only such look.

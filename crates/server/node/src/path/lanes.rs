@@ -90,7 +90,13 @@ impl Lanes {
     }
 
     /// Counts a round of `lane`, and opens or closes lanes if that is due.
-    pub(super) fn note_round(&self, node: &Node, lane: usize, round: Range<Instant>, crowding: f64) {
+    pub(super) fn note_round(
+        &self,
+        node: &Node,
+        lane: usize,
+        round: Range<Instant>,
+        crowding: f64,
+    ) {
         let (length, now) = (round.end - round.start, round.end);
         self.rounds.add(1);
         self.ports[lane].squared_rounds.fetch_add(square(length, crowding), Relaxed);
@@ -131,7 +137,14 @@ struct Opener {
 
 impl Opener {
     fn new(least: usize, now: Instant) -> Opener {
-        Opener { least, open: least, judged: now, was_long: false, gathered_since: now, gathered: Duration::ZERO }
+        Opener {
+            least,
+            open: least,
+            judged: now,
+            was_long: false,
+            gathered_since: now,
+            gathered: Duration::ZERO,
+        }
     }
 
     fn is_due(&self, now: Instant) -> bool {

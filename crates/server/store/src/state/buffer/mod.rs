@@ -85,7 +85,8 @@ impl Buffer {
     pub(super) fn filled_part(&self) -> f64 {
         let new = self.bytes[turn(self.freezes.load(Relaxed))].load(Relaxed);
         let frozen = self.bytes().saturating_sub(new);
-        let room = (self.max_bytes / 16 * 11).saturating_sub(frozen).min(self.flush_bytes() / 4 * 3);
+        let room =
+            (self.max_bytes / 16 * 11).saturating_sub(frozen).min(self.flush_bytes() / 4 * 3);
         (new + 1) as f64 / room as f64
     }
 

@@ -173,7 +173,8 @@ impl Engine {
         self.flusher.logged_bytes.store(0, Relaxed);
         let frozen = buffer.freeze();
         let stamp = stamp(self.synced());
-        let write = |share, progress: &mut _| self.write_share(share, progress, (&stamp_key, &stamp));
+        let write =
+            |share, progress: &mut _| self.write_share(share, progress, (&stamp_key, &stamp));
         let [meta, garbage, entries, numbers, outcomes, past] = frozen.shares();
         // At the peak rate one thread could not keep up. Entries and history are each about a third of the work.
         let files = thread::scope(|scope| {
@@ -200,7 +201,12 @@ impl Engine {
     }
 
     /// Returns the files, which are synced.
-    fn write_share(&self, share: Share<'_>, progress: &mut Progress, (stamp_key, stamp): (&[u8], &[u8])) -> Vec<PathBuf> {
+    fn write_share(
+        &self,
+        share: Share<'_>,
+        progress: &mut Progress,
+        (stamp_key, stamp): (&[u8], &[u8]),
+    ) -> Vec<PathBuf> {
         let options = match share.table {
             Table::History => &self.tables.history_options,
             _ => &self.tables.flush_options,
@@ -222,7 +228,12 @@ impl Engine {
         ingestion.into_files()
     }
 
-    fn drain_at_pace(&self, share: Share<'_>, progress: &mut Progress, mut add: impl FnMut(&[u8], Option<&[u8]>)) {
+    fn drain_at_pace(
+        &self,
+        share: Share<'_>,
+        progress: &mut Progress,
+        mut add: impl FnMut(&[u8], Option<&[u8]>),
+    ) {
         let (buffer, table) = (&self.buffer, share.table as u8);
         let (mut began, mut keys, mut bytes) = (Instant::now(), 0, 0);
         let writers = &self.flusher.writers;

@@ -36,7 +36,8 @@ impl Backoff {
     /// Takes in a sync that took this `time`, and has just ended.
     pub(super) fn note_sync(&self, time: Duration, now: Instant) {
         let mut syncs = self.0.lock();
-        let syncs = syncs.get_or_insert(Syncs { usual: time, ended: now, lateness: Duration::ZERO });
+        let syncs =
+            syncs.get_or_insert(Syncs { usual: time, ended: now, lateness: Duration::ZERO });
         // Syncs overlap, and one stall counts once.
         let since_last = now.saturating_duration_since(syncs.ended);
         let late = time.saturating_sub(2 * syncs.usual + MARGIN).min(since_last);
@@ -114,7 +115,8 @@ mod tests {
     fn a_disk_that_stalls_above_some_pace_is_kept_near_that_pace() {
         let (mut disk, mut sum) = (Disk::new(), 0.0);
         for _ in 0..100 {
-            let slow = disk.run(300, |it, share| if share > 0.5 && it % 10 == 0 { 12.0 } else { 1.0 });
+            let slow =
+                disk.run(300, |it, share| if share > 0.5 && it % 10 == 0 { 12.0 } else { 1.0 });
             assert!(slow < 0.01);
             sum += disk.share();
         }

@@ -6,7 +6,10 @@
 
 use crate::{
     signal::Signal,
-    state::{keys::TABLES, tables::{backoff::Backoff, budget::Budget}},
+    state::{
+        keys::TABLES,
+        tables::{backoff::Backoff, budget::Budget},
+    },
 };
 use parking_lot::Mutex;
 use std::{
