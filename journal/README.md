@@ -166,6 +166,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.
 210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 230. [Account rules and holds](230-rules-and-holds.md). They are reserved keys that a vote checks, and a hold expires with no write.
+320. [Tenants](320-tenants.md). The prefix is in the name that gives a certificate its role, and a method is refused unless it is confined.
+321. [Two waits in the clients](321-clients-and-the-future.md). A statement of the future fails at once, and TypeScript has a wide window.
 231. [Payments that can be found](231-finding-payments.md). History's preimages are the index, and only the first account lists the legs.
 220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.
 310. [Five voters](310-five-voters.md). A vote or an acknowledgement counts only while its boot lasts.

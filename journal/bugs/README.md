@@ -557,3 +557,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | fixed | `a_recovery_passes_over_a_payer_whose_only_living_replica_is_empty` | None |
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | fixed | `a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_legs` | None |
 | 830 | [Among five voters, a forgotten acknowledgement made a majority with a later one](830-forgotten-acknowledgement-among-five.md) | fixed | `a_vote_that_was_forgotten_before_the_next_was_given_elects_nobody` | A look at four boots for each acknowledgement among five |
+| 790 | [The planner can fill a disk slightly beyond four fifths](790-planner-overfills-a-disk.md) | open | `as_data_grows_no_disk_is_overfilled_and_the_moves_end`, once in 15,300 cases | |
