@@ -36,7 +36,7 @@ The flood was repeated on three real nodes, once for 6 s with each program, on a
 | Before | 2.6 s | 15 ms | 1,102 |
 | After | 0.22 s | 33 ms | 5,125 |
 
-Bugs [533](533-aborted-gets-are-not-paced.md) and [534](534-oversized-writes-read-all-first.md) are of the same kind, and stay open.
+Bugs [533](533-aborted-gets-are-not-paced.md) and [534](534-oversized-writes-read-all-first.md) are of the same kind.
 
 ## Cost
 

@@ -501,7 +501,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 530 | [A node whose disk read slowly kept leading](530-slow-reads-keep-the-lead.md) | fixed | `a_node_whose_reads_are_slow_hands_its_groups_over_and_no_other_is_safe_to_stop` | Nothing on a request's path |
 | 531 | [`status` showed a node with a stalled store as `waiting`](531-stalled-shown-as-waiting.md) | fixed | `a_node_whose_store_has_stalled_hands_its_groups_over_and_health_says_so` | None |
 | 532 | [Heartbeats told of slow reads at cluster version 9](532-slow-reads-told-at-version-9.md) | fixed, and never released | `slow_reads_are_neither_told_nor_judged_before_cluster_version_10` | Bug 530 remains until `cluster upgrade` |
-| 533 | [Writes that get large values and then abort are not paced](533-aborted-gets-are-not-paced.md) | open | `writes_that_get_much_and_then_abort_are_paced_by_what_they_read` |  |
+| 533 | [Writes that get large values and then abort are not paced](533-aborted-gets-are-not-paced.md) | fixed | `writes_that_get_much_and_then_abort_are_paced_by_what_they_read` | None |
 | 534 | [A write beyond its allowance reads all that it would replace](534-oversized-writes-read-all-first.md) | open | `a_write_beyond_its_allowance_stops_reading` |  |
 | 535 | [Transactions that delete large values kept each other from committing](535-large-transactions-livelock.md) | fixed | `of_transactions_whose_legs_do_not_all_fit_the_earliest_gets_every_one` | Such a leg gets `BUSY` after a second or two, and no longer at once |
 | 536 | [Transactions that abort on a large value took a node past `--memory`](536-large-failures-outgrow-memory.md) | fixed | `a_node_keeps_only_so_many_large_failures_at_once` | Most of such a burst gets `BUSY`, whatever the node's memory: a node records 63 of the largest failures at once |

@@ -67,6 +67,8 @@ impl Reusable for Draft {
 pub struct Findings {
     /// `None` while the group has had only entries of older formats, which no two copies compare.
     pub receipt: Option<Receipt>,
+    /// The size of the large results that its writes read, and then dropped as they failed.
+    pub discarded_bytes: usize,
     /// If it left records of outcomes, the time after which a prune should forget them.
     pub prune_after: Option<u64>,
     /// The time for a prune that should be proposed now, if any.
@@ -234,6 +236,7 @@ impl Desk<'_> {
             });
         }
         findings.owed_settling = ledger.owed_settling();
+        findings.discarded_bytes = ledger.overlay.discarded_bytes;
         if ledger.overlay.has_missed() {
             return None;
         }

@@ -26,6 +26,9 @@ use quillmark_proto::{
     reply::Outcome, rules::BALANCE,
 };
 
+/// Results up to this size cost no more than the request that asked for them.
+const MAX_SMALL_RESULT_BYTES: usize = 1 << 10;
+
 /// What came of some operations.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
@@ -161,6 +164,9 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
             return Ok(self.ending);
         };
         self.overlay.edits.roll_back(savepoint);
+        if self.out.len() > MAX_SMALL_RESULT_BYTES {
+            self.overlay.discarded_bytes += self.out.len();
+        }
         self.out.clear();
         failure.encode(self.out);
         Err(if self.ending == Ending::Malformed { Ending::Malformed } else { Ending::Unchanged })

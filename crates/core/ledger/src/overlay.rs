@@ -24,6 +24,8 @@ const MAX_PROMPT_BYTES: usize = 8 << 10;
 pub(crate) struct Overlay<'a> {
     below: Below<'a>,
     pub(crate) edits: Lease<Edits>,
+    /// The size of the large results that operations had before they failed.
+    pub(crate) discarded_bytes: usize,
 }
 
 /// The stored copy and the drafts.
@@ -63,7 +65,7 @@ impl<'a> Overlay<'a> {
             prompt_bytes,
             scanned,
         };
-        Overlay { below, edits: Lease::default() }
+        Overlay { below, edits: Lease::default(), discarded_bytes: 0 }
     }
 
     pub(crate) fn group(&self) -> GroupId {

@@ -11,7 +11,7 @@ pub(crate) const PREPAID_REPLY_BYTES: usize = 4 << 10;
 #[derive(Default)]
 pub(crate) struct Answers {
     pub(crate) each: Vec<Answer>,
-    /// The size of their replies.
+    /// The size of their replies, and of the results that were read for them in vain.
     pub(crate) bytes: usize,
     large_replies: Vec<HeldBytes>,
 }

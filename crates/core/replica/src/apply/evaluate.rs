@@ -41,6 +41,9 @@ pub(super) fn draft(
             it.answers.push_write(write, result, budget);
         }
     })?;
+    if is_awaited {
+        it.answers.bytes += it.findings.discarded_bytes;
+    }
     (it.replica, it.index, it.generation, it.beside) =
         (draft.applied.replica, index, generation, beside);
     Some((draft, drafted))

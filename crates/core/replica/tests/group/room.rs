@@ -114,7 +114,6 @@ fn writes_that_abort_do_not_have_the_appliers_read_what_they_would_replace() {
 }
 
 #[test]
-#[should_panic(expected = "were not held back")]
 fn writes_that_get_much_and_then_abort_are_paced_by_what_they_read() {
     let mut group = with_a_large_value();
     send_many_that_abort_after(&mut group, &Op::get("key"));
