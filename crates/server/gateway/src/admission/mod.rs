@@ -12,6 +12,7 @@ mod lightness;
 mod occupancy;
 mod precedence;
 mod pressure;
+mod probing;
 #[cfg(test)]
 mod tests;
 mod weight;
@@ -25,7 +26,8 @@ use hot_groups::{HotGroups, Share};
 use lightness::Lightness;
 use occupancy::Occupancy;
 use precedence::Precedence;
-use pressure::Pressure;
+use pressure::{MIN_ALLOWANCE, Pressure};
+use probing::Probing;
 use quillmark_proto::{GroupWindow, HotSpot};
 use std::time::{Duration, Instant};
 
@@ -60,6 +62,13 @@ impl Default for Credits {
             node_bytes: 64 << 20,
             target_delay: Duration::from_millis(8),
         }
+    }
+}
+
+impl Credits {
+    /// The last eighth of the node is for light users.
+    fn widest_window(&self) -> u64 {
+        self.node_requests * 7 / 8
     }
 }
 
@@ -125,6 +134,7 @@ pub(crate) struct Admission {
     lightness: Lightness,
     precedence: Precedence,
     pressure: Pressure,
+    probing: Probing,
     occupancy: Occupancy,
     bytes: u64,
     group_bytes: Holdings,
@@ -143,6 +153,7 @@ impl Admission {
             lightness: Lightness::new(now),
             precedence: Precedence::new(now),
             pressure: Pressure::new(credits.target_delay, now),
+            probing: Probing::new((credits.widest_window() as f64 * MIN_ALLOWANCE) as u64, now),
             occupancy: Occupancy::new(now),
             bytes: 0,
             group_bytes: Holdings::default(),
@@ -189,6 +200,9 @@ impl Admission {
         } else {
             self.check_node(&applicant, heat > WARM_HEAT, light)
         };
+        if is_quiet && matches!(verdict, Err(Busy::HeavyGroup | Busy::HeavyConnection)) {
+            self.probing.note_refusal();
+        }
         let window = |share: Share| GroupWindow { group, requests: share.window(charge.into()) };
         verdict.map_err(|limit| Refused { limit, window: share.map(window) })?;
 
@@ -231,6 +245,7 @@ impl Admission {
             self.hot_groups.note_done(took.map_or(0, |_| charge.into()));
         } else if let Some(took) = took {
             self.pressure.observe(took);
+            self.probing.observe(took);
         }
         hot.then(|| GroupWindow {
             group,
@@ -249,14 +264,15 @@ impl Admission {
         self.bytes
     }
 
-    /// How many requests heavy users may fill the node to. The last eighth is for light ones.
+    /// How many requests heavy users may fill the node to.
     pub(crate) fn window(&self) -> u64 {
-        self.pressure.scale(self.credits.node_requests * 7 / 8).max(1)
+        self.pressure.scale(self.credits.widest_window()).max(self.probing.least_window()).max(1)
     }
 
     fn advance(&mut self, now: Instant) {
         self.now = now;
         self.pressure.advance(now);
+        self.probing.advance(now);
         self.occupancy.advance(now);
         self.demand.advance(now);
         self.heat.advance(now);

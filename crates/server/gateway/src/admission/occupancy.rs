@@ -3,10 +3,13 @@
 //! A request to a group without a leader may wait seconds, using no processor and no disk. If it
 //! kept its place, a few stuck groups would shut all the healthy ones out. So after a while it stops
 //! counting here, and is bounded by its bytes alone.
+//!
+//! But old requests are not stuck while most answers are theirs. They are then the head of a long queue, which
+//! would grow without end if they stopped counting.
 
-use std::time::{Duration, Instant};
+use std::{mem, time::{Duration, Instant}};
 
-/// A request counts for between one and two of these.
+/// A request that is stuck counts for between one and two of these.
 const GENERATION: Duration = Duration::from_millis(100);
 
 pub(super) struct Occupancy {
@@ -14,18 +17,23 @@ pub(super) struct Occupancy {
     began: Instant,
     /// Taken in this generation, and in the one before.
     places: [u64; 2],
+    /// Since `began`, the answers to requests of this generation, and to older ones.
+    answers: [u64; 2],
 }
 
 impl Occupancy {
     pub(super) fn new(now: Instant) -> Occupancy {
-        Occupancy { generation: 0, began: now, places: [0; 2] }
+        Occupancy { generation: 0, began: now, places: [0; 2], answers: [0; 2] }
     }
 
     pub(super) fn advance(&mut self, now: Instant) {
         if now - self.began >= GENERATION {
-            self.generation = self.generation.wrapping_add(1);
+            let [young, old] = mem::take(&mut self.answers);
             self.began = now;
-            self.places = [0, self.places[0]];
+            if young >= old || self.places[1] == 0 {
+                self.generation = self.generation.wrapping_add(1);
+                self.places = [0, self.places[0]];
+            }
         }
     }
 
@@ -41,6 +49,7 @@ impl Occupancy {
 
     pub(super) fn remove(&mut self, generation: u32, places: u64) {
         let age = self.generation.wrapping_sub(generation);
+        self.answers[usize::from(age > 0)] += 1;
         if let Some(taken) = self.places.get_mut(age as usize) {
             *taken -= places;
         }

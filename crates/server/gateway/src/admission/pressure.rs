@@ -1,7 +1,7 @@
 //! Shrinks the node's limits while its delay stays high, and restores them when it falls.
 //!
-//! It limits how much is in flight, not the rate, and only down to a minimum. So a node that is slow
-//! without being crowded, say from a slow disk, refuses nothing.
+//! It limits how much is in flight, not the rate, and only down to a minimum, which `probing` raises
+//! on a node that is slow without being crowded.
 
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ const SLOW_INTERVALS_TOLERATED: u32 = 2;
 const MIN_SAMPLES: u64 = 8;
 const SHRINK: f64 = 0.75;
 const GROW: f64 = 1.1;
-const MIN_ALLOWANCE: f64 = 0.0625;
+pub(super) const MIN_ALLOWANCE: f64 = 0.0625;
 
 pub(super) struct Pressure {
     target: Duration,

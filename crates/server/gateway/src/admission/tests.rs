@@ -1,4 +1,5 @@
 mod payments;
+mod slow_nodes;
 
 use super::{weight::LEAST_CHARGE, *};
 use crate::requests::outline::Outline;

@@ -1,0 +1,119 @@
+//! Finds out whether refusals help, by trying a larger window now and then.
+//!
+//! A long delay does not show that the node is crowded: its host or its followers may just be slow. A window that
+//! is too small for that delay refuses a load that the node could carry. So, as BBR probes for bandwidth, the least
+//! window is doubled on trial. It stays if that brings more answers, and adds less to their delay than to their number.
+
+use std::{mem, time::{Duration, Instant}};
+
+/// A round lasts this long, and so many times the mean delay.
+const LEAST_ROUND: Duration = Duration::from_millis(150);
+const DELAYS_PER_ROUND: u32 = 2;
+const MIN_SAMPLES: u32 = 100;
+/// Under this delay the usual least window carries a full node's load.
+const LONG_DELAY: Duration = Duration::from_millis(50);
+/// A window binds if it refuses one request in so many.
+const BINDING_PART: u32 = 200;
+/// A trial must bring so many times the answers.
+const LEAST_GAIN: f64 = 1.3;
+/// A trial that fails doubles the delay while it lasts, so the next waits for this many rounds.
+const ROUNDS_OF_REST: u32 = 16;
+const MAX_DOUBLINGS: u32 = 4;
+/// A doubled window is halved once the node holds less than this share of it on average.
+const AMPLE: f64 = 0.2;
+/// While the delay changes by more than this factor between rounds, a trial would show nothing.
+const STEADY: f64 = 1.5;
+
+pub(super) struct Probing {
+    /// The least window before any doubling.
+    usual: u64,
+    doublings: u32,
+    /// During a trial, the round before it.
+    before: Option<Outcome>,
+    rounds_of_rest: u32,
+    last_delay: Duration,
+    round: Round,
+}
+
+struct Round {
+    began: Instant,
+    answered: u32,
+    delays: Duration,
+    refused: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Outcome {
+    per_second: f64,
+    delay: Duration,
+}
+
+impl Round {
+    fn new(began: Instant) -> Round {
+        Round { began, answered: 0, delays: Duration::ZERO, refused: 0 }
+    }
+}
+
+impl Outcome {
+    fn is_better_than(self, before: Outcome) -> bool {
+        let gain = self.per_second / before.per_second;
+        gain >= LEAST_GAIN && gain > self.delay.div_duration_f64(before.delay)
+    }
+}
+
+impl Probing {
+    pub(super) fn new(usual: u64, now: Instant) -> Probing {
+        let (doublings, before, rounds_of_rest, last_delay) = Default::default();
+        Probing { usual, doublings, before, rounds_of_rest, last_delay, round: Round::new(now) }
+    }
+
+    pub(super) fn least_window(&self) -> u64 {
+        self.usual << self.doublings
+    }
+
+    pub(super) fn observe(&mut self, delay: Duration) {
+        self.round.answered = self.round.answered.saturating_add(1);
+        self.round.delays += delay;
+    }
+
+    /// Notes that the window has shut out a quiet request.
+    pub(super) fn note_refusal(&mut self) {
+        self.round.refused = self.round.refused.saturating_add(1);
+    }
+
+    pub(super) fn advance(&mut self, now: Instant) {
+        if now < self.round.began {
+            self.round = Round::new(self.round.began);
+        }
+        let Round { began, answered, delays, refused } = self.round;
+        let length = now.saturating_duration_since(began);
+        if length < LEAST_ROUND {
+            return;
+        }
+        let delay = delays.checked_div(answered).unwrap_or_default();
+        if length < delay.max(self.last_delay) * DELAYS_PER_ROUND {
+            return;
+        }
+        self.round = Round::new(now);
+        let outcome = Outcome { per_second: f64::from(answered) / length.as_secs_f64(), delay };
+        let (before, last) = (self.before.take(), mem::replace(&mut self.last_delay, delay));
+        let is_steady = delay.max(last) <= delay.min(last).mul_f64(STEADY);
+        self.rounds_of_rest = self.rounds_of_rest.saturating_sub(1);
+        // By Little's law.
+        let fullness = delays.div_duration_f64(length) / self.least_window() as f64;
+        if refused <= answered / BINDING_PART {
+            self.doublings = self.doublings.saturating_sub((fullness < AMPLE).into());
+        } else if delay < LONG_DELAY || answered < MIN_SAMPLES {
+            self.doublings = self.doublings.saturating_sub(1);
+        } else if before.is_some_and(|before| !outcome.is_better_than(before)) {
+            // The window before may have been too large too, if a flood has come since it was found.
+            self.rounds_of_rest = if self.doublings == 1 { ROUNDS_OF_REST } else { 0 };
+            self.doublings = 0;
+        } else if before.is_some() || self.rounds_of_rest == 0 && is_steady {
+            self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
+            self.before = Some(outcome);
+            // Until then, the answers are to what the smaller window let in.
+            self.round.began += delay;
+        }
+    }
+}

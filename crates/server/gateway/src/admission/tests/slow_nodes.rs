@@ -1,0 +1,52 @@
+use super::*;
+
+/// A node on which every request takes some time however few there are, and which has a capacity besides.
+struct SlowNode {
+    port: Port,
+    waiting: VecDeque<(Grant, Instant)>,
+}
+
+impl SlowNode {
+    fn new() -> SlowNode {
+        SlowNode { port: Port::new(), waiting: VecDeque::new() }
+    }
+
+    /// Offers so many requests a millisecond on one connection. Returns the share that was refused, and the median delay.
+    fn run(&mut self, seconds: u32, offered: u32, capacity: u32, millis: u32) -> (f64, Duration) {
+        let (SlowNode { port, waiting }, mut refused, mut delays) = (self, 0, Vec::new());
+        for _ in 0..seconds * 1_000 {
+            port.now += MILLISECOND;
+            for _ in 0..offered {
+                match port.ask_quietly(1) {
+                    Ok(grant) => waiting.push_back((grant, port.now)),
+                    Err(_) => refused += 1,
+                }
+            }
+            let is_due = |it: &mut (Grant, Instant)| port.now - it.1 >= millis * MILLISECOND;
+            for (grant, admitted) in (0..capacity).map_while(|_| waiting.pop_front_if(is_due)) {
+                delays.push(port.now - admitted);
+                port.admission.release(grant, Some(port.now - admitted));
+            }
+        }
+        delays.sort_unstable();
+        (f64::from(refused) / f64::from(seconds * 1_000 * offered), delays[delays.len() / 2])
+    }
+}
+
+#[test]
+fn a_node_that_could_carry_its_load_soon_refuses_none_though_it_is_slow() {
+    for (offered, millis) in [(7, 70), (7, 150), (7, 200), (20, 90)] {
+        let mut node = SlowNode::new();
+        node.run(10, offered, 40, millis);
+        assert_eq!(node.run(10, offered, 40, millis).0, 0.0, "{offered} at {millis} ms");
+    }
+}
+
+#[test]
+fn a_flood_on_such_a_node_fills_it_and_waits_no_longer_than_it_must() {
+    let mut node = SlowNode::new();
+    node.run(6, 20, 40, 90);
+    node.run(10, 40, 4, 3);
+    let (refused, delay) = node.run(20, 40, 4, 3);
+    assert!(refused < 0.91 && delay < 150 * MILLISECOND, "{refused}, {delay:?}");
+}
