@@ -1,7 +1,7 @@
 //! The calls that wait for room at one node, and the order in which they go. Free of I/O and clocks.
 //!
-//! They go oldest first for as long as that serves them all. Once many run out of time, the newest go
-//! first (adaptive LIFO), so that as many are served, and those have hardly waited.
+//! They go oldest first for as long as that serves them all. Once many run out of time, or the line grows so steadily that
+//! they will, the newest go first (adaptive LIFO). As many are then served, and those have hardly waited.
 
 use crate::{
     limit::{Aim, Limit},
@@ -15,6 +15,11 @@ const TOLERATED_DROPS: f32 = 6.0;
 const SHEDDING_LASTS: Duration = Duration::from_secs(2);
 /// The time in which the counts of those fall to 1/e.
 const MEMORY: Duration = Duration::from_millis(250);
+/// A node is outpaced once the line has grown by a third of what it served, in so many periods in a row.
+/// A burst does that in one, and a fixed number of workers in no more.
+const GROWTH_PART: usize = 3;
+const OUTPACED_PERIODS: u32 = 4;
+const PERIOD: Duration = Duration::from_millis(100);
 /// The retry budget: a prompt retry costs this many calls that were served, and so many can be saved up.
 const RETRY_PRICE: u32 = 5;
 const SAVED_RETRIES: u32 = 256;
@@ -30,7 +35,29 @@ pub(crate) struct Throttle {
     dropped: f32,
     faded_at: Instant,
     shedding_until: Instant,
+    growth: Growth,
     retry_credit: u32,
+}
+
+/// How the line has grown.
+struct Growth {
+    period_began: Instant,
+    /// Its length then, and the calls that have been served since.
+    length: usize,
+    served: usize,
+    /// In how many periods in a row it has outpaced the node.
+    periods: u32,
+}
+
+impl Growth {
+    fn tick(&mut self, length: usize, now: Instant) {
+        if now - self.period_began >= PERIOD {
+            // A node that serves nothing has stalled, and the line will go once it is back.
+            let is_outpaced = self.served > 0 && length > self.length + self.served / GROWTH_PART;
+            let periods = if is_outpaced { self.periods.saturating_add(1) } else { 0 };
+            *self = Growth { period_began: now, length, served: 0, periods };
+        }
+    }
 }
 
 impl Throttle {
@@ -42,6 +69,7 @@ impl Throttle {
             dropped: 0.0,
             faded_at: now,
             shedding_until: now,
+            growth: Growth { period_began: now, length: 0, served: 0, periods: 0 },
             retry_credit: SAVED_RETRIES * RETRY_PRICE,
         }
     }
@@ -78,6 +106,7 @@ impl Throttle {
     pub(crate) fn observe(&mut self, sent_at: Instant, is_busy: bool, now: Instant) {
         if !is_busy {
             self.sent += 1.0;
+            self.growth.served += 1;
             self.retry_credit = (self.retry_credit + 1).min(SAVED_RETRIES * RETRY_PRICE);
         }
         let aim = if self.is_shedding() { Aim::Latency } else { Aim::Throughput };
@@ -92,10 +121,11 @@ impl Throttle {
     pub(crate) fn tick(&mut self, now: Instant) {
         let kept = (-(now - self.faded_at).div_duration_f32(MEMORY)).exp();
         (self.sent, self.dropped, self.faded_at) = (self.sent * kept, self.dropped * kept, now);
+        self.growth.tick(self.waiting.iter().map(BTreeSet::len).sum(), now);
     }
 
     fn is_shedding(&self) -> bool {
-        self.faded_at < self.shedding_until
+        self.faded_at < self.shedding_until || self.growth.periods >= OUTPACED_PERIODS
     }
 
     fn line(&mut self, company: Company) -> &mut BTreeSet<u64> {
@@ -119,6 +149,30 @@ mod tests {
         assert_eq!([(); 4].map(|()| throttle.release().unwrap()), [11, 10, 12, 9]);
         throttle.tick(now + SHEDDING_LASTS);
         assert_eq!(throttle.release(), Some(4));
+    }
+
+    /// Whether the newest call goes next, after so many have come and ten were served in each period.
+    fn newest_goes_first_after(arrivals: &[u64]) -> bool {
+        let (mut now, mut last) = (Instant::now(), 0);
+        let mut throttle = Throttle::new(now);
+        for count in arrivals {
+            (last + 1..=last + count).for_each(|call| throttle.hold(call, Company::Some));
+            (now, last) = (now + PERIOD, last + count);
+            for _ in 0..10 {
+                throttle.release();
+                throttle.observe(now, false, now);
+            }
+            throttle.tick(now);
+        }
+        throttle.release() == Some(last)
+    }
+
+    #[test]
+    fn only_a_line_that_keeps_growing_turns_round_before_any_call_has_run_out_of_time() {
+        assert!(newest_goes_first_after(&[20; 4]));
+        assert!(!newest_goes_first_after(&[1_000, 10, 10, 10, 10, 10]));
+        assert!(!newest_goes_first_after(&[12; 8]));
+        assert!(!newest_goes_first_after(&[20, 20, 20, 20, 20, 10]));
     }
 
     #[test]

@@ -200,6 +200,11 @@ impl ControlPlane {
         self.monitor.round_trips()
     }
 
+    /// The same for the slowest of the latest.
+    pub fn link_delays(&self) -> BTreeMap<NodeId, Duration> {
+        self.monitor.link_delays()
+    }
+
     /// The delays that stand in the apply pools of the neighbours that are fit.
     pub fn backlogs(&self) -> BTreeMap<NodeId, Duration> {
         self.monitor.backlogs()

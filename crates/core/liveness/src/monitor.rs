@@ -218,6 +218,11 @@ impl Monitor {
         self.peers.values().filter_map(Peer::link).map(|it| (it.node, it.timing.base)).collect()
     }
 
+    /// The same for the slowest of the latest, which have waited behind all else on their links.
+    pub fn link_delays(&self) -> BTreeMap<NodeId, Duration> {
+        self.peers.iter().filter_map(|(&node, it)| Some((node, it.delay()?))).collect()
+    }
+
     /// The delays that stand in the apply pools of the neighbours that are fit. Nobody waits for the others.
     pub fn backlogs(&self) -> BTreeMap<NodeId, Duration> {
         let counts = |it: &Heartbeat| it.report.fitness == Fitness::Fit && !it.backlog.is_zero();

@@ -209,6 +209,11 @@ impl Peer {
         Some(Link { node: self.node, zone: self.zone.as_deref(), timing })
     }
 
+    /// How long its heartbeats take just now, if it is present.
+    pub(crate) fn delay(&self) -> Option<Duration> {
+        Some(self.present().and(self.session.as_ref())?.round_trips.times.worst_of_late())
+    }
+
     pub(crate) fn testimony(&self) -> Option<Testimony> {
         let latest = self.present()?;
         let is_limping = latest.report.fitness == Fitness::Limping;

@@ -88,6 +88,11 @@ impl Times {
         }
     }
 
+    /// The most that any took in the last second that had some.
+    pub(crate) fn worst_of_late(&self) -> Duration {
+        Duration::from_micros(self.seconds.back().map_or(0, |it| it.1.most.max(0)) as u64)
+    }
+
     /// The most that was reached both in the first three of the recent seconds, and in the last three.
     fn at_both_ends(&self) -> Duration {
         let most = |skip| self.seconds.iter().rev().skip(skip).take(3).map(|it| it.1.most).max();

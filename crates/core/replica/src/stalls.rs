@@ -36,6 +36,7 @@ pub struct Stalls(Mutex<Record>);
 struct Record {
     syncs: BTreeMap<NodeId, Duration>,
     round_trips: BTreeMap<NodeId, Duration>,
+    link_delays: BTreeMap<NodeId, Duration>,
     /// When a wait of so many whole seconds last ended.
     waits: BTreeMap<u64, Moment>,
     /// When the latest few ended.
@@ -60,6 +61,15 @@ impl Stalls {
     /// Says how long the fastest heartbeats have lately taken to each neighbour, and back.
     pub fn set_round_trips(&self, round_trips: BTreeMap<NodeId, Duration>) {
         self.lock().round_trips = round_trips;
+    }
+
+    /// Says the same of the slowest of the latest.
+    pub fn set_link_delays(&self, delays: BTreeMap<NodeId, Duration>) {
+        self.lock().link_delays = delays;
+    }
+
+    pub(crate) fn link_delay_to(&self, node: NodeId) -> Duration {
+        self.lock().link_delays.get(&node).copied().unwrap_or_default()
     }
 
     pub(crate) fn round_trip_to(&self, node: NodeId) -> Duration {

@@ -23,6 +23,8 @@ pub struct Config {
     pub deferred_batch: usize,
     /// After this, deferred mail is treated as prompt.
     pub max_deferral: Duration,
+    /// A group that is not hot, and has waited this long for the other workers, is run by the first lane.
+    pub max_starvation: Duration,
     /// How many workers run only quiet groups. While one is free, the others leave those to it.
     /// They are at most a third of a pool's threads.
     pub reserved_workers: usize,
@@ -53,6 +55,7 @@ impl Default for Config {
             lane_batch: 12,
             deferred_batch: 4,
             max_deferral: Duration::from_millis(10),
+            max_starvation: Duration::from_millis(10),
             // Gains quiet turns where the cores run out: a p99 of 32 and 29 ms against 61 and 33,
             // on two machines of 8 cores. Off because it did harm (80 and 45 against 73 and 34)
             // unless the other threads had a lower priority. Turn it on together with that, as a

@@ -52,8 +52,18 @@ impl<H: Handler> Lane<H> {
         router.0.lanes()[self.index].take_ready(batch);
         if self.index == 0 {
             router.0.dispatcher.take_for_lane(batch);
+            self.take_starved();
         }
         self.run_taken();
+    }
+
+    /// This is aging. Where cores are short, a busy lane keeps the other workers off them. It would then go on
+    /// reading new work, while older work waits for those until its senders send it again.
+    fn take_starved(&mut self) {
+        let Worker { router, batch, .. } = &mut self.worker;
+        let (config, now) = (&router.0.config, router.0.clock.now());
+        let is_starved = |it: &Ready| it.since + config.max_starvation <= now;
+        router.0.dispatcher.take_starved(is_starved, batch.len() + config.lane_batch, batch);
     }
 
     /// Since when the oldest of its [deferred](crate::Haste::Deferred) mail has waited.

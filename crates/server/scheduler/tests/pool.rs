@@ -323,3 +323,31 @@ fn deferred_mail_waits_for_spare_time_or_prompt_mail_or_its_limit() {
         assert!(!lanes[0].has_work());
     }
 }
+
+#[test]
+fn the_first_lane_runs_the_groups_that_a_starved_worker_has_left_waiting() {
+    let router = Router::new(Config { lane_batch: 1, ..Config::default() });
+    let ((report, turns), stuck) = (mpsc::channel(), Arc::new(Barrier::new(2)));
+    let gate = stuck.clone();
+    let turn = move |key: u64, _: &mut u64, inbox: &mut Inbox<'_, u64>| {
+        report.send((key, inbox.count())).unwrap();
+        (0..2).filter(|_| key == 0).for_each(|_| _ = gate.wait());
+        None
+    };
+    let (_pool, mut lanes) =
+        Pool::start_with_lanes(&router, "test", (2, 1), |_| Turns(turn.clone()), |_| ());
+    // The lane has room for one group, so the other worker gets the next, and sticks there.
+    [1, 0].into_iter().for_each(|key| router.send(key, 0, 1));
+    stuck.wait();
+    router.send(2, 0, 1);
+    router.delivery().send(3, 0, 1, Haste::Unhurried);
+    let (mut keys, began) = (Vec::new(), Instant::now());
+    while keys.len() < 4 && began.elapsed() < Duration::from_secs(30) {
+        lanes[0].run_batch();
+        keys.extend(turns.try_iter().map(|(key, _)| key));
+        thread::yield_now();
+    }
+    stuck.wait();
+    keys.sort_unstable();
+    assert_eq!(keys, [0, 1, 2, 3]);
+}

@@ -5,6 +5,7 @@ use crate::{
     outgoing::{Link, ReturnPath, Writer},
     reader::read_frames,
     shared::Shared,
+    turn::Turn,
     wire::hello::{Hello, Purpose},
 };
 use quillmark_model::DialFailure;
@@ -14,15 +15,12 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    task::yield_now,
     time::{sleep, timeout},
 };
 
 /// The pause before a redial grows by this much with each failure in a row.
 const BACKOFF_STEP: Duration = Duration::from_millis(10);
 const BACKOFF_LIMIT: Duration = Duration::from_millis(100);
-/// After writing this much, a link lets the others on its thread have a turn.
-const TURN_BYTES: usize = 256 << 10;
 
 /// Has the link's task write what is due, and starts one if it has none.
 pub(crate) fn flush(link: &Arc<Link>, shared: &Arc<Shared>) {
@@ -161,7 +159,8 @@ async fn write_frames<R>(
     let mut is_idle = false;
     loop {
         // A flush may have left a frame unfinished.
-        let mut this_turn = write().await??;
+        write().await??;
+        let mut turn = Turn::after(Duration::ZERO);
         if link.is_between_items() {
             let reason = reason_to_leave();
             if is_idle || reason.is_some() {
@@ -169,11 +168,7 @@ async fn write_frames<R>(
             }
         }
         while link.fill(writer, shared) {
-            this_turn += write().await??;
-            if this_turn >= TURN_BYTES {
-                this_turn = 0;
-                yield_now().await;
-            }
+            turn.spend(write().await??).await;
         }
         let _lent = link.loan.offer(writer);
         is_idle = timeout(shared.options.idle_timeout, link.flushed()).await.is_err();

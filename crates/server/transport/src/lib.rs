@@ -26,6 +26,7 @@ mod reader;
 mod revocation;
 mod shared;
 mod transport;
+mod turn;
 mod wire;
 
 pub use bulk::{Bulk, BulkReceiver, BulkSender};

@@ -3,6 +3,7 @@
 use crate::{
     connection::{Stream, read_more},
     shared::Shared,
+    turn::Turn,
     wire::{
         class::Class,
         frame::Deframer,
@@ -13,12 +14,8 @@ use quillmark_model::{BootId, NodeId};
 use std::{convert::Infallible, io, pin::pin, time::Duration};
 use tokio::{
     io::ReadHalf,
-    task::yield_now,
     time::{Instant, sleep},
 };
-
-/// After reading this much, a link lets the others on its thread have a turn.
-const TURN_BYTES: usize = 256 << 10;
 
 /// Reads until the connection ends, or is silent for `timeout`. Tells `heard` each frame's boot.
 pub(crate) async fn read_frames(
@@ -30,7 +27,7 @@ pub(crate) async fn read_frames(
 ) -> io::Result<Infallible> {
     let mut deframer = Deframer::new(Class::payload_limit());
     let mut reassembly = Reassembly::new(shared.reassembly_budget.clone());
-    let mut this_turn = 0;
+    let mut turn = Turn::after(Duration::ZERO);
     // It is set again only when it rings, and not for each read.
     let (mut alarm, mut heard_at) = (pin!(sleep(timeout)), Instant::now());
     loop {
@@ -51,11 +48,7 @@ pub(crate) async fn read_frames(
             deliver(from, &mut delivery, shared);
             reassembly.reuse(delivery.messages);
         }
-        this_turn += count;
-        if this_turn >= TURN_BYTES {
-            this_turn = 0;
-            yield_now().await;
-        }
+        turn.spend(count).await;
     }
 }
 

@@ -17,6 +17,10 @@ use std::{mem, time::Duration};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const DOUBLINGS: u8 = 4;
+/// On a busy node an answer takes up to so many of a heartbeat's round trips, since it also waits for two turns and a sync.
+const DELAYS_PER_ANSWER: u32 = 4;
+/// However late its node is, a follower is sent its entries again within two seconds.
+const MAX_SPARED_RETRIES: u8 = 3;
 /// A follower that needs more retries than this has not answered for a second, if its link is fast.
 const MAX_RESPONSIVE_RETRIES: u8 = 2;
 /// Nor has one whose retry is this late, because the leader gets no turn.
@@ -299,7 +303,9 @@ impl Laggard {
         if is_due && self.has_no_room(turn) {
             self.order_snapshot(consensus, turn);
         } else if !consensus.is_beyond_reach(self.id) {
-            if is_due {
+            if is_due && !is_reviewing && self.may_be_under_way(turn) {
+                self.wait = Wait::Answer(self.back_off(turn.now));
+            } else if is_due {
                 self.resend(consensus, turn.now);
             }
         } else if is_due || self.is_about_to_answer() {
@@ -350,6 +356,14 @@ impl Laggard {
             self.senders.take_if(|_| matched > 0 && has_moved);
             self.begin_afresh(now);
         }
+    }
+
+    /// Whether its node's delay explains the wait so far. As in TCP, the timeout must follow the round trip.
+    /// A resend costs both nodes several times what the write did, so needless ones keep an overload going.
+    #[cold]
+    fn may_be_under_way<T>(&self, turn: &Turn<'_, T>) -> bool {
+        let usual = turn.budget.stalls.link_delay_to(self.id.node()) * DELAYS_PER_ANSWER;
+        self.takes_appends() && self.retries < MAX_SPARED_RETRIES && FIRST_RETRY * (1 << self.retries) < usual
     }
 
     #[cold]

@@ -13,6 +13,7 @@ mod pace;
 mod reads;
 mod reinstatement;
 mod rejoining;
+mod resends;
 mod room;
 mod scrubbing;
 mod second_failure;
