@@ -170,6 +170,9 @@ Older entries name files and flags as they were then, and `inf` in a table means
 321. [Two waits in the clients](321-clients-and-the-future.md). A statement of the future fails at once, and TypeScript has a wide window.
 231. [Payments that can be found](231-finding-payments.md). History's preimages are the index, and only the first account lists the legs.
 220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.
+290. [Lending memory](290-lending-memory.md). Filters and indexes borrow what the node's other parts are not using.
+291. [Old work first](291-old-work-first.md). An overloaded node keeps up with its peers, and leaders do not resend what is only late.
+292. [Probing the window](292-probing-the-window.md). A slow node tries a larger window, and keeps it if that serves more.
 310. [Five voters](310-five-voters.md). A vote or an acknowledgement counts only while its boot lasts.
 311. [Witness nodes](311-witness-nodes.md). A fourth node without data lets three restart while one is down.
 

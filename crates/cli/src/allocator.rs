@@ -6,6 +6,7 @@
 //! That takes ten seconds, in which a node can free more than it may hold. So while a node is near
 //! its limit, pages go back as they are freed.
 
+use quillmark_node::MemoryLimit;
 use std::{
     ffi::{CString, c_char},
     fs::File,
@@ -32,8 +33,6 @@ static SETTINGS: &c_char =
 
 /// A smaller node cannot spare the unused parts of huge pages, and has too few replicas to gain from them.
 const MIN_HUGE_PAGE_LIMIT: u64 = 512 << 20;
-/// A node is near its limit within an eighth of it, or within this. So the smallest always is.
-const MIN_MARGIN_BYTES: u64 = 256 << 20;
 /// The next look comes before a node that grows this fast could reach its limit.
 const FASTEST_GROWTH_PER_SECOND: f64 = 8e9;
 /// What brought a node near its limit may go on, and no longer show.
@@ -44,15 +43,15 @@ const USUAL_DECAY_MILLIS: isize = 10_000;
 /// More than the fixed settings allow.
 const ARENAS: u32 = 32;
 
-/// Watches the process, so that freed pages do not take it past `limit`.
-pub(crate) fn keep_within(limit: u64) -> io::Result<()> {
+/// Watches the process, so that freed pages do not take it past its limit.
+pub(crate) fn keep_within(memory: MemoryLimit) -> io::Result<()> {
+    let limit = memory.bytes();
     #[cfg(target_os = "linux")]
     if limit < MIN_HUGE_PAGE_LIMIT {
         nix::sys::prctl::set_thp_disable(true)?;
     }
-    let near = limit.saturating_sub(MIN_MARGIN_BYTES.max(limit / 8));
     let status = match File::open("/proc/self/status") {
-        Ok(status) if near > 0 => status,
+        Ok(status) if memory.near() > 0 => status,
         _ => {
             keep_freed_pages(false);
             return Ok(());
@@ -61,8 +60,8 @@ pub(crate) fn keep_within(limit: u64) -> io::Result<()> {
     let resident = move || resident_bytes(&status).unwrap_or(limit);
     let watch = move || {
         loop {
-            while let Some(left) = near.checked_sub(resident()) {
-                let room = (left + limit - near) as f64;
+            while let Some(used) = Some(resident()).filter(|&used| used <= memory.near()) {
+                let room = (limit - used) as f64;
                 thread::sleep(Duration::from_secs_f64(room / FASTEST_GROWTH_PER_SECOND));
             }
             keep_freed_pages(false);
@@ -70,7 +69,7 @@ pub(crate) fn keep_within(limit: u64) -> io::Result<()> {
             let mut last_near = Instant::now();
             while last_near.elapsed() < CALM_TIME {
                 thread::sleep(CALM_INTERVAL);
-                if resident() > near {
+                if resident() > memory.near() {
                     last_near = Instant::now();
                 }
             }

@@ -141,7 +141,8 @@ fn serve(arguments: Arguments) -> Result<()> {
         arguments;
     let _flushed_on_return = crate::logging::start(flags.log_json, data.join(AUDIT_LOG))?;
     let memory = flags.memory.unwrap_or_else(quillmark_node::default_memory);
-    crate::allocator::keep_within(memory)?;
+    let memory = quillmark_node::MemoryLimit::new(memory);
+    crate::allocator::keep_within(memory.clone())?;
     let cluster = ClusterFile::load(cluster)?;
     cluster.zone_warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
     quillmark_node::run(Settings {

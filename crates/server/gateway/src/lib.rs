@@ -32,7 +32,7 @@ mod tenancy;
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
 pub use connection::seat::{Lanes, run_ready_connections};
-pub use monitoring::slow::slow_request_json;
+pub use monitoring::{process::resident_bytes, slow::slow_request_json};
 pub use node_calls::{NodeCalls, Question, WithoutRoute};
 pub use now::Timekeeper;
 pub use options::Options;

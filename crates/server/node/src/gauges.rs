@@ -13,7 +13,7 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
         telemetry.gauge_with(name, help, move || read(&node));
     };
     watch("workers", "Threads that run consensus", |node| node.settings.workers as u64);
-    watch("memory_limit_bytes", "What --memory allows", |node| node.settings.memory);
+    watch("memory_limit_bytes", "What --memory allows", |node| node.settings.memory.bytes());
     watch(
         "last_backup_age_micros",
         "Age of the latest backup that this node was told of, or the time since 1970. Take the least over all nodes",

@@ -19,6 +19,7 @@ mod feed;
 mod gauges;
 mod governor;
 mod ledger_time;
+mod lending;
 mod loading;
 mod manager;
 mod membership;
@@ -35,6 +36,7 @@ mod start;
 mod stop;
 
 pub use error::Error;
+pub use lending::MemoryLimit;
 pub use memory::{MIN_MEMORY, default_memory};
 pub use quillmark_store::{AUDIT_LOG, exit_at_once};
 pub use quillmark_telemetry::{Console, last_words};

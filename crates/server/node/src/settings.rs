@@ -25,8 +25,8 @@ pub struct Settings {
     pub workers: usize,
     /// How many of its lanes are open under any load.
     pub min_lanes: usize,
-    /// The bytes of memory that the process may use.
-    pub memory: u64,
+    /// The memory that the process may use.
+    pub memory: crate::MemoryLimit,
     /// The most that it keeps on disk for members that lag. By default it follows the size of the disk.
     pub spool_bytes: Option<u64>,
     /// What the hot groups that it leads may write and read, together. By default it follows what the machine can bear.
@@ -73,6 +73,6 @@ impl Settings {
 
     /// How its memory is divided, if it holds that many.
     pub(crate) fn shares(&self) -> Shares {
-        Shares::new(self.memory, self.replicas(), self.cluster.groups)
+        Shares::new(self.memory.bytes(), self.replicas(), self.cluster.groups)
     }
 }

@@ -60,7 +60,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     {
         return Err(Error::Insecure(exposed.clone()));
     }
-    crate::memory::check(settings.memory, settings.replicas(), settings.cluster.groups)
+    crate::memory::check(settings.memory.bytes(), settings.replicas(), settings.cluster.groups)
         .map_err(Error::Memory)?;
     let descriptors = Descriptors::claim();
     let nodes = settings.cluster.nodes.len();
@@ -73,7 +73,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         id = settings.id,
         client = entry.client,
         groups = recovered.groups.len(),
-        memory_mib = settings.memory >> 20,
+        memory_mib = settings.memory.bytes() >> 20,
         "starting"
     );
 

@@ -32,7 +32,8 @@ pub(crate) fn cpu_micros() -> u64 {
         .map_or(0, |usage| (usage.user_time() + usage.system_time()).num_microseconds() as u64)
 }
 
-pub(crate) fn resident_bytes() -> u64 {
+/// The memory that this process has resident.
+pub fn resident_bytes() -> u64 {
     status_field("VmRSS:").unwrap_or(0) << 10
 }
 

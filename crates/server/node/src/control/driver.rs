@@ -6,7 +6,7 @@ use super::{
     handle::{Answer, Mail, Mailbox, Report},
     set_aside::SetAside,
 };
-use crate::{Node, governor::Governor, loading, space::SpaceGauge};
+use crate::{Node, governor::Governor, lending::Lender, loading, space::SpaceGauge};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_control::{
@@ -31,6 +31,7 @@ pub(crate) struct Driver {
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     governor: Governor,
+    lender: Lender,
     redials: Redials,
     set_aside: SetAside,
     gauge: StrainGauge,
@@ -43,6 +44,7 @@ impl Driver {
     pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, coordinator: ControlPlane) -> Driver {
         Driver {
             governor: Governor::new(node.settings.hot_bytes_per_second.is_some()),
+            lender: Lender::default(),
             node,
             store,
             coordinator,
@@ -114,6 +116,7 @@ impl Driver {
         let Node { budget, transport, .. } = &*self.node;
         budget.stalls.set_syncs(self.coordinator.recent_syncs());
         budget.stalls.set_round_trips(self.coordinator.round_trips());
+        budget.stalls.set_link_delays(self.coordinator.link_delays());
         budget.backlogs.set_neighbours(self.coordinator.backlogs(), self.node.clock.now());
         budget.stalls.take_doubted().into_iter().for_each(|peer| transport.drop_side_links(peer));
         self.node.budget.set_disk_headroom(headroom_bytes);
@@ -132,6 +135,7 @@ impl Driver {
         self.node.vigil.note_tick(self.node.clock.now());
         self.set_aside.make_way(&self.node, &self.store, &self.coordinator);
         self.governor.govern(&self.node);
+        self.lender.review(&self.node);
         self.node.control.set_report(Report::of(&self.coordinator));
     }
 

@@ -33,6 +33,16 @@ impl State {
         gauge("state_filter_bytes", "Memory in the filters of the state store's files.", |state| {
             state.tables().caches.sieve.bytes() as u64
         });
+        let help = "Size of the filters that do not fit in memory, so that postings read the disk.";
+        gauge("state_missing_filter_bytes", help, |state| {
+            let sieve = &state.tables().caches.sieve;
+            sieve.wanted_bytes().saturating_sub(sieve.bytes()) as u64
+        });
+        gauge("state_index_bytes", "Size of the indexes of the state store's files.", |state| {
+            state.tables().caches.sieve.index_bytes() as u64
+        });
+        let help = "Memory that filters and indexes have borrowed, beyond the store's share.";
+        gauge("state_borrowed_bytes", help, |state| state.tables().borrowed_memory().unwrap_or(0));
         let help = "Balances in the state store's files, counting overwritten ones until a merge.";
         gauge("state_balances", help, |state| state.tables().usage().numbers);
         let help = "How many balances fit in this node's memory.";

@@ -2,7 +2,7 @@ use crate::fixture::*;
 use bytes::Bytes;
 use quillmark_model::*;
 use quillmark_store::Options;
-use tempfile::tempdir;
+use tempfile::{TempDir, tempdir};
 
 fn key(account: u32) -> Vec<u8> {
     [&[section::NUMBERS][..], &account.to_be_bytes()].concat()
@@ -104,12 +104,14 @@ fn a_lookup_in_memory_gives_the_latest_value_or_gives_up_whatever_flushes_and_me
     assert!((1..6_000).contains(&gave_up), "{gave_up} of 60,000 needed the disk");
 }
 
-/// Of 50,000 missing keys, those that memory cannot vouch for in a copy of 400,000, after a start.
-fn unknown_after_a_start(cache_bytes: usize) -> usize {
-    let (directory, copy) = (tempdir().unwrap(), CopyId::BOOTSTRAP);
-    // As in one large account, the keys differ only at their ends.
-    let entry = |number: u32| [&[section::ENTRIES; 30][..], &number.to_be_bytes()].concat();
-    let node = Node::open(&directory);
+/// As in one large account, the keys differ only at their ends.
+fn entry(number: u32) -> Vec<u8> {
+    [&[section::ENTRIES; 30][..], &number.to_be_bytes()].concat()
+}
+
+/// A store with a copy of 400,000 keys, once it has started again and warmed up.
+fn with_large_copy(directory: &TempDir, cache_bytes: usize) -> Node {
+    let node = Node::open(directory);
     for flush in 0..10 {
         let numbers = (0..40_000).map(|it| 20 * it + 2 * flush);
         let changes = Vec::from_iter(numbers.map(|it| (entry(it), Some("x".into()))));
@@ -117,11 +119,21 @@ fn unknown_after_a_start(cache_bytes: usize) -> usize {
         node.flush();
     }
     drop(node);
-    let node = Node::open_with(&directory, Options { cache_bytes, ..small() }).unwrap();
+    let node = Node::open_with(directory, Options { cache_bytes, ..small() }).unwrap();
     eventually(|| !node.state.warming().is_warming());
-    let missing = (1..800_000).step_by(16);
-    let unknown = missing.filter(|&it| node.state.get_cached(1, copy, &entry(it)) != Some(None));
-    let unknown = unknown.count();
+    node
+}
+
+/// Of 50,000 missing keys, those that memory cannot vouch for.
+fn unknown_keys(node: &Node) -> usize {
+    let (missing, copy) = ((1..800_000).step_by(16), CopyId::BOOTSTRAP);
+    missing.filter(|&it| node.state.get_cached(1, copy, &entry(it)) != Some(None)).count()
+}
+
+fn unknown_after_a_start(cache_bytes: usize) -> usize {
+    let (directory, copy) = (tempdir().unwrap(), CopyId::BOOTSTRAP);
+    let node = with_large_copy(&directory, cache_bytes);
+    let unknown = unknown_keys(&node);
     for number in (0..800_000).step_by(37) {
         assert_eq!(node.state.get(1, copy, &entry(number)).is_some(), number % 2 == 0);
     }
@@ -137,4 +149,17 @@ fn once_it_has_warmed_up_a_store_knows_that_a_key_is_missing_from_a_large_copy()
 #[test]
 fn filters_that_do_not_fit_stay_on_the_disk_and_no_key_is_missed() {
     assert!(unknown_after_a_start(512 << 10) > 5_000);
+}
+
+#[test]
+fn filters_that_do_not_fit_are_loaded_with_a_loan_and_given_up_when_it_is_called_in() {
+    let directory = tempdir().unwrap();
+    let node = with_large_copy(&directory, 512 << 10);
+    let tables = node.state.tables();
+    assert!(unknown_keys(&node) > 5_000 && tables.borrowed_memory().is_some());
+    tables.lend_memory(64 << 20);
+    eventually(|| unknown_keys(&node) < 250);
+    assert!(tables.borrowed_memory().is_some_and(|bytes| bytes < 8 << 20));
+    tables.lend_memory(0);
+    eventually(|| unknown_keys(&node) > 5_000);
 }

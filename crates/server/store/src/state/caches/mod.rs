@@ -3,6 +3,9 @@
 //! Each takes what it needs of what those before it leave. A posting needs its balance, which takes as much as the
 //! filters of ten entries, and most accounts have more. Where the blocks of numbers would not all fit, few
 //! of them are let in, or they would push out the indexes.
+//!
+//! If the filters and indexes do not fit, every lookup reads the disk several times. So for those the store borrows
+//! memory that the rest of the node is not using. Numbers stay within its own share, since they never give any back.
 
 pub(crate) mod balances;
 pub(crate) mod sieve;
@@ -17,16 +20,23 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 const NUMBER_BYTES: u64 = 56;
 /// One read in this many fills the cache. That soon brings in the blocks that are used most.
 const ADMISSION_INTERVAL: u32 = 16;
+/// Indexes stay in the block cache if it is so many times their size, however many other blocks pass through.
+const BLOCKS_OVER_INDEXES: usize = 2;
+/// The filters are reviewed once a loan has grown by one part in so many of the store's own share.
+const REVIEWED_PART: usize = 32;
 
 pub(super) struct Caches {
     pub(super) balances: Balances,
     pub(super) sieve: Sieve,
     pub(super) blocks: BlockCache,
+    /// The store's own share, for all three.
+    capacity: usize,
+    /// What it may take beyond that, and what it could when the filters were last reviewed.
+    loan: AtomicUsize,
+    reviewed_loan: AtomicUsize,
 }
 
 pub(super) struct BlockCache {
-    /// For all three.
-    capacity: usize,
     blocks: Cache,
     block_bytes: AtomicUsize,
     is_crowded: AtomicBool,
@@ -39,7 +49,7 @@ impl BlockCache {
         // The other kind takes a lock for each lookup.
         let (blocks, block_bytes) = (Cache::new_hyper_clock_cache(capacity, 0), capacity.into());
         let (is_crowded, filling) = Default::default();
-        BlockCache { capacity, blocks, block_bytes, is_crowded, filling, passing: uncached() }
+        BlockCache { blocks, block_bytes, is_crowded, filling, passing: uncached() }
     }
 
     pub(super) fn raw(&self) -> Cache {
@@ -65,22 +75,48 @@ impl BlockCache {
 impl Caches {
     pub(super) fn new(capacity: usize) -> Caches {
         // The most that numbers may take.
-        let balances = Balances::within(capacity / 8 * 5);
-        Caches { balances, sieve: Sieve::default(), blocks: BlockCache::new(capacity) }
+        let (balances, blocks) = (Balances::within(capacity / 8 * 7), BlockCache::new(capacity));
+        let (sieve, loan, reviewed_loan) = Default::default();
+        Caches { balances, sieve, blocks, capacity, loan, reviewed_loan }
     }
 
     /// The most that filters may take now.
     pub(super) fn share_of_filters(&self) -> usize {
-        (self.blocks.capacity - self.balances.bytes()) / 16 * 15
+        (self.capacity + self.loan.load(Relaxed) - self.balances.bytes()) / 16 * 15
     }
 
     /// Gives the blocks what is left. It must follow any growth of the others.
     pub(super) fn fit_blocks(&self) {
-        let (blocks, filter_bytes) =
-            (&self.blocks, self.sieve.bytes().min(self.share_of_filters()));
-        let bytes = blocks.capacity.saturating_sub(self.balances.bytes() + filter_bytes);
-        blocks.block_bytes.store(bytes, Relaxed);
-        blocks.raw().set_capacity(bytes);
+        let others = self.balances.bytes() + self.sieve.bytes().min(self.share_of_filters());
+        let most = self.capacity + self.loan.load(Relaxed);
+        let bytes = (others + self.wanted_by_blocks()).clamp(self.capacity, most).saturating_sub(others);
+        self.blocks.block_bytes.store(bytes, Relaxed);
+        self.blocks.raw().set_capacity(bytes);
+    }
+
+    /// What they hold beyond the store's own share. `None` if that share is enough, and nothing is lent.
+    pub(super) fn borrowed(&self) -> Option<usize> {
+        let wanted = self.balances.bytes() + self.sieve.wanted_bytes() + self.wanted_by_blocks();
+        let held = || self.balances.bytes() + self.sieve.bytes() + self.blocks.blocks.get_usage();
+        (wanted > self.capacity || self.loan.load(Relaxed) > 0)
+            .then(|| held().saturating_sub(self.capacity))
+    }
+
+    /// Only one thread may call it. It never waits.
+    pub(super) fn set_loan(&self, bytes: usize) {
+        self.loan.store(bytes, Relaxed);
+        self.fit_blocks();
+        let reviewed = self.reviewed_loan.fetch_min(bytes, Relaxed);
+        let has_grown = bytes > reviewed + self.capacity / REVIEWED_PART;
+        let (held, wanted) = (self.sieve.bytes(), self.sieve.wanted_bytes());
+        if held > self.share_of_filters() || has_grown && held < wanted {
+            self.reviewed_loan.store(bytes, Relaxed);
+            self.sieve.call_for_review();
+        }
+    }
+
+    fn wanted_by_blocks(&self) -> usize {
+        BLOCKS_OVER_INDEXES * self.sieve.index_bytes()
     }
 }
 

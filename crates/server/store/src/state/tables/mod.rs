@@ -93,6 +93,17 @@ impl Tables {
         self.spares.counts.reused.get()
     }
 
+    /// The memory that the caches hold beyond their share. `None` if they neither need a loan nor have one.
+    pub fn borrowed_memory(&self) -> Option<u64> {
+        self.caches.borrowed().map(|bytes| bytes as u64)
+    }
+
+    /// Lets filters and indexes take so many bytes beyond that share, or makes them give some back.
+    /// Only one thread may call it. It never waits.
+    pub fn lend_memory(&self, bytes: u64) {
+        self.caches.set_loan(bytes as usize);
+    }
+
     pub(super) fn room(&self) -> Room {
         self.space.room()
     }

@@ -56,9 +56,10 @@ bool TakesHash(const Slice& filter) {
 
 // Passes on the filter's size, and a property of ours with its name.
 extern "C" bool quillmark_describe_table(DB* const* database, uint64_t number, uint64_t* filter_bytes,
-                                         void* properties, Sink add) {
+                                         uint64_t* index_bytes, void* properties, Sink add) {
   return WithTable(database, number, [&](const BlockBasedTable& table) {
     *filter_bytes = table.GetTableProperties()->filter_size;
+    *index_bytes = table.GetTableProperties()->index_size;
     for (const auto& [name, value] : table.GetTableProperties()->user_collected_properties) {
       add(properties, name.data(), name.size(), value.data(), value.size());
     }

@@ -44,6 +44,7 @@ unsafe extern "C" {
         database: *mut sys::rocksdb_t,
         file: u64,
         filter_bytes: &mut u64,
+        index_bytes: &mut u64,
         properties: *mut c_void,
         add: Sink,
     ) -> bool;
@@ -150,12 +151,12 @@ pub(super) fn going_by<T>(verdicts: &[Verdict], look_up: impl FnOnce() -> T) -> 
     outcome
 }
 
-/// Shows `visit` a file's properties by name, and returns the size of its filter. It does not read the disk.
-pub(super) fn describe(database: &DB, file: u64, mut visit: Pairs) -> Option<usize> {
-    let (mut bytes, visit) = (0, (&raw mut visit).cast());
+/// Shows `visit` a file's properties by name, and returns the sizes of its filter and index. It does not read the disk.
+pub(super) fn describe(database: &DB, file: u64, mut visit: Pairs) -> Option<(usize, usize)> {
+    let (mut filter, mut index, visit) = (0, 0, (&raw mut visit).cast());
     // SAFETY: the database is open, and `pass_on` is given what it expects.
-    unsafe { quillmark_describe_table(database.as_raw_ptr(), file, &mut bytes, visit, pass_on) }
-        .then_some(bytes as usize)
+    unsafe { quillmark_describe_table(database.as_raw_ptr(), file, &mut filter, &mut index, visit, pass_on) }
+        .then_some((filter as usize, index as usize))
 }
 
 unsafe extern "C" fn pass_on(

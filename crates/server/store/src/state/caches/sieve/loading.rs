@@ -42,7 +42,7 @@ impl Caches {
         runs.sort_by_key(|run| run.keys);
         // No posting waits for these, so they get only the memory that is left.
         runs.extend(&tables[Table::History as usize]);
-        let (mut bytes, mut has_evicted) = (0, false);
+        let (mut bytes, mut missing_bytes, mut index_bytes, mut has_evicted) = (0, 0, 0, false);
         for slot in runs.iter().flat_map(|run| &run.slots) {
             let properties = slot.properties.get_or_init(|| properties_of(db, slot));
             // With a margin, or the last would be read again after every flush.
@@ -61,8 +61,14 @@ impl Caches {
             } else {
                 bytes += own;
             }
+            if slot.filter.get().is_none() || slot.is_evicted.load(Relaxed) {
+                missing_bytes += properties.filter_bytes;
+            }
+            index_bytes += properties.index_bytes;
         }
         sieve.bytes.store(bytes, Relaxed);
+        sieve.missing_bytes.store(missing_bytes, Relaxed);
+        sieve.index_bytes.store(index_bytes, Relaxed);
         self.fit_blocks();
         Some(has_evicted)
     }
@@ -70,13 +76,14 @@ impl Caches {
 
 pub(super) fn properties_of(db: &DB, slot: &Slot) -> Properties {
     let (mut sample, mut names_accounts) = (Vec::new(), false);
-    let filter_bytes = describe(db, slot.number, &mut |name, value| {
+    let sizes = describe(db, slot.number, &mut |name, value| {
         names_accounts |= name == NAMES_ACCOUNTS.to_bytes();
         if name == SAMPLE.to_bytes() {
             sample = value.into();
         }
     });
-    Properties { filter_bytes: filter_bytes.unwrap_or(0), sample, names_accounts }
+    let (filter_bytes, index_bytes) = sizes.unwrap_or_default();
+    Properties { filter_bytes, index_bytes, sample, names_accounts }
 }
 
 /// Some keys of a file, each drawn with a chance in proportion to the size of its record.

@@ -42,6 +42,9 @@ pub(crate) struct Sieve {
     /// What a renewal has replaced. The loader drops those, so that no worker has to.
     outdated: Signal<Vec<Arc<RunsByTable>>>,
     bytes: AtomicUsize,
+    /// The size of the filters that are not in memory, and of all indexes.
+    missing_bytes: AtomicUsize,
+    index_bytes: AtomicUsize,
     /// Whether the filters that the start found have been read.
     is_loaded: AtomicBool,
 }
@@ -74,6 +77,7 @@ struct Slot {
 #[derive(Default)]
 struct Properties {
     filter_bytes: usize,
+    index_bytes: usize,
     /// It is empty in the files of earlier releases.
     sample: Vec<u8>,
     names_accounts: bool,
@@ -87,6 +91,24 @@ impl Sieve {
     /// The memory that filters take.
     pub(crate) fn bytes(&self) -> usize {
         self.bytes.load(Relaxed)
+    }
+
+    /// The memory that they would take if all fitted.
+    pub(crate) fn wanted_bytes(&self) -> usize {
+        self.bytes() + self.missing_bytes.load(Relaxed)
+    }
+
+    /// The size of the files' indexes.
+    pub(crate) fn index_bytes(&self) -> usize {
+        self.index_bytes.load(Relaxed)
+    }
+
+    /// Has the loader look again at which filters fit, though the files are the same.
+    pub(crate) fn call_for_review(&self) {
+        if self.is_loaded() {
+            self.outdated.lock().push(Arc::default());
+            self.outdated.notify();
+        }
     }
 
     pub(crate) fn is_loaded(&self) -> bool {
