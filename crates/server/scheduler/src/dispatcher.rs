@@ -97,7 +97,12 @@ impl<T> Dispatcher<T> {
     }
 
     /// See [`ReadyQueue::take_starved`]. It takes none rather than wait for the lock, whose holder may be starved too.
-    pub(crate) fn take_starved(&self, is_starved: impl Fn(&T) -> bool, limit: usize, batch: &mut Vec<T>) {
+    pub(crate) fn take_starved(
+        &self,
+        is_starved: impl Fn(&T) -> bool,
+        limit: usize,
+        batch: &mut Vec<T>,
+    ) {
         if let Some(mut shared) = self.shared.try_lock() {
             shared.ready.take_starved(is_starved, limit, batch);
         }

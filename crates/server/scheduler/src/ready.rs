@@ -1,7 +1,10 @@
 //! Who runs next, and how many workers that is worth. Free of threads and clocks.
 
 use crate::Config;
-use std::{collections::{BTreeMap, VecDeque}, iter};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter,
+};
 
 /// While both kinds wait, a hot group gets a turn after this many batches of quiet ones.
 const QUIET_BATCHES_IN_A_ROW: u32 = 3;
@@ -95,7 +98,12 @@ impl<T> ReadyQueue<T> {
     }
 
     /// Fills `batch` up to `limit` with the groups that are not hot, and have waited too long.
-    pub(crate) fn take_starved(&mut self, is_starved: impl Fn(&T) -> bool, limit: usize, batch: &mut Vec<T>) {
+    pub(crate) fn take_starved(
+        &mut self,
+        is_starved: impl Fn(&T) -> bool,
+        limit: usize,
+        batch: &mut Vec<T>,
+    ) {
         for queue in [&mut self.quiet, &mut self.unhurried] {
             let room = limit.saturating_sub(batch.len());
             batch.extend(iter::from_fn(|| queue.pop_front_if(|it| is_starved(it))).take(room));

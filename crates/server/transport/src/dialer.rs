@@ -14,9 +14,7 @@ use std::{
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use tokio::{
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 /// The pause before a redial grows by this much with each failure in a row.
 const BACKOFF_STEP: Duration = Duration::from_millis(10);

@@ -363,7 +363,9 @@ impl Laggard {
     #[cold]
     fn may_be_under_way<T>(&self, turn: &Turn<'_, T>) -> bool {
         let usual = turn.budget.stalls.link_delay_to(self.id.node()) * DELAYS_PER_ANSWER;
-        self.takes_appends() && self.retries < MAX_SPARED_RETRIES && FIRST_RETRY * (1 << self.retries) < usual
+        self.takes_appends()
+            && self.retries < MAX_SPARED_RETRIES
+            && FIRST_RETRY * (1 << self.retries) < usual
     }
 
     #[cold]

@@ -7,7 +7,10 @@
 //! But old requests are not stuck while most answers are theirs. They are then the head of a long queue, which
 //! would grow without end if they stopped counting.
 
-use std::{mem, time::{Duration, Instant}};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 /// A request that is stuck counts for between one and two of these.
 const GENERATION: Duration = Duration::from_millis(100);

@@ -4,7 +4,10 @@
 //! is too small for that delay refuses a load that the node could carry. So, as BBR probes for bandwidth, the least
 //! window is doubled on trial. It stays if that brings more answers, and adds less to their delay than to their number.
 
-use std::{mem, time::{Duration, Instant}};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 /// A round lasts this long, and so many times the mean delay.
 const LEAST_ROUND: Duration = Duration::from_millis(150);

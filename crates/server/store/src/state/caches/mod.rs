@@ -89,7 +89,8 @@ impl Caches {
     pub(super) fn fit_blocks(&self) {
         let others = self.balances.bytes() + self.sieve.bytes().min(self.share_of_filters());
         let most = self.capacity + self.loan.load(Relaxed);
-        let bytes = (others + self.wanted_by_blocks()).clamp(self.capacity, most).saturating_sub(others);
+        let bytes =
+            (others + self.wanted_by_blocks()).clamp(self.capacity, most).saturating_sub(others);
         self.blocks.block_bytes.store(bytes, Relaxed);
         self.blocks.raw().set_capacity(bytes);
     }

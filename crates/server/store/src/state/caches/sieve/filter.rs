@@ -155,8 +155,17 @@ pub(super) fn going_by<T>(verdicts: &[Verdict], look_up: impl FnOnce() -> T) -> 
 pub(super) fn describe(database: &DB, file: u64, mut visit: Pairs) -> Option<(usize, usize)> {
     let (mut filter, mut index, visit) = (0, 0, (&raw mut visit).cast());
     // SAFETY: the database is open, and `pass_on` is given what it expects.
-    unsafe { quillmark_describe_table(database.as_raw_ptr(), file, &mut filter, &mut index, visit, pass_on) }
-        .then_some((filter as usize, index as usize))
+    unsafe {
+        quillmark_describe_table(
+            database.as_raw_ptr(),
+            file,
+            &mut filter,
+            &mut index,
+            visit,
+            pass_on,
+        )
+    }
+    .then_some((filter as usize, index as usize))
 }
 
 unsafe extern "C" fn pass_on(
