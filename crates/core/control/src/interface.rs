@@ -134,6 +134,8 @@ pub enum Action {
     Vouched(BTreeMap<GroupId, ReadRound>),
     /// These groups should look at the view again.
     Review(Vec<GroupId>),
+    /// The same for those of these that are not led here. They may have no leader, and this node is the first in line.
+    ReviewUnled(Vec<GroupId>),
     /// `version` has removed the local replicas of these groups. Each must answer.
     Enforce { groups: Vec<GroupId>, version: MapVersion },
     /// Once every replica is loaded, summarise the log of each of these. Comes only after a view.

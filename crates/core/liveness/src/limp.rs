@@ -57,7 +57,12 @@ pub(crate) fn late_one(links: &[Link<'_>], own_stalls: Timing) -> Option<NodeId>
         let in_zone = links.iter().filter(|it| it.zone == link.zone);
         in_zone.map(|it| it.timing.base).fold(link.timing.base, Duration::min)
     };
-    let lateness = |link: &Link<'_>| link.timing.tail.saturating_sub(distance(link));
+    let lateness = |link: &Link<'_>| {
+        let Timing { tail, often, .. } = link.timing;
+        // Under light loss on all links, a single other one is spared for seconds often enough.
+        let tail = if links.len() <= 2 { tail.min(often) } else { tail };
+        tail.saturating_sub(distance(link))
+    };
     let worst = links.iter().max_by_key(|it| lateness(it))?;
     let bar = |Timing { tail, spike, peak, .. }, distance| {
         // One or two other links are little to go by, so no bad second of theirs is overlooked.

@@ -344,6 +344,7 @@ impl Monitor {
             presence: fitness.willingness().map(|willingness| Presence {
                 boot,
                 willingness,
+                is_limping: fitness == Fitness::Limping,
                 is_disk_full,
                 is_better_reached: false,
                 is_unreachable: self.is_unreachable(),

@@ -233,6 +233,7 @@ impl Peer {
             Some(Presence {
                 boot: latest.boot,
                 willingness,
+                is_limping: latest.report.fitness == Fitness::Limping,
                 is_disk_full: latest.report.is_disk_full,
                 is_better_reached: own.client_port.is_worse_than_that_of(self.node)
                     && latest.report.fitness != Fitness::Leaving,

@@ -13,6 +13,9 @@ const SECONDS: usize = 32;
 const RECENT_SECONDS: usize = 10;
 /// A link is as slow as it was in this many of the recent ones, so no single stall counts.
 const SLOW_SECONDS: usize = 5;
+/// About as many round trips as the recent seconds have, and how many of them count as often.
+const RECENT_TRIPS: usize = 100;
+const OFTEN: usize = 7;
 
 /// The least and the greatest time of some heartbeats, in microseconds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +31,8 @@ pub(crate) struct Timing {
     pub(crate) base: Duration,
     /// What the slowest of a second takes, in most seconds.
     pub(crate) tail: Duration,
+    /// What several of the recent ones took, in however few seconds.
+    pub(crate) often: Duration,
     /// What it takes in more than one second in eight, of the recent ones or of all.
     pub(crate) spike: Duration,
     /// The most that any recent one took.
@@ -46,6 +51,7 @@ pub(crate) struct RoundTrips {
 #[derive(Debug, Default)]
 pub(crate) struct Times {
     seconds: VecDeque<(u64, Transit)>,
+    latest: VecDeque<i64>,
 }
 
 impl Transit {
@@ -86,6 +92,8 @@ impl Times {
         if self.seconds.len() > SECONDS {
             self.seconds.pop_front();
         }
+        self.latest.truncate(RECENT_TRIPS - 1);
+        self.latest.push_front(new.most);
     }
 
     /// The most that any took in the last second that had some.
@@ -115,6 +123,9 @@ impl Times {
             .max(one_fewer.min(self.at_both_ends()));
         let spike = |among| worst(among / 8 + 1, among, |it| it.most);
         let peak = worst(1, RECENT_SECONDS, |it| it.most)?;
-        Some(Timing { base, tail, peak, spike: spike(RECENT_SECONDS)?.max(spike(SECONDS)?) })
+        let mut latest = Vec::from_iter(self.latest.iter().copied());
+        let rank = latest.len().saturating_sub(OFTEN);
+        let often = Duration::from_micros((*latest.select_nth_unstable(rank).1).max(0) as u64);
+        Some(Timing { base, tail, often, peak, spike: spike(RECENT_SECONDS)?.max(spike(SECONDS)?) })
     }
 }

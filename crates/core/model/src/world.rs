@@ -103,6 +103,9 @@ pub struct Bootstrap {
 pub struct Presence {
     pub boot: BootId,
     pub willingness: Willingness,
+    /// Whether it is unwilling because its neighbours find it late, or keep losing it. It then gives up its
+    /// leaderships at once, and is sent only what it can keep up with.
+    pub is_limping: bool,
     /// Whether its groups must refuse writes that add data.
     pub is_disk_full: bool,
     /// Whether writes get through there but not here, where no client reaches or none can be dated.

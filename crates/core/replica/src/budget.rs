@@ -1,7 +1,12 @@
 //! What all the replicas of a node share: memory, room on the disk, bandwidth for hot groups, and
 //! time for background tasks.
 
-use crate::{Bookings, Stalls, headroom::Headroom, line::Line};
+use crate::{
+    Bookings, Stalls,
+    headroom::Headroom,
+    line::Line,
+    permits::{Permit, Permits, Purpose},
+};
 use quillmark_model::{GroupId, Moment, Strain};
 use quillmark_proto::limits::VALUE_BYTES;
 use quillmark_time::LedgerClock;
@@ -33,6 +38,8 @@ pub struct Limits {
     pub hot_bytes_per_second: u64,
     /// For the latest changes, while the feed is followed. A quarter as much again may wait for a poll.
     pub news_bytes: usize,
+    /// The most groups that do one kind of background task at once, however long a round trip takes.
+    pub permits: usize,
 }
 
 impl Default for Limits {
@@ -44,35 +51,31 @@ impl Default for Limits {
             index_bytes: 512 << 20,
             hot_bytes_per_second: 25_000_000,
             news_bytes: 64 << 20,
+            permits: 8_192,
         }
     }
 }
 
 /// Work that no client waits for, and that one event can ask of every group at once. Each kind has
-/// a queue of time slots, so that it runs at a steady rate instead of in a wave.
+/// a queue of time slots, so that it runs at a steady rate instead of in a wave. Work that is to go
+/// as fast as it can needs only a [`Permit`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum BackgroundTask {
-    /// Electing a leader.
-    Elect,
     /// Handing the lead away from a node that should not have it.
     Relieve,
     /// Handing the lead back to the preferred node.
     HandBack,
-    /// Resuming a follower whose node has come back.
-    CatchUp,
     /// Beginning a move.
     Move,
 }
 
 impl BackgroundTask {
-    /// The length of its slots. Several nodes hand back to, or catch up, the same one at once:
+    /// The length of its slots. Several nodes hand back to the same one at once:
     /// six give it 20,000 leaderships a second, which take about two thirds of a core.
     fn micros(self) -> u64 {
         match self {
-            BackgroundTask::Elect => 250,
-            BackgroundTask::Relieve => 130,
+            BackgroundTask::Relieve => 65,
             BackgroundTask::HandBack => 300,
-            BackgroundTask::CatchUp => 150,
             BackgroundTask::Move => 3_000,
         }
     }
@@ -141,10 +144,6 @@ impl Drop for HeldBytes {
     }
 }
 
-/// Counts a handover as under way until it is dropped.
-#[derive(Debug, Default, Clone)]
-pub(crate) struct Handover(Arc<()>);
-
 /// One node's shared allowances.
 #[derive(Debug, Default)]
 pub struct Budget {
@@ -185,10 +184,9 @@ pub struct Budget {
     /// What large writes may add together, or 0 for no limit.
     bulk_bytes_per_second: AtomicU64,
     bulk: RateLimiter,
-    background_tasks: [RateLimiter; 5],
+    background_tasks: [RateLimiter; 3],
     is_hurried: AtomicBool,
-    /// Each that is under way holds a clone.
-    handovers: Handover,
+    permits: Permits,
     strain: AtomicUsize,
     recent_sync_micros: AtomicUsize,
     pub(crate) disk: Headroom,
@@ -213,10 +211,6 @@ impl Budget {
     const MAX_HOT_BACKLOG: Duration = Duration::from_secs(2);
     /// A full node leads 80,000 groups, which it hands over in under 3 s at this pace.
     const HURRIED_MICROS: u64 = 35;
-    /// Handovers keep their pace while each takes no longer than this, besides its syncs.
-    const HAND_BACK_DELAY: Duration = Duration::from_millis(8);
-    /// The same for a node that should not lead, where slowness does more harm.
-    const RELIEF_DELAY: Duration = Duration::from_millis(30);
     /// Legs up to this size have at least [`Self::ROOM_FOR_SMALL_LEGS`], which no single transaction fills.
     const SMALL_LEG_BYTES: usize = 4 * VALUE_BYTES;
     const ROOM_FOR_SMALL_LEGS: usize = 24 << 20;
@@ -502,21 +496,39 @@ impl Budget {
         self.is_hurried.store(true, Relaxed);
     }
 
-    pub(crate) fn begin_handover(&self) -> Handover {
-        self.handovers.clone()
+    /// A permit, or else `group` is sent one when its time has come.
+    pub(crate) fn request_permit(&self, purpose: Purpose, group: GroupId) -> Option<Permit> {
+        self.permits.request(purpose, group, self.window(purpose))
     }
 
-    /// The slot in which to begin a handover that was booked for `at`. That is a later one while many
-    /// have yet to end, which shows that this node or a successor does not keep up.
-    pub(crate) fn confirm_handover(&self, task: BackgroundTask, at: Moment, now: Moment) -> Moment {
-        let delay = if task == BackgroundTask::Relieve {
-            Self::RELIEF_DELAY
-        } else {
-            Self::HAND_BACK_DELAY
+    /// Whether any group waits for a permit.
+    #[inline]
+    pub fn owes_permits(&self) -> bool {
+        self.permits.has_waiters()
+    }
+
+    /// Whether none is out, and none is waited for. That holds in an idle cluster.
+    pub fn are_permits_unused(&self) -> bool {
+        self.permits.are_unused()
+    }
+
+    /// Those that can be sent by now, as [`Input::Permit`](crate::Input::Permit). Call it after any turns.
+    pub fn grant_permits(&self) -> Vec<(GroupId, Permit)> {
+        self.permits.grant(|purpose| self.window(purpose))
+    }
+
+    /// How many tasks must be under way for one to end every so many microseconds, by Little's law. Each takes
+    /// some rounds of a sync and a round trip, and may wait in queues for so many milliseconds before the pace falls.
+    fn window(&self, purpose: Purpose) -> usize {
+        let (micros, rounds, queued_millis) = match purpose {
+            Purpose::Elect => (25, 3, 4),
+            Purpose::Relieve => (self.slot_micros(BackgroundTask::Relieve), 2, 20),
+            Purpose::HandBack => (self.slot_micros(BackgroundTask::HandBack), 2, 8),
+            Purpose::CatchUp(_) => (75, 2, 20),
         };
-        let most = (delay + self.recent_sync() * 2).as_micros() as u64 / self.slot_micros(task);
-        let is_crowded = at <= now && Arc::strong_count(&self.handovers.0) as u64 > most;
-        if is_crowded { self.book_background_task(task, now + delay) } else { at }
+        let round = self.recent_sync() + self.stalls.longest_round_trip();
+        let time = round * rounds + Duration::from_millis(queued_millis);
+        (time.as_micros() as usize / micros as usize).min(self.limits.permits)
     }
 
     fn slot_micros(&self, background_task: BackgroundTask) -> u64 {
@@ -578,17 +590,16 @@ mod tests {
     }
 
     #[test]
-    fn handovers_wait_while_many_have_yet_to_end_unless_slow_syncs_explain_that() {
-        let (budget, now) = (Budget::default(), Moment(0));
-        let may_begin = |task| budget.confirm_handover(task, now, now) == now;
-        let at_once = |task| {
-            let begun = std::iter::from_fn(|| may_begin(task).then(|| budget.begin_handover()));
-            begun.collect::<Vec<_>>().len()
-        };
-        budget.hurry();
-        assert_eq!([BackgroundTask::HandBack, BackgroundTask::Relieve].map(at_once), [26, 857]);
+    fn neither_slow_syncs_nor_distance_lower_the_pace_of_handovers() {
+        let budget = Budget::default();
+        let at_once = |purpose| budget.window(purpose);
+        assert_eq!(at_once(Purpose::HandBack), 26);
         budget.set_recent_sync(Duration::from_millis(11));
-        assert_eq!(at_once(BackgroundTask::HandBack), 100);
+        assert_eq!(at_once(Purpose::HandBack), 100);
+        budget.stalls.set_round_trips([(2, Duration::from_millis(30))].into());
+        assert_eq!(at_once(Purpose::HandBack), 300);
+        budget.set_recent_sync(Duration::from_secs(9));
+        assert_eq!(at_once(Purpose::Elect), budget.limits.permits);
     }
 
     #[test]

@@ -87,8 +87,12 @@ impl<T> Replica<T> {
         for input in inputs {
             self.handle(input, turn);
         }
-        let Some(member) = self.occupant.awake() else { return self.remind(turn) };
+        let Some(member) = self.occupant.awake() else {
+            turn.effects.granted.clear();
+            return self.remind(turn);
+        };
         let timer = member.advance(&mut self.writes, turn);
+        turn.effects.granted.clear();
         turn.effects.rebuilds += u64::from(was_steady && !member.consensus.is_steady());
         if turn.effects.messages.len() > earlier_messages {
             let (sent, opinion) =
@@ -261,6 +265,7 @@ impl<T> Replica<T> {
         match (input, self.occupant.awake()) {
             // It was spared by a damaged map. The barrier comes again once that has been replaced.
             (Input::Enforce(_), _) if id.is_some() && turn.placement.own != id => {}
+            (Input::Permit(permit), _) => turn.effects.granted.push(permit),
             (Input::Enforce(version), _) => self.writes.enforce(version, turn),
             (Input::Spooled(envelope, bytes), _) => {
                 turn.budget.finish_arriving(bytes as usize);

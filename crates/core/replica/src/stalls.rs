@@ -76,6 +76,10 @@ impl Stalls {
         self.lock().round_trips.get(&node).copied().unwrap_or_default()
     }
 
+    pub(crate) fn longest_round_trip(&self) -> Duration {
+        self.lock().round_trips.values().copied().max().unwrap_or_default()
+    }
+
     /// How long work that needs `nodes` may get no further, before slowness no longer explains it.
     pub(crate) fn patience(&self, nodes: impl Iterator<Item = NodeId>, now: Moment) -> Duration {
         let for_node = |node| {

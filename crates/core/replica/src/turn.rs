@@ -1,8 +1,8 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Path, Placement, Readout, Snapshot, Spares,
-    SpoolTask, Task, redirect::redirect_to,
+    Applier, Budget, Context, Delivery, Drafted, Path, Permit, Placement, Readout, Snapshot,
+    Spares, SpoolTask, Task, permits::Purpose, redirect::redirect_to,
 };
 use quillmark_ledger::{Adoption, Heading, Lease, Unfinished};
 use quillmark_model::{
@@ -32,6 +32,8 @@ pub enum Input<T> {
     Persisted,
     /// Something in the [`World`] has changed.
     Review,
+    /// It has asked for this, and had to wait.
+    Permit(Permit),
     /// Report, through the applier, once every removal up to this map version is final.
     Enforce(MapVersion),
     /// A snapshot has arrived, and its copy is durable.
@@ -113,6 +115,8 @@ pub struct Effects<T> {
     pub rebuilds: u64,
     /// No effect. The caller keeps it from one turn to the next, whichever replica's that is.
     pub spares: Spares<T>,
+    /// No effect. The permits that came for the turn under way, and are given back unless it uses them.
+    pub granted: Vec<Permit>,
 }
 
 impl<T> Default for Effects<T> {
@@ -136,6 +140,7 @@ impl<T> Default for Effects<T> {
             rewinds: 0,
             rebuilds: 0,
             spares: Spares::default(),
+            granted: Vec::new(),
         }
     }
 }
@@ -166,6 +171,7 @@ impl<T> Effects<T> {
             rewinds: _,
             rebuilds: _,
             spares: _,
+            granted: _,
         } = self;
         let lengths = [
             spool_tasks.len(),
@@ -224,6 +230,18 @@ pub struct Turn<'a, T> {
 impl<T> Turn<'_, T> {
     pub(crate) fn is_present(&self, replica: ReplicaId) -> bool {
         self.placement.boot_of(replica).is_some() || self.world.presence(replica).is_some()
+    }
+
+    /// Whether `replica` is present, and its node limps.
+    pub(crate) fn limps(&self, replica: ReplicaId) -> bool {
+        self.placement.boot_of(replica).is_none()
+            && self.world.presence(replica).is_some_and(|it| it.is_limping)
+    }
+
+    /// If there is none to be had, the group gets another turn when there is.
+    pub(crate) fn take_permit(&mut self, purpose: Purpose) -> Option<Permit> {
+        let granted = self.effects.granted.extract_if(.., |it| it.purpose() == purpose).next();
+        granted.or_else(|| self.budget.request_permit(purpose, self.group))
     }
 
     /// See [`World::shuts_out`].

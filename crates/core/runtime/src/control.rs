@@ -58,6 +58,10 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::Review(groups) => {
             io.post(groups.into_iter().map(|group| Mail::chore(group, Input::Review)));
         }
+        Action::ReviewUnled(mut groups) => {
+            groups.retain(|&group| !io.budget().led_groups.contains(group));
+            io.post(groups.into_iter().map(|group| Mail::chore(group, Input::Review)));
+        }
         Action::Enforce { groups, version } => {
             io.post(groups.into_iter().map(|group| Mail::chore(group, Input::Enforce(version))));
         }

@@ -1,7 +1,7 @@
 //! A replica's turn, and where its effects go. Nothing here waits.
 
 use crate::{
-    AfterSync, Io, Job, Waiter, Write, appliers,
+    AfterSync, Io, Job, Mail, Waiter, Write, appliers,
     clients::{is_withdrawn, reply},
     payments,
     peers::send_all,
@@ -77,6 +77,16 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     if effects.has_chores() {
         flush_chores(io, effects);
     }
+    if io.budget().owes_permits() {
+        grant_permits(io);
+    }
+}
+
+/// Permits come back only in turns, so no waiter needs a timer.
+#[cold]
+fn grant_permits(io: &impl Io) {
+    let granted = io.budget().grant_permits().into_iter();
+    io.post(granted.map(|(group, permit)| Mail::signal(group, Input::Permit(permit))));
 }
 
 #[inline(never)]

@@ -247,6 +247,10 @@ impl Simulation {
                     && seat.payments.as_ref().is_none_or(|it| it.holder.prepares() == 0),
                 "the manager of node {node} is not idle"
             );
+            require!(
+                process.budget.are_permits_unused(),
+                "node {node} has a permit out, or owes one"
+            );
             for (&group, seat) in &process.replicas {
                 let excused = group == METADATA_GROUP && !unanswered.is_empty();
                 require!(

@@ -434,5 +434,6 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         entry_bytes,
         hot_bytes_per_second: rng.pick(&[100_000, 26_000_000]),
         news_bytes: 0,
+        ..Limits::default()
     }
 }

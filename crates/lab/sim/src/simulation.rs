@@ -116,6 +116,10 @@ impl Simulation {
         if let Some(trade) = scenario.trade.as_mut().filter(|_| has_thrift) {
             (trade.thrift.tasks, trade.thrift.sharers) = (seed as usize % 2, 0);
         }
+        // With so few groups, none would otherwise wait for a permit.
+        if seed % 5 == 4 {
+            scenario.limits.permits = 1;
+        }
         if SEEDS_WITH_AGING.contains(&seed) {
             scenario.add_aging(&mut rng);
         }

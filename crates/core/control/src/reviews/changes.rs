@@ -30,7 +30,7 @@ pub(crate) fn compare(
     } else {
         for (groups, assignment) in shares(new.map(), new.node()) {
             if new.own_in(assignment).is_some() && members_differ(old, new, assignment) {
-                sweeps.add(groups);
+                sweeps.add_affected(groups, assignment, new);
             }
         }
     }

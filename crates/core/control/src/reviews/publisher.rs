@@ -133,7 +133,10 @@ impl Publisher {
         if let Some(view) = &self.view {
             self.scan.advance(view, now, &mut self.sweeps);
         }
-        let groups = if ready { self.sweeps.take_due(now) } else { Vec::new() };
+        let (groups, inherited) = if ready { self.sweeps.take_due(now) } else { <_>::default() };
+        if !inherited.is_empty() {
+            outbox.push(Action::ReviewUnled(inherited));
+        }
         if !groups.is_empty() {
             outbox.counts.reviews += groups.len() as u64;
             outbox.push(Action::Review(groups));

@@ -49,7 +49,7 @@ impl Scan {
         for span in view.map().spans_in(self.cursor..view.map().groups()).take(SPANS_PER_SLICE) {
             self.cursor = span.groups.end;
             if self.concerns(view, &span.assignment) {
-                sweeps.add(Some(span.groups.clone()));
+                sweeps.add_affected(Some(span.groups.clone()), &span.assignment, view);
             }
         }
         if self.cursor == view.map().groups() {

@@ -1,6 +1,7 @@
 //! Reviews, paced so that they never crowd out requests.
 
-use quillmark_model::{GroupId, METADATA_GROUP, Moment};
+use crate::View;
+use quillmark_model::{Assignment, GroupId, METADATA_GROUP, Moment, Willingness, World};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 const SLICE: Duration = Duration::from_millis(2);
@@ -10,6 +11,8 @@ const MAX_SLICES_AT_ONCE: u32 = 4;
 const ROUTINE_PER_SLICE: u64 = 100;
 /// 150,000 a second, for a node that is stopping and has seconds to find all that it leads.
 const HURRIED_PER_SLICE: u64 = 300;
+/// 200,000 a second, so that permits alone set the pace of a failover.
+const INHERITED_PER_SLICE: u64 = 400;
 /// 4,000 a second. Each of these starts a move.
 const REASSIGNED_PER_SLICE: u64 = 8;
 
@@ -19,6 +22,8 @@ pub(crate) struct Sweeps {
     metadata: bool,
     is_hurried: bool,
     reassigned: Sweep,
+    /// They are among the routine ones too, which may take seconds to reach them.
+    inherited: Sweep,
     routine: Sweep,
     /// When the next slice is due, while there is a backlog.
     next_slice: Moment,
@@ -33,6 +38,19 @@ impl Sweeps {
         }
     }
 
+    /// The same for groups whose members have changed in `view`.
+    pub(crate) fn add_affected(
+        &mut self,
+        groups: Option<Range<GroupId>>,
+        assignment: &Assignment,
+        view: &View,
+    ) {
+        if let Some(groups) = groups.clone().filter(|_| may_inherit(assignment, view)) {
+            self.inherited.add(groups);
+        }
+        self.add(groups);
+    }
+
     pub(crate) fn add_reassigned(&mut self, groups: Range<GroupId>) {
         self.reassigned.add(groups);
     }
@@ -42,13 +60,14 @@ impl Sweeps {
     }
 
     pub(crate) fn next_wake(&self) -> Option<Moment> {
-        let idle = self.reassigned.owed.is_empty() && self.routine.owed.is_empty();
+        let idle =
+            [&self.reassigned, &self.inherited, &self.routine].iter().all(|it| it.owed.is_empty());
         (!idle).then_some(self.next_slice)
     }
 
-    /// The groups whose turn has come.
-    pub(crate) fn take_due(&mut self, now: Moment) -> Vec<GroupId> {
-        let mut groups = Vec::new();
+    /// The groups whose turn has come, and apart from them the inherited ones.
+    pub(crate) fn take_due(&mut self, now: Moment) -> (Vec<GroupId>, Vec<GroupId>) {
+        let (mut groups, mut inherited) = (Vec::new(), Vec::new());
         groups.extend(std::mem::take(&mut self.metadata).then_some(METADATA_GROUP));
         let mut slices = 0;
         while self.next_slice <= now && slices < MAX_SLICES_AT_ONCE {
@@ -59,8 +78,22 @@ impl Sweeps {
         self.reassigned.take(REASSIGNED_PER_SLICE * u64::from(slices), &mut groups);
         let routine = if self.is_hurried { HURRIED_PER_SLICE } else { ROUTINE_PER_SLICE };
         self.routine.take(routine * u64::from(slices), &mut groups);
-        groups
+        self.inherited.take(INHERITED_PER_SLICE * u64::from(slices), &mut inherited);
+        (groups, inherited)
     }
+}
+
+/// Whether such groups may have lost their leaders, and this node would be the first to campaign.
+fn may_inherit(assignment: &Assignment, view: &View) -> bool {
+    let willingness = |id| view.presence(id).filter(|it| !it.is_limping).map(|it| it.willingness);
+    let members = || assignment.wanted.iter().copied();
+    let others = || members().filter(|id| id.node() != view.node()).map(willingness);
+    let first = members()
+        .filter(|&id| willingness(id).is_some())
+        .min_by_key(|&id| willingness(id) == Some(Willingness::Unwilling));
+    first.is_some_and(|id| id.node() == view.node())
+        && 2 * members().filter(|&id| view.presence(id).is_some()).count() > members().count()
+        && (others().any(|it| it.is_none()) || others().all(|it| it == Some(Willingness::Settling)))
 }
 
 /// A set of groups, and a hand that goes round and round it.
@@ -135,7 +168,7 @@ mod tests {
         sweeps.add(None);
         let mut groups = Vec::new();
         while let Some(now) = sweeps.next_wake().filter(|now| now.0 < 1_000_000) {
-            groups.extend(sweeps.take_due(now));
+            groups.extend(sweeps.take_due(now).0);
         }
         assert_eq!(groups[..2], [METADATA_GROUP, 100_000]);
         assert_eq!(groups.len(), 1 + 50_000 + 4_000);

@@ -321,7 +321,7 @@ impl Cluster {
                 self.admitted.insert(view.disk());
                 process.publish(view);
             }
-            Action::Review(groups) => {
+            Action::Review(groups) | Action::ReviewUnled(groups) => {
                 let view = process.view.as_deref().unwrap();
                 for group in groups {
                     process.unreviewed.remove(&group);

@@ -88,6 +88,12 @@ impl Consensus {
         self.handle(Event::Suspend(follower));
     }
 
+    /// The same, and takes back those of this turn.
+    pub(crate) fn withhold_from(&mut self, follower: ReplicaId) {
+        self.suspend(follower);
+        self.messages().retain(|it| it.to != follower || !matches!(it.body, Body::Append { .. }));
+    }
+
     /// Assumes that everything unacknowledged was lost.
     pub(crate) fn resend(&mut self, follower: ReplicaId) {
         let is_intact = self.with_library(|raft| {

@@ -3,7 +3,7 @@
 //! With one exception in `could_win`, none of this bears on safety. It only decides when to try.
 
 use super::earliest;
-use crate::{Placement, Role, Status, Turn, budget::BackgroundTask, consensus::Consensus};
+use crate::{Permit, Placement, Role, Status, Turn, consensus::Consensus, permits::Purpose};
 use quillmark_model::{
     Body, BootId, METADATA_GROUP, Moment, NodeId, Presence, ReplicaId, Replicas, Urgency,
     Willingness, World,
@@ -50,8 +50,8 @@ pub(super) struct Election {
     /// heard in. It is believed for as long as that boot is present.
     leader: Option<(ReplicaId, BootId)>,
     campaign_at: Option<Moment>,
-    /// The earliest time for a first campaign that no client is waiting for.
-    slot: Option<Moment>,
+    /// Whether that leader, or this member as a candidate, was limping already. One that begins to limp has abdicated.
+    is_despite_limp: bool,
     attempted_at: Moment,
     attempts: u8,
     /// How many of them got past the pre-vote.
@@ -88,12 +88,20 @@ impl Election {
     /// Whether it follows a member of a stable group, and has no plans of its own.
     #[inline]
     pub(super) fn is_content(&self, placement: &Placement) -> bool {
-        self.is_led_within(placement) && self.campaign_at.is_none() && self.slot.is_none()
+        self.is_led_within(placement) && self.campaign_at.is_none()
     }
 
     /// Whether this member has campaigned several times since it last knew of a leader.
     pub(super) fn keeps_failing(&self) -> bool {
         self.attempts > 3
+    }
+
+    pub(super) fn is_first_attempt(&self) -> bool {
+        self.attempts <= 1
+    }
+
+    pub(super) fn is_despite_limp(&self) -> bool {
+        self.is_despite_limp
     }
 
     /// Whether it has no leader, and no election of its own could give it one.
@@ -111,7 +119,13 @@ impl Election {
 
     pub(super) fn live_leader(&self, world: &dyn World) -> Option<ReplicaId> {
         let (leader, boot) = self.leader?;
-        (world.presence(leader)?.boot == boot).then_some(leader)
+        let presence = world.presence(leader)?;
+        (presence.boot == boot && !self.has_abdicated(presence)).then_some(leader)
+    }
+
+    /// Whether a leader with this `presence` has begun to limp since it was last heard to lead.
+    fn has_abdicated(&self, presence: Presence) -> bool {
+        presence.is_limping && !self.is_despite_limp
     }
 
     pub(super) fn has_live_leader<T>(&self, turn: &Turn<'_, T>) -> bool {
@@ -125,8 +139,12 @@ impl Election {
 
     pub(super) fn follow(&mut self, leader: ReplicaId, world: &dyn World) {
         if let Some(presence) = world.presence(leader) {
-            *self =
-                Election { offers: self.offers, ..Election::new(Some((leader, presence.boot))) };
+            let (offers, is_despite_limp) = (self.offers, presence.is_limping);
+            *self = Election {
+                offers,
+                is_despite_limp,
+                ..Election::new(Some((leader, presence.boot)))
+            };
         }
     }
 
@@ -149,6 +167,11 @@ impl Election {
     /// This member resigns, and its log would win the next election too.
     pub(super) fn make_way(&mut self, now: Moment) {
         (self.is_making_way, self.attempted_at, self.campaign_at) = (true, now, None);
+    }
+
+    /// This member resigns, and is to campaign only if those before it in line do not.
+    pub(super) fn go_last(&mut self) {
+        (self.campaign_at, self.attempts) = (None, 0);
     }
 
     /// This member has become a candidate at its leader's request.
@@ -195,14 +218,18 @@ impl Election {
         consensus: &mut Consensus,
         demand: Demand,
         disk_idle: bool,
+        permit: &mut Option<Permit>,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         if self.live_leader(turn.world).is_some() || !consensus.membership().votes(consensus.id()) {
             if consensus.is_campaigning() {
                 consensus.stand_down();
             }
-            (self.campaign_at, self.slot) = (None, None);
+            self.campaign_at = None;
             return self.watch_departure(consensus, turn);
+        }
+        if consensus.is_candidate() {
+            self.is_despite_limp = turn.limps(consensus.id());
         }
         self.is_making_way &= turn.now - self.attempted_at < MAKING_WAY;
         if self.is_making_way {
@@ -220,6 +247,13 @@ impl Election {
                 // A vote that is still being synced has not been asked for yet.
                 turn.now + FIRST_BACKOFF
             } else if self.could_win(consensus, turn) {
+                if self.is_background(demand, turn) {
+                    *permit = turn.take_permit(Purpose::Elect);
+                    if permit.is_none() {
+                        self.campaign_at = Some(at);
+                        return self.disclaim(consensus, turn);
+                    }
+                }
                 consensus.campaign();
                 (self.attempted_at, self.attempts) = (turn.now, self.attempts.saturating_add(1));
                 self.plan(consensus, demand, turn)
@@ -235,6 +269,26 @@ impl Election {
         }
         self.campaign_at = Some(at);
         earliest([self.campaign_at, self.disclaim(consensus, turn)])
+    }
+
+    /// Whether its next campaign is one that a failure may ask of all groups at once, and that nobody waits for.
+    fn is_background<T>(&self, demand: Demand, turn: &Turn<'_, T>) -> bool {
+        demand == Demand::None
+            && self.attempts == 0
+            && !self.is_contested
+            && turn.group != METADATA_GROUP
+    }
+
+    /// The limping voters that a first campaign does without. It costs them nothing, and does not wait for them.
+    #[inline]
+    pub(super) fn spared_voters<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> Replicas {
+        if !consensus.is_campaigning() || !self.is_first_attempt() {
+            return Replicas::new();
+        }
+        let (id, membership) = (consensus.id(), consensus.membership());
+        let may_spare =
+            membership.has_quorum(|it| it == id || turn.is_present(it) && !turn.limps(it));
+        membership.members().filter(|&it| may_spare && turn.limps(it)).collect()
     }
 
     /// Where to send waiting clients (0 if unknown), or `None` to hold them for this member's own campaign.
@@ -325,7 +379,7 @@ impl Election {
         *self.repeat_at.get_or_insert(turn.now + DEPARTURE_POLL)
     }
 
-    fn plan<T>(&mut self, consensus: &Consensus, demand: Demand, turn: &Turn<'_, T>) -> Moment {
+    fn plan<T>(&self, consensus: &Consensus, demand: Demand, turn: &Turn<'_, T>) -> Moment {
         let (stagger, doublings) = match demand {
             Demand::Waiting => (URGENT_STAGGER, 2),
             Demand::None if consensus.membership().sealed => (IDLE_STAGGER, 5),
@@ -334,13 +388,7 @@ impl Election {
         // Those who voted for a candidate wait for it, so it must not in turn wait for them.
         let goes_first = |id: &ReplicaId| *id != consensus.id() && !consensus.is_candidate();
         let rank = candidates(consensus, turn).into_iter().take_while(goes_first).count();
-        let mut own_turn = turn.now + jittered(stagger * rank as u32, consensus, turn);
-        if rank == 0 && demand == Demand::None && self.attempts == 0 && turn.group != METADATA_GROUP
-        {
-            own_turn = *self.slot.get_or_insert_with(|| {
-                turn.budget.book_background_task(BackgroundTask::Elect, turn.now)
-            });
-        }
+        let own_turn = turn.now + jittered(stagger * rank as u32, consensus, turn);
         let Some(earlier_attempts) = self.attempts.checked_sub(1) else { return own_turn };
         let mut backoff = FIRST_BACKOFF * (1 << earlier_attempts.min(doublings));
         if consensus.is_candidate() {
@@ -358,7 +406,8 @@ impl Election {
     /// Those who still see the old leader would refuse, so there is no point in asking yet.
     fn could_win<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> bool {
         let leader = self.leader.filter(|&(leader, _)| !turn.world.shuts_out(turn.group, leader));
-        let leader = leader.filter(|_| !self.is_contested);
+        let has_abdicated = |id| turn.world.presence(id).is_some_and(|it| self.has_abdicated(it));
+        let leader = leader.filter(|&(leader, _)| !self.is_contested && !has_abdicated(leader));
         let loyal = |voter: ReplicaId| {
             leader.is_some_and(|(leader, boot)| turn.world.sees(voter.node(), leader.node(), boot))
         };

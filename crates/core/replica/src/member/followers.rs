@@ -146,9 +146,11 @@ impl Followers {
             return None;
         }
         // Catching up can wait while the group commits without it, and its log grows slowly.
-        let is_supplied =
-            |id| turn.is_present(id) && self.laggard(id).is_none_or(Laggard::takes_appends);
-        let is_at_leisure = self.laggards.iter().any(Laggard::may_await_slot)
+        let is_supplied = |id| {
+            let keeps_up = |it: &Laggard| it.takes_appends() && !it.may_await_permit(turn);
+            turn.is_present(id) && self.laggard(id).is_none_or(keeps_up)
+        };
+        let is_at_leisure = self.laggards.iter().any(|it| it.may_await_permit(turn))
             && urgency == Urgency::Quiet
             && turn.group != METADATA_GROUP
             && consensus.membership().has_quorum(is_supplied);
@@ -204,13 +206,17 @@ impl Followers {
         // The notice carries the receipt by which they store, if this copy is going to have one.
         let has_receipt = is_condemned || consensus.agreed() == consensus.last_index();
         let quiet = !self.expects_answers() && consensus.is_all_handed() && has_receipt;
-        if !(reviewing || (quiet && news != self.announced)) {
+        let is_news = quiet && news != self.announced;
+        if !(reviewing || is_news) {
             return;
         }
         // A follower is told no more than it has acknowledged, so one that is yet to answer is told again.
         self.announced = if quiet { news } else { (0, 0) };
         for id in others(consensus) {
-            if turn.is_present(id) {
+            // A limping node is spared repeats. If it has restarted, it asks.
+            let is_spared = turn.limps(id)
+                && (!is_news || self.laggard(id).is_some_and(Laggard::awaits_permit));
+            if turn.is_present(id) && !is_spared {
                 turn.send(
                     consensus.id(),
                     id,

@@ -10,7 +10,7 @@ use super::{
     voice::Voice,
 };
 use crate::{
-    Budget, Delivery, EntriesOrder, SpoolTask, Turn, budget::BackgroundTask, consensus::Consensus,
+    Budget, Delivery, EntriesOrder, Permit, SpoolTask, Turn, consensus::Consensus, permits::Purpose,
 };
 use quillmark_model::{Ending, METADATA_GROUP, Moment, ReplicaId, Urgency};
 use std::{mem, time::Duration};
@@ -47,6 +47,8 @@ pub(super) struct Laggard {
     /// How often it has failed to answer while its disk was full.
     stalls: u8,
     wait: Wait,
+    /// Whether it has yet to be tended.
+    is_new: bool,
     voice: Voice,
     /// From when it has been sent all that the spool held until it has nearly caught up. Later
     /// entries are kept in memory, or it would for ever be one step behind.
@@ -55,6 +57,8 @@ pub(super) struct Laggard {
     refill: Option<Box<Refill>>,
     /// From the order of a snapshot until it has made progress.
     senders: Option<Box<Senders>>,
+    /// From when its turn to be caught up has come, until it has been or has failed to answer.
+    permit: Option<Permit>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -63,8 +67,8 @@ enum Wait {
     Answer(Moment),
     /// For its node to come back, which brings a review.
     Return,
-    /// For its turn to be caught up, now that its node is back.
-    Slot(Moment),
+    /// For its turn to be caught up, since its node is just back or limps.
+    Permit,
     /// For the spool to send entries.
     Entries { is_urgent: bool, is_probe: bool },
     /// For it to acknowledge those.
@@ -97,10 +101,12 @@ impl Laggard {
             excused_retries: 0,
             stalls: 0,
             wait: Wait::Answer(now + FIRST_RETRY),
+            is_new: true,
             voice: Voice::Unheard,
             pursuit: None,
             refill: None,
             senders: None,
+            permit: None,
         }
     }
 
@@ -112,8 +118,23 @@ impl Laggard {
 
     /// Whether it matters to it if catching up can wait its turn.
     #[inline]
-    pub(super) fn may_await_slot(&self) -> bool {
-        matches!(self.wait, Wait::Return | Wait::Slot(_))
+    pub(super) fn may_await_permit<T>(&self, turn: &Turn<'_, T>) -> bool {
+        match self.wait {
+            Wait::Return | Wait::Permit => true,
+            // Resending to all the groups of a node that is behind would put it further behind.
+            Wait::Answer(until) if until <= turn.now || self.is_unasked() => turn.limps(self.id),
+            _ => false,
+        }
+    }
+
+    pub(super) fn awaits_permit(&self) -> bool {
+        self.wait == Wait::Permit
+    }
+
+    /// Whether a new leader has yet to send it anything.
+    #[inline]
+    fn is_unasked(&self) -> bool {
+        self.is_new && self.matched == 0
     }
 
     /// Whether an acknowledgement is likely to arrive at any moment.
@@ -261,9 +282,16 @@ impl Laggard {
         {
             (self.pursuit, self.refill) = (None, None);
         }
-        if self.wait == Wait::Return && is_at_leisure && turn.is_present(self.id) {
-            self.wait =
-                Wait::Slot(turn.budget.book_background_task(BackgroundTask::CatchUp, turn.now));
+        let is_paced = is_at_leisure && turn.is_present(self.id) && self.may_await_permit(turn);
+        self.is_new = false;
+        if is_paced {
+            self.permit = None;
+            self.permit = turn.take_permit(Purpose::CatchUp(self.id.node()));
+            if self.permit.is_none() {
+                consensus.withhold_from(self.id);
+                self.wait = Wait::Permit;
+                return None;
+            }
         }
         let is_due = match self.wait {
             Wait::Snapshot { is_urgent } => {
@@ -282,17 +310,17 @@ impl Laggard {
             _ if !turn.is_present(self.id) => {
                 consensus.suspend(self.id);
                 (self.wait, self.retries, self.voice) = (Wait::Return, 0, Voice::Unheard);
+                self.permit = None;
                 return None;
             }
-            Wait::Slot(at) if is_at_leisure && turn.now < at => {
-                consensus.suspend(self.id);
-                return Some(at);
-            }
-            Wait::Return | Wait::Slot(_) => true,
+            Wait::Return | Wait::Permit => true,
             Wait::Answer(until) | Wait::Receipt { until, .. } => {
                 until <= turn.now || (is_reviewing && self.retries > 0)
             }
         };
+        if is_due && !is_paced {
+            self.permit = None;
+        }
         if is_due && self.retries >= MAX_RESPONSIVE_RETRIES {
             self.excused_retries =
                 excused_retries(turn.budget.stalls.round_trip_to(self.id.node()));
@@ -319,6 +347,7 @@ impl Laggard {
         match self.wait {
             Wait::Answer(until) | Wait::Receipt { until, .. } => Some(until),
             Wait::Snapshot { is_urgent } => {
+                self.permit = None;
                 let watched = self.senders.as_mut()?.watch((self.id, is_urgent), consensus, turn);
                 watched
                     .unwrap_or_else(|Lost| Some(self.end_snapshot(Ending::Final, consensus, turn)))
@@ -349,11 +378,12 @@ impl Laggard {
                 matched >= through || is_probe && consensus.presumed_matched(self.id) < through
             }
             Wait::Snapshot { .. } => matched > self.matched,
-            Wait::Answer(_) | Wait::Return | Wait::Slot(_) => has_moved,
+            Wait::Answer(_) | Wait::Return | Wait::Permit => has_moved,
         };
         self.matched = matched;
         if has_answered {
             self.senders.take_if(|_| matched > 0 && has_moved);
+            self.permit.take_if(|_| consensus.is_within_reach(self.id));
             self.begin_afresh(now);
         }
     }
@@ -372,7 +402,7 @@ impl Laggard {
     fn resend(&mut self, consensus: &mut Consensus, now: Moment) {
         consensus.resend(self.id);
         match self.wait {
-            Wait::Return | Wait::Slot(_) => self.begin_afresh(now),
+            Wait::Return | Wait::Permit if self.retries == 0 => self.begin_afresh(now),
             _ => self.wait = Wait::Answer(self.back_off(now)),
         }
     }

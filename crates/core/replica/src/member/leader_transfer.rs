@@ -3,7 +3,7 @@
 //! It first lets everything in flight finish, so that no client is left with an unknown outcome.
 
 use super::{followers::Followers, learners};
-use crate::{Turn, budget::BackgroundTask, consensus::Consensus};
+use crate::{Permit, Turn, budget::BackgroundTask, consensus::Consensus, permits::Purpose};
 use quillmark_model::{Body, METADATA_GROUP, Moment, ReplicaId, Urgency, Willingness};
 use std::{mem, time::Duration};
 
@@ -87,9 +87,9 @@ impl LeaderTransfer {
         &mut self,
         consensus: &Consensus,
         followers: &Followers,
-        is_condemned: bool,
-        requests_in_flight: bool,
+        (is_condemned, requests_in_flight): (bool, bool),
         urgency: Urgency,
+        permit: &mut Option<Permit>,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         match *self {
@@ -116,15 +116,14 @@ impl LeaderTransfer {
                     *self = LeaderTransfer::Hesitating { until };
                     return Some(until);
                 }
-                let slot = match to
+                let task = to
                     .filter(|_| !is_condemned)
-                    .and_then(|_| background_task(consensus, requests_in_flight, urgency, turn))
-                {
+                    .and_then(|_| background_task(consensus, requests_in_flight, urgency, turn));
+                let slot = match task {
                     // A node that is to stop cannot wait for a slot in a slower queue.
-                    Some(task) => Some(match booked.filter(|it| it.0 == task) {
-                        Some((_, at)) => (task, turn.budget.confirm_handover(task, at, turn.now)),
-                        None => (task, turn.budget.book_background_task(task, turn.now)),
-                    }),
+                    Some(task) => Some(booked.filter(|it| it.0 == task).unwrap_or_else(|| {
+                        (task, turn.budget.book_background_task(task, turn.now))
+                    })),
                     None if to.is_some() => None,
                     None => Some(booked?),
                 };
@@ -132,10 +131,29 @@ impl LeaderTransfer {
                     *self = LeaderTransfer::Booked { task, at, doublings };
                     return Some(at);
                 }
+                if let Some((task, at)) = slot.filter(|_| task.is_some()) {
+                    let is_relief = task == BackgroundTask::Relieve;
+                    *permit = turn.take_permit(if is_relief {
+                        Purpose::Relieve
+                    } else {
+                        Purpose::HandBack
+                    });
+                    if permit.is_none() {
+                        *self = LeaderTransfer::Booked { task, at, doublings };
+                        return None;
+                    }
+                }
                 let behind = followers.time_to_catch_up(to?, consensus, turn).unwrap_or_default();
                 let until = turn.now + behind + TIMEOUT * (1 << doublings);
                 *self = LeaderTransfer::Draining { to: to?, doublings, until };
-                self.tend(consensus, followers, is_condemned, requests_in_flight, urgency, turn)
+                self.tend(
+                    consensus,
+                    followers,
+                    (is_condemned, requests_in_flight),
+                    urgency,
+                    permit,
+                    turn,
+                )
             }
             LeaderTransfer::Draining { to, doublings, until }
                 if turn.now < until

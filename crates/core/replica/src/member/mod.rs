@@ -345,6 +345,7 @@ impl<T> Member<T> {
         let may_race = may_race && !self.consensus.membership().has_sole_voter();
         let wait = !may_race && (unwritten || !writes.is_idle());
         let (mut held, opinion) = (Vec::new(), if wait { self.opinion() } else { None });
+        let spared = self.lasting.election.spared_voters(&self.consensus, turn);
         for mut envelope in self.consensus.messages().drain(..) {
             envelope.group = turn.group;
             if let Body::Append { settled, .. } = &mut envelope.body {
@@ -353,6 +354,8 @@ impl<T> Member<T> {
             self.work.owes_receipt &= !matches!(envelope.body, Body::AppendAccepted { .. });
             match envelope.body {
                 Body::Append { .. } if !turn.is_present(envelope.to) => {}
+                Body::RequestVote { leader_transfer: false, .. }
+                    if spared.contains(&envelope.to) => {}
                 _ if wait => held.push(Envelope { opinion, ..envelope }),
                 _ => turn.effects.messages.push((envelope, urgency)),
             }

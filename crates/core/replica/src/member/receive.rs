@@ -109,6 +109,7 @@ impl<T> Member<T> {
                 }
                 return self.lasting.election.disown(from);
             }
+            Body::NotLeading => return,
             Body::RequestVote { leader_transfer: false, .. } if self.is_loyal(from, turn) => return,
             Body::RequestVote { pre_vote: true, last, .. } if self.consensus.is_ahead_of(*last) => {
                 self.lasting.election.outrank(from, &self.consensus, turn);

@@ -8,7 +8,9 @@ use super::{
     rounds::Asking,
     work::Work,
 };
-use crate::{Turn, budget::BackgroundTask, recovery::next_reminder, writes::Writes};
+use crate::{
+    Turn, budget::BackgroundTask, permits::Purpose, recovery::next_reminder, writes::Writes,
+};
 use quillmark_ledger::Command;
 use quillmark_model::{Body, METADATA_GROUP, Moment, Position, ReplicaId, Urgency, Willingness};
 use std::{mem, time::Duration};
@@ -46,6 +48,9 @@ impl<T> Member<T> {
         let is_shaken = !self.is_well_followed(turn);
         if is_shaken && self.must_resign(turn) {
             self.resign(turn);
+        } else if self.must_abdicate(turn) {
+            self.resign(turn);
+            self.lasting.election.go_last();
         } else if is_shaken && (self.must_make_way(turn) || self.is_in_way_of_third_copy(turn))
             || self.is_in_way_of_other_logs(turn)
         {
@@ -90,10 +95,14 @@ impl<T> Member<T> {
         retention.settled = followers.settled(&self.consensus);
         followers.announce(&self.consensus, retention.settled, (reviewing, is_condemned), turn);
         let may_stay = is_stable && !is_condemned && turn.placement.prefers(self.id());
-        let is_transferring = !matches!(self.lasting.leader_transfer, LeaderTransfer::None)
-            || self.work.handover.is_some();
+        let is_transferring = !matches!(self.lasting.leader_transfer, LeaderTransfer::None);
         let transfer_at = self
             .if_due(is_transferring || !may_stay, turn, |it, turn| it.tend_transfer(urgency, turn));
+        if self.work.permit.is_some() && !self.lasting.leader_transfer.is_under_way() {
+            // An election is over once its entry has committed. One that a client waits for needs no permit.
+            let is_over = self.consensus.has_committed_in_term() || !self.work.requests.is_empty();
+            self.work.permit.take_if(|it| is_over || it.purpose() != Purpose::Elect);
+        }
         earliest([resume, move_at, prune_at, retry, probe.flatten(), transfer_at])
     }
 
@@ -116,16 +125,15 @@ impl<T> Member<T> {
     fn tend_transfer(&mut self, urgency: Urgency, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let in_flight = self.work.requests.is_in_flight(turn.now);
         let Lasting { followers, leader_transfer, is_condemned, .. } = &mut self.lasting;
-        let timer = leader_transfer.tend(
+        let permit = &mut self.work.permit;
+        leader_transfer.tend(
             &self.consensus,
             followers,
-            *is_condemned,
-            in_flight,
+            (*is_condemned, in_flight),
             urgency,
+            permit,
             turn,
-        );
-        self.work.handover = leader_transfer.is_under_way().then(|| turn.budget.begin_handover());
-        timer
+        )
     }
 
     pub(super) fn follow(
@@ -140,7 +148,7 @@ impl<T> Member<T> {
             self.lasting.seek_at.is_some() || reviewing || !self.consensus.follows_steadily();
         let seek_at = if must_seek { self.seek_leader(reviewing, turn) } else { None };
         self.lasting.followers.clear();
-        (self.lasting.leader_transfer, self.work.handover) = (LeaderTransfer::default(), None);
+        self.lasting.leader_transfer = LeaderTransfer::default();
         self.lasting.move_at = None;
         self.lasting.prune_at = None;
         let is_asked = mem::take(&mut self.work.has_turned_away) || !self.work.requests.is_empty();
@@ -150,6 +158,11 @@ impl<T> Member<T> {
         let timer = self.if_due(is_asked || !is_content, turn, |it, turn| {
             let demand = if is_asked { Demand::Waiting } else { Demand::None };
             it.tend_election(demand, writes, turn)
+        });
+        self.work.permit.take_if(|it| {
+            let is_trying =
+                self.consensus.is_campaigning() && self.lasting.election.is_first_attempt();
+            !is_trying || it.purpose() != Purpose::Elect
         });
         earliest([timer, seek_at])
     }
@@ -161,7 +174,13 @@ impl<T> Member<T> {
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
         let election = &mut self.lasting.election;
-        let timer = election.tend(&mut self.consensus, demand, writes.are_only_barriers(), turn);
+        let timer = election.tend(
+            &mut self.consensus,
+            demand,
+            writes.are_only_barriers(),
+            &mut self.work.permit,
+            turn,
+        );
         if demand == Demand::Waiting {
             match election.redirect(&self.consensus, turn) {
                 Some(leader) => self.work.requests.abandon(leader, turn),
@@ -214,6 +233,15 @@ impl<T> Member<T> {
         let is_settled =
             |id| turn.world.presence(id).is_some_and(|it| it.willingness != Willingness::Settling);
         self.consensus.membership().members().all(is_settled) && !self.consensus.is_losing_vote()
+    }
+
+    /// A node that has begun to limp gives up all its leaderships at once, and its followers know that from its
+    /// heartbeat. This only bears that out, so no handover waits for the node that is slow.
+    fn must_abdicate(&self, turn: &Turn<'_, T>) -> bool {
+        turn.limps(self.id())
+            && !self.lasting.election.is_despite_limp()
+            && !self.consensus.membership().has_sole_voter()
+            && !self.work.requests.is_in_flight(turn.now)
     }
 
     /// A leader that is alive but useless would keep those who see it from voting for another.

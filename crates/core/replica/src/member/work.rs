@@ -1,7 +1,7 @@
 //! What a member needs only while it is awake. It borrows that from its worker's pool.
 
 use super::{followers::Followers, readings::Readings, requests::Requests};
-use crate::{budget::Handover, consensus::Buffers};
+use crate::{Permit, consensus::Buffers};
 use quillmark_ledger::Adoption;
 use quillmark_model::MapVersion;
 use std::{
@@ -24,7 +24,8 @@ pub(super) struct Work<T> {
     pub(super) adoption: Option<Box<Adoption>>,
     /// Whether the world has changed since the last turn.
     pub(super) reviewing: bool,
-    pub(super) handover: Option<Handover>,
+    /// For an election that it has begun by itself, or for a handover.
+    pub(super) permit: Option<Permit>,
     /// Whether a client has been refused for lack of memory since this member last acted as a follower.
     pub(super) has_turned_away: bool,
     /// The time for a prune that a draft has asked for. If this is lost, the next write asks again.
@@ -76,7 +77,7 @@ impl<T> Work<T> {
             owes_receipt: false,
             adoption: None,
             reviewing: false,
-            handover: None,
+            permit: None,
             has_turned_away: false,
             backdate: None,
             until_settled: 0,
@@ -96,7 +97,7 @@ impl<T> Work<T> {
             owes_receipt,
             adoption,
             reviewing,
-            handover,
+            permit,
             has_turned_away,
             backdate,
             until_settled,
@@ -107,14 +108,14 @@ impl<T> Work<T> {
         requests.reset();
         readings.reset();
         (*spent, *owes_receipt, *reviewing, *has_turned_away, *until_settled) = Default::default();
-        (*adoption, *handover, *backdate, *reported) = Default::default();
+        (*adoption, *permit, *backdate, *reported) = Default::default();
     }
 }
 
 impl<T> Hash for Loan<T> {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.requests, &self.readings, self.spent, self.owes_receipt).hash(state);
-        (self.adoption.is_some(), self.handover.is_some(), self.reviewing).hash(state);
+        (self.adoption.is_some(), &self.permit, self.reviewing).hash(state);
         (self.has_turned_away, self.backdate, self.until_settled, self.reported).hash(state);
     }
 }

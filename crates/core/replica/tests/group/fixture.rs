@@ -140,6 +140,7 @@ impl World for Surroundings<'_> {
             } else {
                 Willingness::Willing
             },
+            is_limping: false,
             is_disk_full,
             is_better_reached: false,
             is_unreachable: false,

@@ -16,11 +16,12 @@ use std::{
     collections::HashMap,
     time::{Duration, Instant},
 };
-use tokio::process::Command;
+use tokio::{process::Command, time::sleep};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node has caught up once all its replicas are at most this far behind the others.
 const MAX_LAG: Duration = Duration::from_secs(1);
+const STUTTER: Duration = Duration::from_millis(50);
 const GROUPS_PER_CALL: usize = 500;
 
 /// How far each group's log has been applied.
@@ -33,9 +34,24 @@ impl Director<'_> {
         Ok(())
     }
 
-    pub(super) async fn kill_zone_of(&self, node: u32) -> Result<()> {
-        for node in self.zone_of(node).await? {
+    pub(super) async fn kill_nodes(&self, nodes: &[u32]) -> Result<()> {
+        for &node in nodes {
             self.subject.local()?.lock().await.kill(node).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn all_nodes(&self) -> Result<Vec<u32>> {
+        Ok(self.subject.local()?.lock().await.ids())
+    }
+
+    pub(super) async fn stutter(&self, duration: Duration) -> Result<()> {
+        let (local, began) = (self.subject.local()?, Instant::now());
+        while began.elapsed() < duration {
+            local.lock().await.pause(self.plan.stressed)?;
+            sleep(STUTTER).await;
+            local.lock().await.resume(self.plan.stressed)?;
+            sleep(STUTTER).await;
         }
         Ok(())
     }

@@ -71,10 +71,12 @@ impl Director<'_> {
             Event::Restart => subject.restart(stressed).await?,
             Event::CatchUp => return self.catch_up().await,
             Event::KillNode(node) => local().await?.kill(node).await?,
-            Event::KillZoneOf(node) => self.kill_zone_of(node).await?,
+            Event::KillZoneOf(node) => self.kill_nodes(&self.zone_of(node).await?).await?,
             Event::RestartZoneOf(node) => {
                 subject.restart_together(&self.zone_of(node).await?).await?
             }
+            Event::KillAll => self.kill_nodes(&self.all_nodes().await?).await?,
+            Event::RestartAll => subject.restart_together(&self.all_nodes().await?).await?,
             Event::StopNode(node) => self.stop_node(node).await?,
             Event::StartNode(node) => self.start_node(node).await?,
             Event::FillMib(mib) => {
@@ -84,6 +86,7 @@ impl Director<'_> {
             Event::WriteToAll => ledger::write_to_all(self.books, &self.targets[0]).await?,
             Event::Pause => local().await?.pause(stressed)?,
             Event::Resume => local().await?.resume(stressed)?,
+            Event::Stutter(duration) => self.stutter(duration).await?,
             Event::CutOff => {
                 let cluster = local().await?;
                 for other in cluster.ids() {

@@ -106,6 +106,7 @@ fn outages(record: &Record) -> Vec<Range<u64>> {
                     | Event::Wipe
                     | Event::KillNode(_)
                     | Event::KillZoneOf(_)
+                    | Event::KillAll
                     | Event::StopNode(_)
                     | Event::Pause
                     | Event::CutOff,
@@ -120,6 +121,7 @@ fn outages(record: &Record) -> Vec<Range<u64>> {
                     | Event::CatchUp
                     | Event::StartNode(_)
                     | Event::RestartZoneOf(_)
+                    | Event::RestartAll
                     | Event::Resume
                     | Event::Heal,
                 ),

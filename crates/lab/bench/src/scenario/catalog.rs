@@ -22,6 +22,8 @@ const BUILT_IN: &[(&str, &str)] = embed![
     "rolling-restart", "repair",
     "backup", "peak-300", "hot-account-250", "quiet-reads", "execute", "overwrites",
     "payments", "payments-peak", "payments-kill", "storm-transfers", "market",
+    "payments-failures", "payments-zone-failures", "payments-pause", "payments-slow-node",
+    "payments-restart-all",
     "flood-writes", "flood-payments", "flood-cold",
     "storm-feed", "idle-feed", "feed-behind", "feed-kill",
     "full", "full-keys", "full-aged", "full-files", "full-disk-traffic",

@@ -27,6 +27,9 @@ pub(crate) enum Event {
     KillZoneOf(u32),
     /// Starts them together, and is over once all are ready.
     RestartZoneOf(u32),
+    KillAll,
+    /// Starts them together, and is over once all are ready.
+    RestartAll,
     /// Asks that node to stop, with SIGTERM.
     StopNode(u32),
     /// Starts that node, and is over once `quillmark cluster wait` has succeeded.
@@ -39,6 +42,8 @@ pub(crate) enum Event {
     Restart,
     Pause,
     Resume,
+    /// For so long, stops the node for half of every 100 ms, as a host that is short of cores does.
+    Stutter(#[serde(with = "quillmark_config::duration")] Duration),
     CutOff,
     Heal,
     /// Over once the node leads nearly all that it led at first.

@@ -16,7 +16,7 @@ fn six_nodes(seed: u64, zones: Option<NodeId>) -> Simulation {
 }
 
 impl Simulation {
-    fn set_limp(&mut self, nodes: &[NodeId], limp: Option<Limp>) {
+    pub(super) fn set_limp(&mut self, nodes: &[NodeId], limp: Option<Limp>) {
         for &node in nodes {
             self.network.limps[node as usize] = limp.map(|it| (it, Micros::MAX));
         }

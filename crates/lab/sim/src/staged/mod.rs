@@ -8,6 +8,7 @@ mod damage;
 mod detours;
 mod empty_voters;
 mod entries;
+mod failover;
 mod feed;
 mod fences;
 mod five_voters;
