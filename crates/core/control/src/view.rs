@@ -25,6 +25,8 @@ pub struct View {
     /// Whether this node or a neighbour refuses any data. Most often none does, which spares all lookups.
     is_room_short: bool,
     unwilling: BTreeSet<NodeId>,
+    /// The neighbours in this node's zone. Most often there is none.
+    zone_mates: BTreeSet<NodeId>,
     /// For each neighbour, the version that admitted its current disk, and the presence of the replicas since.
     /// A write asks for that dozens of times.
     presences: FxHashMap<NodeId, (MapVersion, Option<Presence>)>,
@@ -84,6 +86,10 @@ impl View {
             !it.refused_accounts.is_empty() || it.presence.is_some_and(|it| it.is_disk_full)
         });
         let unwilling = facts.unwilling();
+        let zone_of = |node| facts.map.node(node)?.location.zone();
+        let own_zone = zone_of(disk.node);
+        let neighbours = facts.liveness_snapshot.iter().map(|it| it.node);
+        let zone_mates = neighbours.filter(|&it| own_zone.is_some() && zone_of(it) == own_zone).collect();
         let record = facts.map.node(disk.node).filter(|it| it.disk() == disk.id);
         let mut view = View {
             disk,
@@ -93,6 +99,7 @@ impl View {
             shut_out,
             is_room_short,
             unwilling,
+            zone_mates,
             presences: FxHashMap::default(),
         };
         let presences =
@@ -217,6 +224,11 @@ impl View {
     /// The nodes that are present on their current disks, with their boots.
     pub fn present_nodes(&self) -> impl Iterator<Item = (NodeId, BootId)> {
         self.presences.iter().filter_map(|(&node, (_, presence))| Some((node, (*presence)?.boot)))
+    }
+
+    /// Whether `node`, which is present, is in this node's zone.
+    pub fn shares_zone_with(&self, node: NodeId) -> bool {
+        self.zone_mates.contains(&node)
     }
 
     /// Whether every replica that the current map has here has its vote floor.

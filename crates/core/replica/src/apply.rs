@@ -12,7 +12,7 @@ pub use task::{Beside, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
 
 use crate::{Budget, SnapshotOrder, Visit};
 use evaluate::Reach;
-use quillmark_ledger::{Cache, Draft, Lease, Stack, receipt_of};
+use quillmark_ledger::{Cache, Draft, Head, Lease, Stack, receipt_of};
 use quillmark_model::{Applied, Data, Envelope, GroupId, Opinion, ReplicaId};
 use smallvec::SmallVec;
 use std::mem;
@@ -70,6 +70,11 @@ impl Applier {
     pub fn visit_memory(&self, visit: &impl Visit) {
         self.stored.iter().for_each(|head| visit.visit(&head.summary[..]));
         self.drafts.first().inspect(|&draft| visit.visit(&**draft));
+    }
+
+    /// The head of the stored copy, if that is at hand, in service and sound.
+    pub fn stored_head(&self) -> Option<Head> {
+        Head::of(self.stored.as_ref().filter(|_| !self.is_condemned)?)
     }
 
     /// The receipt of the last draft, or of the stored copy, if that is `replica`'s and in service.

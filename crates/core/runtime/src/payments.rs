@@ -7,7 +7,7 @@ use crate::{
     time,
 };
 use quillmark_control::View;
-use quillmark_ledger::{Answer, Step};
+use quillmark_ledger::{Answer, Step, Terms};
 use quillmark_model::{Body, Envelope, GroupId, Moment, NodeId, ReplicaId, Urgency, World};
 use quillmark_proto::{Leg, Reply, Request};
 use quillmark_transactions::{
@@ -149,9 +149,23 @@ pub(crate) fn take_addressed<I: Io>(
             carry_out(io, with_context(io, |it| payments.holder.resume((id, pause), mark, it)));
             Answer::Ended
         }
+        (Some(Step::Sift(terms, groups)), _) => Answer::Payers(sift(io, terms, groups)),
         _ => Answer::Absent,
     };
     reply(io, [(waiter, answer.at(0))]);
+}
+
+/// Leaves out the groups whose copies here show that they owe nothing. It gives none a turn, and reads no disk.
+fn sift(io: &impl Io, terms: Terms, mut groups: Vec<GroupId>) -> Vec<GroupId> {
+    let view = io.view();
+    groups.retain(|&group| {
+        let mut head = None;
+        if view.as_deref().is_some_and(|it| it.own_replica(group).is_some()) {
+            io.with_idle_applier(group, |applier, _| head = applier.stored_head());
+        }
+        !head.is_some_and(|it| terms.is_owed_nothing_by(&it))
+    });
+    groups
 }
 
 fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {
@@ -169,9 +183,10 @@ fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {
     })
 }
 
+/// One that fails together with this node leaves a sweep to be done, so other zones come first.
 fn neighbour_after(view: &View, last: NodeId) -> Option<Process> {
     let is_fit = |&(node, _): &Process| node != view.node() && !view.unwilling().contains(&node);
-    view.present_nodes().filter(is_fit).min_by_key(|&(node, _)| (node <= last, node))
+    view.present_nodes().filter(is_fit).min_by_key(|&(node, _)| (view.shares_zone_with(node), node <= last, node))
 }
 
 fn carry_out<I: Io>(io: &I, output: Output<Waiter<I::Ticket>>) {

@@ -90,6 +90,8 @@ pub struct Surroundings<'a, T> {
     pub is_stopped: &'a dyn Fn(GroupId) -> bool,
     /// The nodes that have a group's other replicas, if two or all of its disks are destroyed.
     pub remnant: &'a dyn Fn(GroupId) -> Option<Vec<NodeId>>,
+    /// The node that most likely leads a group, among those that are not known to be down.
+    pub likely_leader: &'a dyn Fn(GroupId) -> Option<NodeId>,
     /// Whether some disk of a group has no more room for this account.
     pub lacks_room: &'a dyn Fn(GroupId, &[u8]) -> bool,
     /// Whether this node's replica of a group takes itself for the leader.

@@ -43,6 +43,7 @@ fn turn_amid(
         clock,
         is_stopped,
         remnant: &|_| None,
+        likely_leader: &|_| None,
         lacks_room: &|_, _| false,
         is_led: &|_| true,
         covered: &|_, _| 0,

@@ -21,6 +21,7 @@ pub use reads::{Credited, Mark, Survey};
 use super::{
     Answer, Attempt, Books, Records, Tally, Work, locks::Claim, prepare::objection, records::Slot,
 };
+use crate::Head;
 use bytes::Bytes;
 use quillmark_model::{BootId, NodeId, section::TRANSACTIONS};
 use quillmark_proto::{Leg, Op, Reply, Transact, reply::Outcome};
@@ -67,6 +68,14 @@ pub struct Terms {
     /// Whether the group held it at a revival, and so may have lost some of its payers' groups.
     pub is_inherited: bool,
     pub credited: Credited,
+}
+
+impl Terms {
+    /// Whether a collection would find nothing in a group that has ever stored this `head`, now or later. Its
+    /// later entries come after the expiry, and its earlier changes are deposited. The prepare must be sealed.
+    pub fn is_owed_nothing_by(&self, head: &Head) -> bool {
+        head.time >= self.expiry && !head.has_changed_after(self.through)
+    }
 }
 
 /// All of a prepare's credits in the span `(after, through]`. It may be repeated, and may overlap another.

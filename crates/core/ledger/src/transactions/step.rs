@@ -151,6 +151,8 @@ pub enum Step {
         mark: Mark,
         stamp: u64,
     },
+    /// Asks a node which of these groups may have credits of a sealed prepare, as far as its stored copies show. Nor does this.
+    Sift(Terms, Vec<GroupId>),
 }
 
 /// A group's version and time, as a read has found them.
@@ -187,7 +189,7 @@ pub enum Answer {
     AllStanding(Vec<Terms>),
     /// Some encoded credits that a collection has found, and its next step.
     Credits(Bytes, Option<Collection>),
-    /// No other group has, or will ever have, a credit that the prepare has yet to deposit.
+    /// No other group that was asked about has, or will ever have, a credit that the prepare has yet to deposit.
     Payers(Vec<GroupId>),
     /// What a survey has found.
     Survey(Survey),
@@ -272,7 +274,7 @@ impl Step {
             Step::ListStanding | Step::ListPayers { .. } => (step_class::READS, 0),
             Step::CheckVacancy(_) | Step::Survey(_) => (step_class::READS, 0),
             Step::AskHolder { .. } | Step::Resume { .. } => (step_class::READS, 0),
-            Step::ReadAtMark { .. } => (step_class::READS, 0),
+            Step::ReadAtMark { .. } | Step::Sift(..) => (step_class::READS, 0),
             Step::Open(..) => (step_class::JOINS, 0),
             Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
                 (step_class::JOINS, work.room())

@@ -4,7 +4,7 @@ use super::{
     Consensus, engine::Engine, library, membership::decode_membership, steady::Event, wire,
 };
 use quillmark_ledger::{Command, Heading};
-use quillmark_model::{Body, Entry, EntryKind, Membership, Position, ReplicaId};
+use quillmark_model::{Body, Entry, EntryKind, Envelope, Membership, Position, ReplicaId, Replicas};
 
 /// A follower this few entries behind can be promoted or handed the lead without a long wait.
 const NEARBY_ENTRIES: u64 = 16;
@@ -92,6 +92,20 @@ impl Consensus {
     pub(crate) fn withhold_from(&mut self, follower: ReplicaId) {
         self.suspend(follower);
         self.messages().retain(|it| it.to != follower || !matches!(it.body, Body::Append { .. }));
+    }
+
+    /// Has the appends that begin a term take along what has been proposed since. They are probes, so the
+    /// library would hold that back until they were answered, and a waiting client for a whole round.
+    #[cold]
+    pub(crate) fn rebuild_first_appends(&mut self) {
+        if self.engine.term_at(self.last_index() - 1) != self.term() {
+            return;
+        }
+        let is_append = |it: &mut Envelope| matches!(it.body, Body::Append { .. });
+        let mut receivers = Replicas::from_iter(self.messages().extract_if(.., is_append).map(|it| it.to));
+        receivers.sort_unstable();
+        receivers.dedup();
+        receivers.into_iter().for_each(|follower| self.resend(follower));
     }
 
     /// Assumes that everything unacknowledged was lost.

@@ -8,7 +8,7 @@ use quillmark_model::{
     Body, BootId, METADATA_GROUP, Moment, NodeId, Presence, ReplicaId, Replicas, Urgency,
     Willingness, World,
 };
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 /// How long each candidate lets the one before it try, with a client waiting and without. The
 /// second outlasts a round of reviews, since the first candidate's node may reach this group last.
@@ -44,6 +44,13 @@ pub(super) enum Demand {
     Waiting,
 }
 
+/// How a member has come to lead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Win {
+    Offered,
+    Unaided,
+}
+
 #[derive(Default, Hash)]
 pub(super) struct Election {
     /// The leader of this term, or the candidate that got this member's vote, and the boot it was
@@ -61,6 +68,8 @@ pub(super) struct Election {
     offers: u8,
     /// Whether it began this term at its leader's request.
     is_successor: bool,
+    /// Whether it began this term as a candidate, and has yet to lead.
+    is_standing: bool,
     /// How long its vote for itself in this term took to become durable, once it has.
     vote_sync_millis: Option<u16>,
     holding_since: Option<Moment>,
@@ -181,15 +190,18 @@ impl Election {
         self.is_successor = true;
     }
 
+    /// Returns how it has won, if that was in this turn.
     #[inline]
-    pub(super) fn lead(&mut self) {
+    pub(super) fn lead(&mut self) -> Option<Win> {
         self.offers = 0;
+        let win = if self.is_successor { Win::Offered } else { Win::Unaided };
+        mem::take(&mut self.is_standing).then_some(win)
     }
 
     pub(super) fn new_term(&mut self, as_candidate: bool, now: Moment) {
         (self.leader, self.campaign_at, self.is_contested) = (None, None, false);
         self.candidacies = self.candidacies.saturating_add(u8::from(as_candidate));
-        (self.vote_sync_millis, self.is_successor) = (None, false);
+        (self.vote_sync_millis, self.is_successor, self.is_standing) = (None, false, as_candidate);
         // Give the election that raised the term time to finish.
         (self.attempted_at, self.attempts) =
             (now, if as_candidate { self.attempts.max(1) } else { 1 });

@@ -14,7 +14,7 @@
 use super::{Member, earliest, pace::Pace, room};
 use crate::Turn;
 use quillmark_ledger::{Batch, Command, Errand, Findings, RoomToSettle};
-use quillmark_model::{Moment, Urgency};
+use quillmark_model::{METADATA_GROUP, Moment, Urgency};
 use quillmark_proto::limits::DEADLINE_AHEAD_MICROS;
 use quillmark_time::HOLD_DOWN;
 use std::{mem, num::NonZero, time::Duration};
@@ -34,6 +34,11 @@ const ROOM_INTERVAL: Duration = Duration::from_millis(100);
 /// It is never ahead of the one that deadlines are judged by.
 fn time_to_forget_by<T>(turn: &Turn<'_, T>) -> u64 {
     turn.present.unwrap_or_default().0.min(turn.unix_micros)
+}
+
+fn prune_for<T>(turn: &Turn<'_, T>) -> Command {
+    // A time of 0 would stand for the beginning of a term.
+    Command::Prune(time_to_forget_by(turn).saturating_sub(LAG_MICROS).max(1))
 }
 
 /// The time for an entry of writes. Outcomes that are kept through a jump ahead stay for as long as the
@@ -65,7 +70,9 @@ impl<T> Member<T> {
         self.lasting.owed_settling = findings.owed_settling;
         self.work.until_settled = self.work.until_settled.saturating_sub(1);
         self.work.backdate = findings.backdate.and_then(NonZero::new).or(self.work.backdate);
-        self.lasting.is_prune_planned &= !findings.is_prune;
+        if findings.is_prune && mem::take(&mut self.lasting.is_prune_planned) {
+            self.lasting.prune_at.take_if(|at| *at <= turn.now && findings.prune_after.is_none());
+        }
         let Some(after_unix_micros) = findings.prune_after else { return };
         if mem::replace(&mut self.lasting.is_prune_planned, true) {
             return;
@@ -76,6 +83,15 @@ impl<T> Member<T> {
         let wait = Duration::from_micros(due.saturating_sub(time_to_forget_by(turn)));
         let (at, until) = (turn.now + wait, self.lasting.vigil_until);
         self.lasting.prune_at = Some(if turn.now < until { at.min(until) } else { at });
+    }
+
+    /// The first leader after a restart prunes at once, in the append that begins its term. Most groups would need that a moment
+    /// later. And it is dated, so the group's head shows a sweep that no payment of an earlier boot can commit any more.
+    pub(super) fn prune_after_restart(&mut self, turn: &Turn<'_, T>) {
+        let floor = turn.world.floor(turn.group).term;
+        if floor > 0 && self.consensus.term() == floor + 1 && turn.group != METADATA_GROUP && turn.present.is_some() {
+            self.consensus.propose_at(&prune_for(turn), turn.heading(1));
+        }
     }
 
     pub(super) fn may_prune(&self) -> bool {
@@ -96,9 +112,7 @@ impl<T> Member<T> {
         let is_idle = || self.consensus.agreed() == self.consensus.last_index();
         let must_settle = owed == Some(0) && is_idle();
         if self.lasting.prune_at.take_if(|at| *at <= turn.now).is_some() || must_settle {
-            // A time of 0 would stand for the beginning of a term.
-            let time = time_to_forget_by(turn).saturating_sub(LAG_MICROS).max(1);
-            self.consensus.propose(&Command::Prune(time));
+            self.consensus.propose(&prune_for(turn));
         }
         let prune_at = self.lasting.prune_at.filter(|&at| at <= self.lasting.vigil_until);
         match owed {

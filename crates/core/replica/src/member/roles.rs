@@ -2,7 +2,7 @@
 
 use super::{
     Lasting, Member, earliest,
-    election::{self, Demand},
+    election::{self, Demand, Win},
     leader_transfer::LeaderTransfer,
     reconfigure::{self, Readiness},
     rounds::Asking,
@@ -65,7 +65,7 @@ impl<T> Member<T> {
         Standing { reviewing, is_stable, is_shaken }: Standing,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        self.lasting.election.lead();
+        let win = self.lasting.election.lead();
         if is_shaken {
             self.lasting.followers.suspend_absent(&mut self.consensus, turn);
         }
@@ -76,6 +76,9 @@ impl<T> Member<T> {
         if !fit {
             self.turn_clients_away(turn);
         } else if !self.lasting.leader_transfer.is_under_way() {
+            if win == Some(Win::Unaided) {
+                self.prune_after_restart(turn);
+            }
             let may_move = !is_stable || self.lasting.move_at.is_some();
             move_at = self.if_due(may_move, turn, |it, turn| it.reconfigure(reviewing, turn));
             prune_at = self.if_due(self.may_prune(), turn, |it, turn| it.prune(turn));
@@ -83,6 +86,9 @@ impl<T> Member<T> {
                 self.consensus.propose(&Command::Adopt(*adoption));
             }
             resume = self.if_due(self.work.requests.has_queue(), turn, Self::serve);
+        }
+        if win.is_some() {
+            self.consensus.rebuild_first_appends();
         }
         self.prolong_vigil(turn);
 

@@ -21,6 +21,7 @@ mod pause;
 mod paying;
 mod readers;
 mod recovery;
+mod sieve;
 mod upkeep;
 mod watches;
 

@@ -141,6 +141,7 @@ impl Simulation {
 
     fn end_call(&mut self, node: NodeId, id: CallId, reply: Reply) {
         if let Some(StepCall { token, step, .. }) = self.payments.calls.remove(&id) {
+            let is_sift = matches!(quillmark_ledger::Step::of(&step), Some(quillmark_ledger::Step::Sift(..)));
             trace!(self, "call {id} ends: {:?} {:?}", Answer::of(&reply), reply.refusal());
             if let Some(quillmark_ledger::Step::Resume { mark: Some(_), .. }) =
                 quillmark_ledger::Step::of(&step)
@@ -151,6 +152,7 @@ impl Simulation {
                 Some(Answer::Traced(Traced::Found(_))) => {
                     self.counts.note("recover: commits traced")
                 }
+                Some(Answer::Payers(_)) if is_sift => self.counts.note("standing: pages sifted"),
                 Some(Answer::Payers(_)) => {
                     self.counts.note("standing: payers named by a neighbour")
                 }

@@ -9,7 +9,7 @@ use crate::{
 use quillmark_ledger::{Answer, Step};
 use quillmark_model::{Body, NodeId};
 use quillmark_placement::Command;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const BY_NEIGHBOUR: &str = "standing: payers named by a neighbour";
 const RECOVERED: &str = "standing: credits found by a recovery";
@@ -63,6 +63,30 @@ fn a_neighbour_that_has_restarted_leaves_the_recovery_to_a_sweep() {
     simulation.start(neighbour);
     assert_eq!(simulation.shops_balance_within(10 * SECOND), 8);
     assert_eq!(simulation.counts.get(RECOVERED), 1);
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn after_a_power_cut_a_sweep_collects_only_from_the_groups_that_have_changed() {
+    let mut simulation = sale(|_| {});
+    let (holder, [payer, other]) = simulation.far_payers();
+    simulation.open_prepares(&[payer, other]);
+    simulation.withhold_deposits_of(holder);
+    simulation.pay_under_prepare(payer, 7);
+    simulation.nodes().for_each(|node| simulation.halt(node));
+    simulation.run_for(2 * SECOND);
+    let (sender, collected) = std::sync::mpsc::channel();
+    simulation.network.filters.push(Box::new(move |_, _, packet| {
+        if let Packet::Step(_, group, step) = packet
+            && let Some(Step::Collect(_)) = Step::of(step)
+        {
+            _ = sender.send(*group);
+        }
+        false
+    }));
+    simulation.nodes().for_each(|node| simulation.start(node));
+    assert_eq!(simulation.shops_balance_within(10 * SECOND), 9);
+    assert_eq!(BTreeSet::from_iter(collected.try_iter()), [payer].into());
     simulation.demand_balanced_books();
 }
 
