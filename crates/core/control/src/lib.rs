@@ -36,7 +36,7 @@ pub use message::Committed;
 pub use metadata::job::{Computed, Job};
 pub use metadata::layout::holds_map;
 pub use quillmark_liveness::{
-    DiskReport, FrameFilter, Health, Redials, StoreReport, StrainGauge, Symptom,
+    DiskReport, FrameFilter, Health, LinkQuality, Redials, StoreReport, StrainGauge, Symptom,
 };
 pub use removals::{RemovalAck, RemovalReport, RemovalWatch};
 pub use view::View;

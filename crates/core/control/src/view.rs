@@ -1,7 +1,7 @@
 //! What the rest of the node may know about the cluster.
 
 use crate::recovery::Verdict;
-use quillmark_liveness::{FrameFilter, Health, LivenessSnapshot, Sighting, Symptom};
+use quillmark_liveness::{FrameFilter, Health, LinkQuality, LivenessSnapshot, Sighting, Symptom};
 use quillmark_model::{
     Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, Moment,
     NodeId, Presence, ReplicaId, VoteFloor, Willingness, World,
@@ -89,7 +89,8 @@ impl View {
         let zone_of = |node| facts.map.node(node)?.location.zone();
         let own_zone = zone_of(disk.node);
         let neighbours = facts.liveness_snapshot.iter().map(|it| it.node);
-        let zone_mates = neighbours.filter(|&it| own_zone.is_some() && zone_of(it) == own_zone).collect();
+        let zone_mates =
+            neighbours.filter(|&it| own_zone.is_some() && zone_of(it) == own_zone).collect();
         let record = facts.map.node(disk.node).filter(|it| it.disk() == disk.id);
         let mut view = View {
             disk,
@@ -157,6 +158,11 @@ impl View {
     /// The state of any node, as far as it is known here.
     pub fn health(&self, node: NodeId) -> Health {
         self.facts.liveness_snapshot.get(node).map_or(Health::Unknown, |sighting| sighting.health)
+    }
+
+    /// How the link to `node` compares with the others.
+    pub fn link_to(&self, node: NodeId) -> LinkQuality {
+        self.facts.liveness_snapshot.get(node).map_or(LinkQuality::Near, |sighting| sighting.link)
     }
 
     /// The neighbours that this node takes to be down.

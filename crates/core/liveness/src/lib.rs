@@ -22,7 +22,7 @@ pub use fitness::{DiskReport, Duty, Fitness};
 pub use frame_filter::FrameFilter;
 pub use heartbeat::Heartbeat;
 pub use limp::Symptom;
-pub use liveness_snapshot::{Health, LivenessSnapshot, Sighting};
+pub use liveness_snapshot::{Health, LinkQuality, LivenessSnapshot, Sighting};
 pub use monitor::Monitor;
 pub use redials::Redials;
 pub use strain::{ReadTimes, StoreReport, StrainGauge};

@@ -31,6 +31,19 @@ pub struct Sighting {
     pub refused_accounts: SmallVec<[u64; 2]>,
     /// Whom it reports as present. Empty unless it is present itself.
     pub sees: Arc<[(NodeId, BootId)]>,
+    /// How the link to it compares with this node's others.
+    pub link: LinkQuality,
+}
+
+/// How good a link is for work that could take another, the best first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkQuality {
+    /// Like the others.
+    Near,
+    /// Even its fastest round trips take far longer than the nearest neighbour's.
+    Far,
+    /// It is often much later than its distance explains, as one that loses packets is.
+    Late,
 }
 
 /// A node's state, as shown to an operator.

@@ -3,8 +3,8 @@
 mod symptoms;
 
 use crate::{
-    DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LivenessSnapshot, SUSPICION,
-    Sighting,
+    DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LinkQuality, LivenessSnapshot,
+    SUSPICION, Sighting,
     fitness::{Condition, Fitness, LONGEST_STALL, lags},
     heartbeat::Report,
     peer::Peer,
@@ -275,7 +275,7 @@ impl Monitor {
         if due {
             self.next_beat = self.now + self.next_interval();
             self.probe_due = self.condition.needs_probing(self.now) || self.outpaces_a_slow_peer();
-            self.find_the_late_one();
+            self.compare_links();
         }
         let report = self.report();
         let to_all = due || self.reported.as_ref() != Some(&report);
@@ -350,6 +350,7 @@ impl Monitor {
                 is_unreachable: self.is_unreachable(),
                 is_store_stalled: self.condition.disk.is_store_stalled,
             }),
+            link: LinkQuality::Near,
             health: fitness.into(),
             is_waiting,
             refused_accounts: refused_accounts.into(),

@@ -1,7 +1,7 @@
 //! One neighbour: the handshake that admits its boot, and the judgement of whether it is alive.
 
 use crate::{
-    Fitness, FrameFilter, Health, Heartbeat, SETTLING, SUSPICION, Sighting, Symptom,
+    Fitness, FrameFilter, Health, Heartbeat, LinkQuality, SETTLING, SUSPICION, Sighting, Symptom,
     fitness::Condition,
     flaps::Flaps,
     heartbeat::Echo,
@@ -24,7 +24,7 @@ pub(crate) struct Peer {
     /// Whether it was stopping when it was last present.
     was_leaving: bool,
     pub(crate) flaps: Flaps,
-    pub(crate) is_late: bool,
+    pub(crate) quality: LinkQuality,
     /// What it was last told.
     pub(crate) told: Option<Option<Echo>>,
 }
@@ -56,7 +56,7 @@ impl Peer {
             settling_until: Moment(0),
             was_leaving: false,
             flaps: Flaps::default(),
-            is_late: false,
+            quality: LinkQuality::Near,
             told: None,
         }
     }
@@ -195,7 +195,7 @@ impl Peer {
             session: session.number,
             answers: session.theirs,
             listening: session.is_listening(),
-            symptom: flapping.or(self.is_late.then_some(Symptom::Late)),
+            symptom: flapping.or((self.quality == LinkQuality::Late).then_some(Symptom::Late)),
         })
     }
 
@@ -245,6 +245,7 @@ impl Peer {
             node: self.node,
             disk: self.session.as_ref().and_then(|it| it.heard_at.and(Some(it.latest.disk))),
             presence,
+            link: self.quality,
             health: self.linked().map_or(Health::Down, |latest| latest.report.fitness.into()),
             is_waiting: self.present().is_some_and(|latest| latest.report.is_waiting),
             refused_accounts: self

@@ -183,10 +183,13 @@ fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {
     })
 }
 
-/// One that fails together with this node leaves a sweep to be done, so other zones come first.
+/// Every payment waits for its answer, so the best links come first. Among those other zones do, since one that
+/// fails together with this node leaves a sweep to be done.
 fn neighbour_after(view: &View, last: NodeId) -> Option<Process> {
     let is_fit = |&(node, _): &Process| node != view.node() && !view.unwilling().contains(&node);
-    view.present_nodes().filter(is_fit).min_by_key(|&(node, _)| (view.shares_zone_with(node), node <= last, node))
+    view.present_nodes().filter(is_fit).min_by_key(|&(node, _)| {
+        (view.link_to(node), view.shares_zone_with(node), node <= last, node)
+    })
 }
 
 fn carry_out<I: Io>(io: &I, output: Output<Waiter<I::Ticket>>) {

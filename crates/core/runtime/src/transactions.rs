@@ -56,7 +56,9 @@ pub fn take_turn<I: Io>(
             let (lost, left): (Vec<_>, Vec<_>) = replicas.partition(|&it| is_destroyed(&view, it));
             (lost.len() >= 2 || left.is_empty()).then(|| left.iter().map(|it| it.node()).collect())
         },
-        likely_leader: &|group| view.likely_leaders(group).find(|&it| view.health(it) != Health::Down),
+        likely_leader: &|group| {
+            view.likely_leaders(group).find(|&it| view.health(it) != Health::Down)
+        },
         lacks_room: &|group, account| lacks_room(&view, group, account),
         is_led: &|group| io.budget().led_groups.contains(group),
         covered: &|payer, legs| payments::covered(io, payer, legs),

@@ -3,7 +3,7 @@
 //! A step goes where the map says, and follows hints from there. No node has two copies of it at once, and it is
 //! not sent again while the node that has it is being heard, so overload makes no more work. A leader that is out
 //! of this node's reach gets it by a *relay*. The nodes that say they hear it come first. Then come the others of its
-//! group, and any node if most of those are out of reach too.
+//! group, and any node if most of those are out of reach too. A link that loses packets is avoided in the same way.
 
 use crate::interface::{LATE_AFTER, LONGEST_STEP};
 use quillmark_model::{GroupId, Moment, NodeId};
@@ -37,6 +37,11 @@ pub trait Routes {
 
     /// Whether `node` should be heard here, and is not.
     fn is_down(&self, node: NodeId) -> bool;
+
+    /// Whether the link to `node` is much later than this node's others, as one that loses packets is.
+    fn is_late(&self, _node: NodeId) -> bool {
+        false
+    }
 
     /// The nodes that are heard here, and say that they hear `node`.
     fn observers(&self, node: NodeId) -> impl Iterator<Item = NodeId>;
@@ -252,6 +257,27 @@ impl<A> Call<A> {
         fit().nth(turn % fit().count().max(1))
     }
 
+    /// A relay that spares the first copies a bad link to `node`. One more hop costs far less than a retransmission.
+    fn way_round(
+        &self,
+        node: NodeId,
+        known: &Known,
+        routes: &impl Routes,
+        now: Moment,
+    ) -> Option<NodeId> {
+        if !self.may_relay || self.copies >= PROMPT_COPIES || !routes.is_late(node) {
+            return None;
+        }
+        let is_fit = |it: &NodeId| {
+            *it != routes.own_node()
+                && !self.awaited.contains(it)
+                && !known.avoids(*it, routes, now)
+        };
+        let fit = || routes.observers(node).filter(is_fit);
+        // One group's steps take one way, so that they seldom overtake each other.
+        fit().nth(self.group as usize % fit().count().max(1))
+    }
+
     fn go_on_without(
         &mut self,
         node: NodeId,
@@ -287,7 +313,8 @@ impl<A> Call<A> {
             .or_else(|| in_turn(&is_in_reach))
             .or_else(|| in_turn(&|_| true));
         self.due = now + SILENCE;
-        let to = to?;
+        let relay = relay.or_else(|| self.way_round(to?, known, routes, now));
+        let to = relay.or(to)?;
         self.awaited.push(to);
         self.copies += 1;
         Some(Dispatch {

@@ -1,7 +1,7 @@
 //! The comparisons of neighbours that show whether one of them, or this node, limps.
 
 use super::Monitor;
-use crate::{limp::late_one, peer::Peer, round_trips::Timing};
+use crate::{LinkQuality, limp::late_one, peer::Peer, round_trips::Timing};
 use quillmark_model::NodeId;
 use std::time::Duration;
 
@@ -9,6 +9,8 @@ use std::time::Duration;
 const OVERSLEPT: Duration = Duration::from_millis(5);
 /// Where heartbeats are often this late, one that is late enough for suspicion is no surprise.
 const ERRATIC: Duration = Duration::from_millis(100);
+/// Zones of one region are closer than this.
+const FAR: Duration = Duration::from_millis(8);
 /// Heartbeats come a little early for a while, and then a little late. The kernel throttles a process in
 /// periods of 100 ms, and heartbeats that kept step with those might never be held up.
 const INTERVALS: [Duration; 2] = [Duration::from_millis(93), Duration::from_millis(109)];
@@ -32,10 +34,20 @@ impl Monitor {
         self.own_stalls.add_stall(if has_overslept { gap } else { Duration::ZERO }, self.now);
     }
 
-    pub(super) fn find_the_late_one(&mut self) {
+    pub(super) fn compare_links(&mut self) {
         let links: Vec<_> = self.peers.values().filter_map(Peer::link).collect();
         let late = self.own_stalls.timing().and_then(|own| late_one(&links, own));
-        self.peers.iter_mut().for_each(|(&node, peer)| peer.is_late = late == Some(node));
+        let nearest = links.iter().map(|it| it.timing.base).min().unwrap_or_default();
+        let far = Vec::from_iter(
+            links.iter().filter(|it| it.timing.base > nearest + FAR).map(|it| it.node),
+        );
+        for (node, peer) in &mut self.peers {
+            peer.quality = match late {
+                Some(late) if late == *node => LinkQuality::Late,
+                _ if far.contains(node) => LinkQuality::Far,
+                _ => LinkQuality::Near,
+            };
+        }
     }
 
     /// Neighbours are not to blame if they are lost together, or while others are nearly lost too.

@@ -4,7 +4,9 @@ use super::{
     Consensus, engine::Engine, library, membership::decode_membership, steady::Event, wire,
 };
 use quillmark_ledger::{Command, Heading};
-use quillmark_model::{Body, Entry, EntryKind, Envelope, Membership, Position, ReplicaId, Replicas};
+use quillmark_model::{
+    Body, Entry, EntryKind, Envelope, Membership, Position, ReplicaId, Replicas,
+};
 
 /// A follower this few entries behind can be promoted or handed the lead without a long wait.
 const NEARBY_ENTRIES: u64 = 16;
@@ -102,7 +104,8 @@ impl Consensus {
             return;
         }
         let is_append = |it: &mut Envelope| matches!(it.body, Body::Append { .. });
-        let mut receivers = Replicas::from_iter(self.messages().extract_if(.., is_append).map(|it| it.to));
+        let mut receivers =
+            Replicas::from_iter(self.messages().extract_if(.., is_append).map(|it| it.to));
         receivers.sort_unstable();
         receivers.dedup();
         receivers.into_iter().for_each(|follower| self.resend(follower));

@@ -89,7 +89,11 @@ impl<T> Member<T> {
     /// later. And it is dated, so the group's head shows a sweep that no payment of an earlier boot can commit any more.
     pub(super) fn prune_after_restart(&mut self, turn: &Turn<'_, T>) {
         let floor = turn.world.floor(turn.group).term;
-        if floor > 0 && self.consensus.term() == floor + 1 && turn.group != METADATA_GROUP && turn.present.is_some() {
+        if floor > 0
+            && self.consensus.term() == floor + 1
+            && turn.group != METADATA_GROUP
+            && turn.present.is_some()
+        {
             self.consensus.propose_at(&prune_for(turn), turn.heading(1));
         }
     }

@@ -139,3 +139,48 @@ fn a_step_is_not_repeated_while_its_node_answers_others() {
     assert_eq!(calls.dispatches.len(), 1);
     assert_eq!(calls.replies[0].1.refusal().unwrap().reason(), Reason::OutcomeUnknown);
 }
+
+/// The same, but that its link to node 1 loses packets.
+struct BesideBadLink;
+
+impl Routes for BesideBadLink {
+    fn own_node(&self) -> NodeId {
+        9
+    }
+
+    fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        group as NodeId..=3
+    }
+
+    fn relays(&self) -> impl Iterator<Item = NodeId> {
+        1..=5
+    }
+
+    fn is_down(&self, _: NodeId) -> bool {
+        false
+    }
+
+    fn is_late(&self, node: NodeId) -> bool {
+        node == 1
+    }
+
+    fn observers(&self, _: NodeId) -> impl Iterator<Item = NodeId> {
+        [9, 4].into_iter()
+    }
+}
+
+#[test]
+fn a_step_goes_round_a_link_that_loses_packets_unless_it_is_relayed_already() {
+    for (leader, may_relay, way) in
+        [(1, true, (4, true)), (1, false, (1, false)), (2, true, (2, false))]
+    {
+        let mut calls = Calls::default();
+        calls.begin(
+            (leader, Request::default(), ()),
+            (TIMEOUT, may_relay),
+            &BesideBadLink,
+            Moment(0),
+        );
+        assert_eq!(Vec::from_iter(calls.dispatches.iter().map(|it| (it.to, it.is_relayed))), [way]);
+    }
+}

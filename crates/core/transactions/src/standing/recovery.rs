@@ -95,7 +95,9 @@ impl Recovery {
                 let payers = std::mem::take(payers);
                 self.sweep(terms, payers, groups);
             }
-            (Phase::Collecting(_, sweep), answer) if token.part == SIEVE => sweep.unasked.hear(answer),
+            (Phase::Collecting(_, sweep), answer) if token.part == SIEVE => {
+                sweep.unasked.hear(answer)
+            }
             (Phase::Collecting(_, sweep), answer) => {
                 let slot = &mut sweep.asked[usize::from(token.part)];
                 let asked = slot.take().expect("it was asked");

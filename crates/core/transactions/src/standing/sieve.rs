@@ -24,7 +24,11 @@ pub(super) struct Sieve {
 impl Sieve {
     /// One that lets all these through.
     pub(super) fn open(groups: impl Iterator<Item = GroupId> + Send + 'static) -> Sieve {
-        Sieve { unsifted: Box::new(std::iter::empty()), asked: None, suspects: Box::new(groups.fuse()) }
+        Sieve {
+            unsifted: Box::new(std::iter::empty()),
+            asked: None,
+            suspects: Box::new(groups.fuse()),
+        }
     }
 
     /// The sweeps for one holder's prepares begin at different places. One's entry in a group then spares the others theirs.
@@ -41,7 +45,12 @@ impl Sieve {
     }
 
     /// The next group to collect from. If it has none at hand, it may make a call with this `token`.
-    pub(super) fn next<T>(&mut self, terms: Terms, token: Token, turn: &mut Turn<'_, T>) -> Option<GroupId> {
+    pub(super) fn next<T>(
+        &mut self,
+        terms: Terms,
+        token: Token,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<GroupId> {
         if let next @ Some(_) = self.suspects.next() {
             return next;
         }

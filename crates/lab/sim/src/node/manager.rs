@@ -141,7 +141,8 @@ impl Simulation {
 
     fn end_call(&mut self, node: NodeId, id: CallId, reply: Reply) {
         if let Some(StepCall { token, step, .. }) = self.payments.calls.remove(&id) {
-            let is_sift = matches!(quillmark_ledger::Step::of(&step), Some(quillmark_ledger::Step::Sift(..)));
+            let is_sift =
+                matches!(quillmark_ledger::Step::of(&step), Some(quillmark_ledger::Step::Sift(..)));
             trace!(self, "call {id} ends: {:?} {:?}", Answer::of(&reply), reply.refusal());
             if let Some(quillmark_ledger::Step::Resume { mark: Some(_), .. }) =
                 quillmark_ledger::Step::of(&step)

@@ -68,7 +68,10 @@ fn a_limping_node_is_relieved_without_a_word_from_its_replicas_and_is_not_floode
         simulation.set_limp(&[1], Some(Limp::Delay(10 * MILLISECOND)));
         assert!(simulation.run_until(15 * SECOND, |it| it.are_all_groups_led_by(&[2, 3])));
         let asked = asked.borrow().len();
-        assert!(asked <= 10, "each of two nodes has two permits, and {asked} of 20 groups wrote to it");
+        assert!(
+            asked <= 10,
+            "each of two nodes has two permits, and {asked} of 20 groups wrote to it"
+        );
         assert!(simulation.run_until(SECOND, |it| it.groups_in(Role::Leader, &[1]) == 0));
         simulation.set_limp(&[1], None);
         simulation.recover_unaided();

@@ -3,7 +3,7 @@
 use super::{Mail, frames::Asked, links::Links, main_link, outbox::Outbox};
 use crate::{Node, path::Waiter};
 use prost::Message;
-use quillmark_control::{Health, View};
+use quillmark_control::{Health, LinkQuality, View};
 use quillmark_ledger::{Attempt, Step};
 use quillmark_model::{GroupId, Moment, NodeId, World};
 use quillmark_priority::Priority;
@@ -216,6 +216,10 @@ impl Routes for Known<'_> {
 
     fn is_down(&self, node: NodeId) -> bool {
         self.0.health(node) == Health::Down
+    }
+
+    fn is_late(&self, node: NodeId) -> bool {
+        self.0.link_to(node) == LinkQuality::Late
     }
 
     fn observers(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
