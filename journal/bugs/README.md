@@ -558,3 +558,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | fixed | `a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_legs` | None |
 | 830 | [Among five voters, a forgotten acknowledgement made a majority with a later one](830-forgotten-acknowledgement-among-five.md) | fixed | `a_vote_that_was_forgotten_before_the_next_was_given_elects_nobody` | A look at four boots for each acknowledgement among five |
 | 790 | [The planner can fill a disk slightly beyond four fifths](790-planner-overfills-a-disk.md) | open | `as_data_grows_no_disk_is_overfilled_and_the_moves_end`, once in 15,300 cases | |
+| 820 | [On slow disks, a busy group drops a prepare that has waited for only one commit](820-prepare-dropped-on-slow-disks.md) | fixed | `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | A look at a map for each step |

@@ -33,10 +33,18 @@ const DEFERENCE: Duration = Duration::from_millis(10);
 const BACKLOG: u32 = 128;
 const FRESHNESS: Duration = Duration::from_millis(200);
 
+/// The requests that one group's replica has.
+#[derive(Default)]
+struct Running {
+    count: u32,
+    /// The least that a write has taken since it last had none. So much of a wait is its disks', and no backlog's.
+    fastest_commit: Option<Duration>,
+}
+
 pub(crate) struct Gates<T> {
     /// With the replicas, by their tokens' owners.
     running: FxHashMap<u64, Passage<T>>,
-    running_in: FxHashMap<GroupId, u32>,
+    running_in: FxHashMap<GroupId, Running>,
     /// Only groups with a recent conflict have one.
     gates: BTreeMap<GroupId, Gate<T>>,
     /// Those in which a [round of strict reads](crate::standing) is under way.
@@ -138,8 +146,8 @@ impl<T> Gates<T> {
             self.looks.end(token.owner, passage.most_result_bytes);
         }
         let running = self.running_in.get_mut(&passage.group).expect("it was counted");
-        *running -= 1;
-        if *running == 0 {
+        running.count -= 1;
+        if running.count == 0 {
             self.running_in.remove(&passage.group);
         }
         Some(passage)
@@ -159,6 +167,13 @@ impl<T> Gates<T> {
         if reason == Some(Reason::OutcomeUnknown) && std::mem::take(&mut passage.is_perishable) {
             self.submit(passage, turn);
             return None;
+        }
+        if let Some(Running { fastest_commit, .. }) = self.running_in.get_mut(&group)
+            && reason.is_none()
+            && passage.request.writes()
+        {
+            let commit = now - passage.submitted_at;
+            *fastest_commit = Some(fastest_commit.map_or(commit, |it| it.min(commit)));
         }
         let mut gate = self.gates.get_mut(&group);
         if let Some(gate) = &mut gate
@@ -269,15 +284,16 @@ impl<T> Gates<T> {
         let (group, token) = (passage.group, Token { owner: turn.new_owner(), part: 0 });
         passage.tried_at = self.gates.get(&group).map(|gate| gate.progress);
         let running = self.running_in.entry(group).or_default();
-        *running += 1;
+        running.count += 1;
         let mut request = passage.request.clone();
         passage.submitted_at = turn.outside.now;
         if passage.lacks_deadline {
             request.deadline_unix_micros =
                 turn.outside.unix_micros + LONGEST_STEP.as_micros() as u64;
         }
-        if *running > BACKLOG && passage.is_perishable {
+        if running.count > BACKLOG && passage.is_perishable {
             let commit = self.gates.get(&group).map_or(Duration::ZERO, |it| it.calm_commit);
+            let commit = commit.max(running.fastest_commit.unwrap_or_default());
             let latest = turn.outside.unix_micros + FRESHNESS.max(2 * commit).as_micros() as u64;
             request.deadline_unix_micros = request.deadline_unix_micros.min(latest);
         }
