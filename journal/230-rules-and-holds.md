@@ -50,6 +50,8 @@ The seeds from 270,000,000 race debits, freezes, captures and expiries under the
 The oracle replays every write on a model that shares no code with the ledger, and adds up the holds' records where the ledger keeps a total.
 Seven bugs were planted, and each was caught within the first 47 of those seeds.
 
+`quillmark chaos` and the verifier race the same on real processes, with a third model (`verifier/books/rules/`). It demands that no write breaks a rule, that each decline has one, and that every sum and export has the replay's balances.
+
 ## What went wrong
 
 - The keys of a leg's claims first became slices, to take the lock that has no key. That and the larger leg put a payment above its ceiling on allocated bytes, so two static keys replaced them.
@@ -59,4 +61,3 @@ Seven bugs were planted, and each was caught within the first 47 of those seeds.
 
 - An expiry shows in the feed only with a later hold, release or change of rules in that account.
 - Holds on one account take turns, and end its standing prepares.
-- `quillmark chaos` and the verifier make no accounts with rules.

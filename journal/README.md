@@ -169,6 +169,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 320. [Tenants](320-tenants.md). The prefix is in the name that gives a certificate its role, and a method is refused unless it is confined.
 321. [Two waits in the clients](321-clients-and-the-future.md). A statement of the future fails at once, and TypeScript has a wide window.
 231. [Payments that can be found](231-finding-payments.md). History's preimages are the index, and only the first account lists the legs.
+232. [Sums and listings by a survey](232-surveys.md). The nodes read copies while they are written, and each head's sums validate that.
+233. [Restoring to a point in time](233-point-in-time-restore.md). The command rebuilds the accounts that differ, and runs an ordinary restore.
 220. [Overload](220-overload.md). Excess calls wait in the client, and cold work is refused while a queue stands in an apply pool.
 290. [Lending memory](290-lending-memory.md). Filters and indexes borrow what the node's other parts are not using.
 291. [Old work first](291-old-work-first.md). An overloaded node keeps up with its peers, and leaders do not resend what is only late.

@@ -111,5 +111,6 @@ mod tests {
         });
         assert_eq!(line.parse::<Value>().unwrap(), expected);
         assert!(!line.contains('\n'));
+        assert_eq!(super::line(&crate::change_files::parse(line.as_bytes()).unwrap()), line);
     }
 }

@@ -14,6 +14,7 @@ mod backup;
 mod bench;
 mod certs;
 mod change;
+mod change_files;
 mod changes;
 mod chaos;
 mod cluster;
@@ -113,7 +114,7 @@ enum Command {
     Audit(audit::Arguments),
     /// Back up a running cluster to a directory or to S3, or verify a backup
     Backup(backup::Arguments),
-    /// Load a backup into a new, empty cluster
+    /// Load a backup, or files of changes, or both, into a new, empty cluster
     Restore(restore::Arguments),
     /// Show how every node is doing, or one group's replicas
     Status(status::Arguments),

@@ -81,6 +81,7 @@ mod open_lanes;
 mod oversized;
 mod own_reader;
 mod partitions;
+mod point_in_time;
 mod python;
 mod python_client;
 mod python_use;

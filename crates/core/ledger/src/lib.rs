@@ -37,9 +37,9 @@ pub use draft::{Desk, Draft, Findings, Stack};
 pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
 pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
 pub use history::{
-    Audit, Beginning, Collection, CutReader, Errand, Excerpt, Expiry, Extent, GroupSurvey,
+    Audit, Beginning, Collection, CutReader, Errand, Excerpt, Expiry, Extent, GroupSurvey, Import,
     Legibility, Load, News, NoCut, Place, Remains, RoomToSettle, Stretch, Thresholds, Trace,
-    Traced, UsedHead, pieces_of, visit_commits,
+    Traced, UsedHead, pieces_of, rewind, time_of_record, visit_commits,
 };
 pub use keys::{account_of, entry_key};
 pub use lease::{Lease, Reusable, Shelf};

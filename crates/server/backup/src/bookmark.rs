@@ -35,7 +35,12 @@ impl Bookmark {
         Bookmark::find_within(reader, backup, ALL_PAGES).await
     }
 
-    /// The same, but it may overlook accounts that are few. It is for failing early.
+    /// Fails if the cluster is seen to have accounts that no restore has put there. It is for failing early, before it is known what will be restored.
+    pub async fn glance_for_any(reader: &Reader) -> Result<()> {
+        if read_keys(reader).await?.is_empty() { ensure_empty(reader, 1).await } else { Ok(()) }
+    }
+
+    /// The same as [`Bookmark::find`], but it may overlook accounts that are few. It is for failing early.
     pub async fn glance(reader: &Reader, backup: &str) -> Result<Bookmark> {
         Bookmark::find_within(reader, backup, 1).await
     }

@@ -20,6 +20,7 @@
 //! save, restore -> ownership -> repository
 //! save, restore, claim, walk -> retention
 //! bookmark <- claim <- restore <- verify <- repository
+//! replay -> verify, spill
 //! ```
 //!
 //! `archive.proto` describes the calls and the format.
@@ -48,6 +49,7 @@ mod pack;
 mod page_token;
 mod patience;
 mod reader;
+mod replay;
 mod repository;
 mod restore;
 mod retention;
@@ -56,6 +58,7 @@ mod scan;
 mod series;
 mod server;
 mod slice;
+mod spill;
 mod sum_pages;
 mod survey;
 mod surveyor;
@@ -73,6 +76,7 @@ pub use freezer::Room;
 pub use listing::{list_accounts, list_accounts_until};
 pub use quillmark_ledger::Totals;
 pub use reader::Reader;
+pub use replay::Replay;
 pub use repository::Repository;
 pub use restore::{Restored, restore};
 pub use save::{Mode, Saved, back_up};

@@ -2,13 +2,15 @@
 //! and paces the work as it would any other.
 
 use crate::{
-    Reader, Tally, Verified,
+    Backup, Reader, Tally, Verified,
     block::Record,
     bookmark::ACCOUNT,
     claim::{Claim, Outbid},
     clocks,
     contents::Contents,
     ownership::hand_over,
+    replay::Rebuilt,
+    spill::BUCKETS,
     throttle::Throttle,
 };
 use anyhow::{Context, Result, bail};
@@ -73,17 +75,19 @@ pub async fn restore(
     takes_over: bool,
     tally: &Tally,
 ) -> Result<Restored> {
-    let Verified { ref backup, resendable_until_unix_micros, .. } = *verified;
-    let claim = Claim::take(reader, &backup.id, resendable_until_unix_micros).await?;
+    let Verified { ref name, ref backup, retention, resendable_until_unix_micros, .. } = *verified;
+    let claim = Claim::take(reader, name, resendable_until_unix_micros).await?;
     let whole = async {
         if !claim.was_loaded() {
             load(reader, &claim, verified, tally).await?;
             claim.note_loaded().await?;
         }
         // Before the bookmark goes, since until then an interrupted command is run again.
-        let warning =
-            hand_over(&backup.repository, reader.client.map().cluster(), takes_over).await;
-        claim.finish(backup.retention).await.map(|()| warning)
+        let warning = match backup {
+            Some(it) => hand_over(&it.repository, reader.client.map().cluster(), takes_over).await,
+            None => None,
+        };
+        claim.finish(retention).await.map(|()| warning)
     };
     match whole.await {
         Ok(warning) => Ok(Restored { resendable_until_unix_micros, warning }),
@@ -102,27 +106,87 @@ pub async fn restore(
 #[error("something else has written to it, so start again with a new cluster")]
 struct Disturbed;
 
+/// What is loaded as one, and is then noted in the bookmark.
+enum Slice<'a> {
+    /// With its first hash and its checksum. Any accounts that are rebuilt are left out of it.
+    Saved(&'a Backup, (u64, u64), Option<&'a Rebuilt>),
+    /// With its bucket.
+    Rebuilt(&'a Rebuilt, usize),
+}
+
+impl Slice<'_> {
+    fn all(Verified { backup, rebuilt, .. }: &Verified) -> Vec<Slice<'_>> {
+        let saved = backup.iter().flat_map(|it| {
+            it.slices.iter().map(move |&slice| Slice::Saved(it, slice, rebuilt.as_ref()))
+        });
+        let rebuilt = rebuilt.iter().flat_map(|it| {
+            (0..BUCKETS)
+                .filter(|&bucket| !it.records.is_empty(bucket))
+                .map(move |bucket| Slice::Rebuilt(it, bucket))
+        });
+        saved.chain(rebuilt).collect()
+    }
+
+    /// No saved one begins so near the end of the hashes as a bucket's number is.
+    fn number(&self) -> u64 {
+        match *self {
+            Slice::Saved(_, (first_hash, _), _) => first_hash,
+            Slice::Rebuilt(_, bucket) => CHECKED - 1 - bucket as u64,
+        }
+    }
+
+    async fn read(
+        &self,
+        tally: &Tally,
+        take: impl AsyncFn(Vec<Record>) -> Result<()>,
+    ) -> Result<()> {
+        match *self {
+            Slice::Saved(backup, slice, rebuilt) => {
+                let take_kept = async |mut records: Vec<Record>| {
+                    records.retain(|it| rebuilt.is_none_or(|rebuilt| !rebuilt.replaced.has(it)));
+                    take(records).await
+                };
+                backup.read_slice(slice, tally, take_kept).await.map(drop)
+            }
+            Slice::Rebuilt(rebuilt, bucket) => {
+                for block in rebuilt.records.blocks(bucket) {
+                    let (records, bytes) = block?;
+                    let keys = records.iter().filter(|it| !it.is_history()).count() as u64;
+                    take(records).await?;
+                    tally.update(|it| {
+                        (it.keys, it.bytes) = (it.keys + keys, it.bytes + bytes as u64)
+                    });
+                }
+                tally.update(|counts| counts.slices_done += 1);
+                Ok(())
+            }
+        }
+    }
+}
+
 async fn load(
     reader: &Reader,
     claim: &Claim<'_>,
     verified: &Verified,
     tally: &Tally,
 ) -> Result<()> {
-    let Verified { backup, contents, .. } = verified;
-    let mut slices = backup.slices.clone();
-    slices.retain(|&(first_hash, _)| !claim.bookmark.has(first_hash));
+    let Verified { time, ref contents, .. } = *verified;
+    let mut slices = Slice::all(verified);
+    slices.retain(|it| !claim.bookmark.has(it.number()));
     tally.update(|counts| counts.slices = slices.len() as u64);
     // Neighbouring slices mostly have one leader.
     slices.shuffle(&mut rand::rng());
     let at_once = (reader.client.map().nodes().len() * SLICES_PER_NODE).min(MAX_SLICES_AT_ONCE);
-    let (throttle, time) = (Throttle::new(), backup.time);
-    let load = async |slice @ (first_hash, _)| {
-        backup
-            .read_slice(slice, tally, async |records| write(claim, time, &throttle, records).await)
-            .await?;
-        claim.add(first_hash).await
+    let throttle = Throttle::new();
+    let load = async |slice: Slice<'_>| {
+        slice.read(tally, async |records| write(claim, time, &throttle, records).await).await?;
+        claim.add(slice.number()).await
     };
     stream::iter(slices).map(Ok).try_for_each_concurrent(at_once, load).await?;
+    if verified.rebuilt.is_some() {
+        // Those that were replaced have been counted too.
+        tally.update(|counts| counts.keys = contents.keys);
+    }
     // From here on `Now` is later than the cut, and the check's own cut takes every group there.
     write_once(claim, &ACCOUNT.into(), Load { records: Vec::new(), time, is_last: false }).await?;
     claim.outlast_strays().await?;

@@ -7,6 +7,7 @@ use crate::{
     contents::Contents,
     latest::latest,
     names::{index_name, manifest_name, plan_name},
+    replay::Rebuilt,
     slice::sum_of,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -43,9 +44,16 @@ pub struct Backup {
     pub(crate) slices: Vec<(u64, u64)>,
 }
 
-/// A backup of which every byte has been read and found right.
+/// What a restore loads. Every byte of it has been read and found right.
 pub struct Verified {
-    pub(crate) backup: Backup,
+    /// What its bookmark calls it.
+    pub(crate) name: String,
+    /// It has the writes up to this time.
+    pub time: u64,
+    pub(crate) retention: quillmark_proto::Retention,
+    /// An import has none.
+    pub(crate) backup: Option<Backup>,
+    pub(crate) rebuilt: Option<Rebuilt>,
     pub(crate) contents: Contents,
     pub(crate) resendable_until_unix_micros: u64,
 }
@@ -100,6 +108,26 @@ impl Backup {
 
     /// Reads all of it, including what it shares with earlier backups.
     pub async fn verify(self, tally: &Tally) -> Result<Verified> {
+        let (contents, resendable_until_unix_micros) = self.read_all(tally, |_| Ok(())).await?;
+        let (name, Backup { time, retention, .. }) = (self.id.clone(), &self);
+        let (time, retention, backup) = (*time, *retention, Some(self));
+        Ok(Verified {
+            name,
+            time,
+            retention,
+            backup,
+            rebuilt: None,
+            contents,
+            resendable_until_unix_micros,
+        })
+    }
+
+    /// The same as [`Backup::read_slice`], for all of them.
+    pub(crate) async fn read_all(
+        &self,
+        tally: &Tally,
+        visit: impl Fn(Vec<Record>) -> Result<()>,
+    ) -> Result<(Contents, u64)> {
         tally.update(|counts| counts.slices = self.slices.len() as u64);
         let read = async |slice| {
             let take = async |records: Vec<Record>| {
@@ -109,14 +137,13 @@ impl Backup {
                      holds only part of the ledger. Name an earlier one with --id",
                     self.id
                 );
-                Ok(())
+                visit(records)
             };
             self.read_slice(slice, tally, take).await
         };
         let reads = stream::iter(self.slices.clone()).map(read).buffer_unordered(SLICES_AT_ONCE);
         let sum = async |a: (Contents, u64), b: (Contents, u64)| Ok((a.0.and(b.0), a.1.max(b.1)));
-        let (contents, resendable_until_unix_micros) = reads.try_fold(<_>::default(), sum).await?;
-        Ok(Verified { contents, resendable_until_unix_micros, backup: self })
+        reads.try_fold(<_>::default(), sum).await
     }
 
     /// The accounts of which it holds any record in its unproved groups.

@@ -24,7 +24,7 @@ use quillmark_model::section::HISTORY;
 /// Any number is shorter.
 const MAX_SHORT_BYTES: usize = 24;
 /// A page ends once it has passed this, so that finding one change stays cheap.
-const PAGE_BYTES: usize = 4 << 10;
+pub(super) const PAGE_BYTES: usize = 4 << 10;
 
 /// It is above any number of accounts.
 const HAS_OUTBOX: u32 = 1 << 12;

@@ -59,21 +59,29 @@ impl<'a> Parties<'a> {
 
     /// Appends the `legs` of a whole transaction. `owed` has a bit for each that is in the outbox.
     pub(crate) fn list(legs: &[Leg], owed: u16, out: &mut Vec<u8>) {
-        let mut currency = "";
-        for (place, leg) in legs.iter().enumerate().filter(|it| it.1.writes()) {
-            let source = match place {
-                0 => IS_OWN,
-                _ if owed >> place & 1 == 1 => IS_OWED,
-                _ => 0,
-            };
-            let delta = (source != IS_OWED).then(|| delta_of(leg)).flatten();
-            let is_other = std::mem::replace(&mut currency, &leg.currency) != leg.currency;
+        let listed = legs.iter().enumerate().filter(|it| it.1.writes()).map(|(place, leg)| {
+            let is_owed = owed >> place & 1 == 1;
+            let delta = (!is_owed).then(|| delta_of(leg)).flatten();
+            (ListedLeg { account: &leg.account, currency: leg.currency.as_bytes(), delta }, is_owed)
+        });
+        Parties::list_given(listed, out);
+    }
+
+    /// The same, given each leg and whether it is owed. The first is the change's own.
+    pub(super) fn list_given<'b>(
+        legs: impl Iterator<Item = (ListedLeg<'b>, bool)>,
+        out: &mut Vec<u8>,
+    ) {
+        let mut last_currency = &[][..];
+        for (place, (ListedLeg { account, currency, delta }, is_owed)) in legs.enumerate() {
+            let source = if place == 0 { IS_OWN } else { IS_OWED * u8::from(is_owed) };
+            let is_other = std::mem::replace(&mut last_currency, currency) != currency;
             out.push(source | (HAS_CURRENCY * u8::from(is_other)) | delta.map_or(0, |_| HAS_DELTA));
             if source == 0 {
-                out.string(&leg.account);
+                out.string(account);
             }
             if is_other {
-                out.string(currency.as_bytes());
+                out.string(currency);
             }
             delta.inspect(|&delta| out.varint(zigzag(delta)));
         }

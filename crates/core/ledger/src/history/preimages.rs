@@ -30,15 +30,28 @@ pub(super) fn add(
 ) -> u64 {
     let slot = overlay.edits.slot(|out| write_key(account, key, time, out));
     let is_first = matches!(overlay.edits.place_of(slot), Value::Unknown);
-    let value = before.map_or_else(Vec::new, |before| [before, &[1]].concat());
+    let value = value_of(before);
     if is_first {
         overlay.edits.overwrite(slot, 0, Some(&value));
     }
-    if is_first && before.is_none() && key != BALANCE {
+    surplus(overlay.edits.key(slot), key, is_first.then_some(&value))
+}
+
+/// That of the preimage of a change that has replaced this.
+#[inline]
+pub(super) fn value_of(before: Option<&[u8]>) -> Vec<u8> {
+    before.map_or_else(Vec::new, |before| [before, &[1]].concat())
+}
+
+/// That of a change of `key`, given the `value` that it has left under the `stored` key, if any.
+#[inline]
+pub(super) fn surplus(stored: &[u8], key: &[u8], value: Option<&[u8]>) -> u64 {
+    let usual = (key != BALANCE).then_some(&[][..]);
+    if value.map(<[u8]>::len) == usual.map(<[u8]>::len) {
         return 0;
     }
-    let weigh = |exists, value| if exists { weight(overlay.edits.key(slot), value) } else { 0 };
-    weigh(is_first, &value[..]).wrapping_sub(weigh(key != BALANCE, &[]))
+    let weigh = |value: Option<&[u8]>| value.map_or(0, |it| weight(stored, it));
+    weigh(value).wrapping_sub(weigh(usual))
 }
 
 /// What the preimages of a change weigh together. It reads none.
@@ -147,7 +160,7 @@ pub(super) fn write_entry_key(name: &[u8], out: &mut Vec<u8>) -> Option<()> {
     Some(())
 }
 
-fn write_key(account: Account<'_>, key: &[u8], time: u64, out: &mut Vec<u8>) {
+pub(super) fn write_key(account: Account<'_>, key: &[u8], time: u64, out: &mut Vec<u8>) {
     if memchr::memchr(0, key).is_some() {
         account.write_key(PREIMAGES, &[], out);
         for byte in key {

@@ -1,7 +1,7 @@
 //! Cuts against the same replay, and what is loaded from them.
 
 use super::*;
-use crate::{Audit, CutReader, Head, Load, NoCut, pieces_of};
+use crate::{Audit, CutReader, Head, Import, Load, NoCut, pieces_of, rewind};
 use quillmark_proto::Cut;
 
 /// An account, a key and a value.
@@ -72,6 +72,47 @@ proptest! {
             }
             restored.expire(time - 3, time);
         }
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_backup_with_the_later_changes_or_without_its_own_restores_as_the_replay(
+        entries in vec(vec(event(), 0..7), 1..25),
+        saved in 99..150u64,
+        time in 99..150u64,
+    ) {
+        let mut run = Run { group: keeping(), writes: Vec::new(), intents: Vec::new(), ids: 0 };
+        entries.into_iter().for_each(|events| run.apply(events));
+        run.group.heading.time = 1_000;
+        run.apply(vec![Event::Resolve(0, 4); run.intents.len()]);
+        run.apply(vec![Event::Write("shop", vec![Op::delete("note")])]);
+        let (backup, mut records) = (run.group.cut(everything_at(saved)).unwrap().unwrap(), Vec::new());
+        for account in ACCOUNTS {
+            let own = backup.iter().filter(|it| it[0] == account);
+            if time < saved {
+                records.extend(rewind(account.as_bytes(), own.map(|it| (&it[1], &it[2])), time).unwrap().unwrap());
+                continue;
+            }
+            let (history, keys): (Vec<_>, Vec<_>) = own.cloned().partition(|it| it[1].is_empty());
+            let mut import = Import::new(account.as_bytes(), keys.into_iter().map(|[_, key, it]| (key, it)).collect());
+            for (change, _) in run.replay(account).iter().filter(|it| saved < it.0.time && it.0.time <= time) {
+                import.add(change).unwrap();
+            }
+            records.extend(history);
+            import.finish(|key, value| records.push([account.as_bytes(), key, value].map(Bytes::copy_from_slice)));
+        }
+        let mut restored = Group::restored(&records, time);
+        for (account, through) in ACCOUNTS.into_iter().flat_map(|it| (99..=time).map(move |time| (it, time))) {
+            let asked = Statement { through, limit: 1000, keys: KEYS.map(Bytes::from).into(), ..<_>::default() };
+            if !records.is_empty() {
+                prop_assert_eq!(told(restored.ask(account, asked.clone())), run.expected(account, &asked, through));
+            }
+        }
+        // Only if each page has the right surplus does the copy still add up once that has expired.
+        restored.expire(time, time);
+        restored.data.merge();
+        prop_assert_eq!(restored.prove(), Proof::Sound);
     }
 }
 
