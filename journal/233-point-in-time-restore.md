@@ -17,7 +17,7 @@ Only the chosen ones were built. The others were turned down by reasoning.
 | Question | Chosen | Turned down, and why |
 |---|---|---|
 | Who makes history of the lines? | The command, with the ledger's own encoders. | A new kind of write with a given time would let an admin alter history, and each change would take its turn in its account. |
-| What is copied to the temporary file? | Only the keys of the accounts that have later changes. Their old history goes straight from the backup. | Writing a whole new backup is simpler, and needs as much room as the ledger. |
+| What is copied to the temporary file? | Only the keys and the preimages of the accounts that have later changes. Their old pages go straight from the backup. | Writing a whole new backup is simpler, and needs as much room as the ledger. |
 | How are the lines sorted? | Into 256 buckets by hash, each of which is sorted in memory. | A merge sort would also bound the memory for one huge account. But its keys must be in memory anyway, to make the preimages. |
 | How is an earlier time reached? | By the same cut that the nodes make, over one account in memory. | Undoing by the lines needs the values that they replaced, which they lack. |
 | How is a gap found? | By running balances, and by transactions that lack a leg. | A line that records each file's period would break every reader of `quillmark changes`. |
@@ -25,7 +25,12 @@ Only the chosen ones were built. The others were turned down by reasoning.
 
 ## What it costs
 
-FIGURES
+A file of 2.1 million lines and 584 MB had 700,000 payments, from 100,000 wallets to 1,000 shops and one fee account. It was imported into three nodes of 1,000 groups.
+Reading and checking it took 9 s, and writing and reading back 21 s, of which the fee account alone took the last 8. The command used 680 MB. That is one run on a crowded machine, after a first that was killed as it began to write.
+
+## What went wrong
+
+- The old preimages first went straight from the backup too. A load refuses any stored record in its range that it does not hold itself, and the new preimages lie among the old. The ledger's test loaded one record at a time, and so missed that.
 
 ## What is left
 

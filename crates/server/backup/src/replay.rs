@@ -18,7 +18,7 @@ use crate::{
 use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use prost::Message;
-use quillmark_ledger::time_of_record;
+use quillmark_ledger::{Import, time_of_record};
 use quillmark_proto::{Change, account_hash, limits::DEADLINE_AHEAD_MICROS};
 use std::collections::HashSet;
 
@@ -56,13 +56,13 @@ pub(crate) struct Rebuilt {
 pub(crate) struct Replaced {
     /// By their hashes.
     accounts: HashSet<u64>,
-    /// Otherwise only their keys are, and their history stays.
+    /// Otherwise their pages stay.
     is_rewound: bool,
 }
 
 impl Replaced {
     pub(crate) fn has(&self, record: &Record) -> bool {
-        (self.is_rewound || !record.is_history())
+        (self.is_rewound || Import::needs(&record.key, &record.value))
             && self.accounts.contains(&account_hash(&record.account))
     }
 }

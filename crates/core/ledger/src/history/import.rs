@@ -31,10 +31,24 @@ pub struct Import<'a> {
 }
 
 impl<'a> Import<'a> {
-    /// Begins with the `keys` that the account had before the first change.
-    pub fn new(account: &'a [u8], keys: BTreeMap<Bytes, Bytes>) -> Import<'a> {
-        let (tied, page, times, pages, preimages, trail) = Default::default();
-        Import { account: Account::new(account), keys, tied, page, times, pages, preimages, trail }
+    /// Whether it must be given this key and value of a backup's. It needs no page, since its own all come later.
+    /// But its preimages lie among the earlier ones, and a load must hold all that is stored in its range.
+    pub fn needs(key: &[u8], value: &[u8]) -> bool {
+        !key.is_empty() || Portable::decode(value).is_some_and(|it| it.section == PREIMAGES)
+    }
+
+    /// Begins with those of the account's `records` before the first change that it [needs](Import::needs).
+    pub fn new(account: &'a [u8], records: impl Iterator<Item = (Bytes, Bytes)>) -> Import<'a> {
+        let (account, mut keys, mut preimages) =
+            (Account::new(account), BTreeMap::new(), Vec::new());
+        for (key, value) in records {
+            match Portable::decode(&value).filter(|_| key.is_empty()) {
+                Some(it) => preimages.push((account.key_in(PREIMAGES, it.suffix), it.value.into())),
+                None => _ = keys.insert(key, value),
+            }
+        }
+        let (tied, page, times, pages, trail) = Default::default();
+        Import { account, keys, tied, page, times, pages, preimages, trail }
     }
 
     /// The change must keep the limits of a request, and its keys must ascend. The error says why it cannot follow the earlier ones.
@@ -89,7 +103,6 @@ impl<'a> Import<'a> {
         self.end_page();
         self.keys.iter().for_each(|(key, value)| visit(key, value));
         self.pages.iter().for_each(|record| visit(&[], record));
-        // A load scans the range of its records, so each must have neighbours.
         self.preimages.sort_unstable();
         let mut record = Vec::new();
         for (stored, value) in &self.preimages {

@@ -114,7 +114,7 @@ impl Rebuild<'_> {
         changes: &[Record],
         add: impl FnMut(&[u8], &[u8]),
     ) -> Result<u64> {
-        let keys = old.iter().map(|it| (it.key.clone(), it.value.clone())).collect();
+        let keys = old.iter().map(|it| (it.key.clone(), it.value.clone()));
         let (mut import, mut count) = (Import::new(account, keys), 0);
         let note = |time, record: &Record, why: String| {
             self.note(time, record, format!("in the account `{}`, {why}", shown(account)));

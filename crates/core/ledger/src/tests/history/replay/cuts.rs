@@ -94,8 +94,8 @@ proptest! {
                 records.extend(rewind(account.as_bytes(), own.map(|it| (&it[1], &it[2])), time).unwrap().unwrap());
                 continue;
             }
-            let (history, keys): (Vec<_>, Vec<_>) = own.cloned().partition(|it| it[1].is_empty());
-            let mut import = Import::new(account.as_bytes(), keys.into_iter().map(|[_, key, it]| (key, it)).collect());
+            let (history, keys): (Vec<_>, Vec<_>) = own.cloned().partition(|it| !Import::needs(&it[1], &it[2]));
+            let mut import = Import::new(account.as_bytes(), keys.into_iter().map(|[_, key, it]| (key, it)));
             for (change, _) in run.replay(account).iter().filter(|it| saved < it.0.time && it.0.time <= time) {
                 import.add(change).unwrap();
             }
