@@ -28,7 +28,8 @@ Only the chosen ones were built. The others were turned down by reasoning.
 
 ## What it gained
 
-FIGURES
+On four nodes with 240,000 groups and 20,001 accounts, `quillmark accounts` took 1.8 to 1.9 s, and `trial-balance` 0.7 to 0.8 s. Each cost the nodes 4.2 s of CPU.
+Through Python the listing took 2.4 to 2.7 s, and the sum 0.7 s. Those are three runs and two on a crowded machine.
 
 ## What went wrong
 

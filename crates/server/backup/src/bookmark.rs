@@ -40,7 +40,7 @@ impl Bookmark {
         if read_keys(reader).await?.is_empty() { ensure_empty(reader, 1).await } else { Ok(()) }
     }
 
-    /// The same as [`Bookmark::find`], but it may overlook accounts that are few. It is for failing early.
+    /// Fails unless the cluster is empty, or holds an unfinished restore of `backup`, but may overlook accounts that are few. It is for failing early.
     pub async fn glance(reader: &Reader, backup: &str) -> Result<Bookmark> {
         Bookmark::find_within(reader, backup, 1).await
     }
