@@ -82,12 +82,13 @@ impl Buffer {
 
     /// How much of their room the writes since the last freeze have filled. The flush should end before
     /// they have it all, which is before the next is due, and before large writes would have to wait.
-    pub(super) fn filled_part(&self) -> f64 {
+    /// A large buffer has more room than that, of which this `spare_part` is filled first.
+    pub(super) fn filled_part(&self, spare_part: f64) -> f64 {
         let new = self.bytes[turn(self.freezes.load(Relaxed))].load(Relaxed);
         let frozen = self.bytes().saturating_sub(new);
-        let room =
-            (self.max_bytes / 16 * 11).saturating_sub(frozen).min(self.flush_bytes() / 4 * 3);
-        (new + 1) as f64 / room as f64
+        let all = (self.max_bytes / 16 * 11).saturating_sub(frozen);
+        let room = all.min(self.flush_bytes() / 4 * 3);
+        ((new + 1) as f64 - (all - room) as f64 * spare_part) / room as f64
     }
 
     pub(super) fn max_bytes(&self) -> usize {

@@ -189,3 +189,21 @@ fn small_writes_find_room_while_large_ones_wait_for_a_flush() {
         buffer.release(frozen);
     });
 }
+
+#[test]
+fn a_flush_is_due_to_end_before_large_writes_would_wait_even_if_it_uses_the_spare_room() {
+    for (frozen_kib, spare_part) in [(100, 0.0), (100, 1.0), (500, 0.0), (500, 1.0)] {
+        let (buffer, mut keys) = (Buffer::new(1 << 20), 0u32..);
+        let mut write = || set(&buffer, 1, &keys.next().unwrap().to_be_bytes(), Some(&[0; 1000]));
+        while buffer.bytes() < frozen_kib << 10 {
+            write();
+        }
+        let _frozen = buffer.freeze();
+        assert_eq!(buffer.filled_part(spare_part) < 0.0, (frozen_kib, spare_part) == (100, 1.0));
+        while buffer.filled_part(spare_part) < 1.0 {
+            write();
+        }
+        assert!(!buffer.is_in_reserve());
+        assert_eq!(buffer.needs_flush(), (frozen_kib, spare_part) == (100, 1.0));
+    }
+}

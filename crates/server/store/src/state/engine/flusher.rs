@@ -258,12 +258,14 @@ impl Engine {
 
     /// Lets a slice that `began` then take its `usual` time, or longer while syncs are slow, unless the flush falls behind.
     fn pause_flush(&self, began: Instant, usual: Duration, progress: &Progress) {
-        while progress.is_ahead_of(self.buffer.filled_part()) {
+        loop {
             let may_yield = began < progress.began + MAX_YIELDING;
             let share = if may_yield { self.tables.share_beside_syncs() } else { 1.0 };
             match usual.div_f64(share).checked_sub(began.elapsed()) {
-                Some(rest) => thread::sleep(rest.min(MAX_PAUSE)),
-                None => return,
+                Some(rest) if progress.is_ahead_of(self.buffer.filled_part(1.0 - share)) => {
+                    thread::sleep(rest.min(MAX_PAUSE));
+                }
+                _ => return,
             }
         }
     }
