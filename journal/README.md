@@ -164,6 +164,9 @@ Older entries name files and flags as they were then, and `inf` in a table means
 200. [Flat mailboxes](200-flat-mailboxes.md). Slots that never move, pooled buffers, and timers that cost nothing to cancel.
 235. [The flight recorder](235-flight-recorder.md). Only stalls are recorded, and are matched with slow requests afterwards.
 201. [Lanes](201-lanes.md). One thread serves the calm, and more open under load, each with its own links.
+265. [Three beats for a write](265-three-beats.md). The log acknowledges, idle cores buy shorter beats, and scarce ones open no lanes.
+266. [Slow spells](266-slow-spells.md). Where the storm's bytes go, and how flushes and merges give way when syncs are late.
+267. [The governor starts by the slack](267-governor-starts-by-slack.md). Why hot groups started slowly, and faster cuts.
 210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 230. [Account rules and holds](230-rules-and-holds.md). They are reserved keys that a vote checks, and a hold expires with no write.
 320. [Tenants](320-tenants.md). The prefix is in the name that gives a certificate its role, and a method is refused unless it is confined.
@@ -234,6 +237,7 @@ Measurements and hunts for a cause.
 - [Memory and disk](investigations/memory-and-disk.md). Page tables, and the stall that comes from freeing space.
 - [Power cuts under payments](investigations/power-cuts-under-payments.md). 58 cuts, some during migrations, lost nothing.
 - [A thousand nodes](investigations/thousand-nodes.md). They form in seconds, and a returning zone stalls the metadata group's members.
+- [The storm in 0.4](investigations/storm-0.4.md). The main job after the shorter beat and the back-off, against its targets.
 - [Sixty machines in 0.4](investigations/sixty-machines-0.4.md). Where the time goes in the main job at full size, and how starved nodes collapse.
 - [Twelve machines](investigations/twelve-machines.md). How much of 400,000 writes a second they carry with one down.
 - [Six machines](investigations/six-machines.md). Full groups in three zones, with a disk for each node.

@@ -1,0 +1,1 @@
+# The storm in 0.4
