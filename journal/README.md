@@ -180,6 +180,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 292. [Probing the window](292-probing-the-window.md). A slow node tries a larger window, and keeps it if that serves more.
 310. [Five voters](310-five-voters.md). A vote or an acknowledgement counts only while its boot lasts.
 311. [Witness nodes](311-witness-nodes.md). A fourth node without data lets three restart while one is down.
+312. [Five replicas](312-five-replicas.md). What assumed three, what five cost, and that three pay nothing for them.
 
 ## Checks
 

@@ -5,6 +5,8 @@ tlsSecret: ""
 
 # Fixed at bootstrap. Choose about one for each 2 MiB of the data that you expect in the end.
 groups: 240000
+# Fixed likewise. 3 survive any one failure. 5 survive any two, and need five nodes.
+replicas: 3
 
 # Values of the label topology.kubernetes.io/zone: three or more, or none. Never reorder them, since
 # the first zone's nodes are numbered from 1, the second's from 1001, and so on.

@@ -67,6 +67,9 @@ struct Size {
     /// How many groups they hold
     #[arg(long, conflicts_with = "cluster")]
     groups: Option<u64>,
+    /// How many replicas each group has: 3 survive any one failure, and 5 any two
+    #[arg(long, conflicts_with_all = ["cluster", "against"], value_parser = crate::replicas::parser())]
+    replicas: Option<usize>,
     /// Quiet writes a second, over the whole cluster
     #[arg(long)]
     rate: Option<f64>,
@@ -171,10 +174,10 @@ fn scenario_help() -> String {
 
 impl Size {
     fn into_overrides(self) -> Result<Overrides> {
-        let Size { scale, nodes, groups, rate, duration, short, node_arg } = self;
+        let Size { scale, nodes, groups, replicas, rate, duration, short, node_arg } = self;
         let is_positive = scale.into_iter().chain(rate).all(|it| it > 0.0 && it.is_finite());
         ensure!(is_positive, "--scale and --rate must be above 0");
-        Ok(Overrides { scale, nodes, groups, rate, duration, short, node_args: node_arg })
+        Ok(Overrides { scale, nodes, groups, replicas, rate, duration, short, node_args: node_arg })
     }
 }
 

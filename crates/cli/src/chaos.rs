@@ -16,9 +16,12 @@ pub(crate) struct Arguments {
     /// Also write the report to this file, as JSON
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
-    /// How many nodes to start; replicas can move only if there are four or more
-    #[arg(long, default_value_t = 5)]
-    nodes: u32,
+    /// How many nodes to start; replicas can move only if a group leaves one out [default: two more than --replicas]
+    #[arg(long)]
+    nodes: Option<u32>,
+    /// How many replicas each group has: 3 survive any one failure, and 5 any two
+    #[arg(long, default_value_t = 3, value_parser = crate::replicas::parser())]
+    replicas: usize,
     /// How many groups the cluster has
     #[arg(long, default_value_t = 1000)]
     groups: u64,
@@ -32,7 +35,7 @@ pub(crate) struct Arguments {
     /// Inject nothing: load, move and check a running cluster that nothing else writes to
     #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
     #[arg(value_parser = quillmark_config::parse_address)]
-    #[arg(conflicts_with_all = ["nodes", "groups", "faults"])]
+    #[arg(conflicts_with_all = ["nodes", "replicas", "groups", "faults"])]
     cluster: Vec<String>,
 }
 
@@ -51,9 +54,11 @@ pub(crate) fn run(arguments: Arguments) -> ! {
 }
 
 fn judge(arguments: Arguments) -> Result<Verdict> {
-    let Arguments { seed, duration, json, nodes, groups, rate, faults, cluster } = arguments;
+    let Arguments { seed, duration, json, nodes, replicas, groups, rate, faults, cluster } =
+        arguments;
     let subject = if cluster.is_empty() {
-        Subject::Local { binary: std::env::current_exe()?, nodes, groups, faults }
+        let nodes = nodes.unwrap_or(replicas as u32 + 2);
+        Subject::Local { binary: std::env::current_exe()?, nodes, replicas, groups, faults }
     } else {
         Subject::Remote { addresses: cluster }
     };

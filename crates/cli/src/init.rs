@@ -30,11 +30,12 @@ pub(crate) async fn run(Arguments { cluster, tls, timeout }: Arguments) -> Resul
     let file = ClusterFile::load(cluster)?;
     warn(file.zone_warnings());
     let witnesses = file.witnesses();
-    let ClusterFile { groups, nodes } = file;
+    let ClusterFile { groups, replicas, nodes } = file;
     let tls = tls.or_else(|| inherited_path(TLS_VARIABLE));
     let count = nodes.len();
     let init = Init {
         groups,
+        replicas: replicas as u32,
         witnesses,
         nodes: nodes.into_iter().map(|node| (node.id, node.client)).collect(),
         tls: tls.as_deref().map(credentials).transpose()?,

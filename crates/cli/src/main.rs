@@ -42,6 +42,7 @@ mod progress;
 mod put;
 #[cfg(test)]
 mod reference;
+mod replicas;
 mod restore;
 mod scan;
 mod slow;

@@ -30,6 +30,9 @@ pub(crate) struct Arguments {
     /// How many groups the accounts are spread over; fixed once the cluster is bootstrapped
     #[arg(long, default_value_t = 1000)]
     groups: u64,
+    /// How many replicas each group has: 3 survive any one failure, and 5 any two; fixed likewise
+    #[arg(long, default_value_t = 3, value_parser = crate::replicas::parser())]
+    replicas: usize,
     /// Receives cluster.toml, and each node's data and log
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -79,12 +82,13 @@ impl FromArgMatches for NodeFlags {
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let _lock = lock(&arguments.data)?;
     check_earlier_cluster(&arguments)?;
-    let Arguments { nodes, witnesses, groups, data, port, node } = arguments;
+    let Arguments { nodes, witnesses, groups, replicas, data, port, node } = arguments;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let tls = node.parsed.tls.as_deref().map(credentials).transpose()?;
     let mut cluster = LocalCluster::start(Options {
         witnesses,
+        replicas,
         base_port: Some(port),
         node_arguments: node.typed,
         tls: tls.clone(),
@@ -115,7 +119,7 @@ fn lock(data: &Path) -> Result<File> {
 
 /// Refuses to write to files that are someone else's, or those of a cluster of another shape.
 fn check_earlier_cluster(arguments: &Arguments) -> Result<()> {
-    let Arguments { nodes, witnesses, groups, data, .. } = arguments;
+    let Arguments { nodes, witnesses, groups, replicas, data, .. } = arguments;
     let path = data.join("cluster.toml");
     let is_own = fs::read_to_string(&path).is_ok_and(|text| text.starts_with(FILE_HEADING));
     let logs = (1..=nodes.saturating_add(*witnesses)).map(|id| data.join(format!("node-{id}.log")));
@@ -133,9 +137,12 @@ fn check_earlier_cluster(arguments: &Arguments) -> Result<()> {
         if had_witnesses > 0 || *witnesses > 0 {
             flags += &format!(" --witnesses {had_witnesses}");
         }
+        if file.replicas.max(*replicas) > 3 {
+            flags += &format!(" --replicas {}", file.replicas);
+        }
         ensure!(
-            (had_nodes, had_witnesses, file.groups)
-                == (*nodes as usize, *witnesses as usize, *groups),
+            (had_nodes, had_witnesses) == (*nodes as usize, *witnesses as usize)
+                && (file.groups, file.replicas) == (*groups, *replicas),
             "{} holds a cluster of another size. Start it with {flags}, or choose another directory.",
             data.display(),
         );

@@ -1,6 +1,6 @@
 {{- $zones := .Values.zones | default (list "") }}
-{{- if lt (mul (len $zones) .Values.nodes) 3 }}
-{{- fail "a cluster needs at least three nodes" }}
+{{- if lt (mul (len $zones) .Values.nodes) (int .Values.replicas) }}
+{{- fail "a cluster needs at least as many nodes as replicas" }}
 {{- end }}
 apiVersion: v1
 kind: ConfigMap
@@ -10,6 +10,9 @@ metadata:
 data:
   cluster.toml: |
     groups = {{ int64 .Values.groups }}
+    {{- if ne (int .Values.replicas) 3 }}
+    replicas = {{ int .Values.replicas }}
+    {{- end }}
     {{- range $set := include "quillmark.sets" . | fromJsonArray }}
     {{- range $index := until (int $set.count) }}
     {{- $id := add $set.first $index }}

@@ -18,6 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Init {
     /// How many groups it will have.
     pub groups: u64,
+    /// How many replicas of each.
+    pub replicas: u32,
     /// Every node's client address, by its id.
     pub nodes: BTreeMap<u32, String>,
     /// The ids of those that hold no accounts, ascending.
@@ -93,6 +95,7 @@ impl Init {
         let request = InitRequest {
             groups: self.groups,
             nodes: self.nodes.keys().copied().collect(),
+            replicas: self.replicas,
             witnesses: self.witnesses.clone(),
             cluster: if goal == Goal::Bootstrapped { id.clone() } else { Bytes::new() },
         };

@@ -193,7 +193,8 @@ async fn await_goal(target: &Target, goal: Goal, version: u64) -> Result<()> {
                 description = explain(&health);
             } else if last_unreached.elapsed() >= calm {
                 warnings = health.warnings;
-                break "every group can serve, has three copies that have caught up, and is not moving".into();
+                break "every group can serve, has all its copies caught up, and is not moving"
+                    .into();
             }
         } else if is_calm {
             break description;

@@ -21,6 +21,7 @@ pub(super) struct Overview {
     #[serde(flatten)]
     pub(super) health: Health,
     pub(super) groups: u64,
+    pub(super) replicas_per_group: u32,
     pub(super) map_version: u64,
     pub(super) cluster_version: u32,
     pub(super) groups_moving: u64,
@@ -114,6 +115,7 @@ pub(super) async fn survey(target: &Target, client: &Client) -> Overview {
         groups: map.groups(),
         map_version: answered.first().map_or(map.version(), |sample| sample.status.map_version),
         cluster_version: newest.cluster_version,
+        replicas_per_group: newest.replicas_per_group,
         groups_moving: newest.groups_moving,
         rebalancer_paused: newest.rebalancer_paused,
         nodes: map.nodes().iter().zip(&samples).map(node).collect(),

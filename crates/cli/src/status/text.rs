@@ -60,6 +60,9 @@ impl Display for Overview {
             self.map_version,
             list(&self.metadata)
         )?;
+        if self.replicas_per_group > 3 {
+            writeln!(out, "Each group has {} replicas.", self.replicas_per_group)?;
+        }
         for Node { id, .. } in self.nodes.iter().filter(|node| node.witness) {
             writeln!(out, "Node {id} is a witness, and holds no accounts.")?;
         }

@@ -38,6 +38,7 @@ mod feed;
 mod feed_command;
 mod feed_faults;
 mod feed_progress;
+mod five_replicas;
 mod footers;
 mod formats;
 mod full_disk;

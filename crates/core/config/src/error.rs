@@ -23,8 +23,12 @@ pub enum Invalid {
     NoGroups,
     #[error("a cluster needs at least {MIN_NODES} nodes, not {0}")]
     TooFewNodes(usize),
-    #[error("a cluster needs at least {MIN_NODES} nodes that are not witnesses, not {0}")]
-    TooFewDataNodes(usize),
+    #[error("`replicas` must be 3 or 5, not {0}")]
+    Replicas(usize),
+    #[error(
+        "{replicas} replicas need at least {replicas} nodes that are not witnesses, not {nodes}"
+    )]
+    TooFewDataNodes { replicas: usize, nodes: usize },
     #[error("node id {0} is out of range: ids start at 1 and stay below {NODE_ID_LIMIT}")]
     IdOutOfRange(u32),
     #[error("node id {0} is listed twice")]

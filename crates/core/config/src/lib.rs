@@ -9,7 +9,7 @@ mod zones;
 
 pub use address::{NotAnAddress, is_loopback, parse_address};
 pub use error::{Error, Invalid};
-pub use limits::{MIN_NODES, NODE_ID_LIMIT};
+pub use limits::{DEFAULT_REPLICAS, MAX_REPLICAS, MIN_NODES, NODE_ID_LIMIT};
 pub use zones::{zone_named, zone_warnings};
 
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,19 @@ use std::{collections::HashSet, path::Path};
 pub struct ClusterFile {
     /// How many groups the accounts are spread over. It is fixed at bootstrap.
     pub groups: u64,
+    /// How many replicas each group has: 3 or 5. It is fixed at bootstrap.
+    #[serde(default = "default_replicas", skip_serializing_if = "is_default_replicas")]
+    pub replicas: usize,
     /// The nodes, in the file's order.
     pub nodes: Vec<NodeEntry>,
+}
+
+fn default_replicas() -> usize {
+    DEFAULT_REPLICAS
+}
+
+fn is_default_replicas(replicas: &usize) -> bool {
+    *replicas == DEFAULT_REPLICAS
 }
 
 /// One `[[nodes]]` table.
@@ -95,8 +106,12 @@ impl ClusterFile {
         if self.nodes.len() < MIN_NODES {
             return Err(Invalid::TooFewNodes(self.nodes.len()));
         }
-        if self.data_nodes().count() < MIN_NODES {
-            return Err(Invalid::TooFewDataNodes(self.data_nodes().count()));
+        if ![DEFAULT_REPLICAS, MAX_REPLICAS].contains(&self.replicas) {
+            return Err(Invalid::Replicas(self.replicas));
+        }
+        let (replicas, nodes) = (self.replicas, self.data_nodes().count());
+        if nodes < replicas {
+            return Err(Invalid::TooFewDataNodes { replicas, nodes });
         }
         let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
         for node in &self.nodes {
@@ -144,7 +159,10 @@ mod tests {
 
     #[test]
     fn a_witness_comes_on_top_of_the_nodes_that_hold_accounts() {
-        assert_eq!(error_with("id = 3", "witness = true, id = 3"), Invalid::TooFewDataNodes(2));
+        assert_eq!(
+            error_with("id = 3", "witness = true, id = 3"),
+            Invalid::TooFewDataNodes { replicas: 3, nodes: 2 }
+        );
         assert!(error_with("id = 3", "witness = 1, id = 3").to_string().contains("a boolean"));
         let witness = r#"nodes = [{ id = 4, client = "w:1", peer = "w:2", witness = true },"#;
         let file = ClusterFile::parse(&GOOD.replace("nodes = [", witness)).unwrap();
@@ -156,6 +174,13 @@ mod tests {
     fn each_mistake_is_named() {
         assert_eq!(error_with("groups = 9", "groups = 0"), Invalid::NoGroups);
         assert_eq!(error_with("{ id = 3", "# { id = 3"), Invalid::TooFewNodes(2));
+        for (count, error) in [
+            (5, Invalid::TooFewDataNodes { replicas: 5, nodes: 3 }),
+            (4, Invalid::Replicas(4)),
+            (1, Invalid::Replicas(1)),
+        ] {
+            assert_eq!(error_with("groups = 9", &format!("groups = 9\nreplicas = {count}")), error);
+        }
         assert_eq!(error_with("id = 3", "id = 0"), Invalid::IdOutOfRange(0));
         assert_eq!(error_with("id = 3", "id = 1048576"), Invalid::IdOutOfRange(1 << 20));
         assert_eq!(error_with("id = 3", "id = 2"), Invalid::DuplicateId(2));

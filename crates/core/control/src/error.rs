@@ -48,6 +48,11 @@ pub enum StopReason {
     #[error("cluster.toml says {file} groups, but the cluster has {cluster}; correct the file")]
     GroupCount { file: u64, cluster: u64 },
     #[error(
+        "cluster.toml asks for {file} replicas, but the cluster was founded with {cluster}, which \
+         cannot change; write `replicas = {cluster}`, or restore a backup into a new cluster"
+    )]
+    ReplicaCount { file: usize, cluster: usize },
+    #[error(
         "this node joined the cluster with `witness = {witness}`, which cannot change; correct \
          cluster.toml, or retire this node and add one with a new id"
     )]

@@ -144,6 +144,7 @@ pub(crate) struct PendingId {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Terms {
     pub(crate) groups: u64,
+    pub(crate) replicas: usize,
     /// A hash of the node ids, and of the witnesses among them.
     pub(crate) roster: u64,
 }

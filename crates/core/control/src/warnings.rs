@@ -26,7 +26,10 @@ impl Warnings {
         };
         let exposed = exposure.iter().take(MAX_NAMED).map(describe);
         let unrepaired = map.unrepaired().into_iter().map(|(copies, groups)| match copies {
-            2 => format!(
+            3.. => format!(
+                "{groups} groups have only {copies} of their five copies, until their nodes return or others have room"
+            ),
+            2 if map.replicas() == 3 => format!(
                 "{groups} groups have only two copies, until their node returns or another has room for a third"
             ),
             _ => format!("{groups} groups have lost most of their copies to nodes that were given up on"),

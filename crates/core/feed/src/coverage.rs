@@ -3,7 +3,7 @@
 //! Nearly all groups are *closed*: every change that is known has been sent, and a leader and a follower vouch that
 //! there is no other. Those are only counted, by the nodes that vouch. The work follows the others, which are *open*.
 
-use crate::{Seat, Stance, sources::Sources};
+use crate::{Seats, Stance, majority::closed_by_majority, sources::Sources};
 use quillmark_model::{GroupId, NodeId};
 use smallvec::SmallVec;
 use std::{
@@ -12,7 +12,7 @@ use std::{
 };
 
 /// A leader's node, and those of its followers that are in its term. Any other is 0.
-type Quorum = (NodeId, [NodeId; 2]);
+type Quorum = (NodeId, SmallVec<[NodeId; 4]>);
 
 pub(crate) struct Coverage {
     pub(crate) groups: Range<GroupId>,
@@ -37,15 +37,17 @@ pub(crate) struct Progress {
     /// Whether it is open though it has a quorum, since that has stopped closing.
     is_apart: bool,
     term: u64,
-    followers: [Seat; 2],
+    followers: Seats,
     /// As the other nodes have told them.
-    seats: SmallVec<[Seat; 2]>,
+    seats: Seats,
 }
 
 impl Progress {
     fn quorum(&self) -> Option<Quorum> {
-        let nodes = self.followers.map(|it| if self.seats.contains(&it) { it.node } else { 0 });
-        (nodes != [0, 0]).then_some((self.leader, nodes))
+        let node = |it: &crate::Seat| if self.seats.contains(it) { it.node } else { 0 };
+        let nodes: SmallVec<_> = self.followers.iter().map(node).collect();
+        let in_term = nodes.iter().filter(|&&it| it != 0).count();
+        (in_term > 0 && 2 * in_term >= nodes.len()).then_some((self.leader, nodes))
     }
 
     fn take(&mut self, node: NodeId, stance: Stance) {
@@ -61,7 +63,7 @@ impl Progress {
                 self.final_through = self.final_through.max(lead.final_through);
                 if lead.term >= self.term {
                     (self.leader, self.term) = (node, lead.term);
-                    self.followers = lead.followers.unwrap_or_default();
+                    self.followers = lead.followers;
                 }
             }
         }
@@ -125,13 +127,13 @@ impl Coverage {
     /// Opens the groups whose quorums have not closed `time`, so that each can get on by itself. Closes them
     /// again once those have.
     pub(crate) fn regroup(&mut self, time: u64, sources: &Sources) {
-        let lags = |quorum| closed(quorum, sources) < time;
-        let groups: Vec<_> = match self.quorums.keys().copied().any(lags) {
+        let lags = |quorum: &Quorum| closed(quorum, sources) < time;
+        let groups: Vec<_> = match self.quorums.keys().any(lags) {
             true => self.groups.clone().collect(),
             false => self.open().collect(),
         };
         for group in groups {
-            let is_apart = self.of(group).quorum().is_some_and(lags);
+            let is_apart = self.of(group).quorum().as_ref().is_some_and(lags);
             if is_apart != self.of(group).is_apart {
                 self.edit(group, |progress| progress.is_apart = is_apart);
             }
@@ -155,7 +157,7 @@ impl Coverage {
         edit(progress);
         let new = counted(progress);
         if old != new {
-            new.inspect(|&new| *self.quorums.entry(new).or_default() += 1);
+            new.iter().for_each(|new| *self.quorums.entry(new.clone()).or_default() += 1);
             if let Some((old, count @ 2..)) = old.and_then(|old| self.quorums.remove_entry(&old)) {
                 self.quorums.insert(old, count - 1);
             }
@@ -178,7 +180,7 @@ impl Coverage {
                 return false;
             }
         }
-        let least = self.quorums.keys().map(|&it| closed(it, sources)).fold(least, u64::min);
+        let least = self.quorums.keys().map(|it| closed(it, sources)).fold(least, u64::min);
         let has_risen = least > self.watermark;
         self.watermark = self.watermark.max(least);
         has_risen
@@ -186,9 +188,9 @@ impl Coverage {
 }
 
 fn final_through(progress: &Progress, sources: &Sources) -> u64 {
-    progress.final_through.max(progress.quorum().map_or(0, |it| closed(it, sources)))
+    progress.final_through.max(progress.quorum().map_or(0, |it| closed(&it, sources)))
 }
 
-fn closed((leader, followers): Quorum, sources: &Sources) -> u64 {
-    followers.into_iter().map(|it| sources.closed_by(leader, it)).max().unwrap_or(0)
+fn closed((leader, followers): &Quorum, sources: &Sources) -> u64 {
+    closed_by_majority(*leader, followers, |one, other| sources.closed_by(one, other))
 }

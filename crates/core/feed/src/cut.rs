@@ -1,7 +1,8 @@
 //! Closings in place of a cut's barrier, so that a backup wakes no idle group.
 
-use crate::{Report, Seat, Stance};
+use crate::{Report, Seat, Stance, majority::closed_by_majority};
 use quillmark_model::{Applied, GroupId, NodeId};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 /// Whether `copy` has every change that `group` will ever have up to `time`, and was a member's when
@@ -14,21 +15,25 @@ pub fn is_closed(
 ) -> bool {
     let stance = |report: &Report| {
         let place = report.stances.binary_search_by_key(&group, |it| it.0).ok()?;
-        (report.closing >= time).then(|| report.stances[place].1)
+        (report.closing >= time).then(|| report.stances[place].1.clone())
     };
     reports.iter().any(|(&node, leader)| {
         let Some(Stance::Leading(lead)) = stance(leader) else { return false };
-        let Some(seats) = lead.followers else { return false };
-        let vouches = |seat: Seat| {
-            reports.get(&seat.node).is_some_and(|follower| {
-                stance(follower) == Some(Stance::Following(seat))
-                    && follower.peers.contains(&(node, leader.boot))
-                    && leader.peers.contains(&(seat.node, follower.boot))
-            })
+        let follower = |&seat: &Seat| {
+            let follows = |it: &&Report| stance(it) == Some(Stance::Following(seat));
+            reports.get(&seat.node).filter(follows).map(|report| (seat.node, report))
         };
-        let is_member =
-            copy.replica.node() == node || seats.contains(&Seat::of(copy.replica, lead.term));
+        let followers: SmallVec<[_; 4]> = lead.followers.iter().map(follower).collect();
+        let knows = |(_, one): (NodeId, &Report), (node, other): (NodeId, &Report)| {
+            one.peers.contains(&(node, other.boot))
+        };
+        let know_each_other =
+            |one, other| Option::zip(one, other).is_some_and(|(a, b)| knows(a, b) && knows(b, a));
+        let is_member = copy.replica.node() == node
+            || lead.followers.contains(&Seat::of(copy.replica, lead.term));
         let is_current = copy.position.term >= lead.term && copy.position.index >= lead.index;
-        is_member && is_current && seats.into_iter().any(vouches)
+        is_member
+            && is_current
+            && closed_by_majority(Some((node, leader)), &followers, know_each_other)
     })
 }

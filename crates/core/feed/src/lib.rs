@@ -10,6 +10,7 @@
 //! Suppose that a leader has applied its whole log, that another voter is still in its term, and that both their
 //! nodes have closed a time. The two are a majority, so any later leader has a vote from one of them. Votes carry
 //! ledger time, and so do changes of membership. So no write will ever get that time or an earlier one.
+//! Among five voters it takes two others, and each of the three must know the others' latest boots.
 //!
 //! Changes that the news lacks are read from two copies of the group's history, many groups at a time. Where those
 //! differ, the leader is asked by an ordinary read. A group that no closing covers
@@ -20,6 +21,7 @@ mod bulletin;
 mod coverage;
 mod cursor;
 mod cut;
+mod majority;
 mod message;
 mod outlet;
 mod readings;
@@ -34,6 +36,6 @@ pub use bulk::read_in_bulk;
 pub use bulletin::Bulletin;
 pub use cursor::{Cursor, Refused};
 pub use cut::is_closed;
-pub use message::{Answer, Lead, Poll, Question, Report, Seat, Stance};
+pub use message::{Answer, Lead, Poll, Question, Report, Seat, Seats, Stance};
 pub use outlet::Batch;
 pub use stream::{Call, Stream, Surroundings, Token};

@@ -87,7 +87,7 @@ pub struct Report {
 }
 
 /// What a node's replica is to its group. The default stands for none.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Stance {
     #[default]
@@ -104,13 +104,16 @@ pub struct Seat {
     token: u32,
 }
 
+/// Two, or four in a group of five.
+pub type Seats = smallvec::SmallVec<[Seat; 2]>;
+
 /// What a leader knows, though it may have been deposed.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lead {
     /// Its own.
     pub term: u64,
-    /// The other two of three voters, if it has stored its whole log and no transaction is under way.
-    pub followers: Option<[Seat; 2]>,
+    /// The other voters, if it has stored its whole log and no transaction is under way. Otherwise none.
+    pub followers: Seats,
     /// The rest is from its stored head.
     pub final_through: u64,
     /// The time of the last change.

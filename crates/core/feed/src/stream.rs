@@ -246,7 +246,7 @@ impl Stream {
             self.take_news(group, news);
         }
         let stances = mem::take(&mut report.stances);
-        for &(group, stance) in &stances {
+        for (group, stance) in stances.iter().cloned() {
             self.coverage.note_stance(node, group, stance, &self.sources);
         }
         self.sources.note_report(node, report, now);

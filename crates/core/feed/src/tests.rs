@@ -28,7 +28,7 @@ fn reports() -> BTreeMap<NodeId, Report> {
         has_more_news: false,
     };
     let lead =
-        Lead { term: 5, followers: Some([seat(2, 5), seat(3, 5)]), index: 9, ..Lead::default() };
+        Lead { term: 5, followers: [seat(2, 5), seat(3, 5)].into(), index: 9, ..Lead::default() };
     [(1, report(Stance::Leading(lead))), (2, report(Stance::Following(seat(2, 5))))].into()
 }
 
@@ -123,7 +123,7 @@ fn a_node_that_answers_polls_and_no_read_is_passed_over_for_a_while() {
             };
             for call in stream.calls(&outside).0 {
                 let stances = Vec::from_iter(
-                    (call.token.node == 2).then_some((group, Stance::Leading(lead))),
+                    (call.token.node == 2).then(|| (group, Stance::Leading(lead.clone()))),
                 );
                 match call.question {
                     Question::Poll(_) => {

@@ -34,7 +34,7 @@ pub struct Survey {
 /// The groups that one look found to be sound, but for those that a later one found worse off.
 #[derive(Debug)]
 struct Look {
-    /// Has a majority that is led, or is ready to elect, by the word of two of its members.
+    /// Has a majority that is led, or is ready to elect, by the word of two of its members, or three of five.
     /// None of its voters has a full disk.
     serving: RoaringTreemap,
     /// Besides, the leader knows every voter to have caught up, every one bears it out, and they hear each
@@ -82,6 +82,16 @@ impl Survey {
         };
         for (&node, census) in &censuses {
             let mut caught_up = decode(&census.caught_up);
+            let mut seconded = RoaringTreemap::new();
+            // It is given each other node's word once.
+            let mut bear_out = |groups: RoaringTreemap| {
+                if census.replicas <= 3 {
+                    return serving |= groups;
+                }
+                serving |= &groups & &seconded;
+                serving.extend(groups.contains(METADATA_GROUP).then_some(METADATA_GROUP));
+                seconded |= groups;
+            };
             for (&other, led) in &census.leading {
                 let led = decode(led);
                 let followed = word_of(other, |it| &it.following, node) & &led;
@@ -89,14 +99,14 @@ impl Survey {
                 caught_up -= if is_strained { led.clone() } else { &led - &followed };
                 // A voter without a leader will accept or elect one as soon as a client asks.
                 // But it may be in a later term, so it says nothing for this leader's log.
-                serving |= followed | (word_of(other, |it| &it.leaderless, node) & led);
+                bear_out(followed | (word_of(other, |it| &it.leaderless, node) & led));
             }
             if !census.is_strained || census.stopping.contains(&node) {
                 replicated |= caught_up;
             }
             // Idle groups elect at leisure, and any that a client asks for does so at once.
             for (&other, leaderless) in &census.leaderless {
-                serving |= word_of(other, |it| &it.leaderless, node) & decode(leaderless);
+                bear_out(word_of(other, |it| &it.leaderless, node) & decode(leaderless));
             }
         }
         censuses.values().for_each(|census| serving -= decode(&census.without_room));

@@ -9,7 +9,7 @@ pub enum Verdict {
     Unavailable,
     /// Every group can serve, but stopping another node might end that.
     Degraded,
-    /// Every group has three copies that have caught up, so any one node may be stopped.
+    /// Every group has all its copies, and they have caught up, so any one node may be stopped.
     Healthy,
 }
 

@@ -1,6 +1,6 @@
 //! The two cases in which a copy is deleted before its replacement has been proved.
 //!
-//! Both are for lack of room, and both demand that two other voters have just proved their copies.
+//! Both are for lack of room, and both demand that all other voters have just proved their copies: two, or four of five.
 
 use crate::{
     CopyReport, Finding, Ruling,
@@ -22,7 +22,7 @@ pub fn may_surrender(
     // A copy may never learn that it has been voted out.
     let newest = others.iter().chain([snapshot]).max_by_key(|it| it.index).unwrap_or(snapshot);
     let is_as_good = |it: &CopyReport| it.index >= own.index && newest.voters.contains(&it.replica);
-    Ok(snapshot.index > own.logged && are_two_sound(others, is_as_good)?)
+    Ok(snapshot.index > own.logged && are_enough_sound(newest, others, is_as_good)?)
 }
 
 /// Whether a group can do without the data that was set aside from an earlier disk.
@@ -30,16 +30,23 @@ pub fn may_surrender(
 /// That its other members run is not enough. They may have damaged copies, or have missed writes that
 /// the earlier disk helped to commit. `newest` is the furthest copy that any of them has shown.
 pub fn is_held_elsewhere(newest: &CopyReport, copies: &[CopyReport]) -> Ruling<bool> {
-    are_two_sound(copies, |it| it.index >= newest.index && newest.voters.contains(&it.replica))
+    are_enough_sound(newest, copies, |it| {
+        it.index >= newest.index && newest.voters.contains(&it.replica)
+    })
 }
 
-fn are_two_sound(copies: &[CopyReport], is_as_good: impl Fn(&CopyReport) -> bool) -> Ruling<bool> {
+fn are_enough_sound(
+    newest: &CopyReport,
+    copies: &[CopyReport],
+    is_as_good: impl Fn(&CopyReport) -> bool,
+) -> Ruling<bool> {
     let is_candidate = |it: &&CopyReport| is_serving_voter(it) && it.is_adopted && is_as_good(it);
     let mut candidates = Vec::from_iter(copies.iter().filter(is_candidate));
     candidates.sort_by_key(|it| it.finding() != Finding::Sound);
-    let Some(two) = candidates.get(..2) else { return Ok(false) };
-    demand_proofs(two.iter().copied())?;
-    Ok(two.iter().all(|it| it.finding() == Finding::Sound))
+    let needed = if newest.voters.len() >= 5 { 4 } else { 2 };
+    let Some(enough) = candidates.get(..needed) else { return Ok(false) };
+    demand_proofs(enough.iter().copied())?;
+    Ok(enough.iter().all(|it| it.finding() == Finding::Sound))
 }
 
 #[cfg(test)]

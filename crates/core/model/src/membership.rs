@@ -26,6 +26,11 @@ impl Assignment {
         self.wanted.iter().chain(&self.leaving).copied()
     }
 
+    /// How many of its voters the group can do without.
+    pub fn tolerated_failures(&self) -> usize {
+        (self.wanted.len() - 1) / 2
+    }
+
     /// Those that may lead while the preferred leader is a newcomer, the likeliest first. A newcomer
     /// takes the place of the replica that leaves, which leads until the move is nearly done.
     pub fn interim_leaders(&self) -> impl Iterator<Item = ReplicaId> + '_ {
@@ -80,7 +85,10 @@ impl Clone for Membership {
 impl Membership {
     #[cold]
     fn clone_unusual(&mut self, source: &Membership) {
-        *self = source.clone();
+        // Five voters are on the heap, and seldom change.
+        if self != source {
+            *self = source.clone();
+        }
     }
 
     /// The membership that a group is bootstrapped with.

@@ -1,8 +1,9 @@
 //! The first map.
 
 use crate::{
-    Invalid, Location, Map, NodeRecord, REPLICAS, Span,
+    Invalid, Location, MIN_VOTERS, Map, NodeRecord, Span,
     bootstrap_record::{BootstrapRecord, Partitioning},
+    copyset::Copyset,
     invalid::require,
     layout, metadata,
     spans::Spans,
@@ -16,7 +17,7 @@ use quillmark_model::{
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// How many nodes each initial node shares data groups with, unless the bootstrap says otherwise.
+/// How many nodes each initial node shares data groups with, if those have three replicas.
 pub const DEFAULT_PEERS: usize = 6;
 
 /// A node that was present and empty at the bootstrap.
@@ -36,15 +37,43 @@ impl Map {
         groups: u64,
         initial_nodes: &[InitialNode],
     ) -> Result<Map, Invalid> {
-        Map::initial_with_peers(cluster, groups, initial_nodes, DEFAULT_PEERS)
+        Map::initial_with_replicas(cluster, groups, initial_nodes, MIN_VOTERS)
     }
 
-    /// The same, with each node sharing data groups with at most `peers` others: 6 or 12.
+    /// The same, with three `replicas` of each data group or five.
+    pub fn initial_with_replicas(
+        cluster: ClusterId,
+        groups: u64,
+        initial_nodes: &[InitialNode],
+        replicas: usize,
+    ) -> Result<Map, Invalid> {
+        let data_nodes = initial_nodes.iter().filter(|it| !it.location.witness).count();
+        // A node can be in just three sets of five only if those come out even. Otherwise it is in five.
+        let peers = match replicas {
+            MIN_VOTERS => DEFAULT_PEERS,
+            5 if data_nodes.is_multiple_of(5) => 12,
+            5 => 20,
+            _ => return Err(Invalid::Bootstrap),
+        };
+        Map::laid_out(cluster, groups, initial_nodes, (replicas, peers))
+    }
+
+    /// The same with three, and each node sharing data groups with at most `peers` others: 6 or 12.
     pub fn initial_with_peers(
         cluster: ClusterId,
         groups: u64,
         initial_nodes: &[InitialNode],
         peers: usize,
+    ) -> Result<Map, Invalid> {
+        require([6, 12].contains(&peers), Invalid::Bootstrap)?;
+        Map::laid_out(cluster, groups, initial_nodes, (MIN_VOTERS, peers))
+    }
+
+    fn laid_out(
+        cluster: ClusterId,
+        groups: u64,
+        initial_nodes: &[InitialNode],
+        (replicas, peers): (usize, usize),
     ) -> Result<Map, Invalid> {
         require((1..=MAX_GROUPS).contains(&groups), Invalid::Groups)?;
         let mut nodes = BTreeMap::new();
@@ -56,8 +85,8 @@ impl Map {
         let zones = Zones::of(&nodes);
         let (witnesses, mut keepers): (Vec<_>, Vec<_>) =
             zones.nodes().partition(|node| nodes[node].location.witness);
-        require(keepers.len() >= REPLICAS && [6, 12].contains(&peers), Invalid::Bootstrap)?;
-        let spans = bootstrap_spans(layout::shares(&zones.only(&keepers), groups, peers));
+        require(keepers.len() >= replicas, Invalid::Bootstrap)?;
+        let spans = bootstrap_spans(layout::shares(&zones.only(&keepers), groups, replicas, peers));
         // A data node without a seat can be fenced at once. But one with data should lead.
         keepers.splice(2..2, witnesses);
         let metadata = settled(metadata::choose(&zones, keepers));
@@ -107,11 +136,11 @@ impl Map {
     }
 }
 
-fn bootstrap_spans(shares: Vec<(layout::Trio, u64)>) -> Spans {
+fn bootstrap_spans(shares: Vec<(Copyset, u64)>) -> Spans {
     let mut end = 0;
-    let spans = shares.into_iter().filter(|&(_, count)| count > 0).map(|(trio, count)| {
+    let spans = shares.into_iter().filter(|&(_, count)| count > 0).map(|(copyset, count)| {
         end += count;
-        Span { groups: end - count..end, assignment: settled(trio), pins: Default::default() }
+        Span { groups: end - count..end, assignment: settled(copyset), pins: Default::default() }
     });
     Spans::new(spans.collect()).expect("each span starts where the last one ends")
 }

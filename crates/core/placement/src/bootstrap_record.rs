@@ -1,6 +1,6 @@
 //! What every map keeps of the first one.
 
-use crate::{Invalid, REPLICAS, invalid::require, spans::Spans};
+use crate::{Invalid, MIN_VOTERS, invalid::require, spans::Spans};
 use quillmark_model::{BootId, ClusterId, DiskId, NodeId, Replicas};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -24,17 +24,27 @@ pub(crate) struct BootstrapRecord {
 }
 
 impl BootstrapRecord {
+    /// How many replicas each data group has.
+    pub(crate) fn replicas(&self) -> usize {
+        self.spans.get(0).map_or(0, |span| span.assignment.wanted.len())
+    }
+
     pub(crate) fn validate(&self, groups: u64) -> Result<(), Invalid> {
         let bootstrapped = |voters: &Replicas| {
-            (REPLICAS..=5).contains(&voters.len())
+            (MIN_VOTERS..=5).contains(&voters.len())
                 && voters
                     .iter()
                     .all(|id| id.version() == 1 && self.initial_nodes.contains_key(&id.node()))
         };
-        let sound = [6, 12].contains(&self.peers)
+        let sound = [6, 12, 20].contains(&self.peers)
+            && [3, 5].contains(&self.replicas())
             && self.spans.end() == groups
             && bootstrapped(&self.metadata)
-            && self.spans.iter().all(|span| bootstrapped(&span.assignment.wanted));
+            && self
+                .spans
+                .iter()
+                .map(|span| &span.assignment.wanted)
+                .all(|it| bootstrapped(it) && it.len() == self.replicas());
         require(sound, Invalid::Bootstrap)
     }
 }

@@ -1,6 +1,6 @@
 //! Totals over all the spans, kept up to date by each edit so that nobody need visit every span.
 
-use crate::layout::Trio;
+use crate::copyset::Copyset;
 use quillmark_model::{Assignment, NodeId, ReplicaId};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,8 +13,8 @@ pub(crate) struct Share {
     pub(crate) load: Load,
     /// The other nodes that some group lists beside this one.
     pub(crate) peers: BTreeMap<NodeId, Link>,
-    /// How many groups are wanted on each trio of which it is the lowest node.
-    trios: BTreeMap<Trio, u64>,
+    /// How many groups are wanted on each copyset of which it is the lowest node.
+    copysets: BTreeMap<Copyset, u64>,
 }
 
 /// What two nodes have in common.
@@ -32,8 +32,11 @@ impl Census {
     }
 
     /// Each set of nodes that groups are wanted on, and how many are.
-    pub(crate) fn trios(&self) -> impl Iterator<Item = (Trio, u64)> {
-        self.0.values().flat_map(|share| &share.trios).map(|(&trio, &groups)| (trio, groups))
+    pub(crate) fn copysets(&self) -> impl Iterator<Item = (Copyset, u64)> {
+        self.0
+            .values()
+            .flat_map(|share| &share.copysets)
+            .map(|(&copyset, &groups)| (copyset, groups))
     }
 
     /// Counts that many more `groups`, or fewer if it is negative, as having `assignment`.
@@ -60,13 +63,12 @@ impl Census {
             }
         }
         // A map is counted before it is validated.
-        if let [first, second, third] = assignment.wanted[..] {
-            let mut trio = [first, second, third].map(ReplicaId::node);
-            trio.sort_unstable();
-            let trios = &mut Arc::make_mut(self.0.entry(trio[0]).or_default()).trios;
-            add(trios.entry(trio).or_default(), true);
-            if trios[&trio] == 0 {
-                trios.remove(&trio);
+        if let 3 | 5 = assignment.wanted.len() {
+            let copyset = Copyset::of(assignment).sorted();
+            let copysets = &mut Arc::make_mut(self.0.entry(copyset[0]).or_default()).copysets;
+            add(copysets.entry(copyset).or_default(), true);
+            if copysets[&copyset] == 0 {
+                copysets.remove(&copyset);
             }
         }
     }
@@ -90,5 +92,5 @@ pub struct Load {
 pub(crate) fn is_arriving(assignment: &Assignment, replica: ReplicaId) -> bool {
     assignment.moving.is_some()
         && assignment.replicas().filter(|id| id.version() < replica.version()).count()
-            >= crate::REPLICAS
+            >= assignment.wanted.len()
 }

@@ -218,7 +218,7 @@ pub enum Refused {
     Inadmissible,
     #[error("group {group} could be left without a majority, as node {other} is unavailable too")]
     CostsMajority { group: GroupId, other: NodeId },
-    #[error("fewer than three nodes would be left to hold accounts")]
+    #[error("too few nodes would be left to hold the replicas of a group")]
     TooFewNodes,
     #[error("no node can take a replica of group {0}; add one, or resume one that is drained")]
     NowhereToPut(GroupId),

@@ -5,9 +5,10 @@
 
 use crate::{
     DiskState, Location, NodeRecord, NodeState, Refused, Span,
+    copyset::Copyset,
     draft::{Draft, wanted_on},
     quorum::has_majority,
-    topology::{Topology, others, trio},
+    topology::Topology,
     validate::is_admissible,
 };
 use quillmark_model::{Assignment, Disk, DiskId, MapVersion, NodeId, ReplicaId};
@@ -108,7 +109,9 @@ impl Draft<'_> {
         for span in self.map.spans_of(node) {
             let Some(assignment) = rebuilt(&span.assignment) else { continue };
             let is_risky = self.leaving_on(&span.assignment, node).is_none()
-                && self.provisional_beside(node, others(trio(&span.assignment), node)).is_some();
+                && self
+                    .provisional_beside(node, Copyset::of(&span.assignment).without(node))
+                    .is_some();
             let topology = is_risky.then(|| topology.get_or_insert_with(|| Topology::of(self)));
             let diverting = topology.filter(|it| {
                 it.has_sound_successor(span, node) || it.sound_way_back(span, node).is_some()

@@ -1,9 +1,9 @@
 //! Which groups are placed less safely than they should be, by the map alone.
 
-use crate::{Map, REPLICAS, provisional::first_voters, zones::Zones};
+use crate::{Map, provisional::first_voters, zones::Zones};
 use quillmark_config::zone_warnings;
 use quillmark_model::{Assignment, NodeId, ReplicaId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// What would stop with one zone.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -20,8 +20,8 @@ impl Map {
     pub fn exposure(&self) -> BTreeMap<String, Exposure> {
         let zones = Zones::of(&self.nodes);
         let mut exposed: BTreeMap<NodeId, Exposure> = BTreeMap::new();
-        for (trio, groups) in self.spans.census().trios() {
-            if let Some(zone) = zones.holding_most(&trio) {
+        for (copyset, groups) in self.spans.census().copysets() {
+            if let Some(zone) = zones.holding_most(&copyset) {
                 exposed.entry(zone).or_default().groups += groups;
             }
         }
@@ -47,9 +47,9 @@ impl Map {
     /// No repair of them has begun.
     pub fn unrepaired(&self) -> BTreeMap<usize, u64> {
         let mut unrepaired = BTreeMap::new();
-        for (trio, groups) in self.spans.census().trios() {
-            let copies = trio.into_iter().filter(|&node| self.is_in_cluster(node)).count();
-            if copies < REPLICAS {
+        for (copyset, groups) in self.spans.census().copysets() {
+            let copies = copyset.into_iter().filter(|&node| self.is_in_cluster(node)).count();
+            if copies < copyset.len() {
                 *unrepaired.entry(copies).or_default() += groups;
             }
         }
@@ -70,16 +70,16 @@ impl Map {
         warnings
     }
 
-    /// How many zones a group can be in, on the nodes that stay.
+    /// How well a group can be spread, on the nodes that stay.
     pub(crate) fn best_spread(&self, zones: &Zones) -> usize {
         let staying = self.nodes.iter().filter(|(_, record)| record.stays_for_data());
-        staying.map(|(&node, _)| zones.zone(node)).collect::<BTreeSet<_>>().len().min(REPLICAS)
+        zones.best_spread(staying.map(|(&node, _)| node), self.replicas())
     }
 
-    /// Whether some data group is wanted in fewer zones than that.
+    /// Whether some data group is spread less than that.
     pub(crate) fn is_crowded(&self) -> bool {
         let zones = Zones::of(&self.nodes);
         let best = self.best_spread(&zones);
-        self.spans.census().trios().any(|(trio, _)| zones.spread(trio) < best)
+        self.spans.census().copysets().any(|(copyset, _)| zones.spread(copyset) < best)
     }
 }

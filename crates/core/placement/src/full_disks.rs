@@ -1,11 +1,8 @@
 //! Moves whose target turns out to have no room, and replicas that have none to catch up.
 
 use crate::{
-    NodeState, Refused, Span,
-    census::is_arriving,
-    disks::MAX_SPANS_PER_EDIT,
-    draft::Draft,
-    topology::{Topology, others, trio},
+    NodeState, Refused, Span, census::is_arriving, copyset::Copyset, disks::MAX_SPANS_PER_EDIT,
+    draft::Draft, topology::Topology,
 };
 use quillmark_model::{GroupId, NodeId, ReplicaId};
 
@@ -59,7 +56,7 @@ impl Draft<'_> {
         }
         let mut topology = Topology::of(self);
         let (bytes, others) =
-            (topology.sizes.bytes(span.groups.clone()), others(trio(assignment), from));
+            (topology.sizes.bytes(span.groups.clone()), Copyset::of(assignment).without(from));
         let takers = topology.nodes.iter().filter(|&(&node, tally)| {
             tally.takes(bytes) && gets_on(node) && self.provisional_beside(node, others).is_none()
         });
@@ -72,7 +69,7 @@ impl Draft<'_> {
     }
 
     /// The full node that `span` waits for. One that an operator chose is waited for as long as the
-    /// group has its three copies, unless the operator has since drained or retired it.
+    /// group has all its copies, unless the operator has since drained or retired it.
     fn blocked_by(&self, Span { assignment, pins, .. }: &Span) -> Option<NodeId> {
         let arriving = assignment.wanted.iter().filter(|&&id| is_arriving(assignment, id));
         arriving.map(|id| id.node()).filter(|&node| self.is_full(node)).find(|node| {

@@ -18,7 +18,9 @@ pub enum Invalid {
     Groups,
     #[error("the record of node {0} is malformed, repeated, or goes back in time")]
     Node(NodeId),
-    #[error("a bootstrap needs at least three nodes, and 6 or 12 peers for each")]
+    #[error(
+        "a bootstrap needs three replicas or five, as many data nodes, and enough peers for each"
+    )]
     Bootstrap,
     #[error("a piece of the map is missing")]
     Incomplete,

@@ -1,77 +1,87 @@
 //! How the initial nodes share the groups.
 //!
-//! Groups go to trios of nodes. A small cluster uses every trio. A large one puts each node in
-//! three or six, which bounds its peers, and wires them at random, which keeps the paths between
+//! Groups go to copysets of three nodes or five. A small cluster uses every such set. A large one puts each
+//! node in a few, which bounds its peers, and wires them at random, which keeps the paths between
 //! nodes short: a regular pattern with six peers is a flat lattice, many hops across.
 
-use crate::{REPLICAS, zones::Zones};
+use crate::{copyset::Copyset, zones::Zones};
 use quillmark_model::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) type Trio = [NodeId; REPLICAS];
+const SWAPS_PER_COPYSET: usize = 40;
+/// Beyond this many nodes, the sets of five would be too many to list.
+const MAX_NODES_FOR_EVERY_FIVE: usize = 7;
 
-const SWAPS_PER_TRIO: usize = 40;
-
-/// How many groups go to each trio in each order of preference.
-pub(crate) fn shares(zones: &Zones, groups: u64, peers: usize) -> Vec<(Trio, u64)> {
+/// How many groups go to each copyset in each order of preference.
+pub(crate) fn shares(zones: &Zones, groups: u64, size: usize, peers: usize) -> Vec<(Copyset, u64)> {
     let nodes: Vec<NodeId> = zones.nodes().collect();
-    let spread = zones.count().min(REPLICAS);
-    let trios = if nodes.len() <= peers + 1 {
-        every_trio(&nodes).filter(|&trio| zones.spread(trio) == spread).collect()
+    let spread = zones.best_spread(zones.nodes(), size);
+    let mut copysets = Vec::new();
+    if nodes.len() <= if size == 3 { peers + 1 } else { MAX_NODES_FOR_EVERY_FIVE } {
+        complete(Copyset::default(), &nodes, size, &mut copysets);
+        copysets.retain(|&it| zones.spread(it) == spread);
     } else {
-        sparse_trios(zones, nodes, peers, spread)
-    };
-    // All six orders, so that a dead node's leaderships fall evenly on its peers.
-    let mut orders: Vec<Trio> = trios
-        .into_iter()
-        .flat_map(|[a, b, c]| [[a, b, c], [a, c, b], [b, a, c], [b, c, a], [c, a, b], [c, b, a]])
-        .collect();
+        copysets = sparse(zones, nodes, size, peers);
+        separate(&mut copysets, zones, spread);
+    }
+    let mut orders: Vec<Copyset> = copysets.into_iter().flat_map(orders).collect();
     orders.sort_unstable();
     deal(orders, groups)
 }
 
-fn every_trio(nodes: &[NodeId]) -> impl Iterator<Item = Trio> {
-    let count = nodes.len();
-    (0..count).flat_map(move |a| {
-        (a + 1..count)
-            .flat_map(move |b| (b + 1..count).map(move |c| [nodes[a], nodes[b], nodes[c]]))
+/// Each member first with each other second, so that a dead node's leaderships fall evenly on its peers.
+fn orders(copyset: Copyset) -> impl Iterator<Item = Copyset> {
+    copyset.into_iter().flat_map(move |leader| {
+        (0..copyset.len() - 1).map(move |turn| {
+            let mut followers = copyset.without(leader);
+            followers.rotate_left(turn);
+            [leader].into_iter().chain(followers).collect()
+        })
     })
 }
 
-fn sparse_trios(zones: &Zones, mut nodes: Vec<NodeId>, peers: usize, spread: usize) -> Vec<Trio> {
-    // Nodes a third of this list apart are in different zones, unless one zone has over a third.
+/// Lists every way to bring `chosen` to its `size` with some of `nodes`.
+fn complete(chosen: Copyset, nodes: &[NodeId], size: usize, all: &mut Vec<Copyset>) {
+    if chosen.len() == size {
+        return all.push(chosen);
+    }
+    for (place, &node) in nodes.iter().enumerate() {
+        complete(chosen.with(node), &nodes[place + 1..], size, all);
+    }
+}
+
+fn sparse(zones: &Zones, mut nodes: Vec<NodeId>, size: usize, peers: usize) -> Vec<Copyset> {
+    // Nodes that are evenly spaced in this list share a zone no more than they must, if zones are equal.
     nodes.sort_by_key(|&node| zones.zone(node));
     let count = nodes.len();
-    let mut trios: Vec<Trio> = (0..count * peers / 6)
-        .map(|first| [0, 1, 2].map(|third| nodes[(first + third * count / 3) % count]))
+    let mut copysets: Vec<Copyset> = (0..count * peers / (size * (size - 1)))
+        .map(|first| (0..size).map(|seat| nodes[(first + seat * count / size) % count]).collect())
         .collect();
     let mut draws = 0;
     loop {
-        shuffle(&mut trios, zones, &mut draws);
-        if is_connected(&trios, count) {
-            break;
+        shuffle(&mut copysets, zones, &mut draws);
+        if is_connected(&copysets, count) {
+            return copysets;
         }
     }
-    separate(&mut trios, zones, spread);
-    trios
 }
 
-/// Swaps members between trios at random, unless that brings zones together or repeats a pair.
-fn shuffle(trios: &mut [Trio], zones: &Zones, draws: &mut u64) {
+/// Swaps members between copysets at random, unless that brings zones together or repeats a pair.
+fn shuffle(copysets: &mut [Copyset], zones: &Zones, draws: &mut u64) {
     let mut draw = |limit: usize| {
         *draws += 1;
         (xxh3_64(&draws.to_le_bytes()) % limit as u64) as usize
     };
-    let mut pairs = Pairs::default();
-    trios.iter().for_each(|&trio| pairs.count(trio, 1));
-    for _ in 0..trios.len() * SWAPS_PER_TRIO {
-        let (left, right) = (draw(trios.len()), draw(trios.len()));
-        let (left_seat, right_seat) = (draw(REPLICAS), draw(REPLICAS));
-        let old = [trios[left], trios[right]];
+    let (mut pairs, size) = (Pairs::default(), copysets[0].len());
+    copysets.iter().for_each(|&copyset| pairs.count(copyset, 1));
+    for _ in 0..copysets.len() * SWAPS_PER_COPYSET {
+        let (left, right) = (draw(copysets.len()), draw(copysets.len()));
+        let (left_seat, right_seat) = (draw(size), draw(size));
+        let old = [copysets[left], copysets[right]];
         let mut new = old;
         (new[0][left_seat], new[1][right_seat]) = (old[1][right_seat], old[0][left_seat]);
-        let spread = |two: [Trio; 2]| zones.spread(two[0]) + zones.spread(two[1]);
+        let spread = |two: [Copyset; 2]| zones.spread(two[0]) + zones.spread(two[1]);
         let repeats_node =
             old[0].contains(&new[0][left_seat]) || old[1].contains(&new[1][right_seat]);
         if repeats_node || spread(new) < spread(old) {
@@ -82,18 +92,19 @@ fn shuffle(trios: &mut [Trio], zones: &Zones, draws: &mut u64) {
         if pairs.0.len() < distinct_pairs && spread(new) == spread(old) {
             pairs.replace(new, old);
         } else {
-            [trios[left], trios[right]] = new;
+            [copysets[left], copysets[right]] = new;
         }
     }
 }
 
-/// How many trios each pair of nodes shares.
+/// How many copysets each pair of nodes shares.
 #[derive(Default)]
 struct Pairs(BTreeMap<(NodeId, NodeId), i32>);
 
 impl Pairs {
-    fn count(&mut self, [a, b, c]: Trio, change: i32) {
-        for pair in [(a, b), (a, c), (b, c)].map(|(x, y)| (x.min(y), x.max(y))) {
+    fn count(&mut self, copyset: Copyset, change: i32) {
+        let all = copyset.into_iter().flat_map(|one| copyset.into_iter().map(move |it| (one, it)));
+        for pair in all.filter(|(one, other)| one < other) {
             let count = self.0.entry(pair).or_default();
             *count += change;
             if *count == 0 {
@@ -102,19 +113,19 @@ impl Pairs {
         }
     }
 
-    fn replace(&mut self, old: [Trio; 2], new: [Trio; 2]) {
-        old.into_iter().for_each(|trio| self.count(trio, -1));
-        new.into_iter().for_each(|trio| self.count(trio, 1));
+    fn replace(&mut self, old: [Copyset; 2], new: [Copyset; 2]) {
+        old.into_iter().for_each(|copyset| self.count(copyset, -1));
+        new.into_iter().for_each(|copyset| self.count(copyset, 1));
     }
 }
 
-fn is_connected(trios: &[Trio], nodes: usize) -> bool {
-    let mut reached = BTreeSet::from(trios[0]);
+fn is_connected(copysets: &[Copyset], nodes: usize) -> bool {
+    let mut reached = BTreeSet::from_iter(copysets[0]);
     loop {
         let before = reached.len();
-        for trio in trios {
-            if trio.iter().any(|node| reached.contains(node)) {
-                reached.extend(trio);
+        for &copyset in copysets {
+            if copyset.iter().any(|node| reached.contains(node)) {
+                reached.extend(copyset);
             }
         }
         if reached.len() == before {
@@ -124,36 +135,36 @@ fn is_connected(trios: &[Trio], nodes: usize) -> bool {
 }
 
 /// Where zones are too unequal for both, keeps them apart at the cost of even shares.
-fn separate(trios: &mut [Trio], zones: &Zones, spread: usize) {
+fn separate(copysets: &mut [Copyset], zones: &Zones, spread: usize) {
     let mut seats: BTreeMap<NodeId, usize> = BTreeMap::new();
-    trios.iter().flatten().for_each(|&node| *seats.entry(node).or_default() += 1);
-    for trio in trios {
-        while zones.spread(*trio) < spread {
-            let company =
-                |node| trio.iter().filter(|&&other| zones.zone(other) == zones.zone(node)).count();
-            let crowded = (0..REPLICAS).filter(|&seat| company(trio[seat]) > 1);
-            let seat = crowded.max_by_key(|&seat| seats[&trio[seat]]).expect("two share a zone");
-            let outsiders = zones.nodes().filter(|&node| company(node) == 0);
-            let outsider = outsiders.min_by_key(|node| seats[node]).expect("a zone is unused");
-            seats.entry(trio[seat]).and_modify(|count| *count -= 1);
+    copysets.iter().copied().flatten().for_each(|node| *seats.entry(node).or_default() += 1);
+    for copyset in copysets {
+        while zones.spread(*copyset) < spread {
+            let company = |node| zones.company(node, copyset);
+            let crowding = |&seat: &usize| (company(copyset[seat]), seats[&copyset[seat]]);
+            let seat = (0..copyset.len()).max_by_key(crowding).expect("it has members");
+            let outsiders = zones.nodes().filter(|node| !copyset.contains(node));
+            let outsider = outsiders.min_by_key(|&node| (company(node), seats[&node]));
+            let outsider = outsider.expect("some zone has room");
+            seats.entry(copyset[seat]).and_modify(|count| *count -= 1);
             seats.entry(outsider).and_modify(|count| *count += 1);
-            trio[seat] = outsider;
+            copyset[seat] = outsider;
         }
     }
 }
 
 /// Shares `groups` equally among sorted `orders`. Leaders take turns at the remainder, each with
 /// the followers that have had the least of it.
-fn deal(orders: Vec<Trio>, groups: u64) -> Vec<(Trio, u64)> {
+fn deal(orders: Vec<Copyset>, groups: u64) -> Vec<(Copyset, u64)> {
     let (each, mut left) = (groups / orders.len() as u64, groups % orders.len() as u64);
-    let mut shares: Vec<(Trio, u64)> = orders.into_iter().map(|order| (order, each)).collect();
+    let mut shares: Vec<(Copyset, u64)> = orders.into_iter().map(|order| (order, each)).collect();
     let mut followed: BTreeMap<NodeId, u64> = BTreeMap::new();
     while left > 0 {
         for led in shares.chunk_by_mut(|a, b| a.0[0] == b.0[0]) {
             let burden = |node| followed.get(&node).copied().unwrap_or(0);
             let open = led.iter_mut().filter(|(_, count)| left > 0 && *count == each);
             if let Some((order, count)) =
-                open.min_by_key(|(order, _)| burden(order[1]) + burden(order[2]))
+                open.min_by_key(|(order, _)| order[1..].iter().map(|it| burden(*it)).sum::<u64>())
             {
                 (*count, left) = (*count + 1, left - 1);
                 order[1..].iter().for_each(|&node| *followed.entry(node).or_default() += 1);

@@ -4,7 +4,7 @@
 //! on, there would be two maps of each of those versions, and two replicas of each of those ids. So the
 //! survivors' map first takes a version far beyond them. Whoever holds one of them is then behind.
 
-use crate::{Conditions, DiskState, Map, REPLICAS, Span, draft::Draft};
+use crate::{Conditions, DiskState, MIN_VOTERS, Map, Span, draft::Draft};
 use quillmark_model::{Assignment, Disk, LEAP, MapVersion, Replicas};
 use std::time::Duration;
 
@@ -57,7 +57,7 @@ impl Draft<'_> {
         let mut lost: Replicas =
             map.metadata.replicas().filter(|&id| state(id) == Some(DiskState::Destroyed)).collect();
         lost.sort_unstable();
-        lost.truncate(REPLICAS);
+        lost.truncate(MIN_VOTERS);
         let gone = Assignment { wanted: lost, leaving: Replicas::new(), moving: None };
         if map.validate_metadata(&gone).is_ok() {
             self.map.metadata = gone;

@@ -17,6 +17,7 @@ mod bootstrap_record;
 mod census;
 mod command;
 mod command_clock;
+mod copyset;
 mod damage;
 mod delta;
 mod disks;
@@ -88,8 +89,8 @@ pub use swings::Swings;
 pub use topology::MAX_ARRIVING;
 pub use validate::MAX_NAME_BYTES;
 
-/// How many replicas a data group has, and so the fewest nodes that a cluster can have.
-pub const REPLICAS: usize = 3;
+/// The fewest voters that a group has, the metadata group included. See [`Map::replicas`].
+pub const MIN_VOTERS: usize = 3;
 /// Every node holds every span, so an operator's moves may cut the map into no more than this.
 /// Repair and rebalancing, which move long runs, never wait for it.
 pub const MAX_SPANS: u64 = 5_000_000;

@@ -65,6 +65,11 @@ impl Map {
         self.spans.end()
     }
 
+    /// How many replicas each of them has, three or five, and so the fewest data nodes that the cluster can have.
+    pub fn replicas(&self) -> usize {
+        self.bootstrap.replicas()
+    }
+
     /// Every node that was ever admitted.
     pub fn nodes(&self) -> &BTreeMap<NodeId, NodeRecord> {
         &self.nodes

@@ -1,7 +1,7 @@
 //! Which nodes keep the metadata group.
 
 use crate::{
-    DiskState, NodeState, REPLICAS,
+    DiskState, MIN_VOTERS, NodeState,
     draft::{Draft, wanted_on},
     quorum::wants_majority,
     stuck::MAX_LEAVING,
@@ -10,7 +10,7 @@ use crate::{
 use quillmark_model::{NodeId, ReplicaId, Replicas};
 
 fn size_among(candidates: &[NodeId]) -> usize {
-    if candidates.len() >= 5 { 5 } else { REPLICAS }
+    if candidates.len() >= 5 { 5 } else { MIN_VOTERS }
 }
 
 /// Five of `candidates`, or three if there are fewer: zones apart first, and then in order.
@@ -46,7 +46,7 @@ impl Draft<'_> {
         let kept = old.wanted.iter().copied().filter(|id| chosen.contains(&id.node()));
         let added = chosen.iter().filter(|&&node| wanted_on(old, node).is_none());
         let wanted: Replicas = kept.chain(added.map(|&node| self.replica_for(old, node))).collect();
-        if wanted.len() >= REPLICAS && wanted != old.wanted {
+        if wanted.len() >= MIN_VOTERS && wanted != old.wanted {
             let new = self.wanting(old, wanted);
             if wants_majority(&new, |id| self.is_sound(id)) {
                 self.map.metadata = new;
@@ -81,15 +81,15 @@ impl Draft<'_> {
             others.filter(|&node| self.is_open(node) && wanted_on(metadata, node).is_none()),
         );
         // Better three members now than five that may never come. It grows again afterwards.
-        if candidates.iter().filter(|&&node| !self.is_doubtful_heir(node)).count() >= REPLICAS {
+        if candidates.iter().filter(|&&node| !self.is_doubtful_heir(node)).count() >= MIN_VOTERS {
             candidates.retain(|&node| !self.is_doubtful_heir(node));
         }
         if let Some(stand_in) = self.stand_in()
-            && candidates.iter().filter(|&&node| self.is_open(node)).count() >= REPLICAS
+            && candidates.iter().filter(|&&node| self.is_open(node)).count() >= MIN_VOTERS
         {
             candidates.retain(|&node| node != stand_in);
         }
-        if candidates.len() < REPLICAS && self.holds_up_a_fence() {
+        if candidates.len() < MIN_VOTERS && self.holds_up_a_fence() {
             self.add_last_resorts(&mut candidates);
         }
         candidates
@@ -137,7 +137,7 @@ impl Draft<'_> {
             staying.filter(|&node| !self.is_down(node) && !candidates.contains(&node)).collect();
         let is_stranger = |node| wanted_on(&self.map.metadata, node).is_none();
         spare.sort_by_key(|&node| (self.is_full(node), is_stranger(node)));
-        spare.truncate(REPLICAS - candidates.len());
+        spare.truncate(MIN_VOTERS - candidates.len());
         candidates.extend(spare);
     }
 

@@ -3,10 +3,11 @@
 use crate::{
     CommandId, MAX_GROUPS_PER_COMMAND, MAX_SPANS, NodeState, Refused, Removal, Span,
     census::is_arriving,
+    copyset::Copyset,
     draft::{Draft, wanted_on},
     leader_zones::Favoured,
     quorum::wants_majority,
-    topology::{Topology, others, trio},
+    topology::Topology,
 };
 use quillmark_model::{
     Assignment, GroupId, METADATA_GROUP, MapVersion, NodeId, ReplicaId, Replicas,
@@ -188,7 +189,8 @@ impl Draft<'_> {
         if self.map.nodes[&to].given_up {
             return Err(Refused::GivenUp(to));
         }
-        if let Some(other) = self.provisional_beside(to, others(trio(&edit.assignment), to)) {
+        if let Some(other) = self.provisional_beside(to, Copyset::of(&edit.assignment).without(to))
+        {
             return Err(Refused::Provisional { group, node: to, other });
         }
         let safe = |span: &Span| wants_majority(&span.assignment, |id| self.is_sound(id));

@@ -5,7 +5,7 @@
 //! *provisional* while an earlier disk of its node has not been declared destroyed, and no group is
 //! given a second replica on such a disk, unless it needs repair and has nowhere else to go.
 
-use crate::{DiskState, Map, NodeRecord, draft::Draft};
+use crate::{DiskState, Map, NodeRecord, copyset::Copyset, draft::Draft};
 use quillmark_model::{Assignment, Disk, DiskId, NodeId, ReplicaId};
 use std::collections::BTreeSet;
 
@@ -101,7 +101,7 @@ impl Draft<'_> {
     }
 
     /// If `node` and one of `others` both run on provisional disks, that one.
-    pub(crate) fn provisional_beside(&self, node: NodeId, others: [NodeId; 2]) -> Option<NodeId> {
+    pub(crate) fn provisional_beside(&self, node: NodeId, others: Copyset) -> Option<NodeId> {
         let other = others.into_iter().find(|&other| self.is_provisional(other));
         other.filter(|_| self.is_provisional(node))
     }

@@ -1,15 +1,16 @@
 //! Whether a group can count on a majority, as far as the map can tell.
 
-use crate::{Map, REPLICAS, Refused, census::is_arriving, draft::Draft};
+use crate::{MIN_VOTERS, Map, Refused, census::is_arriving, draft::Draft};
 use quillmark_model::{Assignment, METADATA_GROUP, NodeId, ReplicaId, Replicas};
+use std::collections::BTreeSet;
 
 /// Whether a majority of a data group's voters are `sound`. In mid-move the map cannot know who
 /// the voters are, so this must hold for every set that they may have passed through.
 pub(crate) fn has_majority(assignment: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
     let sound_throughout =
         assignment.wanted.iter().filter(|&&id| sound(id) && !is_arriving(assignment, id));
-    (sound_throughout.count() * 2 > REPLICAS && !may_have_recalled(assignment))
-        || lacks_one_node_at_most(assignment, &sound)
+    (sound_throughout.count() * 2 > assignment.wanted.len() && !may_have_recalled(assignment))
+        || unsound_nodes(assignment, &sound) <= assignment.tolerated_failures()
 }
 
 /// Whether the last change added no replica. It may then have called back one that was leaving,
@@ -18,10 +19,9 @@ fn may_have_recalled(assignment: &Assignment) -> bool {
     assignment.moving.is_some_and(|epoch| assignment.wanted.iter().all(|id| id.version() != epoch))
 }
 
-fn lacks_one_node_at_most(assignment: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> bool {
-    let mut unsound_nodes = assignment.replicas().filter(|&id| !sound(id)).map(ReplicaId::node);
-    let first = unsound_nodes.next();
-    unsound_nodes.all(|node| Some(node) == first)
+fn unsound_nodes(assignment: &Assignment, sound: impl Fn(ReplicaId) -> bool) -> usize {
+    let unsound = assignment.replicas().filter(|&id| !sound(id));
+    BTreeSet::from_iter(unsound.map(ReplicaId::node)).len()
 }
 
 /// The same for the metadata group, which has three voters or five. Committing the delta proves nothing,
@@ -31,7 +31,7 @@ pub(crate) fn metadata_has_majority(
     sound: impl Fn(ReplicaId) -> bool,
 ) -> bool {
     if may_have_recalled(metadata) {
-        return lacks_one_node_at_most(metadata, sound);
+        return unsound_nodes(metadata, sound) <= 1;
     }
     // The voters as of `version` were the wanted replicas of that age, and some that now leave.
     let held_at = |version| {
@@ -42,7 +42,7 @@ pub(crate) fn metadata_has_majority(
         let (wanted, unsound_wanted) = tally(&metadata.wanted);
         let (leaving, unsound_leaving) = tally(&metadata.leaving);
         let mut sizes =
-            [REPLICAS, 5].into_iter().filter(|size| (wanted..=wanted + leaving).contains(size));
+            [MIN_VOTERS, 5].into_iter().filter(|size| (wanted..=wanted + leaving).contains(size));
         sizes.all(|size| (unsound_wanted + unsound_leaving.min(size - wanted)) * 2 < size)
     };
     wants_majority(metadata, &sound)

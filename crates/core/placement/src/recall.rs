@@ -1,12 +1,8 @@
 //! Calling moves off. The replica that was leaving is wanted again, and the newcomer leaves instead.
 
 use crate::{
-    NodeState, Span,
-    census::is_arriving,
-    disks::MAX_SPANS_PER_EDIT,
-    draft::Draft,
-    quorum::has_majority,
-    topology::{Topology, others, trio},
+    NodeState, Span, census::is_arriving, copyset::Copyset, disks::MAX_SPANS_PER_EDIT,
+    draft::Draft, quorum::has_majority, topology::Topology,
 };
 use quillmark_model::{Assignment, NodeId};
 
@@ -36,7 +32,7 @@ impl Draft<'_> {
         let target = newcomers.next()?.node();
         let is_plain = newcomers.next().is_none()
             && assignment.replicas().all(|id| id == leaver || self.is_sound(id))
-            && self.provisional_beside(node, others(trio(assignment), target)).is_none();
+            && self.provisional_beside(node, Copyset::of(assignment).without(target)).is_none();
         is_plain.then(|| self.replacing(assignment, target, node))
     }
 

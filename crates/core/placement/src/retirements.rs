@@ -5,12 +5,8 @@
 //! called back, and the move becomes a plain repair. The rebalancer then begins the retirement anew.
 
 use crate::{
-    NodeState, Span,
-    census::is_arriving,
-    disks::MAX_SPANS_PER_EDIT,
-    draft::Draft,
-    topology::{others, trio},
-    zones::Zones,
+    NodeState, Span, census::is_arriving, copyset::Copyset, disks::MAX_SPANS_PER_EDIT,
+    draft::Draft, zones::Zones,
 };
 use quillmark_model::{Assignment, NodeId, ReplicaId};
 
@@ -42,7 +38,7 @@ impl Draft<'_> {
         let leaver = leavers.find(|id| self.standing(id.node()) == Ok(NodeState::Retiring))?;
         let is_short = assignment.replicas().filter(is_old).any(|id| self.map.needs_repair(id));
         let node = leaver.node();
-        (is_short && !trio(assignment).contains(&node)).then_some(node)
+        (is_short && !Copyset::of(assignment).contains(&node)).then_some(node)
     }
 
     /// The node whose place `back` should take: one with a lost replica, or else with a newcomer.
@@ -51,8 +47,8 @@ impl Draft<'_> {
         let spares = wanted.filter(|&id| self.map.needs_repair(id) || is_arriving(assignment, id));
         let uselessness = |&id: &ReplicaId| {
             let node = id.node();
-            let [first, second] = others(trio(assignment), node);
-            let spread = zones.spread([back, first, second]);
+            let others = Copyset::of(assignment).without(node);
+            let spread = zones.spread(others.with(back));
             let unfit = (self.map.needs_repair(id), !self.is_open(node), self.is_provisional(node));
             (unfit, spread, id.version())
         };

@@ -1,6 +1,6 @@
 //! What an operator can do to a node: drain, resume and retire it.
 
-use crate::{Map, NodeState, REPLICAS, Refused, draft::Draft, topology::trio};
+use crate::{Map, NodeState, Refused, copyset::Copyset, draft::Draft};
 use quillmark_model::{DiskId, GroupId, NodeId};
 
 impl Map {
@@ -11,12 +11,12 @@ impl Map {
         let takes =
             |node: &&NodeId| is(node, NodeState::Active) && self.nodes[*node].stays_for_data();
         let takers = self.nodes.keys().filter(takes).count();
-        let is_stuck = |trio: [NodeId; REPLICAS]| {
-            let retiring = trio.iter().filter(|it| is(it, NodeState::Retiring)).count();
-            trio.contains(&node) && retiring > takers - trio.iter().filter(takes).count()
+        let is_stuck = |copyset: Copyset| {
+            let retiring = copyset.iter().filter(|it| is(it, NodeState::Retiring)).count();
+            copyset.contains(&node) && retiring > takers - copyset.iter().filter(takes).count()
         };
-        let mut spans = self.spans_of(node).take_while(|_| takers < REPLICAS);
-        spans.find(|span| is_stuck(trio(&span.assignment))).map(|span| span.groups.start)
+        let mut spans = self.spans_of(node).take_while(|_| takers < self.replicas());
+        spans.find(|span| is_stuck(Copyset::of(&span.assignment))).map(|span| span.groups.start)
     }
 }
 
@@ -93,7 +93,7 @@ impl Draft<'_> {
     }
 
     pub(crate) fn check_enough_stay(&self) -> Result<(), Refused> {
-        if self.staying() < REPLICAS { Err(Refused::TooFewNodes) } else { Ok(()) }
+        if self.staying() < self.map.replicas() { Err(Refused::TooFewNodes) } else { Ok(()) }
     }
 
     /// A drained node may be stopped at any moment, so it does not count towards a majority.

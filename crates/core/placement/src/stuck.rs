@@ -1,12 +1,8 @@
 //! Moves that a group cannot do without, and that make no progress.
 
 use crate::{
-    NodeState, Span,
-    census::is_arriving,
-    disks::MAX_SPANS_PER_EDIT,
-    draft::Draft,
-    quorum::has_majority,
-    topology::{Topology, others, trio},
+    NodeState, Span, census::is_arriving, copyset::Copyset, disks::MAX_SPANS_PER_EDIT,
+    draft::Draft, quorum::has_majority, topology::Topology,
 };
 use quillmark_model::{Assignment, NodeId};
 use std::cmp::Reverse;
@@ -41,22 +37,22 @@ impl Draft<'_> {
     }
 
     /// Whether there is reason to doubt that `node` could join a group that stays on `others`.
-    pub(crate) fn is_hindered(&self, node: NodeId, others: [NodeId; 2]) -> bool {
+    pub(crate) fn is_hindered(&self, node: NodeId, others: Copyset) -> bool {
         self.is_unwilling(node) || others.into_iter().any(|other| self.is_cut(node, other))
     }
 
-    /// Whether a data group has a majority of replicas that are sound, and two of them are in touch.
+    /// Whether a data group has a majority of replicas that are sound, and that are in touch.
     pub(crate) fn can_advance(&self, assignment: &Assignment) -> bool {
         has_majority(assignment, |id| self.is_sound(id)) && !self.is_divided(assignment)
     }
 
-    /// Whether only two voters from before the move are sound, and their link is cut.
+    /// Whether just a majority of the voters from before the move are sound, and none has links to all those.
     pub(crate) fn is_divided(&self, assignment: &Assignment) -> bool {
-        let voters = assignment.replicas().filter(|&id| !is_arriving(assignment, id));
-        let mut sound = voters.filter(|&id| self.is_sound(id)).map(|id| id.node());
+        let voters = || assignment.replicas().filter(|&id| !is_arriving(assignment, id));
+        let sound = || voters().filter(|&id| self.is_sound(id)).map(|id| id.node());
         !self.conditions.cut_links.is_empty()
-            && sound.next().zip(sound.next()).is_some_and(|(one, other)| self.is_cut(one, other))
-            && sound.next().is_none()
+            && sound().count() == assignment.tolerated_failures() + 1
+            && sound().all(|one| sound().any(|other| self.is_cut(one, other)))
     }
 
     fn is_cut(&self, one: NodeId, other: NodeId) -> bool {
@@ -71,7 +67,7 @@ impl Draft<'_> {
         });
         let arriving = assignment.wanted.iter().filter(|&&id| is_arriving(assignment, id));
         let blame = |node| {
-            let is_hindered = self.is_hindered(node, others(trio(assignment), node));
+            let is_hindered = self.is_hindered(node, Copyset::of(assignment).without(node));
             (self.is_down(node), is_hindered, self.conditions.stuck.contains(&node))
         };
         let node = arriving.max_by_key(|id| (blame(id.node()), Reverse(id.version())))?.node();
@@ -84,7 +80,7 @@ impl Topology<'_> {
     /// A node for the next piece of `span` that promises more than the `stuck` one.
     fn way_round(&self, span: &Span, stuck: NodeId) -> Option<NodeId> {
         let (draft, assignment) = (self.draft, &span.assignment);
-        let others = others(trio(assignment), stuck);
+        let others = Copyset::of(assignment).without(stuck);
         let is_hindered = draft.is_hindered(stuck, others);
         if !is_hindered && assignment.leaving.len() >= MAX_LEAVING {
             return None;

@@ -3,9 +3,9 @@
 use crate::{
     Refused, Span,
     census::{Share, is_arriving},
+    copyset::Copyset,
     draft::{Draft, wanted_on},
     fill::Sizes,
-    layout::Trio,
     tally::{Tallies, Tally},
     zones::Zones,
 };
@@ -32,9 +32,9 @@ pub(crate) struct Topology<'a> {
     streaks: BTreeMap<(Vec<ReplicaId>, NodeId), (NodeId, u64)>,
 }
 
-/// What it costs to put a node together with two others.
+/// What it costs to put a node together with some others.
 pub(crate) struct Fit {
-    /// How many zones the three are in.
+    /// How well they are spread over zones.
     pub(crate) spread: usize,
     /// By how many peers the best linked of them would newly be over the limit.
     pub(crate) excess: usize,
@@ -71,7 +71,7 @@ impl<'a> Topology<'a> {
 
     /// Goes on from an earlier topology, whose edits must be the only ones made since.
     pub(crate) fn resume(draft: &'a Draft<'a>, nodes: Tallies) -> Topology<'a> {
-        let share = draft.map.groups() * crate::REPLICAS as u64 / nodes.len().max(1) as u64;
+        let share = draft.map.groups() * draft.map.replicas() as u64 / nodes.len().max(1) as u64;
         let (zones, sizes) = (Zones::of(&draft.map.nodes), Sizes::of(&draft.map, draft.conditions));
         Topology { draft, zones, nodes, sizes, share, streaks: BTreeMap::new() }
     }
@@ -87,7 +87,7 @@ impl<'a> Topology<'a> {
     }
 
     /// `node` must be one that stays.
-    pub(crate) fn fit(&self, node: NodeId, others: [NodeId; 2]) -> Fit {
+    pub(crate) fn fit(&self, node: NodeId, others: Copyset) -> Fit {
         let tally = &self.nodes[&node];
         let (mut links, mut most_peers) = (0, 0);
         for other in others.iter().filter(|other| !tally.peers.contains_key(other)) {
@@ -97,7 +97,7 @@ impl<'a> Topology<'a> {
             }
         }
         Fit {
-            spread: self.zones.spread([node, others[0], others[1]]),
+            spread: self.zones.spread(others.with(node)),
             excess: most_peers.saturating_sub(self.peer_limit()),
             burden: tally.replicas + links as u64 * (self.share * LINK_PERCENT / 100).max(1),
         }
@@ -117,7 +117,7 @@ impl<'a> Topology<'a> {
         from: NodeId,
         bytes: u64,
     ) -> Option<NodeId> {
-        let others = others(trio(&span.assignment), from);
+        let others = Copyset::of(&span.assignment).without(from);
         // The node that is left has to talk to its successors too, until the moves are done.
         let giver = self.nodes.get(&from).into_iter();
         let contacts: BTreeSet<_> =
@@ -142,7 +142,7 @@ impl<'a> Topology<'a> {
     /// Whether `node`, which must be one that stays, gives a group no second provisional replica.
     /// Once it has twice its share it is no better than one that does, since the last few nodes
     /// whose disks are not provisional would otherwise be given every group.
-    fn is_prudent(&self, node: NodeId, others: [NodeId; 2]) -> bool {
+    fn is_prudent(&self, node: NodeId, others: Copyset) -> bool {
         !others.into_iter().any(|other| self.draft.is_provisional(other))
             || !self.draft.is_provisional(node)
                 && self.nodes[&node].replicas <= 2 * self.share.max(1)
@@ -150,14 +150,14 @@ impl<'a> Topology<'a> {
 
     /// Whether `span` can leave `from` for a node that is open and prudent.
     pub(crate) fn has_sound_successor(&self, span: &Span, from: NodeId) -> bool {
-        let others = others(trio(&span.assignment), from);
+        let others = Copyset::of(&span.assignment).without(from);
         self.open_successor(span, from).is_some_and(|to| self.is_prudent(to, others))
     }
 
     /// A node that `span` is leaving, and that it could go back to in place of `from` without
     /// gaining a second provisional replica.
     pub(crate) fn sound_way_back(&self, span: &Span, from: NodeId) -> Option<NodeId> {
-        let others = others(trio(&span.assignment), from);
+        let others = Copyset::of(&span.assignment).without(from);
         let back = self.draft.recallable(&span.assignment);
         back.filter(|&back| self.draft.provisional_beside(back, others).is_none())
     }
@@ -165,7 +165,7 @@ impl<'a> Topology<'a> {
     /// Sends a move that is under way to an open node in place of `from`, or else calls it off.
     /// Returns no edit if neither is possible.
     pub(crate) fn redirect(&mut self, span: &Span, from: NodeId) -> Vec<Span> {
-        let others = others(trio(&span.assignment), from);
+        let others = Copyset::of(&span.assignment).without(from);
         let successor = self.open_successor(span, from);
         let back = match successor {
             Some(to) if self.is_prudent(to, others) => None,
@@ -215,8 +215,9 @@ impl<'a> Topology<'a> {
     pub(crate) fn reassign(&mut self, span: Span, assignment: Assignment) -> Span {
         self.count(&span.assignment, -(span.count() as i64));
         self.count(&assignment, span.count() as i64);
-        for node in BTreeSet::from_iter(trio(&span.assignment).into_iter().chain(trio(&assignment)))
-        {
+        for node in BTreeSet::from_iter(
+            Copyset::of(&span.assignment).into_iter().chain(Copyset::of(&assignment)),
+        ) {
             let fill = self.nodes.get_mut(&node).and_then(|tally| tally.fill.as_mut());
             match (fill, wanted_on(&span.assignment, node), wanted_on(&assignment, node)) {
                 (Some(fill), None, _) => fill.take(span.groups.clone(), &self.sizes),
@@ -230,7 +231,8 @@ impl<'a> Topology<'a> {
     fn count(&mut self, assignment: &Assignment, groups: i64) {
         let add = |count: &mut u64| *count = count.strict_add_signed(groups);
         let advancing = assignment.moving.is_some() && self.draft.can_advance(assignment);
-        let staying = trio(assignment).map(|node| self.nodes.contains_key(&node).then_some(node));
+        let staying = Copyset::of(assignment).into_iter();
+        let staying: Copyset = staying.filter(|node| self.nodes.contains_key(node)).collect();
         for (rank, &replica) in assignment.wanted.iter().enumerate() {
             let Some(tally) = self.nodes.get_mut(&replica.node()) else { continue };
             add(&mut tally.replicas);
@@ -240,7 +242,7 @@ impl<'a> Topology<'a> {
             if advancing && is_arriving(assignment, replica) {
                 add(&mut tally.arriving);
             }
-            for peer in staying.into_iter().flatten().filter(|&peer| peer != replica.node()) {
+            for peer in staying.into_iter().filter(|&peer| peer != replica.node()) {
                 let shared = tally.peers.entry(peer).or_default();
                 add(shared);
                 if *shared == 0 {
@@ -248,19 +250,5 @@ impl<'a> Topology<'a> {
                 }
             }
         }
-    }
-}
-
-/// The nodes that a data group is wanted on, in order of preference.
-pub(crate) fn trio(assignment: &Assignment) -> Trio {
-    [0, 1, 2].map(|rank| assignment.wanted[rank].node())
-}
-
-/// The two members of a trio besides `node`.
-pub(crate) fn others([first, second, third]: Trio, node: NodeId) -> [NodeId; 2] {
-    match node {
-        _ if node == first => [second, third],
-        _ if node == second => [first, third],
-        _ => [first, second],
     }
 }

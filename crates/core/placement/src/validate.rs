@@ -1,8 +1,7 @@
 //! What makes a map or a delta acceptable. Both arrive from the network.
 
 use crate::{
-    DiskState, Invalid, Location, Map, NodeRecord, NodeState, REPLICAS, invalid::require,
-    span::Pins,
+    DiskState, Invalid, Location, Map, NodeRecord, NodeState, invalid::require, span::Pins,
 };
 use quillmark_model::{Assignment, GroupId, MapVersion, NodeId, ReplicaId};
 
@@ -87,7 +86,7 @@ impl Map {
         pins: &Pins,
     ) -> Result<(), Invalid> {
         require(
-            assignment.wanted.len() == REPLICAS && pins.len() <= pins.inline_size(),
+            assignment.wanted.len() == self.replicas() && pins.len() <= pins.inline_size(),
             Invalid::Assignment,
         )?;
         self.validate_assignment(assignment)

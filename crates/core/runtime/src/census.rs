@@ -44,6 +44,7 @@ pub fn census(
         unheard: view.unheard().collect(),
         stopping: stopping.to_vec(),
         concerned: quillmark_health::set_of_ranges(concerned),
+        replicas: view.map().replicas() as u32,
         map_version: view.map().version(),
         ..quillmark_health::census(conditions)
     }

@@ -152,11 +152,12 @@ fn stance(
         (lead.final_through, lead.last_change) = (head.final_through, head.extent.last_change);
         (is_stored, is_settled) = (position == last, head.final_through == head.time);
     }
-    let mut others = latest.voters.iter().filter(|&&it| it != id).map(|&it| Seat::of(it, term));
-    let is_plain = latest.voters.len() == 3 && latest.outgoing.is_empty() && latest.votes(id);
+    let others = latest.voters.iter().filter(|&&it| it != id).map(|&it| Seat::of(it, term));
+    let is_plain =
+        [3, 5].contains(&latest.voters.len()) && latest.outgoing.is_empty() && latest.votes(id);
     // An entry of its own term shows that no earlier leader's can still commit.
     if is_stored && is_settled && is_plain && last.term == term {
-        lead.followers = others.next().zip(others.next()).map(Into::into);
+        lead.followers = others.collect();
     }
     (Stance::Leading(lead), is_stored)
 }

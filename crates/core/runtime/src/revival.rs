@@ -155,13 +155,14 @@ fn is_in_doubt(view: &View, group: GroupId, log: Option<&LogSummary>) -> bool {
     // After a restart such a replica needs a current map, and the group may need that replica.
     let is_left_behind =
         |it: &Membership| group == METADATA_GROUP && it.predates_leap(view.map().version());
+    let tolerated = if group == METADATA_GROUP { 1 } else { view.map().replicas() / 2 };
     match view.assignment(group).map_or(0, |it| count_destroyed(view, it)) {
         // The map may be done with a repair of which this replica's log has yet to learn.
         0 if group == METADATA_GROUP && !view.is_map_current() => {
             log.is_some_and(|log| log.committed.has_sole_voter() || is_left_behind(&log.committed))
         }
         0 => false,
-        1 => log.is_some_and(|log| {
+        destroyed if destroyed <= tolerated => log.is_some_and(|log| {
             is_short(&log.committed) || is_short(&log.latest) || is_left_behind(&log.committed)
         }),
         _ => true,

@@ -52,9 +52,11 @@ pub fn take_turn<I: Io>(
         clock,
         is_stopped: &|group| is_stopped(&view, group),
         remnant: &|group| {
-            let replicas = view.assignment(group)?.replicas();
+            let assignment = view.assignment(group)?;
+            let replicas = assignment.replicas();
             let (lost, left): (Vec<_>, Vec<_>) = replicas.partition(|&it| is_destroyed(&view, it));
-            (lost.len() >= 2 || left.is_empty()).then(|| left.iter().map(|it| it.node()).collect())
+            (lost.len() > assignment.tolerated_failures() || left.is_empty())
+                .then(|| left.iter().map(|it| it.node()).collect())
         },
         likely_leader: &|group| {
             view.likely_leaders(group).find(|&it| view.health(it) != Health::Down)

@@ -25,7 +25,7 @@ pub struct TooFew {
 /// `spans` are all data groups in the map of `version`. `answer_of` gives the answer of a replica's own disk.
 /// A group leaves the replicas of this map only with the help of a majority, so one that answers has heard of the later map.
 ///
-/// A group that has lost two disks for good has only what the others hold, so those must all answer.
+/// A group that has lost most of its disks for good has only what the others hold, so those must all answer.
 pub fn time_for_cut<'a>(
     version: MapVersion,
     spans: impl IntoIterator<Item = (Range<GroupId>, &'a Assignment)>,
@@ -36,7 +36,9 @@ pub fn time_for_cut<'a>(
     let (mut latest, mut moving) = (Horizon::default(), Vec::new());
     for (groups, assignment) in spans {
         let silent = || assignment.replicas().filter(|&it| answer_of(it).is_none());
-        let has_ally = |one| silent().any(|other| may_vote_together(assignment, one, other));
+        let allies = |one| silent().filter(move |&other| may_vote_together(assignment, one, other));
+        // Together they may be a majority. Among five, this counts two allies even if those exclude each other.
+        let has_ally = |one| allies(one).count() >= assignment.tolerated_failures();
         if silent().any(has_ally) && !silent().all(&is_destroyed) {
             if assignment.moving.is_none() {
                 return Err(TooFew::default());

@@ -117,6 +117,7 @@ impl Subject {
             node_arguments: scenario.cluster.node_args.clone(),
             proxied: scenario.has_event(Event::CutOff),
             forwarding_proxied: false,
+            replicas: scenario.cluster.replicas.unwrap_or(options.replicas),
             zones: scenario.cluster.zones.map(u32::from),
             tls: setup.client.tls.clone(),
             ..options

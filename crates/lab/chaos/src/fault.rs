@@ -62,6 +62,10 @@ pub enum Fault {
     TwoFailedMounts,
     /// While one node is dead the others restart in turn, and every group must serve after each.
     RollingRestart,
+    /// Two nodes are dead, paused or cut off, and every group of five replicas must serve meanwhile.
+    TwoAbsences,
+    /// Two nodes come back at once with empty data directories, or with earlier copies. It takes five replicas.
+    TwoLostDisks,
     /// A node is drained, and later resumed.
     Drain,
     /// A new node joins.

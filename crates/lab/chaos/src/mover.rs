@@ -80,6 +80,10 @@ async fn carry_out(run: &Run, request: MoveRequest, random: &mut SmallRng) {
         if waiting != unreported && !run.learn_map(node).await {
             waiting = unreported;
         }
+        if error.as_ref().is_some_and(|it| it.code() == Code::Aborted) && is_cramped(run) {
+            run.removals.lock().expect_unasked_moves();
+            return run.count("moves called off, with no other node to go to", 1);
+        }
         if let Some(status) = error.filter(is_refusal) {
             run.note(format_args!("the move of {groups:?} was refused: {}", status.message()));
             if asked_before {
@@ -108,6 +112,13 @@ pub(crate) async fn is_confirmed(run: &Run, request: &MoveRequest) -> bool {
         tokio::time::sleep(PAUSE / 3).await;
     }
     unconfirmed.is_empty()
+}
+
+/// Whether the nodes that a group may lose can be all those that it could move to.
+fn is_cramped(run: &Run) -> bool {
+    let map = run.routing.map();
+    let replicas = holders(&map, 0).len();
+    map.nodes.len() <= replicas + replicas / 2
 }
 
 fn is_refusal(status: &Status) -> bool {

@@ -25,6 +25,8 @@ pub enum Subject {
         binary: PathBuf,
         /// How many nodes found it.
         nodes: u32,
+        /// How many replicas each group has.
+        replicas: usize,
         /// How many groups it has.
         groups: u64,
         /// Faults that must each take place, even if that outlasts the duration. If there are

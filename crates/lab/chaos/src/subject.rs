@@ -30,7 +30,9 @@ pub(crate) struct Arsenal {
 impl Arsenal {
     /// Fails if a fault that was asked for by name is impossible. Call it before starting threads.
     pub(crate) fn gather(subject: &Subject, directory: &Path) -> Result<Arsenal> {
-        let Subject::Local { nodes, faults, .. } = subject else { return Ok(Arsenal::default()) };
+        let Subject::Local { nodes, replicas, faults, .. } = subject else {
+            return Ok(Arsenal::default());
+        };
         let are_named = !faults.is_empty();
         let faults = if are_named { faults.clone() } else { Fault::ALL.into() };
         let mut arsenal = Arsenal { faults, are_named, ..Arsenal::default() };
@@ -40,8 +42,17 @@ impl Arsenal {
                 Err(error) => arsenal.leave_out(Fault::cuts_power, &error.to_string())?,
             }
         }
-        if *nodes < 4 {
-            arsenal.leave_out(Fault::needs_spare_node, "there must be four nodes or more")?;
+        if *nodes as usize <= *replicas {
+            let least = if *replicas == 3 { "four" } else { "six" };
+            arsenal.leave_out(
+                Fault::needs_spare_node,
+                &format!("there must be {least} nodes or more"),
+            )?;
+        }
+        if *replicas == 3 && are_named {
+            arsenal.leave_out(Fault::needs_five_replicas, "there must be five replicas")?;
+        } else if *replicas == 3 {
+            arsenal.faults.retain(|fault| !fault.needs_five_replicas());
         }
         Ok(arsenal)
     }
@@ -65,10 +76,11 @@ pub(crate) async fn reach(
     directory: &Path,
 ) -> Result<(Option<LocalCluster>, Nodes, ClusterMap)> {
     let (cluster, addresses) = match subject {
-        Subject::Local { binary, nodes, groups, .. } => {
+        Subject::Local { binary, nodes, replicas, groups, .. } => {
             let repair_after = format!("--repair-after={}s", REPAIR_AFTER.as_secs());
             let options = quillmark_launcher::Options {
                 power: arsenal.power,
+                replicas: *replicas,
                 proxied: true,
                 node_arguments: vec![
                     "--allow-fault-injection".into(),

@@ -1,4 +1,5 @@
 //! Prints the steps of a calm posting, or of a `payment` or a `sale` if that is its argument.
+//! A second argument of 5 gives each group five replicas.
 //! `scripts/count-instructions` runs it under callgrind.
 
 use quillmark_counts::{Cluster, Counts, GROUPS, Kind};
@@ -30,11 +31,10 @@ fn main() {
         Some("ruled-sale") => Kind::RuledSale,
         Some(other) => panic!("{other} is not `posting`, `payment`, `sale` or `ruled-sale`"),
     };
-    let mut cluster =
-        Cluster::new(
-            kind,
-            |work| if IS_MEASURING.load(Relaxed) { uncounted(work) } else { work() },
-        );
+    let replicas = std::env::args().nth(2).map_or(3, |it| it.parse().expect("3 or 5 replicas"));
+    let mut cluster = Cluster::with_replicas(replicas, kind, |work| {
+        if IS_MEASURING.load(Relaxed) { uncounted(work) } else { work() }
+    });
     IS_MEASURING.store(true, Relaxed);
     let counts = counted(&mut cluster);
     for (name, each) in counts.for_each_write() {

@@ -31,7 +31,7 @@ const WARM_UP_WRITES: u64 = 2 * ACCOUNTS * GROUPS;
 /// Calls its argument once, with the caller's counting of allocations or instructions switched off.
 pub type Uncounted = fn(&mut dyn FnMut());
 
-/// Totals over the three nodes.
+/// Totals over all the nodes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Counts {
     /// Writes that were answered as done.
@@ -106,9 +106,14 @@ impl Shared {
 impl Cluster {
     /// Founds the cluster, and warms it up.
     pub fn new(kind: Kind, uncounted: Uncounted) -> Cluster {
+        Cluster::with_replicas(3, kind, uncounted)
+    }
+
+    /// The same with three nodes or five, each of which holds every group.
+    pub fn with_replicas(replicas: u32, kind: Kind, uncounted: Uncounted) -> Cluster {
         let shared =
             Rc::new(Shared { agenda: Agenda::default(), counts: Cell::default(), uncounted });
-        let founders = quillmark_sim::found(3, GROUPS).into_iter();
+        let founders = quillmark_sim::found(replicas, GROUPS).into_iter();
         let nodes = founders.map(|founder| Node::new(founder, shared.clone())).collect();
         let mut cluster = Cluster { nodes, shared, load: Load::new(kind) };
         cluster.rest(WRITE_INTERVAL);

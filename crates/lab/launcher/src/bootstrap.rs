@@ -33,6 +33,7 @@ impl LocalCluster {
         }
         let init = Init {
             groups: self.file().groups,
+            replicas: self.file().replicas as u32,
             witnesses: self.file().witnesses(),
             nodes: self.file().nodes.iter().map(|node| (node.id, node.client.clone())).collect(),
             tls: self.options.tls.clone(),

@@ -39,7 +39,11 @@ impl LocalCluster {
         fs::create_dir_all(&options.directory)
             .map_err(failed_to(format!("create {}", options.directory.display())))?;
         let mut cluster = LocalCluster {
-            file: ClusterFile { groups: options.groups, nodes: Vec::new() },
+            file: ClusterFile {
+                groups: options.groups,
+                replicas: options.replicas,
+                nodes: Vec::new(),
+            },
             options,
             paused: BTreeSet::new(),
             running: BTreeMap::new(),

@@ -17,6 +17,8 @@ pub struct Options {
     pub witnesses: u32,
     /// How many groups the cluster has.
     pub groups: u64,
+    /// How many replicas each has.
+    pub replicas: usize,
     /// How many zones the nodes are dealt out to, in order of id.
     pub zones: Option<u32>,
     /// Node 1's client port; the others follow it. `None` picks free ports.
@@ -57,6 +59,7 @@ impl Options {
             nodes,
             witnesses: 0,
             groups,
+            replicas: quillmark_config::DEFAULT_REPLICAS,
             zones: None,
             base_port: None,
             node_arguments: Vec::new(),

@@ -1,6 +1,6 @@
 //! Disks that lose what they had synced: wipes, deaths and rollbacks.
 //!
-//! The guarantees hold while at most one disk of a group is at fault. That is the only limit here,
+//! The guarantees hold while at most one disk of a group is at fault, or two of five. That is the only limit here,
 //! and it is judged from what the disks really hold.
 
 use crate::{
@@ -36,7 +36,9 @@ impl Simulation {
     pub(crate) fn blame(&mut self, disk: model::Disk) -> bool {
         self.review_accidents();
         let groups: BTreeSet<_> = self.oracle.maps.groups_ever_on(disk).collect();
-        let is_bearable = |group| self.accidents.get(group).is_none_or(|other| *other == disk);
+        let is_bearable = |&group: &GroupId| {
+            self.accidents.of(group).filter(|&it| it != disk).count() < self.bearable_faults(group)
+        };
         // Unless another node has the map, losing this disk would undo the bootstrap itself.
         let mut others = self.nodes().zip(&self.machines).filter(|(node, _)| *node != disk.node);
         let is_spare = others.any(|(_, machine)| machine.disk.has_map());
@@ -47,8 +49,23 @@ impl Simulation {
         }
         self.oracle.restarts.note_fault(disk);
         self.rescue.blamed.extend(groups.iter().map(|&group| (group, disk)));
-        self.accidents.extend(groups.into_iter().map(|group| (group, disk)));
+        for group in groups {
+            let is_second = self.accidents.add(group, disk);
+            self.counts.add("disks: at fault beside another of their group", u64::from(is_second));
+        }
         true
+    }
+
+    /// The metadata group has only three voters while a small cluster lacks a node.
+    fn bearable_faults(&self, group: GroupId) -> usize {
+        let Some(map) = self.oracle.maps.latest().filter(|it| it.replicas() == 5) else { return 1 };
+        let has_five = map.assignment(group).is_some_and(|it| it.wanted.len() == 5)
+            && self
+                .oracle
+                .memberships(group)
+                .iter()
+                .all(|it| it.voters.len() == 5 && [0, 5].contains(&it.outgoing.len()));
+        if has_five && self.twin.is_none() { 2 } else { 1 }
     }
 
     /// Blames the disk of `node`, if it may be, and then cuts the power.
@@ -143,7 +160,7 @@ impl Simulation {
     /// Called as `node` is vouched for. If it has forgotten something, the peer that remembers may
     /// go missing just then.
     pub(crate) fn ambush_voucher(&mut self, node: NodeId) {
-        if self.accidents.values().any(|&disk| Some(disk) == self.mounted(node)) {
+        if self.accidents.disks().any(|&disk| Some(disk) == self.mounted(node)) {
             let fault = self.rng.pick(&[Fault::Crash, Fault::Isolate, Fault::LongAbsence]);
             let peer = self.any_node();
             self.event_queue.after(0, Event::Fault(fault, peer));
@@ -156,7 +173,7 @@ impl Simulation {
             return;
         }
         let mut accidents = std::mem::take(&mut self.accidents);
-        accidents.retain(|&group, _| {
+        accidents.retain(|group| {
             !self.members(group).into_iter().all(|member| self.has_recovered(group, member))
         });
         self.accidents = accidents;

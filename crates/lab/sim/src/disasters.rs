@@ -72,13 +72,14 @@ impl Simulation {
         self.absences.clone().iter().for_each(|absence| self.end_absence(absence));
     }
 
-    /// Two or three nodes, but not all that have the map.
+    /// As many nodes as a group's majority, or one more, but not all that have the map.
     fn choose_victims(&mut self) -> Option<Vec<NodeId>> {
         let is_member = |node: &NodeId| {
             self.running(*node).is_some_and(|process| process.view.is_some() && !process.leaving)
         };
         let mut members: Vec<_> = self.nodes().filter(is_member).collect();
-        let count = self.rng.pick(&[2, 2, 3]).min(members.len().checked_sub(1)?);
+        let count = self.scenario.replicas / 2 + self.rng.pick(&[1, 1, 2]);
+        let count = count.min(members.len().checked_sub(1)?);
         let mut draw = || members.swap_remove(self.rng.within(0..members.len() as u64) as usize);
         Some((0..count).map(|_| draw()).collect())
     }
@@ -90,7 +91,7 @@ impl Simulation {
             self.counts.note("disasters: disks lost");
             self.crash(node);
             self.oracle.restarts.note_fault(disk);
-            self.accidents.extend(self.scenario.all_groups().map(|group| (group, disk)));
+            self.accidents.replace(self.scenario.all_groups().map(|group| (group, disk)));
             let machine = self.machine(node);
             machine.is_dead = true;
             let grave = mem::take(&mut machine.disk);

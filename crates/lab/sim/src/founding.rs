@@ -15,11 +15,12 @@ pub struct Founder {
     pub unix_micros: u64,
 }
 
-/// Nodes that have met each other, and that have written to none of their groups.
+/// Three nodes or five, each with a replica of every group. They have met, and have written nothing.
 pub fn found(nodes: NodeId, groups: u64) -> Vec<Founder> {
     let mut simulation = Simulation::new(0, false);
     let scenario = &mut simulation.scenario;
     (scenario.initial_nodes, scenario.groups, scenario.zones) = (nodes, groups, None);
+    scenario.replicas = nodes as usize;
     (scenario.scheduling, scenario.sync, scenario.ambushes) = (100, 500, 0);
     (0..nodes).for_each(|_| simulation.add_machine());
     simulation.init();

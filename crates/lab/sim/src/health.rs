@@ -5,8 +5,8 @@ use crate::{
     simulation::Simulation,
 };
 use quillmark_health::Survey;
-use quillmark_model::{GroupId, NodeId};
-use quillmark_placement::REPLICAS;
+use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
+use quillmark_placement::MIN_VOTERS;
 use quillmark_replica::Replica;
 
 const INTERVAL: Micros = SECOND / 4;
@@ -45,7 +45,7 @@ impl Simulation {
     }
 
     /// A group that is said to serve must have a majority of running copies, and one that is said to
-    /// be fully replicated must have three that hold what was committed a while ago.
+    /// be fully replicated must have all that hold what was committed a while ago.
     pub(crate) fn check_health(&mut self) {
         let now = self.event_queue.now();
         self.surveys.push_back((now, self.oracle.commit_indexes().collect()));
@@ -65,6 +65,7 @@ impl Simulation {
             self.nodes().filter(|node| lot.rotate_left(2 * node).is_multiple_of(4)).collect();
         let before_stop = self.survey_before_stopping(&stopping);
         for (group, index) in committed {
+            let voters = if group == METADATA_GROUP { MIN_VOTERS } else { self.scenario.replicas };
             let floor_on = |node| {
                 let replica = match self.twin.as_ref().filter(|_| paused == Some(node)) {
                     Some(twin) => {
@@ -79,17 +80,17 @@ impl Simulation {
             let staying = self.nodes().filter(|node| !stopping.contains(node)).filter_map(floor_on);
             let left = staying.filter(|floor| floor.last.index >= index).count();
             assert!(
-                !before_stop.is_replicated(group) || left > REPLICAS / 2,
+                !before_stop.is_replicated(group) || left > voters / 2,
                 "group {group} is said to do without {stopping:?}, with entry {index} on {left} others"
             );
             let (copies, holders) =
                 (floors().count(), floors().filter(|floor| floor.last.index >= index).count());
             assert!(
-                !survey.serves(group) || (copies > REPLICAS / 2 && holders > 0),
+                !survey.serves(group) || (copies > voters / 2 && holders > 0),
                 "group {group} is said to serve, with {copies} copies, and entry {index} on {holders}"
             );
             assert!(
-                !survey.is_replicated(group) || holders >= REPLICAS,
+                !survey.is_replicated(group) || holders >= voters,
                 "group {group} is said to have caught up, with entry {index} on {holders} nodes"
             );
             self.counts.note(match (survey.serves(group), survey.is_replicated(group)) {

@@ -7,7 +7,7 @@ use crate::{
 };
 use quillmark_control::Symptom;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
-use quillmark_placement::{Change, NodeState, REPLICAS};
+use quillmark_placement::{Change, MIN_VOTERS, NodeState};
 use std::collections::BTreeMap;
 
 /// Long enough for the last stragglers of a storm, and for the requests that they made time out.
@@ -177,7 +177,7 @@ impl Simulation {
         let is_accounted_for = |id: ReplicaId| self.view_of(id).is_some() || away == [id.node()];
         away.len() == 1
             && present.iter().all(is_sound)
-            && present.iter().filter(stays).count() >= REPLICAS
+            && present.iter().filter(stays).count() >= MIN_VOTERS
             && self.scenario.all_groups().flat_map(|it| self.members(it)).all(is_accounted_for)
             && self.groups_owed_service().contains(&METADATA_GROUP)
     }

@@ -152,7 +152,7 @@ impl Simulation {
 
     /// An operator who knows that a disk is gone may say so at any time.
     fn declare_some_disk_destroyed(&mut self) {
-        let lost: Vec<_> = self.accidents.values().filter(|&&it| self.is_lost(it)).collect();
+        let lost: Vec<_> = self.accidents.disks().filter(|&&it| self.is_lost(it)).collect();
         if let Some(&disk) = self.rng.pick_from(lost.into_iter()) {
             self.counts.note("commands: destroyed");
             self.declare_destroyed(disk);

@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
 };
 use quillmark_model::{Disk, NodeId};
-use quillmark_placement::{Change, Command, NodeState, REPLICAS};
+use quillmark_placement::{Change, Command, NodeState};
 
 /// How long a wait must have lasted, and how long each remedy is given.
 const REACTION_TIME: Micros = 6 * SECOND;
@@ -86,7 +86,7 @@ impl Simulation {
         }
     }
 
-    /// Three replicas need three machines. The new one comes with an empty disk.
+    /// Each replica of a group needs a machine. The new one comes with an empty disk.
     fn replace_needed_machines(&mut self) {
         let is_dead = |node: &NodeId| self.machines[*node as usize - 1].is_dead;
         let Some(map) = self.oracle.maps.latest() else { return };
@@ -95,7 +95,7 @@ impl Simulation {
                 && !is_dead(node)
                 && !record.location.witness
         });
-        if let Some(dead) = self.nodes().find(is_dead).filter(|_| living.count() < REPLICAS) {
+        if let Some(dead) = self.nodes().find(is_dead).filter(|_| living.count() < map.replicas()) {
             self.counts.note("rescues: a dead machine replaced");
             self.machine(dead).is_dead = false;
             self.start(dead);

@@ -168,7 +168,7 @@ impl Simulation {
         let mut content_at = self.event_queue.now();
         while !self.accidents.is_empty() {
             let now = self.event_queue.now();
-            assert!(now < deadline, "groups {:?} are not repaired", self.accidents.keys());
+            assert!(now < deadline, "groups {:?} are not repaired", self.accidents);
             let waiting =
                 self.nodes().filter_map(|it| Some(self.running(it)?.coordinator.waiting()));
             if !waiting.flatten().any(|reason| reason.contains("cluster recover")) {

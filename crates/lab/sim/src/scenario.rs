@@ -27,6 +27,7 @@ pub(crate) struct Scenario {
     /// The node that holds no data, if any. It may be one that has yet to join.
     pub(crate) witness: Option<NodeId>,
     pub(crate) groups: u64,
+    pub(crate) replicas: usize,
     pub(crate) zones: Option<NodeId>,
     pub(crate) limits: Limits,
     /// What each node keeps for members that lag. Beyond it they need snapshots.
@@ -109,6 +110,8 @@ pub const SEEDS_WITH_AGING: Range<u64> = 260_000_000..270_000_000;
 pub const SEEDS_WITH_RULES: Range<u64> = 270_000_000..280_000_000;
 /// In these, the clocks of a zone, a half or a neighbourhood are wrong for minutes, while clients make payments.
 pub const SEEDS_WITH_WRONG_CLOCKS: Range<u64> = 170_000_000..180_000_000;
+/// In these, groups have five replicas, and two of their disks may be at fault together.
+pub const SEEDS_WITH_FIVE_REPLICAS: Range<u64> = 100_000_000..110_000_000;
 /// In these, one node is a witness, mostly beside three others.
 pub const SEEDS_WITH_A_WITNESS: Range<u64> = 110_000_000..120_000_000;
 /// In these, nodes stay away after power cuts, and an operator trusts the other disks.
@@ -135,6 +138,15 @@ impl Scenario {
         });
         self.most_nodes = rng.pick(&[self.initial_nodes.max(4), 6]);
         self.faults.push(Fault::LongAbsence);
+        self.add_any_kind(rng);
+    }
+
+    pub(crate) fn add_five_replicas(&mut self, rng: &mut Rng) {
+        (self.replicas, self.initial_nodes) = (5, rng.pick(&[5, 5, 6, 6, 7, 7, 7, 10]));
+        self.most_nodes = self.initial_nodes.max(7);
+        self.zones = rng.pick(&[None, None, Some(3), Some(5)]);
+        self.max_absences = rng.pick(&[2, 2, 3]);
+        self.faults.extend([Fault::LongAbsence, rng.pick(&Fault::GRAVE)]);
         self.add_any_kind(rng);
     }
 
@@ -354,6 +366,7 @@ impl Scenario {
             initial_nodes: rng.pick(&[3, 3, 4, 4, 4, 5, 5, 6, 7]),
             most_nodes: 7,
             witness: None,
+            replicas: 3,
             groups: rng.within(1..7),
             zones: rng.pick(&[None, None, None, Some(2), Some(3)]),
             limits: draw_limits(rng),
@@ -421,7 +434,7 @@ impl Scenario {
             witness: self.witness == Some(id),
         };
         let nodes = (1..=node.max(self.initial_nodes)).map(entry).collect();
-        ClusterFile { groups: self.groups, nodes }
+        ClusterFile { groups: self.groups, replicas: self.replicas, nodes }
     }
 }
 

@@ -9,11 +9,11 @@ use crate::{
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_A_WITNESS,
         SEEDS_WITH_AGING, SEEDS_WITH_CONSUMERS, SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE,
-        SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS, SEEDS_WITH_ONE_WRONG_CLOCK,
-        SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS, SEEDS_WITH_RULES,
-        SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS, SEEDS_WITH_SURRENDERS,
-        SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE, SEEDS_WITH_WRONG_CLOCKS,
-        Scenario,
+        SEEDS_WITH_FIVE_REPLICAS, SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS,
+        SEEDS_WITH_ONE_WRONG_CLOCK, SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS,
+        SEEDS_WITH_RULES, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS,
+        SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE,
+        SEEDS_WITH_WRONG_CLOCKS, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -74,6 +74,9 @@ impl Simulation {
         }
         if SEEDS_WITH_LARGE_CLUSTERS.contains(&seed) {
             scenario.enlarge(&mut rng);
+        }
+        if SEEDS_WITH_FIVE_REPLICAS.contains(&seed) {
+            scenario.add_five_replicas(&mut rng);
         }
         if SEEDS_WITH_A_WITNESS.contains(&seed) {
             scenario.add_witness(&mut rng);
@@ -156,7 +159,7 @@ impl Simulation {
             oracle,
             surveys: Surveys::new(),
             counts: Counts::default(),
-            accidents: Accidents::new(),
+            accidents: Accidents::default(),
             absences: Vec::new(),
             twin: None,
             rescue: Rescue::default(),

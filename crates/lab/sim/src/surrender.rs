@@ -49,7 +49,7 @@ impl Simulation {
             id != own.replica && self.oracle.has_stored(group, id, VoteFloor { term: 0, last })
         };
         assert!(
-            self.accidents.contains_key(&group)
+            self.accidents.of(group).next().is_some()
                 || self.members(group).into_iter().filter(holds).count() >= 2,
             "group {group} has entries on one disk, once its copy is surrendered"
         );

@@ -37,7 +37,7 @@ impl Simulation {
         let has_latest_map = version == self.oracle.maps.latest().map(|map| map.version());
         if has_latest_map
             && self.speaks_everywhere(node)
-            && !self.accidents.values().any(|&it| it == disk)
+            && !self.accidents.disks().any(|&it| it == disk)
         {
             self.rescue.gone_back.retain(|&it| it != disk);
         }

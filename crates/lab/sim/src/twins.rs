@@ -26,7 +26,7 @@ impl Simulation {
     /// Pauses `node`, and starts a second process on `copy`.
     pub(crate) fn start_twin(&mut self, node: NodeId, copy: Disk) -> bool {
         let Some(identity) = self.mounted(node) else { return false };
-        let is_alone = self.twin.is_none() && self.accidents.values().all(|&it| it == identity);
+        let is_alone = self.twin.is_none() && self.accidents.disks().all(|&it| it == identity);
         if !is_alone || self.is_absent(node) || !self.blame(identity) {
             return false;
         }
@@ -74,7 +74,7 @@ impl Simulation {
         let Some(Twin { identity, .. }) = self.twin.take() else { return };
         trace!(self, "a twin of node {} is deleted", identity.node);
         self.oracle.twin_deleted();
-        self.accidents.extend(self.oracle.maps.groups_ever_on(identity).map(|it| (it, identity)));
+        self.accidents.replace(self.oracle.maps.groups_ever_on(identity).map(|it| (it, identity)));
         if self.is_superseded(identity.node) {
             self.crash(identity.node);
         }

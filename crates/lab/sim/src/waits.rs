@@ -8,7 +8,7 @@
 //! 3. It is fenced, and the metadata group has no majority with which to let it in, or is out of the
 //!    reach of the members that need it.
 //! 4. It has no copy, as its disk went back to before its snapshot.
-//! 5. It restarted, and has not yet spoken, while its group lists two destroyed disks, and so may have
+//! 5. It restarted, and has not yet spoken, while its group lists a majority of destroyed disks, and so may have
 //!    been revived. It then waits for newcomers too, and for a majority of the metadata group.
 //!
 //! Nor need it serve while its last entries are in a bad copy alone, among the members that count.
@@ -180,7 +180,8 @@ impl Simulation {
         let has_spoken = self.replica(own.node(), group).is_some_and(|it| it.is_vouched());
         let listed = view.assignment(group).into_iter().flat_map(|it| it.replicas());
         let may_be_revived = group != METADATA_GROUP
-            && listed.filter(|&id| self.has_word_of_destruction(own, id)).count() >= 2;
+            && listed.filter(|&id| self.has_word_of_destruction(own, id)).count()
+                > self.scenario.replicas / 2;
         let lacks_metadata = || {
             let memberships = self.oracle.memberships(METADATA_GROUP);
             !self.has_majority(METADATA_GROUP, &clique.to_vec(), &memberships)

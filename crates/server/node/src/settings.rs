@@ -62,7 +62,10 @@ impl Settings {
     pub(crate) fn replicas(&self) -> u64 {
         match self.cluster.node(self.id).is_some_and(|it| it.witness) {
             true => 1,
-            false => self.cluster.groups * 3 / self.cluster.data_nodes().count() as u64,
+            false => {
+                self.cluster.groups * self.cluster.replicas as u64
+                    / self.cluster.data_nodes().count() as u64
+            }
         }
     }
 

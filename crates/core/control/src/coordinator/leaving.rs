@@ -4,7 +4,7 @@ use super::ControlPlane;
 use crate::{View, message::Body};
 use quillmark_liveness::{Health, Monitor};
 use quillmark_model::{Disk, NodeId};
-use quillmark_placement::{DiskState, Map, NodeRecord, NodeState, REPLICAS};
+use quillmark_placement::{DiskState, MIN_VOTERS, Map, NodeRecord, NodeState};
 use std::{collections::BTreeSet, time::Duration};
 
 const URGE_INTERVAL: Duration = Duration::from_millis(500);
@@ -93,6 +93,6 @@ fn can_fence(view: &View, monitor: &Monitor) -> bool {
     };
     let staying = view.map().nodes().iter().filter(|(node, it)| may_stay(it) && is_up(node));
     let metadata = &view.map().metadata().wanted;
-    staying.count() >= REPLICAS
+    staying.count() >= MIN_VOTERS
         && metadata.iter().map(|id| id.node()).filter(is_up).count() * 2 > metadata.len()
 }

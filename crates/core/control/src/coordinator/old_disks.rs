@@ -2,7 +2,7 @@
 
 use super::ControlPlane;
 use quillmark_model::{Assignment, ReplicaId, Replicas};
-use quillmark_placement::{Map, REPLICAS};
+use quillmark_placement::{MIN_VOTERS, Map};
 
 impl ControlPlane {
     /// Whether every group that still lists an earlier disk of this node has a majority of running
@@ -34,7 +34,7 @@ impl ControlPlane {
 fn has_majority(assignment: &Assignment, is_running: impl Fn(ReplicaId) -> bool) -> bool {
     let mut voters: Replicas = assignment.replicas().collect();
     voters.sort_unstable_by_key(|id| id.version());
-    voters.truncate(assignment.wanted.len().max(REPLICAS));
+    voters.truncate(assignment.wanted.len().max(MIN_VOTERS));
     voters.iter().filter(|&&id| is_running(id)).count() > voters.len() / 2
 }
 

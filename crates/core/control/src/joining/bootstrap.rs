@@ -84,7 +84,11 @@ impl Unbootstrapped {
         Unbootstrapped {
             own: InitialNode { node: settings.node, location, disk, boot: settings.boot },
             versions: settings.versions,
-            terms: Terms { groups: settings.file.groups, roster: xxhash_rust::xxh3::xxh3_64(&ids) },
+            terms: Terms {
+                groups: settings.file.groups,
+                replicas: settings.file.replicas,
+                roster: xxhash_rust::xxh3::xxh3_64(&ids),
+            },
             roster,
             pending_id: PendingId { boot: settings.boot, number: 0 },
             surveyed_by: None,
@@ -194,7 +198,8 @@ impl Unbootstrapped {
         let survey = self.survey.as_mut()?;
         let Some(&last) = survey.missing.last() else {
             let initial_nodes: Vec<_> = survey.present.values().cloned().collect();
-            let map = Map::initial(survey.cluster, self.terms.groups, &initial_nodes);
+            let Terms { groups, replicas, .. } = self.terms;
+            let map = Map::initial_with_replicas(survey.cluster, groups, &initial_nodes, replicas);
             return Some(map.map(|map| map.founded_at(survey.version)));
         };
         if now >= survey.next_round {

@@ -34,6 +34,10 @@ pub(crate) fn check(settings: &Settings, disk: Disk, map: &Map) -> Result<(), St
     if map.groups() != settings.file.groups {
         return Err(StopReason::GroupCount { file: settings.file.groups, cluster: map.groups() });
     }
+    if map.replicas() != settings.file.replicas {
+        let (file, cluster) = (settings.file.replicas, map.replicas());
+        return Err(StopReason::ReplicaCount { file, cluster });
+    }
     if !settings.versions.contains(map.cluster_version()) {
         return Err(StopReason::Version {
             cluster: map.cluster_version(),

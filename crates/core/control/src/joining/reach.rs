@@ -5,7 +5,7 @@
 
 use crate::{joining::bootstrap::name_nodes, message::Body, outbox::Actions};
 use quillmark_model::{Moment, NodeId};
-use quillmark_placement::{Map, REPLICAS};
+use quillmark_placement::Map;
 use std::{collections::BTreeSet, time::Duration};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -41,8 +41,8 @@ impl Reach {
         }
         let running = map.nodes().iter().filter(|(_, it)| it.stays() && !it.is_missing());
         self.unreached = running.clone().map(|(&other, _)| other).collect();
-        // With fewer, groups have nowhere else to keep their third copy.
-        let is_spare = running.filter(|(_, it)| it.stays_for_data()).count() >= REPLICAS;
+        // With fewer, groups have nowhere else to keep their last copy.
+        let is_spare = running.filter(|(_, it)| it.stays_for_data()).count() >= map.replicas();
         self.unreached.retain(|other| is_spare && !self.reached.contains(other));
         if now >= self.next_ping {
             self.next_ping = now + PING_INTERVAL;

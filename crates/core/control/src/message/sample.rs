@@ -120,7 +120,7 @@ fn every_body() -> Vec<Body> {
     let others = [
         Body::Heartbeat(monitor.heartbeats().remove(0).1, Sum::default(), clock_report()),
         Body::Announce,
-        Body::Survey(BOOT, Terms { groups: 1, roster: 2 }),
+        Body::Survey(BOOT, Terms { groups: 1, replicas: 3, roster: 2 }),
         Body::Blank(Blank {
             asked_by: BOOT,
             location: location(1),

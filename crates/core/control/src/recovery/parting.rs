@@ -5,10 +5,7 @@
 //! later boot may have made more, and then been put back to that copy. So the note counts in a group only
 //! if a *witness*, a member whose answer every boot needs, has met no boot of this node in between.
 
-use super::{
-    Answer, Verdict,
-    rule::{Subject, settled_until},
-};
+use super::{Answer, Verdict, rule::oldest_until};
 use crate::{
     StartError,
     codec::{self, Recovered},
@@ -16,6 +13,7 @@ use crate::{
     outbox::{Actions, Storing},
 };
 use quillmark_model::{BootId, Disk, MapVersion, ReplicaId};
+use quillmark_placement::MIN_VOTERS;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -27,7 +25,7 @@ pub(super) struct Parting {
     /// What each absent disk had told this one, since a log may not have reached those floors yet.
     pub(super) answers: Vec<Arc<Answer>>,
     version: MapVersion,
-    /// The replicas of that map that were not among the three oldest of some group here.
+    /// The replicas of that map that were not among the oldest three, or five, of some group here.
     newcomers: BTreeSet<ReplicaId>,
 }
 
@@ -46,8 +44,10 @@ impl Parting {
         let answer = |&disk: &Disk| {
             evidence.answer_of(disk).cloned().unwrap_or_else(|| Arc::new(Answer::empty(disk, 0)))
         };
-        let newcomers = shares(map, evidence.disk.node).flat_map(|(_, assignment)| {
-            let until = settled_until(Subject { assignment, group: None });
+        let newcomers = shares(map, evidence.disk.node).flat_map(|(groups, assignment)| {
+            // The metadata group may shrink, and then only its three oldest are sure to be asked.
+            let voters = if groups.is_some() { map.replicas() } else { MIN_VOTERS };
+            let until = oldest_until(assignment, voters);
             assignment.replicas().filter(move |id| id.version() > until)
         });
         let parting = Parting {
@@ -68,7 +68,7 @@ impl Parting {
         self.answers.iter().find(|answer| answer.disk == disk)
     }
 
-    /// Whether `replica` has been among the three oldest of its group ever since, while it is listed.
+    /// Whether `replica` has been among those oldest of its group ever since, while it is listed.
     /// Each of those needs the answers of the others.
     pub(super) fn was_settled(&self, replica: ReplicaId) -> bool {
         replica.version() <= self.version && !self.newcomers.contains(&replica)

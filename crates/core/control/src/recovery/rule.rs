@@ -7,7 +7,7 @@ use super::{Answer, mark::FenceMark, parting::Parting};
 use quillmark_model::{
     Assignment, Disk, GroupId, METADATA_GROUP, MapVersion, Membership, ReplicaId, Replicas,
 };
-use quillmark_placement::{DiskState, Map, REPLICAS};
+use quillmark_placement::{DiskState, MIN_VOTERS, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -162,8 +162,9 @@ impl Evidence {
             .then_some(Wait { awaited })
     }
 
-    /// Whether no copy of this disk could speak in a data group without an answer from one of the
-    /// `chosen` disks. Every copy needs the settled voters, though a newcomer may lack one of them.
+    /// Whether no copy of this disk could speak in a data group without an answer from one of the `chosen`
+    /// disks that has not gone back in time. Every copy needs the settled voters, though a newcomer may lack one
+    /// of them. Among five, one more disk than this may be at fault.
     pub(super) fn must_ask_one_of(
         &self,
         map: &Map,
@@ -175,7 +176,8 @@ impl Evidence {
         let settled: Vec<_> = settled.filter_map(|id| map.disk_of(id)).collect();
         let is_asked = |disk: Disk| disk != self.disk && !self.is_destroyed(map, disk);
         let asked = settled.iter().filter(|&&disk| is_asked(disk) && chosen(disk));
-        asked.count() > usize::from(!settled.contains(&self.disk))
+        asked.count()
+            >= assignment.tolerated_failures() + usize::from(!settled.contains(&self.disk))
     }
 
     /// Whether the group may have lost its majority, and gone on from this very replica. The members
@@ -197,7 +199,11 @@ impl Evidence {
                     || !known.has_quorum(|id| !is_destroyed(id))
                         && !assignment.replicas().any(is_witness)
             }
-            _ => assignment.replicas().filter(|&id| is_destroyed(id)).count() >= 2,
+            _ => {
+                let is_metadata = group == Some(METADATA_GROUP);
+                let tolerated = if is_metadata { 1 } else { assignment.tolerated_failures() };
+                assignment.replicas().filter(|&id| is_destroyed(id)).count() > tolerated
+            }
         }
     }
 
@@ -242,9 +248,20 @@ impl Evidence {
 
 /// A version no older than any voter that the group had when it last completed a move. Those are
 /// all still listed, and are older than whatever was added since.
-pub(super) fn settled_until(Subject { assignment, group }: Subject) -> MapVersion {
+fn settled_until(Subject { assignment, group }: Subject) -> MapVersion {
+    let voters = match group {
+        Some(METADATA_GROUP) if assignment.replicas().count() >= METADATA_REPLICAS => {
+            METADATA_REPLICAS
+        }
+        Some(METADATA_GROUP) => MIN_VOTERS,
+        _ => assignment.wanted.len(),
+    };
+    oldest_until(assignment, voters)
+}
+
+/// The version of the youngest among the `count` oldest replicas.
+pub(super) fn oldest_until(assignment: &Assignment, count: usize) -> MapVersion {
     let mut listed: Replicas = assignment.replicas().collect();
     listed.sort_unstable();
-    let is_large = group == Some(METADATA_GROUP) && listed.len() >= METADATA_REPLICAS;
-    listed[if is_large { METADATA_REPLICAS } else { REPLICAS } - 1].version()
+    listed[count - 1].version()
 }

@@ -65,7 +65,7 @@ pub(crate) fn file(nodes: NodeId, groups: u64) -> Arc<ClusterFile> {
         zone: None,
         witness: false,
     };
-    Arc::new(ClusterFile { groups, nodes: (1..=nodes).map(entry).collect() })
+    Arc::new(ClusterFile { groups, replicas: 3, nodes: (1..=nodes).map(entry).collect() })
 }
 
 impl Cluster {
@@ -455,7 +455,8 @@ fn membership_of(assignment: &Assignment) -> Membership {
     if !assignment.leaving.is_empty() {
         let mut listed: Replicas = assignment.replicas().collect();
         listed.sort_unstable_by_key(|id| id.version());
-        membership.outgoing = listed.iter().copied().take(quillmark_placement::REPLICAS).collect();
+        membership.outgoing =
+            listed.iter().copied().take(quillmark_placement::MIN_VOTERS).collect();
         membership.learners = listed.into_iter().filter(|&id| !membership.votes(id)).collect();
     }
     membership

@@ -4,13 +4,7 @@
 //! taker with more than the giver. The sum of squares therefore falls each time, so this ends.
 
 use super::{pool::Pool, step::Step};
-use crate::{
-    REPLICAS, Span,
-    layout::Trio,
-    leader_zones::Favoured,
-    tally::Tally,
-    topology::{others, trio},
-};
+use crate::{Span, copyset::Copyset, leader_zones::Favoured, tally::Tally};
 use quillmark_model::NodeId;
 use std::{
     cmp::Reverse,
@@ -38,11 +32,11 @@ impl Measure {
     }
 }
 
-/// Handing over some of the replicas, or the leaderships, of one trio's groups.
+/// Handing over some of the replicas, or the leaderships, of one copyset's groups.
 #[derive(Clone, Copy)]
 struct Transfer {
     measure: Measure,
-    trio: Trio,
+    copyset: Copyset,
     from: NodeId,
     to: NodeId,
 }
@@ -51,7 +45,7 @@ impl Transfer {
     fn suits(&self, span: &Span) -> bool {
         match self.measure {
             Measure::Replicas => !span.pins.contains(&self.from) && !span.pins.contains(&self.to),
-            Measure::Leaders => trio(&span.assignment)[0] == self.from,
+            Measure::Leaders => Copyset::of(&span.assignment)[0] == self.from,
         }
     }
 }
@@ -153,14 +147,15 @@ impl Step<'_> {
         let everyone: Vec<NodeId> = self.topology.nodes.keys().copied().collect();
         let mut best = None;
         let must_hold = !takes || measure == Measure::Leaders;
-        for trio in pool.trios().filter(|trio| trio.contains(&node) == must_hold) {
-            let partners = if takes || measure == Measure::Leaders { &trio[..] } else { &everyone };
+        for copyset in pool.copysets().filter(|copyset| copyset.contains(&node) == must_hold) {
+            let partners =
+                if takes || measure == Measure::Leaders { &copyset[..] } else { &everyone };
             for &partner in partners {
                 let (from, to) = if takes { (partner, node) } else { (node, partner) };
-                let transfer = Transfer { measure, trio, from, to };
+                let transfer = Transfer { measure, copyset, from, to };
                 let merit = self.merit(transfer, goal);
                 if merit > best.map(|(merit, _)| merit)
-                    && pool.has(trio, |span| transfer.suits(span))
+                    && pool.has(copyset, |span| transfer.suits(span))
                 {
                     best = merit.map(|merit| (merit, transfer));
                 }
@@ -171,7 +166,7 @@ impl Step<'_> {
 
     /// Greater is better, and `None` rules the transfer out.
     fn merit(&self, transfer: Transfer, goal: &Goal) -> Option<(Reverse<usize>, bool, i64)> {
-        let Transfer { measure, trio, from, to } = transfer;
+        let Transfer { measure, copyset, from, to } = transfer;
         let (giver, taker) = (&self.topology.nodes[&from], &self.topology.nodes[&to]);
         // Closing a narrow gap is not worth the spans that it would split.
         let least = (self.topology.piece() / 4).max(2);
@@ -184,10 +179,10 @@ impl Step<'_> {
             let is_allowed = goal.among.contains(&from) && goal.among.contains(&to);
             return is_allowed.then_some((Reverse(0), harmless, self.gap(transfer) as i64));
         }
-        let fit = self.topology.fit(to, others(trio, from));
-        let allowed = !trio.contains(&to)
-            && self.topology.draft.provisional_beside(to, others(trio, from)).is_none()
-            && fit.spread >= self.topology.zones.spread(trio)
+        let fit = self.topology.fit(to, copyset.without(from));
+        let allowed = !copyset.contains(&to)
+            && self.topology.draft.provisional_beside(to, copyset.without(from)).is_none()
+            && fit.spread >= self.topology.zones.spread(copyset)
             && fit.excess <= self.topology.peer_limit() / 2;
         allowed.then_some((
             Reverse(fit.excess),
@@ -200,11 +195,13 @@ impl Step<'_> {
         let Transfer { measure, from, to, .. } = transfer;
         // A new replica inherits the old one's rank, so choosing well here spares leader transfers later.
         let taker = &self.topology.nodes[&to];
-        let needs_leaders = taker.leaders * REPLICAS as u64 <= taker.replicas;
+        let needs_leaders = taker.leaders * transfer.copyset.len() as u64 <= taker.replicas;
         let rank = |span: &Span| {
-            transfer.suits(span).then(|| (trio(&span.assignment)[0] == from) == needs_leaders)
+            transfer
+                .suits(span)
+                .then(|| (Copyset::of(&span.assignment)[0] == from) == needs_leaders)
         };
-        for span in pool.take(transfer.trio, count, rank) {
+        for span in pool.take(transfer.copyset, count, rank) {
             let edit = match measure {
                 Measure::Replicas => self.topology.transfer(span, from, to),
                 Measure::Leaders => {

@@ -1,11 +1,7 @@
 //! Moving replicas that cannot stay where they are.
 
 use super::{pool::take_groups, step::Step, takers::Takers};
-use crate::{
-    NodeState, Span,
-    quorum::has_majority,
-    topology::{others, trio},
-};
+use crate::{NodeState, Span, copyset::Copyset, quorum::has_majority};
 use quillmark_model::{GroupId, NodeId};
 use std::{
     cmp::Reverse,
@@ -42,8 +38,8 @@ impl<'a> Step<'a> {
     /// Moves what has to leave for `reason`, as far as other disks have room for it.
     pub(super) fn evict(&mut self, reason: Reason) {
         let takers = Takers::of(&self.topology);
-        let zones = self.topology.draft.map.best_spread(&self.topology.zones);
-        let evictions = self.evictions(|span| self.evicted(span, reason, zones));
+        let best = self.topology.draft.map.best_spread(&self.topology.zones);
+        let evictions = self.evictions(|span| self.evicted(span, reason, best));
         self.carry_off(evictions, |step, eviction| step.destination(eviction, &takers, reason));
     }
 
@@ -58,9 +54,11 @@ impl<'a> Step<'a> {
         // A span may be in the evictions of several nodes, and can leave only one at a time.
         let mut givers = BTreeMap::new();
         while let Some(mut eviction) = queue.pop_front().filter(|_| self.choices_left > 0) {
-            let Some(trio) = eviction.spans.last().map(|it| trio(&it.assignment)) else { continue };
+            let Some(copyset) = eviction.spans.last().map(|it| Copyset::of(&it.assignment)) else {
+                continue;
+            };
             let alike = (
-                trio,
+                copyset,
                 eviction.spans[0].assignment.leaving.clone(),
                 eviction.spans[0].pins.clone(),
             );
@@ -91,7 +89,7 @@ impl<'a> Step<'a> {
             for from in leavers(span).into_iter().filter(|_| self.can_move(span)) {
                 for (part, is_large) in sizes.sort_out(span) {
                     let large = is_large.then_some(part.groups.start);
-                    let key = (from, large, trio(assignment), &assignment.leaving, pins);
+                    let key = (from, large, Copyset::of(assignment), &assignment.leaving, pins);
                     alike.entry(key).or_default().push(part);
                 }
             }
@@ -123,7 +121,7 @@ impl<'a> Step<'a> {
     }
 
     /// The node that `span` has to leave for `reason`.
-    fn evicted(&self, span: &Span, reason: Reason, zones: usize) -> Option<NodeId> {
+    fn evicted(&self, span: &Span, reason: Reason, best: usize) -> Option<NodeId> {
         let (draft, assignment) = (self.topology.draft, &span.assignment);
         let retiring = |&node: &NodeId| draft.standing(node) == Ok(NodeState::Retiring);
         match reason {
@@ -131,22 +129,22 @@ impl<'a> Step<'a> {
                 assignment.wanted.iter().find(|&&id| draft.map.needs_repair(id)).map(|id| id.node())
             }
             _ if !self.is_at_rest(span) => None,
-            Reason::Retiring => trio(assignment).into_iter().find(retiring),
-            Reason::SharedZone => self.crowding(span, zones),
+            Reason::Retiring => Copyset::of(assignment).into_iter().find(retiring),
+            Reason::SharedZone => self.crowding(span, best),
         }
     }
 
-    /// If `span` is in fewer than `zones` zones, the node to leave in the crowded one.
-    fn crowding(&self, span: &Span, zones: usize) -> Option<NodeId> {
-        let (topology, trio) = (&self.topology, trio(&span.assignment));
-        if topology.zones.spread(trio) >= zones {
+    /// If `span` has less than the `best` spread, the node to leave in the most crowded zone.
+    fn crowding(&self, span: &Span, best: usize) -> Option<NodeId> {
+        let (topology, copyset) = (&self.topology, Copyset::of(&span.assignment));
+        if topology.zones.spread(copyset) >= best {
             return None;
         }
-        let zone = |node| topology.zones.zone(node);
-        trio.into_iter()
-            .filter(|&node| {
-                others(trio, node).map(zone).contains(&zone(node)) && !span.was_last_pinned(node)
-            })
+        let company = |node| topology.zones.company(node, &copyset);
+        let most = copyset.into_iter().map(company).max()?;
+        copyset
+            .into_iter()
+            .filter(|&node| company(node) == most && !span.was_last_pinned(node))
             .max_by_key(|node| {
                 (!span.pins.contains(node), topology.nodes.get(node).map(|tally| tally.replicas))
             })
@@ -160,10 +158,10 @@ impl<'a> Step<'a> {
         reason: Reason,
     ) -> Option<(NodeId, u64)> {
         let (topology, span, from) = (&self.topology, eviction.spans.last()?, eviction.from);
-        let trio = trio(&span.assignment);
-        let others @ [first, second] = others(trio, from);
+        let copyset = Copyset::of(&span.assignment);
+        let others = copyset.without(from);
         let must_spread = reason == Reason::SharedZone;
-        let spreads = |to| topology.zones.spread([to, first, second]) > topology.zones.spread(trio);
+        let spreads = |to| topology.zones.spread(others.with(to)) > topology.zones.spread(copyset);
         let count_for = |to: NodeId| topology.nodes[&to].room() / eviction.group_bytes;
         let is_harmless = |to| {
             topology.draft.provisional_beside(to, others).is_none() && !span.was_last_pinned(to)

@@ -1,15 +1,11 @@
-//! The groups that evening out may draw on, sorted by the trio of nodes that holds them.
+//! The groups that evening out may draw on, sorted by the copyset of nodes that holds them.
 
-use crate::{
-    Span,
-    layout::Trio,
-    topology::{Topology, trio},
-};
+use crate::{Span, copyset::Copyset, topology::Topology};
 use quillmark_model::{GroupId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// However many spans there are, there are only a few trios to each node.
-pub(super) struct Pool(BTreeMap<Trio, Vec<Span>>);
+/// However many spans there are, there are only a few copysets to each node.
+pub(super) struct Pool(BTreeMap<Copyset, Vec<Span>>);
 
 impl Pool {
     /// The groups that are healthy and not moving. None has a large account, which would be far more
@@ -18,10 +14,9 @@ impl Pool {
         let draft = topology.draft;
         let hot = draft.conditions.heats.values().flat_map(|heat| &heat.groups);
         let hot: BTreeSet<GroupId> = hot.map(|it| it.group).collect();
-        let mut pool: BTreeMap<Trio, Vec<Span>> = BTreeMap::new();
+        let mut pool: BTreeMap<Copyset, Vec<Span>> = BTreeMap::new();
         for span in draft.map.spans().filter(|span| span.assignment.moving.is_none()) {
-            let mut nodes = trio(&span.assignment);
-            nodes.sort_unstable();
+            let nodes = Copyset::of(&span.assignment).sorted();
             let ordinary = topology.sizes.sort_out(span).filter(|(_, is_large)| !is_large);
             let parts =
                 ordinary.flat_map(|(it, _)| it.apart_from(hot.range(it.groups.clone()).copied()));
@@ -34,23 +29,23 @@ impl Pool {
         Pool(pool)
     }
 
-    pub(super) fn trios(&self) -> impl Iterator<Item = Trio> {
+    pub(super) fn copysets(&self) -> impl Iterator<Item = Copyset> {
         self.0.keys().copied()
     }
 
-    pub(super) fn has(&self, trio: Trio, suits: impl Fn(&Span) -> bool) -> bool {
-        self.0[&trio].iter().any(suits)
+    pub(super) fn has(&self, copyset: Copyset, suits: impl Fn(&Span) -> bool) -> bool {
+        self.0[&copyset].iter().any(suits)
     }
 
-    /// Takes up to `count` of a trio's groups from the spans that `rank` ranks: the highest first,
+    /// Takes up to `count` of a copyset's groups from the spans that `rank` ranks: the highest first,
     /// and among equals the longest.
     pub(super) fn take(
         &mut self,
-        trio: Trio,
+        copyset: Copyset,
         count: u64,
         rank: impl Fn(&Span) -> Option<bool>,
     ) -> Vec<Span> {
-        let spans = self.0.entry(trio).or_default();
+        let spans = self.0.entry(copyset).or_default();
         spans.sort_by_cached_key(|span| (rank(span), span.count()));
         take_groups(spans, count, |span| rank(span).is_some())
     }

@@ -4,10 +4,7 @@
 //! that grows thus ends with a share that suits its size, and they all fill together.
 
 use super::{evict::Eviction, step::Step, takers::Takers};
-use crate::{
-    fill::Fill,
-    topology::{others, trio},
-};
+use crate::{copyset::Copyset, fill::Fill};
 use quillmark_model::NodeId;
 use std::collections::BTreeSet;
 
@@ -26,7 +23,7 @@ impl Step<'_> {
                     && (is_urgent || !span.pins.contains(node))
                     && self.is_at_rest(span)
             };
-            trio(&span.assignment).map(|node| Some(node).filter(may_leave)).into_iter().flatten()
+            Copyset::from_iter(Copyset::of(&span.assignment).into_iter().filter(may_leave))
         });
         // One large account can spare thousands of other groups their move.
         evictions.sort_by_key(|eviction| !eviction.is_large);
@@ -64,9 +61,11 @@ impl Step<'_> {
         let (topology, span, from) = (&self.topology, eviction.spans.last()?, eviction.from);
         let giver = topology.nodes[&from].fill.as_ref()?;
         let surplus = Some(giver.surplus(eviction.is_large, is_urgent)).filter(|&it| it > 0)?;
-        let trio = trio(&span.assignment);
-        let others @ [first, second] = others(trio, from);
-        let spread = topology.zones.spread(trio).min(if is_urgent { 2 } else { 3 });
+        let copyset = Copyset::of(&span.assignment);
+        let others = copyset.without(from);
+        // Three nodes in two zones have a spread of three, and five in three zones have at least five.
+        let enough = if is_urgent { copyset.len() } else { usize::MAX };
+        let spread = topology.zones.spread(copyset).min(enough);
         let count_for =
             |to| self.room_to_relieve(to, giver, is_urgent).unwrap_or(0) / eviction.group_bytes;
         let suits = |&to: &NodeId| {
@@ -81,7 +80,7 @@ impl Step<'_> {
                 && (is_urgent || is_harmless())
         };
         let candidates = takers.among(
-            |to| topology.zones.spread([to, first, second]) >= spread,
+            |to| topology.zones.spread(others.with(to)) >= spread,
             |to| self.room_to_relieve(to, giver, is_urgent).is_some(),
         );
         let to = topology.best_of(candidates.filter(suits), span, from, eviction.group_bytes)?;

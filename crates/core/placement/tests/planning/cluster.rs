@@ -44,7 +44,12 @@ pub(crate) fn nodes_of(assignment: &Assignment) -> Vec<NodeId> {
 
 impl Cluster {
     pub(crate) fn new(nodes: u32, groups: u64, zones: u32) -> Cluster {
-        let map = Map::initial(ClusterId(7), groups, &initial_nodes(nodes, zones)).unwrap();
+        Cluster::with_replicas(3, nodes, groups, zones)
+    }
+
+    pub(crate) fn with_replicas(replicas: usize, nodes: u32, groups: u64, zones: u32) -> Cluster {
+        let nodes = initial_nodes(nodes, zones);
+        let map = Map::initial_with_replicas(ClusterId(7), groups, &nodes, replicas).unwrap();
         Cluster { map, conditions: Conditions::default(), moved: 0, zones }
     }
 

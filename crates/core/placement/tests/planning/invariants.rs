@@ -264,8 +264,10 @@ proptest! {
     #[test]
     fn the_rules_hold_under_any_commands(
         nodes in 3..10_u32, groups in prop_oneof![1..20_u64, 20..1500_u64], zones in 0..5_u32, events in events(),
+        has_five in any::<bool>(),
     ) {
-        let mut cluster = Cluster::new(nodes, groups, zones);
+        let replicas = if nodes >= 5 && has_five { 5 } else { 3 };
+        let mut cluster = Cluster::with_replicas(replicas, nodes, groups, zones);
         for event in &events {
             if let (Some(delta), commands) = propose(&mut cluster, event) {
                 let old = cluster.map.clone();

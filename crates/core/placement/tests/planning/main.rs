@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod cluster;
+mod five_replicas;
 mod full_disks;
 mod hot_groups;
 mod invariants;

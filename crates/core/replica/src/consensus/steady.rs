@@ -95,11 +95,13 @@ impl Steady {
     /// Whether it can [`handle`](Self::handle) `event`.
     #[inline(always)]
     pub(super) fn knows(&self, event: &Event<'_>) -> bool {
-        let (follows, leads) = (!self.is_leader(), self.leads_two_voters());
+        let (follows, leads) = (!self.is_leader(), self.leads_only_voters());
+        // Among five a round needs two answers, which only the library counts.
+        let reads = || leads && self.followers.len() == 2;
         match event {
             Event::Suspend(id) => self.follower(*id).is_some(),
             Event::Persisted(_) => follows || leads,
-            Event::Confirm(_) => leads,
+            Event::Confirm(_) => reads(),
             Event::Propose(_) => {
                 leads && self.followers.iter().all(|it| it.is_suspended || self.supplies(it))
             }
@@ -108,7 +110,10 @@ impl Steady {
                 Body::Append { previous, .. } => follows && *previous == self.last(),
                 Body::Notice { commit, .. } => follows && *commit <= self.last_index(),
                 Body::ReadIndex { round } => follows && *round != 0,
-                Body::AppendAccepted { .. } | Body::ReadIndexAck { .. } => {
+                Body::ReadIndexAck { .. } => {
+                    reads() && self.follower(*from).is_some_and(|it| self.supplies(it))
+                }
+                Body::AppendAccepted { .. } => {
                     leads && self.follower(*from).is_some_and(|it| self.supplies(it))
                 }
                 _ => false,
@@ -195,9 +200,10 @@ impl Steady {
     }
 
     #[inline]
-    fn leads_two_voters(&self) -> bool {
+    fn leads_only_voters(&self) -> bool {
         let membership = &self.log.membership;
-        self.followers.len() == 2 && membership.voters.len() == 3 && membership.outgoing.is_empty()
+        matches!((self.followers.len(), membership.voters.len()), (2, 3) | (4, 5))
+            && membership.outgoing.is_empty()
     }
 
     /// Whether `follower` has been sent all, and can take more.
@@ -218,13 +224,19 @@ impl Steady {
     }
 
     fn commit_by_majority(&mut self) {
-        let [Follower { matched: one, .. }, Follower { matched: other, .. }] = self.followers[..]
-        else {
-            return;
+        let (one, other) = match self.followers[..] {
+            [one, other] => (one.matched, other.matched),
+            [a, b, c, d] => middle_two([a, b, c, d].map(|it| it.matched)),
+            _ => return,
         };
         let median = self.persisted.clamp(one.min(other), one.max(other));
         if median > self.committed && self.term_at(median) == Some(self.term()) {
             self.committed = median;
         }
     }
+}
+
+/// In either order.
+fn middle_two([a, b, c, d]: [u64; 4]) -> (u64, u64) {
+    (a.min(b).max(c.min(d)), a.max(b).min(c.max(d)))
 }

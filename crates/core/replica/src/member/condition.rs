@@ -2,7 +2,7 @@
 
 use super::Member;
 use crate::Role;
-use quillmark_model::{Condition, GroupId, Moment, NodeId, ReplicaId, World};
+use quillmark_model::{Condition, GroupId, METADATA_GROUP, Moment, NodeId, ReplicaId, World};
 
 impl<T> Member<T> {
     pub(crate) fn condition(
@@ -57,10 +57,14 @@ impl<T> Member<T> {
         } else if let Some(leader) = lasting.election.live_leader(world) {
             Condition::Following(leader.node())
         } else if membership.has_quorum(is_present) && !lasting.election.keeps_failing() {
-            // In joint consensus it takes more than any two.
+            // In joint consensus it takes more than any two. Among five, the survey asks for a third.
+            let is_counted = group != METADATA_GROUP
+                && membership.voters.len() > 3
+                && membership.outgoing.is_empty();
             let is_enough = |&other: &ReplicaId| {
                 is_present(other)
-                    && membership.has_quorum(|id| id == other || Some(id) == status.id)
+                    && (is_counted
+                        || membership.has_quorum(|id| id == other || Some(id) == status.id))
             };
             Condition::Leaderless(others().filter(is_enough).collect())
         } else {

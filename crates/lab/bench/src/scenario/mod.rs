@@ -65,6 +65,8 @@ pub struct Scenario {
 pub(crate) struct ClusterShape {
     pub nodes: u32,
     pub groups: u64,
+    /// Of each group. By default three.
+    pub replicas: Option<usize>,
     /// How many zones the nodes are dealt out to.
     pub zones: Option<NonZero<u32>>,
     pub node_args: Vec<String>,

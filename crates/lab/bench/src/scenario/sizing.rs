@@ -24,6 +24,8 @@ pub struct Overrides {
     pub nodes: Option<u32>,
     /// The number of groups.
     pub groups: Option<u64>,
+    /// The replicas of each.
+    pub replicas: Option<usize>,
     /// Quiet writes a second, over the whole cluster.
     pub rate: Option<f64>,
     /// The length of the whole measurement.
@@ -42,6 +44,11 @@ impl Scenario {
         }
         self.cluster.nodes = overrides.nodes.unwrap_or(self.cluster.nodes);
         self.cluster.groups = overrides.groups.unwrap_or(self.cluster.groups);
+        if let Some(replicas) = overrides.replicas {
+            self.cluster.disk_gb *= replicas as f64 / self.cluster.replicas.unwrap_or(3) as f64;
+            self.cluster.replicas = Some(replicas);
+            self.notes.push(format!("each group has {replicas} replicas"));
+        }
         if let (Some(rate), Some(quiet)) = (overrides.rate, self.loads.get_mut(QUIET)) {
             quiet.pace = Pace::PerSecond(rate);
         }

@@ -11,13 +11,18 @@ use tokio::time::Instant;
 const KILLED_AFTER: Duration = Duration::from_secs(10);
 
 impl Nemesis {
-    /// Returns whether the cluster gave up on the node, which is still away.
-    pub(super) async fn stay_away(&mut self, node: u32) -> Result<bool> {
+    pub(super) async fn take_away(&mut self, node: u32) -> Result<()> {
         match self.random.random_range(0..3) {
             0 => self.cluster.kill(node).await?,
             1 => self.pause(node)?,
             _ => self.cut(super::Fault::Isolate, node),
         }
+        Ok(())
+    }
+
+    /// Returns whether the cluster gave up on the node, which is still away.
+    pub(super) async fn stay_away(&mut self, node: u32) -> Result<bool> {
+        self.take_away(node).await?;
         let end = Instant::now() + REPAIR_AFTER + self.run.patience();
         while Instant::now() < end {
             self.wait(400..500).await;

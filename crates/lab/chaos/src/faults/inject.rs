@@ -48,7 +48,10 @@ impl Nemesis {
         let size = self.members.len();
         match fault {
             Fault::Add if size > self.initial_nodes => Fault::Retire,
-            Fault::Retire if size < self.initial_nodes || size <= self.initial_nodes.min(4) => {
+            Fault::Retire
+                if size < self.initial_nodes
+                    || size <= self.initial_nodes.min(self.cluster.file().replicas + 1) =>
+            {
                 Fault::Add
             }
             other => other,
@@ -84,13 +87,10 @@ impl Nemesis {
                 self.is_mending = true;
                 return Ok(self.damage_copies(node).await);
             }
-            Fault::Wipe => {
-                self.cluster.kill(node).await?;
-                self.cluster.wipe(node).await?;
-                self.note_loss(&[node]);
-                self.wiped = Some(node);
-            }
-            Fault::Rollback => self.roll_back(node).await?,
+            Fault::TwoAbsences => return self.serve_without_two(node).await,
+            Fault::TwoLostDisks => return self.lose_two_disks(node).await,
+            Fault::Wipe => self.wipe(&[node]).await?,
+            Fault::Rollback => self.roll_back(&[node]).await?,
             Fault::Drain => {
                 self.drained = Some(node);
                 return Ok(self.change(Change::Drain(node)).await);
@@ -154,25 +154,42 @@ impl Nemesis {
         briefly(node.admin().inject_fault(request)).await.is_ok()
     }
 
-    /// Copies the node's data, lets it run on, and then puts the copy back.
-    async fn roll_back(&mut self, node: u32) -> Result<()> {
-        let copy = self.cluster.data_directory(node).with_extension("copy");
-        if self.random.random() {
-            self.cluster.pause(node)?;
-            // A write that is under way when the signal arrives still finishes.
-            self.wait(100..200).await;
-            self.cluster.copy_data(node, &copy).await?;
-            self.cluster.resume(node)?;
-        } else {
+    pub(super) async fn wipe(&mut self, nodes: &[u32]) -> Result<()> {
+        for &node in nodes {
             self.cluster.kill(node).await?;
-            self.cluster.copy_data(node, &copy).await?;
-            self.cluster.restart(node).await?;
+            self.cluster.wipe(node).await?;
+        }
+        self.note_loss(nodes);
+        self.wiped = nodes.into();
+        Ok(())
+    }
+
+    /// Copies the nodes' data, lets them run on, and then puts the copies back.
+    pub(super) async fn roll_back(&mut self, nodes: &[u32]) -> Result<()> {
+        let copy_of =
+            |&node: &u32| (node, self.cluster.data_directory(node).with_extension("copy"));
+        let copies = Vec::from_iter(nodes.iter().map(copy_of));
+        for &(node, ref copy) in &copies {
+            if self.random.random() {
+                self.cluster.pause(node)?;
+                // A write that is under way when the signal arrives still finishes.
+                self.wait(100..200).await;
+                self.cluster.copy_data(node, copy).await?;
+                self.cluster.resume(node)?;
+            } else {
+                self.cluster.kill(node).await?;
+                self.cluster.copy_data(node, copy).await?;
+                self.cluster.restart(node).await?;
+            }
         }
         self.wait(1500..3000).await;
-        self.run.say(format_args!("  restoring the copy of node {node}"));
-        self.cluster.kill(node).await?;
-        self.cluster.restore_data(node, &copy).await?;
-        Ok(std::fs::remove_dir_all(copy)?)
+        for (node, copy) in copies {
+            self.run.say(format_args!("  restoring the copy of node {node}"));
+            self.cluster.kill(node).await?;
+            self.cluster.restore_data(node, &copy).await?;
+            std::fs::remove_dir_all(copy)?;
+        }
+        Ok(())
     }
 
     async fn add_node(&mut self) -> Result<()> {

@@ -7,6 +7,7 @@ mod deck;
 mod inject;
 mod mend;
 mod operator;
+mod pairs;
 
 use crate::{Fault, Violation, run::Run, subject::REPAIR_AFTER};
 use anyhow::Result;
@@ -34,6 +35,8 @@ impl Fault {
                 | Fault::LongAbsence
                 | Fault::FailedMount
                 | Fault::TwoFailedMounts
+                | Fault::TwoAbsences
+                | Fault::TwoLostDisks
         )
     }
 
@@ -46,7 +49,11 @@ impl Fault {
         matches!(self, Fault::PowerCut | Fault::PowerCutAll)
     }
 
-    /// Whether it needs a fourth node, for replicas to move to.
+    pub(crate) fn needs_five_replicas(self) -> bool {
+        matches!(self, Fault::TwoAbsences | Fault::TwoLostDisks)
+    }
+
+    /// Whether it needs a spare node, for replicas to move to.
     pub(crate) fn needs_spare_node(self) -> bool {
         matches!(self, Fault::LongAbsence | Fault::TwoFailedMounts | Fault::RollingRestart)
     }
@@ -72,8 +79,8 @@ pub(crate) struct Nemesis {
     paused: BTreeSet<u32>,
     slowed: BTreeSet<u32>,
     drained: Option<u32>,
-    /// The node whose disk was wiped, until that disk has been declared destroyed.
-    wiped: Option<u32>,
+    /// The nodes whose disks were wiped, until those disks have been declared destroyed.
+    wiped: Vec<u32>,
     retiring: Option<u32>,
     /// The nodes that were told to fail a sync, and so may exit.
     doomed: BTreeSet<u32>,
@@ -114,7 +121,7 @@ impl Nemesis {
             paused: BTreeSet::new(),
             slowed: BTreeSet::new(),
             drained: None,
-            wiped: None,
+            wiped: Vec::new(),
             retiring: None,
             doomed: BTreeSet::new(),
             damaged: BTreeMap::new(),

@@ -44,10 +44,10 @@ impl Nemesis {
     /// Ends the replacement of a disk as the manual does, once the cluster has got over it unaided.
     /// Otherwise every node would in time be provisional, and all moves would be refused.
     pub(super) async fn finish_replacement(&mut self) -> Result<()> {
-        match self.wiped.take_if(|_| !self.rebuilding) {
-            Some(node) => self.declare_destroyed(node).await,
-            None => Ok(()),
+        while let Some(node) = self.wiped.pop_if(|_| !self.rebuilding) {
+            self.declare_destroyed(node).await?;
         }
+        Ok(())
     }
 
     /// Declares each lost disk destroyed that has yet to give its word for a removal, and then

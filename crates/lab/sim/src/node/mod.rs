@@ -39,7 +39,7 @@ impl Simulation {
             return;
         }
         let (mounted, marks) = (self.mounted(node), self.machine(node).disk.marks());
-        let has_company = self.accidents.values().any(|&disk| Some(disk) != mounted);
+        let has_company = self.accidents.disks().any(|&disk| Some(disk) != mounted);
         if !self.is_ghost(node) {
             self.oracle.started(node, mounted.map(|disk| (disk, marks)), has_company);
         }

@@ -143,7 +143,7 @@ fn a_copy_from_a_candidate_does_not_elect_it_without_a_forgotten_edit() {
         simulation.declare_graves();
         simulation.await_state("it has moved", |it| has_settled_on(it, METADATA_GROUP, 4));
         simulation.run_for(30 * SECOND);
-        simulation.accidents.clear();
+        simulation.accidents.retain(|_| false);
 
         simulation.starve(METADATA_GROUP, 2);
         simulation.command_at(1, Change::PauseRebalancer(true).into());

@@ -1,7 +1,7 @@
 //! Among five voters, a promise whose giver has gone back in time makes no majority with a later one.
 
 use super::SEEDS;
-use crate::{event_queue::SECOND, simulation::Simulation};
+use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};
 use quillmark_model::{Body, Envelope, GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::Change;
 use quillmark_replica::{Input, Role};
@@ -85,6 +85,47 @@ fn a_vote_that_was_forgotten_before_the_next_was_given_elects_nobody() {
         simulation.await_state("a second has voted", |it| term_of(it, late) > term);
         simulation.run_for(SECOND / 50);
         assert_ne!(simulation.status(heir, group).unwrap().role, Role::Leader);
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn five_replicas_serve_without_any_two_nodes_and_through_a_restart_of_a_third() {
+    let pairs = (1..=5).flat_map(|one| (1..one).map(move |other| [one, other]));
+    for (seed, pair) in (0..).zip(pairs) {
+        let mut simulation =
+            Simulation::calm_with(seed, 5 + seed as NodeId % 3, 10, |it| it.replicas = 5);
+        simulation.demand_writes(0);
+        pair.into_iter().for_each(|node| simulation.begin_absence(Absence::Down(node)));
+        simulation.demand_full_service(5 * SECOND);
+        simulation.run_for(15 * SECOND);
+        let third = (1..=5).find(|it| !pair.contains(it)).unwrap();
+        simulation.crash(third);
+        simulation.start(third);
+        for group in 0..10 {
+            assert!(simulation.takes_write(group, 0, 5 * SECOND), "group {group} waits");
+        }
+        simulation.recover_unaided();
+    }
+}
+
+#[test]
+fn a_write_that_two_of_its_three_holders_forget_is_kept_by_the_third() {
+    for seed in 0..SEEDS {
+        let mut simulation = Simulation::calm_with(seed, 5, 1, |it| it.replicas = 5);
+        let mut nodes = simulation.nodes_of(0);
+        nodes[3..].iter().for_each(|&node| simulation.starve(0, node));
+        nodes[..3].rotate_left(seed as usize % 3);
+        let copies = [nodes[0], nodes[1]].map(|node| (node, simulation.copy_of(node)));
+        assert!(simulation.takes_write(0, 0, SECOND));
+        let holder = Absence::Down(nodes[2]);
+        simulation.begin_absence(holder.clone());
+        for (node, copy) in copies {
+            assert!(simulation.roll_back(node, copy));
+        }
+        simulation.network.filters.clear();
+        assert!(!simulation.takes_write(0, 0, 15 * SECOND), "four went on without the write");
+        simulation.end_absence(&holder);
         simulation.recover_unaided();
     }
 }

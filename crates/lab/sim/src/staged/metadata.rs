@@ -54,7 +54,7 @@ fn an_old_copy_of_a_revived_metadata_replica_elects_nobody_with_a_member_that_la
 
         simulation.begin_absence(Absence::partition(&[3], simulation.nodes()));
         simulation.run_for(SECOND);
-        simulation.accidents.clear();
+        simulation.accidents.retain(|_| false);
         assert!(simulation.roll_back(1, copy));
         simulation.absences.clone().iter().for_each(|it| simulation.end_absence(it));
         simulation.network.filters.clear();
@@ -135,7 +135,7 @@ fn recover_calls_the_map_current_for_a_metadata_replica_from_before_a_leap() {
         simulation.await_state("it has grown again", has_five);
 
         simulation.withhold(METADATA_GROUP, |_| true);
-        simulation.accidents.clear();
+        simulation.accidents.retain(|_| false);
         assert!(simulation.roll_back(1, copy));
         simulation.start(1);
         simulation.lose(lost);

@@ -190,7 +190,7 @@ fn a_copy_of_the_survivor_waits_for_newcomers_that_only_it_has_promoted() {
             .network
             .filters
             .push(Box::new(|_, _, it| super::detours::is_relayed_question(it)));
-        simulation.accidents.clear();
+        simulation.accidents.retain(|_| false);
         assert!(simulation.roll_back(survivor, copy));
         for _ in 0..100 {
             simulation.run_for(20 * MILLISECOND);
@@ -374,7 +374,7 @@ fn a_survivor_answers_no_read_once_its_clone_has_gone_on() {
         simulation.run_for(5 * SECOND);
         assert!(simulation.answers_read(group, survivor));
 
-        simulation.accidents.clear();
+        simulation.accidents.retain(|_| false);
         let copy = simulation.copy_of(survivor);
         assert!(simulation.start_twin(survivor, copy));
         simulation.network.filters.clear();

@@ -1,6 +1,7 @@
 //! What there is in a simulation. The files outside this folder say what happens to it.
 
 mod absence;
+mod accidents;
 mod callers;
 mod damage;
 mod disaster;
@@ -14,6 +15,7 @@ mod payments;
 mod queues;
 
 pub(crate) use absence::Absence;
+pub(crate) use accidents::Accidents;
 pub(crate) use callers::{Call, Clients, Rescue};
 pub(crate) use damage::{Cargo, Damage, Damages};
 pub(crate) use disaster::Disaster;
@@ -27,11 +29,8 @@ pub(crate) use payments::{CallId, Caller, ManagerSeat, Payments, StepCall};
 pub(crate) use queues::{ApplierSeat, Job, Log, RECENT_SYNCS, Seat, Spool, Ticket, Waiter};
 
 use crate::event_queue::Micros;
-use quillmark_model::{self as model, GroupId};
-use std::collections::{BTreeMap, VecDeque};
-
-/// The one disk that is at fault, in each group that has yet to get over it.
-pub(crate) type Accidents = BTreeMap<GroupId, model::Disk>;
+use quillmark_model::GroupId;
+use std::collections::VecDeque;
 
 /// When each recent survey was, and how far each group had committed by then.
 pub(crate) type Surveys = VecDeque<(Micros, Vec<(GroupId, u64)>)>;

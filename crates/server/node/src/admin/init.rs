@@ -20,9 +20,9 @@ pub(crate) fn answer(node: &Node, request: &InitRequest) -> Result<InitReply, St
             "its cluster.toml has other groups or nodes; make the files agree, and restart it",
         ));
     }
-    if file.witnesses() != request.witnesses {
+    if file.witnesses() != request.witnesses || file.replicas != request.replicas as usize {
         return Err(Status::failed_precondition(
-            "its cluster.toml has other witnesses; make the files agree, and restart it",
+            "its cluster.toml has other witnesses or `replicas`; make the files agree, and restart it",
         ));
     }
     if !request.cluster.is_empty() {

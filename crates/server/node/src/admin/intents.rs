@@ -167,11 +167,12 @@ fn read(
     visited.filter(|()| !has_failed.get()).ok_or_else(failure)
 }
 
-/// The nodes with the replicas that are left, if at least two are destroyed.
+/// The nodes with the replicas that are left, if most are destroyed.
 fn remnant(view: &View, assignment: &Assignment) -> Option<Vec<NodeId>> {
     let is_destroyed = |&id: &_| view.map().disk_of(id).is_some_and(|it| view.is_destroyed(it));
     let (lost, left): (Vec<_>, Vec<_>) = assignment.replicas().partition(is_destroyed);
-    (lost.len() >= 2).then(|| left.into_iter().map(ReplicaId::node).collect())
+    (lost.len() > assignment.tolerated_failures())
+        .then(|| left.into_iter().map(ReplicaId::node).collect())
 }
 
 fn is_in_doubt(node: &Node, group: GroupId, intent: &Intent) -> bool {

@@ -171,6 +171,7 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
         cluster_version: map.cluster_version().into(),
         map_version: map.version(),
         nodes: node_views(node, &view),
+        replicas_per_group: map.replicas() as u32,
         groups_moving: groups_moving(map),
         rebalancer_paused: map.is_paused(),
         keep_history_seconds: map.retention().keep_for().as_secs(),

@@ -179,7 +179,8 @@ fn has_room(node: &Node, is_small: bool) -> bool {
         && (is_small || !node.log.is_checkpointer_behind())
 }
 
-/// Whether it leads less than a tenth of its share, which is a third of its groups.
+/// Whether it leads less than a tenth of its share, which is a third of its groups or a fifth.
 fn leads_few(node: &Node) -> bool {
-    node.metrics.leaders.get() * 30 < node.metrics.replicas.get()
+    let share = node.metrics.replicas.get() as usize / node.settings.cluster.replicas;
+    (node.metrics.leaders.get() as usize) * 10 < share
 }

@@ -6,7 +6,7 @@
 
 use super::frame;
 use crate::{Node, copies::spare};
-use quillmark_placement::{Command, REPLICAS};
+use quillmark_placement::Command;
 use quillmark_replica::SnapshotOrder;
 use quillmark_runtime::snapshots::Header;
 use quillmark_store::SnapshotReader;
@@ -60,7 +60,7 @@ async fn has_nowhere_to_go(node: &Node, header: &Header) -> bool {
         .iter()
         .filter(|&(&id, it)| id != header.to.node() && it.stays_for_data());
     let evict = Command::Evict(header.group, header.to);
-    others.count() < REPLICAS
+    others.count() < view.map().replicas()
         || node.control.command(evict).await.is_ok_and(|verdict| verdict.is_err())
 }
 

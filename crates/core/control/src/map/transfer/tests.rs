@@ -111,7 +111,11 @@ impl Pair {
     fn new(map: Map) -> Pair {
         let settings = Settings {
             node: FETCHER,
-            file: ClusterFile { groups: map.groups(), nodes: (1..=NODES).map(entry).collect() },
+            file: ClusterFile {
+                groups: map.groups(),
+                replicas: 3,
+                nodes: (1..=NODES).map(entry).collect(),
+            },
             repair_after: Duration::MAX,
             boot: BootId(1),
             disk: DiskId(FETCHER.into()),
