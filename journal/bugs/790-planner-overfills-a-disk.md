@@ -1,6 +1,6 @@
 # 790. The planner can fill a disk slightly beyond four fifths
 
-**Status:** open, and not traced. Version 0.4 did not bring it, as far as is known, since the planner's rule for room is unchanged.
+**Status:** open, and not traced. Whether 0.3.1 has it is not known.
 
 **Found by:** the property test `as_data_grows_no_disk_is_overfilled_and_the_moves_end`, once in about 15,300 cases. It draws 64 in each run, so about one run in 240 fails.
 
