@@ -209,13 +209,22 @@ fn cover(
     mut charge: impl FnMut(u32, &Stall, Micros),
 ) -> Micros {
     suspects.sort_by_key(|(_, stall)| Reverse(stall.longest));
+    // They ascend, so each stall looks only at those that it touches. A long request may overlap hundreds.
     let mut gaps: SmallVec<[_; 4]> = smallvec![span];
     for (node, stall @ Stall { span: stalled, .. }) in suspects {
-        charge(node, stall, gaps.iter().map(|gap| length(&overlap(gap, stalled))).sum());
-        let around = |gap: &Range<Micros>| {
-            [gap.start..gap.end.min(stalled.start), gap.start.max(stalled.end)..gap.end]
-        };
-        gaps = gaps.iter().flat_map(around).filter(|gap| !gap.is_empty()).collect();
+        let first = gaps.partition_point(|gap| gap.end <= stalled.start);
+        let end = first + gaps[first..].partition_point(|gap| gap.start < stalled.end);
+        if first == end {
+            continue;
+        }
+        charge(
+            node,
+            stall,
+            gaps[first..end].iter().map(|gap| length(&overlap(gap, stalled))).sum(),
+        );
+        let around = [gaps[first].start..stalled.start, stalled.end..gaps[end - 1].end];
+        gaps.drain(first..end);
+        gaps.insert_many(first, around.into_iter().filter(|gap| !gap.is_empty()));
     }
     gaps.iter().map(length).sum()
 }
