@@ -28,7 +28,18 @@ The digest that tells a resend from another write leaves the caller out. Otherwi
 ## What it costs
 
 A credit stores its payer's name and four bytes more, and the payer's change about ten bytes. With TLS each change also stores its caller's name.
+Those sizes are worked out from the format. These are instructions in the core over all three replicas, counted by callgrind on `lab/counts`, with no caller. They include the flag of [the next entry](232-surveys.md).
+
+| | Before | After | |
+|---|---|---|---|
+| A posting | 82,497 | 82,592 | +0.1% |
+| A payment in two phases | 729,175 | 734,632 | +0.7% |
+| A payment to a busy account | 169,868 | 174,082 | +2.5% |
+| The same between accounts with rules | 179,331 | 183,508 | 5.4% more than without |
+
+Among a payer's 100,000 payments, 201 lookups through Python took 3.4 ms at the median and 12 ms at p99, on a crowded machine. The whole command took 13 ms.
 
 ## What went wrong
 
 - The selection was first to be a field that names the key. That would have made every operation of every request 32 bytes larger in memory, so it is a flag on the keys that a statement already has.
+- The list of legs first borrowed the thread's spare buffer, which the ledger had out already. That cost a payment 24 to 45 allocations, so the recorder now keeps one.

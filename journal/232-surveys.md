@@ -31,6 +31,9 @@ Only the chosen ones were built. The others were turned down by reasoning.
 On four nodes with 240,000 groups and 20,001 accounts, `quillmark accounts` took 1.8 to 1.9 s, and `trial-balance` 0.7 to 0.8 s. Each cost the nodes 4.2 s of CPU.
 Through Python the listing took 2.4 to 2.7 s, and the sum 0.7 s. Those are three runs and two on a crowded machine.
 
+In `market` at a quarter of its size, the trial balance's window ended after 5.7 s, of which 5 are its least length. Other work had the cores, so that run says nothing of latency: quiet p99 was 186 ms before the trial balance, and 137 ms beside it.
+The changes were made together, so what each gains by itself is not known.
+
 ## What went wrong
 
 - A node made its own report of closings on the thread that asked, which for a cut has bulk priority. That report takes replicas' locks, so it now runs on the feed's threads, as its peers' do.

@@ -552,6 +552,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 702 | [A retired node held up `cluster recover` for ever](702-retired-node-holds-up-recover.md) | fixed | `a_node_with_an_old_map_is_waited_for_unless_it_has_retired` | None |
 | 703 | [A late copy of `Open` brought back a standing prepare that had been recovered](703-late-opening.md) | fixed | `a_late_copy_of_its_opening_does_not_bring_back_a_prepare_that_was_recovered` | A group that takes over a second for a step gives none |
 | 730 | [The guide's recipe let an expired hold be captured](730-an-expired-hold-was-captured.md) | fixed | `a_hold_expires_at_its_very_time_with_no_write` | |
+| 731 | [A trial balance added dollars to yen](731-a-trial-balance-netted-currencies.md) | fixed | `a_trial_balance_never_adds_one_currency_to_another` | None |
 | 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | open | `they_do_so_if_they_are_made_just_after_the_return` | |
 | 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | open | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | |
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | fixed | `a_recovery_passes_over_a_payer_whose_only_living_replica_is_empty` | None |
