@@ -32,7 +32,7 @@ These were all judged by reading.
 - **A payment pauses late,** between its neighbour's answer and its proposal. So the pause waits for one commit, and not for an announcement too.
 
 A deposit's span used to end before the time of the last answer, so that a statement could tell that a deposit was newer than itself. A marked deposit cannot obey that.
-So a statement now asks the holders for their times. A debit that escrow does not cover waits 15 ms for deposits, before it has the prepares ended.
+So a statement now asks the holders for their times. A debit that escrow does not cover waits a few commits for deposits, before it has the prepares ended.
 
 ## What it gained
 

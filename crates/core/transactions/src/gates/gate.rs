@@ -31,7 +31,7 @@ const MOST_HELD: usize = 128;
 const MOST_BEHIND: usize = 1024;
 /// A held request is tried this often without news, since it may have to go to another leader.
 const POLL: Duration = Duration::from_millis(100);
-/// A debit that escrow does not cover waits this long for deposits, before the standing prepares are ended for it.
+/// A debit that escrow does not cover waits this long for deposits, or for three commits, before the standing prepares are ended for it.
 const DEPOSITS_PATIENCE: Duration = Duration::from_millis(15);
 /// Each try at a write is an entry. So it rests for this part of the time that it has waited.
 const REST_DIVISOR: u32 = 8;
@@ -225,7 +225,9 @@ impl<T> Gate<T> {
         match self.shut {
             _ if is_blocked(self.commit, blocked_for) => Demand::None,
             Some((since, _))
-                if is_wanted && (self.needs_end() || now - since >= DEPOSITS_PATIENCE) =>
+                if is_wanted
+                    && (self.needs_end()
+                        || now - since >= DEPOSITS_PATIENCE.max(3 * self.commit)) =>
             {
                 Demand::End
             }

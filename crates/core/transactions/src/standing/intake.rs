@@ -11,6 +11,9 @@ use quillmark_model::{GroupId, Moment};
 use quillmark_proto::Leg;
 use smallvec::SmallVec;
 
+/// A payment waits for a prepare that is being renewed this many times as long as for anything else.
+const RENEWAL_PATIENCES: u32 = 4;
+
 /// A request that may be a payment, and since when it has waited for a prepare.
 pub(super) type Candidate<T> = (Unbegun<T>, ForeignLegs, Moment);
 
@@ -78,7 +81,7 @@ impl<T> State<T> {
                 let mut paying = self.begin(request.into_payment(foreign), context);
                 paying.payment.work.attempt.born = paying.born;
                 begun.push(paying);
-            } else if is_any_soon && context.now - since < self.policy.patience {
+            } else if is_any_soon && self.may_wait(&request, since, context) {
                 self.waiting.push((request, foreign, since));
             } else {
                 output.needs_upkeep |= self.note_demand(&request, foreign, context);
@@ -86,6 +89,13 @@ impl<T> State<T> {
             }
         }
         self.announce(begun, context, output);
+    }
+
+    /// An ordinary vote would wait at the same gate as the new prepare does. Under overload it would also cost three
+    /// times as much, and so prolong the overload.
+    fn may_wait(&self, request: &Unbegun<T>, since: Moment, context: &Context<'_>) -> bool {
+        context.now - since < RENEWAL_PATIENCES * self.policy.patience
+            && context.unix_micros < request.request.deadline_unix_micros
     }
 
     fn announce(&mut self, begun: Vec<Paying<T>>, context: &Context<'_>, output: &mut Output<T>) {

@@ -51,7 +51,7 @@ pub struct Policy {
     pub period: Duration,
     /// How often credits are deposited, unless a request waits for them.
     pub interval: Duration,
-    /// How long a payment waits for a prepare that is being renewed, for the neighbour, or in a pause.
+    /// How long a payment waits for the neighbour, or in a pause.
     pub patience: Duration,
     /// Without a neighbour, each recovery is a sweep.
     pub has_neighbour: bool,

@@ -24,8 +24,8 @@ use rustc_hash::FxBuildHasher;
 use std::{collections::BTreeMap, hash::BuildHasher, mem, time::Duration};
 
 /// How long a round waits for intents to end, and how long it may take in all.
-const INTENTS_PATIENCE: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_millis(300);
+const INTENTS_PATIENCE: Duration = Duration::from_millis(150);
+const PATIENCE: Duration = Duration::from_millis(400);
 const MOST_ROUNDS: u8 = 2;
 
 /// A client's plain read.

@@ -76,6 +76,24 @@ fn a_payment_waits_for_a_pause_to_end() {
 }
 
 #[test]
+fn a_pause_waits_for_a_payment_that_is_under_way() {
+    let mut simulation = sale(|_| {});
+    let (holder, [payer, _]) = simulation.far_payers();
+    simulation.open_prepares(&[payer]);
+    simulation.slow_down(
+        simulation.nodes_of(payer).into_iter().filter(|&it| it != holder),
+        40 * MILLISECOND,
+    );
+    let payment = simulation.ask(transfer(payer, 0, 100, None));
+    simulation.run_for(5 * MILLISECOND);
+    let read = simulation.ask(on(0, Op::get("balance")));
+    assert_eq!((simulation.balance_in(read), simulation.ends_demanded()), (101, 0));
+    simulation.outcome_within(0, payment);
+    simulation.slow_down(1..=5, 0);
+    simulation.demand_balanced_books();
+}
+
+#[test]
 fn a_pause_that_has_ended_by_itself_leaves_no_mark() {
     let mut simulation = sale(|it| it.patience = std::time::Duration::from_millis(30));
     let (_, [payer, _]) = simulation.far_payers();

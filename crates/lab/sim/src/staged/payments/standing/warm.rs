@@ -8,8 +8,9 @@ use crate::{
     world::{Absence, Packet},
 };
 use quillmark_ledger::Step;
-use quillmark_model::GroupId;
+use quillmark_model::{Body, GroupId};
 use quillmark_proto::{Leg, Op, reply::Outcome};
+use std::time::Duration;
 
 const MIXED: &str = "standing: payments with intents";
 
@@ -82,6 +83,24 @@ fn the_shop_is_asked_after_all_if_its_prepare_ends_before_the_merchant_has_voted
     let counts = simulation.check_books();
     assert_eq!((counts.get(MIXED), counts.get("steps: conclusions")), (0, 1));
     simulation.network.filters.clear();
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_payment_does_not_commit_once_an_inquiry_has_ended_the_merchants_intent() {
+    let mut simulation = sale(|it| it.patience = Duration::from_secs(1));
+    let (holder, [payer, _]) = simulation.far_payers();
+    simulation.open_prepares(&[payer]);
+    let merchant = (1..GROUPS).find(|&it| simulation.nodes_of(it)[0] != holder).unwrap();
+    let announcements = simulation
+        .capture(|it| matches!(it, Packet::Message(_, it) if matches!(it.body, Body::Announce(_))));
+    let payment = simulation.ask(with_fee(payer, merchant, 0));
+    // The merchant's leader asks the home, which bars the attempt once its vote is overdue.
+    simulation.run_for(900 * MILLISECOND);
+    assert!(!simulation.oracle.has_unfinished(merchant));
+    simulation.release(announcements);
+    simulation.outcome_within(SECOND, payment);
+    assert_eq!(simulation.check_books().get(MIXED), 0);
     simulation.demand_balanced_books();
 }
 
