@@ -17,4 +17,4 @@ The metadata group's leader makes a mark every eighth of `history keep`, with a 
 ## What can be done
 
 `quillmark history expire` still works, given a ledger time.
-A mark need only be later than the changes that exist. So the fix is to take its time from the nodes' counters, without raising those to the present.
+A mark need only be later than the changes that exist. So the fix is to take its time from the nodes' counters, without raising those to the present. Each node that stores the time also rises to the present, in `feed::closing`, so both steps of `Now` must change.

@@ -2131,3 +2131,4 @@ The intended change is that [no old peer is supported](../161-no-old-peers.md).
 - Each seed of the hot account has a floor of 200, and the thread that leaves its core is pinned to it first.
 - The test whose holder is killed runs alone.
 - The test of rewritten files needed no change. It opens the store's state without starting its threads, which the reading had missed.
+- The simulator remembers that a boot has had the clock, and owes service to a node that reaches one that has. It voids the books only for a missing or expired credit, allows an undated read only after a leap, and lets a sole survivor follow only a step that has lasted.

@@ -60,11 +60,15 @@ impl Simulation {
                 self.nodes().filter(|&it| map.is_in_cluster(it)).filter(has_disk).take(5).collect()
             }
         };
-        if let [survivor] = clocks[..] {
-            self.oracle.clocks.note_sole(survivor);
-        }
-        if !clocks.is_empty() {
-            self.oracle.ledger_time.note_vote(&clocks);
+        match clocks[..] {
+            [] => {}
+            [survivor] => {
+                self.oracle.clocks.note_sole(survivor);
+                let Some(start) = self.running(survivor).map(|it| it.started_at) else { return };
+                let (error, now) = (self.machine(survivor).clock_error, self.event_queue.now());
+                self.oracle.ledger_time.note_sole((survivor, start), error, now);
+            }
+            _ => self.oracle.ledger_time.note_vote(&clocks),
         }
     }
 

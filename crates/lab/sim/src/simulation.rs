@@ -206,7 +206,7 @@ impl Simulation {
                 self.recover_the_rest(stranded);
             } else {
                 let uncopied = (0..self.scenario.groups).filter(|&it| !self.has_running_copy(it));
-                self.oracle.note_lost_payers(Vec::from_iter(uncopied));
+                self.oracle.note_lost_payers(self.scenario.groups, Vec::from_iter(uncopied));
             }
         }
 

@@ -66,18 +66,22 @@ impl Simulation {
         self.scenario.all_groups().filter(must_serve).collect()
     }
 
-    /// Whether one of the group's nodes in `clique` has the cluster clock, or reaches most of the metadata group's nodes.
+    /// Whether one of the group's nodes in `clique` has had the cluster clock, or must get it.
+    /// It must if it reaches a neighbour or a node of the metadata group that has had it, or most of those nodes.
     fn can_date(&self, group: GroupId, clique: &Clique) -> bool {
         // The nodes that have a later map may all be away.
         let maps = self.views(clique).map(View::map);
         let Some(map) = maps.max_by_key(|it| it.version()) else { return true };
         let voters = &map.metadata().wanted;
+        let has_had = |node| self.running(node).is_some_and(|it| it.has_had_present);
         let can_date = |node: NodeId| {
-            let view = self.running(node).and_then(|it| it.view.as_ref());
             let is_reached =
                 |id: &&ReplicaId| self.view_of(**id).is_some() && self.reaches(node, id.node());
             let reached = voters.iter().filter(is_reached).count();
-            view.is_some_and(|it| it.time_of_day().has_present()) || 2 * reached > voters.len()
+            let mut sources =
+                map.neighbours(node).into_iter().chain(voters.iter().map(|it| it.node()));
+            let inherits = sources.any(|it| has_had(it) && self.reaches(node, it));
+            has_had(node) || inherits || 2 * reached > voters.len()
         };
         let nodes = self.members(group).into_iter().map(ReplicaId::node);
         group == METADATA_GROUP || nodes.filter(|it| clique.contains(it)).any(can_date)

@@ -93,6 +93,7 @@ impl Simulation {
             addresses: BTreeMap::new(),
             removal_acks: BTreeMap::new(),
             view: None,
+            has_had_present: false,
             budget: Rc::new(budget),
             gauge: <_>::default(),
             data,

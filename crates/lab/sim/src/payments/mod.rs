@@ -41,6 +41,7 @@ impl Simulation {
         if self.rng.percent(trade.leaps) && self.is_awake(node) {
             let leap = self.rng.duration(SECOND..SECOND * SECOND);
             let time = self.process(node).budget.clock.horizon().time + leap;
+            self.oracle.books.note_leap(time);
             self.push_ledger_time(node, time);
         }
         let spread = self.rng.duration(MILLISECOND..100 * MILLISECOND);

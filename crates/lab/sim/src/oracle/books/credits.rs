@@ -17,12 +17,30 @@ impl Oracle {
     /// A payment is lost whole with its payer's last copy, unless it was deposited. The rules then no longer hold.
     ///
     /// No running node has a copy of the `uncopied` groups, though the map may list an empty replica.
-    pub(crate) fn note_lost_payers(&mut self, mut uncopied: Vec<GroupId>) {
+    pub(crate) fn note_lost_payers(&mut self, groups: u64, mut uncopied: Vec<GroupId>) {
         uncopied.retain(|&it| self.has_lost_disks(it));
-        let has_paid = uncopied.iter().filter_map(|it| self.copies.references.get(it)).any(|log| {
-            log.replies.iter().any(|(request, _)| matches!(Step::of(request), Some(Step::Pay(_))))
+        if uncopied.is_empty() {
+            return;
+        }
+        (0..groups).for_each(|group| self.follow_log(group));
+        let lacks_credit = |payer: GroupId, Payment { work, .. }: Payment, time: u64| {
+            let payees = work.transact.legs.iter().map(|it| &it.account);
+            let mut payees = payees.map(|it| (group_of(it, groups), it)).filter(|it| it.0 != payer);
+            payees.any(|payee| match self.changes_at(payee, time, &work.attempt.id) {
+                Some(made) => made == 0,
+                None => time <= self.books.expired.0,
+            })
+        };
+        let mut lost = self.copies.references.iter().filter(|it| uncopied.contains(it.0));
+        let is_any_lost = lost.any(|(&payer, log)| {
+            log.replies.iter().any(|(request, reply)| match Step::of(request) {
+                Some(Step::Pay(it)) if Payment::has_committed(reply) => {
+                    lacks_credit(payer, it, reply.time)
+                }
+                _ => false,
+            })
         });
-        self.books.is_void |= has_paid;
+        self.books.is_void |= is_any_lost;
         self.books.lost_groups = uncopied;
     }
 
