@@ -1,6 +1,6 @@
 # 750. Writes are dated ahead for a minute after most clocks have returned from a long jump
 
-**Status:** open. Its expected failure is `they_do_so_if_they_are_made_just_after_the_return`, which version 0.3.1 passed under another name.
+**Status:** fixed. The test is `they_do_so_if_they_are_made_just_after_the_return`, which version 0.3.1 passed under another name.
 
 **Found by:** a second reading of the changed tests. This one had been made to wait 70 s after the return, and not 5 s.
 
@@ -14,7 +14,11 @@ Ledger time never falls, so [it stays ahead](../../docs/operating/troubleshoot.m
 The present moves only once 60 readings in a row have left it behind, in either direction. So it follows the return as late as it followed the jump. Version 0.3.1 followed a step back at once.
 A cluster that takes writes during such a jump has its ledger time moved in both versions.
 
-## What can be done
+## Fix
 
-Keep writes stopped for 70 s after the clocks have been set right.
-A fix must not follow every step back at once, since a short jump back would then date writes early. The cluster clock could remember the offset that it has left, and return to that one at once.
+The cluster clock remembers the offset that it left for a step ahead, and returns at once when an agreed reading is back there. Other steps back still take a minute, or a short jump back would date writes early.
+
+## Cost
+
+Clocks may be behind for long, be corrected, and later jump back to the same error. That jump is followed at once, so writes are dated early until a minute after it ends.
+A node that started during the jump remembers nothing, so the return still takes a minute if all have restarted.

@@ -1,7 +1,7 @@
 # 751. A mark takes an idle cluster's ledger time along with a long jump of most clocks
 
 **Status:** open. Its expected failure is `they_do_so_if_they_are_made_a_minute_after_such_a_jump`.
-`they_do_so_even_if_a_round_of_expiry_went_by_the_jump`, which version 0.3.1 passed, needs [bug 750](750-dates-stay-ahead-after-a-return.md) to be fixed too.
+`they_do_so_even_if_a_round_of_expiry_went_by_the_jump`, which version 0.3.1 passed, fails for the same reason.
 
 **Found by:** a second reading of the changed tests. That test's jump had been shortened from 126 s to 55 s.
 

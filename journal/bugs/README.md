@@ -554,6 +554,9 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 730 | [The guide's recipe let an expired hold be captured](730-an-expired-hold-was-captured.md) | fixed | `a_hold_expires_at_its_very_time_with_no_write` | |
 | 731 | [A trial balance added dollars to yen](731-a-trial-balance-netted-currencies.md) | fixed | `a_trial_balance_never_adds_one_currency_to_another` | None |
 | 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | open | `they_do_so_if_they_are_made_just_after_the_return` | |
+| 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | open | None | |
+| 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | open | None | |
+| 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | fixed | `they_do_so_if_they_are_made_just_after_the_return` | A jump back to an error that was once corrected is followed at once |
 | 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | open | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | |
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | fixed | `a_recovery_passes_over_a_payer_whose_only_living_replica_is_empty` | None |
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | fixed | `a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_legs` | None |

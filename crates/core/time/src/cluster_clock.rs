@@ -49,6 +49,8 @@ pub struct ClusterClock {
     time_of_day: Option<Offset>,
     /// The serial number, and the present. A node that has these has a time of day too.
     present: Option<(u64, Offset)>,
+    /// What the present was before it followed a step ahead, unless it has gone back since.
+    left: Option<Offset>,
     /// When the serial number last rose.
     renewed_at: Option<Moment>,
     /// The latest readings in a row, each with its moment.
@@ -72,6 +74,7 @@ impl ClusterClock {
             peers: BTreeMap::new(),
             time_of_day: None,
             present: None,
+            left: None,
             renewed_at: None,
             readings: VecDeque::new(),
             changed_at: None,
@@ -176,6 +179,11 @@ impl ClusterClock {
             next = all.fold(reading.interval, Interval::hull).admit(present);
             self.readings.pop_front();
         }
+        // Clocks that are back where they were have undone a jump. Each write until then would take ledger time ahead.
+        let here = reading.interval.admit(next);
+        if reading.is_agreed && self.left.is_some_and(|it| it.agrees_with(here)) {
+            next = here;
+        }
         self.renew(serial.saturating_add(1), next);
     }
 
@@ -193,6 +201,9 @@ impl ClusterClock {
     }
 
     fn renew(&mut self, serial: u64, present: Offset) {
+        if let Some((_, old)) = self.present.filter(|it| !it.1.agrees_with(present)) {
+            self.left = (old < present).then_some(old);
+        }
         (self.present, self.renewed_at) = (Some((serial, present)), Some(self.now));
     }
 

@@ -163,9 +163,8 @@ fn changes_expire_after_all_clocks_of_an_idle_cluster_have_jumped_ahead_and_retu
     expire_after_an_idle_jump(70 * SECOND);
 }
 
-/// Bug 750: dates follow the return as late as they followed the jump.
+/// Bug 750.
 #[test]
-#[should_panic(expected = "changes outstay their time")]
 fn they_do_so_if_they_are_made_just_after_the_return() {
     expire_after_an_idle_jump(5 * SECOND);
 }
@@ -187,7 +186,7 @@ fn they_do_so_after_a_short_jump_during_which_marks_were_made() {
     expire_after_a_jump_with_marks(55 * SECOND, 5 * SECOND);
 }
 
-/// Bugs 750 and 751.
+/// Bug 751.
 #[test]
 #[should_panic(expected = "changes outstay their time")]
 fn they_do_so_even_if_a_round_of_expiry_went_by_the_jump() {
