@@ -6,8 +6,8 @@ use crate::{
 };
 use quillmark_ledger::{Adoption, Heading, Lease, Unfinished};
 use quillmark_model::{
-    Body, BootId, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, MapVersion, Moment,
-    NodeId, Position, ReadRound, ReplicaId, Urgency, World,
+    Body, BootId, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, METADATA_GROUP,
+    MapVersion, Moment, NodeId, Position, ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
 use quillmark_time::WallTime;
@@ -251,7 +251,17 @@ impl<T> Turn<'_, T> {
 
     /// For an entry of `count` writes, which get ledger times that nothing here has had.
     pub(crate) fn heading(&self, count: usize) -> Heading {
-        let time = self.budget.clock.take(count as u64, self.present).0;
+        self.heading_from(self.present.filter(|_| self.group != METADATA_GROUP), count)
+    }
+
+    /// The same for an entry that no client has asked for. It does not raise ledger time to the present,
+    /// so an idle cluster does not follow a jump of its clocks. The metadata group's entries are all of that kind.
+    pub(crate) fn upkeep_heading(&self, count: usize) -> Heading {
+        self.heading_from(None, count)
+    }
+
+    fn heading_from(&self, present: Option<WallTime>, count: usize) -> Heading {
+        let time = self.budget.clock.take(count as u64, present).0;
         Heading { time, is_second: true, is_third: true, ..Heading::default() }
     }
 

@@ -79,13 +79,22 @@ pub fn calls(
 
 /// The latest time that this node may close, if it [accepts](time::accept) the one that it has `heard`.
 /// Less than that means a sync is under way.
-pub fn closing(io: &impl Io, heard: u64) -> Option<u64> {
-    let budget = io.budget();
-    let time = (io.view().is_some() && time::accept(io, heard)).then(|| time::next(io))?;
-    Some(budget.bulletin.close(time, |ceiling| {
+fn closing(io: &impl Io, heard: u64) -> Option<u64> {
+    (io.view().is_some() && time::accept(io, heard)).then(|| close(io, time::next(io)))
+}
+
+/// Whether no later boot can begin below `time`, if this node accepts that. If not, a sync is under way.
+///
+/// Unlike a closing for the feed, it does not raise ledger time to the present.
+pub fn has_stored(io: &impl Io, time: u64) -> Option<bool> {
+    (io.view().is_some() && time::accept(io, time)).then(|| close(io, time::latest(io)) >= time)
+}
+
+fn close(io: &impl Io, time: u64) -> u64 {
+    io.budget().bulletin.close(time, |ceiling| {
         let write = Write::Values(vec![ceiling_value(ceiling)]);
         io.write([Job { write, urgency: Urgency::Hot, then: AfterSync::Ceiling(ceiling) }]);
-    }))
+    })
 }
 
 /// Answers a question that asks for a report, unless this node may have forgotten a time. The

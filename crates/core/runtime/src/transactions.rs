@@ -11,7 +11,7 @@ use quillmark_control::{Health, View};
 use quillmark_ledger::Attempt;
 use quillmark_model::{Disk, GroupId, Horizon, Moment, NodeId, ReplicaId, World};
 use quillmark_proto::{Request, account_hash, limits::check_time};
-use quillmark_time::WallTime;
+use quillmark_time::{Purpose, WallTime};
 use quillmark_transactions::{
     Action, Event, KnownVoters, LONGEST_STEP, MAX_ASKED_GROUPS, Manager, Surroundings, Token,
     TooFew, standing::Paying, time_for_cut,
@@ -176,6 +176,7 @@ pub fn now(
     io: &impl Io,
     answers: &BTreeMap<Disk, Horizon>,
     voters: &KnownVoters,
+    purpose: Purpose,
 ) -> Result<u64, TooFew> {
     let view = io.view().ok_or_else(TooFew::default)?;
     let map = view.map();
@@ -183,6 +184,9 @@ pub fn now(
     let spans = map.spans().map(|it| (it.groups.clone(), &it.assignment));
     let is_destroyed = |replica| is_destroyed(&view, replica);
     io.budget().clock.hear(time_for_cut(map.version(), spans, answer_of, is_destroyed, voters)?);
+    if purpose == Purpose::Mark {
+        return Ok(time::latest(io));
+    }
     // It moves on even if nothing is written.
     let time = time::next(io);
     // Until it has a clock, a new cluster has only counted. A node that is left alone may never get one.

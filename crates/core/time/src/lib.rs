@@ -18,7 +18,7 @@ mod units;
 
 pub use cluster_clock::{ClusterClock, HOLD_DOWN};
 pub use ledger_clock::LedgerClock;
-pub use marks::{Aging, Marks};
+pub use marks::{Aging, Marks, Purpose};
 pub use peer::ClockReport;
 pub use time_of_day::{ClockTrouble, TimeOfDay};
 pub use units::{LedgerTime, WallTime};

@@ -30,6 +30,15 @@ pub struct Aging {
     pub mark: Option<LedgerTime>,
 }
 
+/// What `Now` is called for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// A client, whose time moves on with the present though nothing is written.
+    Client,
+    /// A mark, which need only cover the changes that exist. So it takes ledger time along with no jump of the clocks.
+    Mark,
+}
+
 impl Marks {
     /// The version of the map that has the latest edit.
     pub fn edited_in(&self) -> MapVersion {

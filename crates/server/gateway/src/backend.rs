@@ -11,6 +11,7 @@ use quillmark_proto::{
     ReadMembershipRequest, ReadRecordsRequest, Records, Removed, Request, ReviveRequest, SumReply,
     SumRequest, Survivors,
 };
+use quillmark_time::Purpose;
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
 
@@ -163,7 +164,7 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// A time for a cut, if these answers are enough. Or else any groups whose voters may make them so. May block.
-    fn now(&self, _: &[NodeHorizon]) -> Result<NowReply, Vec<u64>> {
+    fn now(&self, _: &[NodeHorizon], _: Purpose) -> Result<NowReply, Vec<u64>> {
         Err(Vec::new())
     }
 

@@ -50,6 +50,7 @@ use quillmark_proto::{
     limits::BATCH_BYTES,
 };
 use quillmark_telemetry::Telemetry;
+use quillmark_time::Purpose;
 use requests::service::LedgerService;
 use shared::Shared;
 use std::sync::Arc;
@@ -93,7 +94,7 @@ pub async fn serve<B: Backend>(
     let peers = Arc::new(Peers::new(options.tls.as_ref(), move || node.cluster()));
     let calls = Arc::new(NodeCalls::sharing(backend.clone(), peers.clone()));
     let surveyor = Surveyor::new(backend.clone(), calls.clone(), telemetry.clone());
-    let timekeeper = Timekeeper::new(backend.clone(), calls.clone());
+    let timekeeper = Timekeeper::new(backend.clone(), calls.clone(), Purpose::Client);
     let ledger = LedgerService::new(
         backend.clone(),
         shared.clone(),

@@ -5,6 +5,7 @@
 use crate::{Backend, NodeCalls, monitoring::coalesce::Coalesced};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quillmark_proto::{GetHorizonRequest, NodeHorizon, NowReply};
+use quillmark_time::Purpose;
 use std::{future::ready, sync::Arc, time::Duration};
 use tokio::{
     task::{JoinHandle, spawn_blocking},
@@ -37,6 +38,7 @@ struct Stored {
 pub struct Timekeeper<B> {
     backend: Arc<B>,
     calls: Arc<NodeCalls<B>>,
+    purpose: Purpose,
     /// However many callers there are, one round is under way at a time.
     round: Coalesced<Result<Stored, Status>>,
     /// The same for `Now`, whose wait holds up no such round.
@@ -45,10 +47,10 @@ pub struct Timekeeper<B> {
 
 impl<B: Backend> Timekeeper<B> {
     /// One that reaches the other nodes by these `calls`.
-    pub fn new(backend: Arc<B>, calls: Arc<NodeCalls<B>>) -> Arc<Timekeeper<B>> {
+    pub fn new(backend: Arc<B>, calls: Arc<NodeCalls<B>>, purpose: Purpose) -> Arc<Timekeeper<B>> {
         let (round, past) =
             (Coalesced::new(|_| Duration::ZERO), Coalesced::new(|_| Duration::ZERO));
-        Arc::new(Timekeeper { backend, calls, round, past })
+        Arc::new(Timekeeper { backend, calls, purpose, round, past })
     }
 
     /// `Changes.Now`. No write that is sent after it has returned gets that time, or an earlier one.
@@ -168,8 +170,8 @@ impl<B: Backend> Timekeeper<B> {
     }
 
     async fn judge(&self, answers: Vec<NodeHorizon>) -> Result<NowReply, Vec<u64>> {
-        let backend = self.backend.clone();
-        spawn_blocking(move || backend.now(&answers)).await.unwrap_or(Err(Vec::new()))
+        let (backend, purpose) = (self.backend.clone(), self.purpose);
+        spawn_blocking(move || backend.now(&answers, purpose)).await.unwrap_or(Err(Vec::new()))
     }
 
     /// The answers of all `nodes`, or after [`GRACE`] of as many as are enough.

@@ -12,6 +12,7 @@ use quillmark_proto::{
     MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest, ReadMembershipReply,
     ReadMembershipRequest, ReadRecordsRequest, Records, Request, ReviveRequest, Survivors,
 };
+use quillmark_time::Purpose;
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
 
@@ -173,8 +174,8 @@ impl Backend for Front {
         beginning::answer(&self.0)
     }
 
-    fn now(&self, answers: &[NodeHorizon]) -> Result<NowReply, Vec<u64>> {
-        now::conclude(&self.0, answers)
+    fn now(&self, answers: &[NodeHorizon], purpose: Purpose) -> Result<NowReply, Vec<u64>> {
+        now::conclude(&self.0, answers, purpose)
     }
 
     fn confirms_hold(&self, answers: &[NodeHorizon]) -> bool {

@@ -3,7 +3,7 @@
 use crate::{Node, admin::status::members};
 use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_proto::GetHorizonRequest;
-use quillmark_runtime::{feed::closing, time};
+use quillmark_runtime::{feed::has_stored, time};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -34,7 +34,7 @@ pub(crate) async fn reach(node: &Node, named: u64) -> Result<(), Status> {
 /// Waits until no later boot can begin below a time that has been reached. Returns whether that is so.
 pub(crate) async fn store(node: &Node, time: u64, patience: Duration) -> bool {
     let stored = async {
-        while closing(node, time)? < time {
+        while !has_stored(node, time)? {
             sleep(PAUSE).await;
         }
         Some(())

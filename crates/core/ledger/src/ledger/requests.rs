@@ -52,7 +52,7 @@ impl Ledger<'_> {
             assert!(ending != Ending::Changed, "a write must go through the log");
         }
         if !(self.summary.tally.has_intents() && self.is_held(request, &[])) {
-            reply::finish(&mut self.encoded, self.summary.version, self.summary.time);
+            reply::finish(&mut self.encoded, self.summary.version, reply::told(self.summary.time));
         }
     }
 

@@ -7,6 +7,7 @@ use super::{
     records::{Record, attempt_key, decode},
     revival::revived_at,
 };
+use crate::reply;
 use crate::{Scanner, Trace, Traced};
 use quillmark_proto::{Intent, LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
 
@@ -15,7 +16,7 @@ const PAGE_BYTES: usize = 64 << 10;
 
 /// Reads some legs at one instant. The reply has the group's version.
 pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records) -> Reply {
-    let (mut legs, time) = (Vec::new(), books.time());
+    let (mut legs, time) = (Vec::new(), reply::told(books.time()));
     for leg in &transact.legs {
         let outcome = books.try_leg(leg);
         if tally.has_intents() && is_held((&leg.account, &leg.ops, &[]), &outcome, books) {

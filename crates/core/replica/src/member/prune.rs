@@ -136,7 +136,7 @@ impl<T> Member<T> {
         }
         let mut batch = Batch::with_capacity(entry_time(&self.lasting.pace, turn), 1);
         batch.push(Errand::Pass.into_request(), bytes);
-        let index = self.consensus.propose_at(&Command::Writes(batch), turn.heading(1));
+        let index = self.consensus.propose_at(&Command::Writes(batch), turn.upkeep_heading(1));
         self.work.until_settled = (index - self.consensus.agreed()).try_into().unwrap_or(u8::MAX);
         None
     }

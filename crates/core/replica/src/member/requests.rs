@@ -22,7 +22,7 @@ use crate::{
     consensus::{Consensus, MAX_LENT_ITEMS},
 };
 use deferred::Deferred;
-use quillmark_ledger::{Batch, Command, Heading};
+use quillmark_ledger::{Batch, Command, Heading, Step};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
 use smallvec::SmallVec;
@@ -245,7 +245,14 @@ impl<T> Requests<T> {
         let legs = writes.iter().filter(|it| it.is_paced_at_home());
         let spared = if is_hot { legs.map(|it| it.cost).sum() } else { 0 };
         if !writes.is_empty() {
-            let times = (entry_time(pace, turn), turn.heading(writes.len()));
+            let is_expiry = |it: &Waiting<T>| {
+                it.request.ends_work() && Step::of(&it.request).is_some_and(|it| it.is_expiry())
+            };
+            let heading = match writes.iter().all(is_expiry) {
+                true => turn.upkeep_heading(writes.len()),
+                false => turn.heading(writes.len()),
+            };
+            let times = (entry_time(pace, turn), heading);
             self.propose(&mut writes, consensus, times);
             followers.charge(weight, turn.now);
         }

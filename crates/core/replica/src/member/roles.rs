@@ -362,7 +362,7 @@ impl<T> Member<T> {
                 !reconfigure::stakes_majority(current, next, is_provisional, is_present)
             };
             if let Some(next) = step(&|_| false).filter(is_prudent) {
-                self.consensus.propose_membership(&next, turn.heading(1));
+                self.consensus.propose_membership(&next, turn.upkeep_heading(1));
             } else if turn.group == METADATA_GROUP && step(&|_| true).is_some() {
                 // One that is merely slow will catch up, and until then the absent voter counts for more.
                 let at = booked.unwrap_or(turn.now + PATIENCE);
@@ -372,7 +372,7 @@ impl<T> Member<T> {
                         Some(if turn.now < at { at } else { turn.now + PATIENCE });
                     return self.lasting.move_at;
                 };
-                self.consensus.propose_membership(&next, turn.heading(1));
+                self.consensus.propose_membership(&next, turn.upkeep_heading(1));
             }
         }
         None

@@ -10,6 +10,7 @@ use quillmark_model::{Data, Disk, GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::Command;
 use quillmark_replica::Role;
 use quillmark_runtime::expiry::{Permit, due_aging};
+use quillmark_time::Purpose;
 use std::mem;
 
 const TICK: Micros = 250 * MILLISECOND;
@@ -56,7 +57,7 @@ impl Simulation {
             };
             let mut nodes = self.nodes_with_times();
             nodes.retain(|&other| self.disk_that_answers(node, other).is_some());
-            let call = wants_mark.then(|| self.begin_telling(&nodes)).flatten();
+            let call = wants_mark.then(|| self.begin_telling(Purpose::Mark, &nodes)).flatten();
             expirer.aging = Some((aging, call));
         }
         let Some((aging, call)) = &mut expirer.aging else { return };

@@ -18,6 +18,7 @@ use quillmark_ledger::Head;
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_proto::{Leg, Op, Reply, Statement, group_of, op::Kind, refusal::Reason};
 use quillmark_replica::Role;
+use quillmark_time::Purpose;
 use std::cell::Cell;
 use trade::Sort;
 
@@ -41,7 +42,6 @@ impl Simulation {
         if self.rng.percent(trade.leaps) && self.is_awake(node) {
             let leap = self.rng.duration(SECOND..SECOND * SECOND);
             let time = self.process(node).budget.clock.horizon().time + leap;
-            self.oracle.books.note_leap(time);
             self.push_ledger_time(node, time);
         }
         let spread = self.rng.duration(MILLISECOND..100 * MILLISECOND);
@@ -165,7 +165,7 @@ impl Simulation {
         let mut nodes = self.nodes_with_times();
         self.try_every_few(&nodes);
         nodes.retain(|_| self.rng.percent(80));
-        let Some(call) = self.begin_telling(&nodes) else { return };
+        let Some(call) = self.begin_telling(Purpose::Client, &nodes) else { return };
         let through = call.time;
         if !self.scenario.has_disaster {
             self.telling.get_or_insert(call);

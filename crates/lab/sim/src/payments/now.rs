@@ -5,6 +5,7 @@ use quillmark_control::View;
 use quillmark_model::{Disk, GroupId, Horizon, NodeId, ReplicaId, World};
 use quillmark_proto::group_of;
 use quillmark_runtime::transactions::{horizon, known_voters, now};
+use quillmark_time::Purpose;
 use quillmark_transactions::{KnownVoters, time_for_cut};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -15,22 +16,33 @@ const MOST_VARIED: usize = 7;
 
 impl Simulation {
     /// The time for a cut, if the answers of `nodes` are enough.
+    #[cfg(test)]
     pub(crate) fn ask_for_time(&mut self, nodes: &[NodeId]) -> Option<u64> {
+        self.ask_for_time_as(Purpose::Client, nodes)
+    }
+
+    pub(super) fn ask_for_time_as(&mut self, purpose: Purpose, nodes: &[NodeId]) -> Option<u64> {
         let answers = self.answers_of(nodes);
         let asker = self.rng.pick_from(nodes.iter().copied())?;
         let (time, view) =
-            (self.judge_answers(asker, &answers)?, self.process(asker).view.clone()?);
+            (self.judge_answers(asker, &answers, purpose)?, self.process(asker).view.clone()?);
         self.counts.note("payments: times for a cut");
         self.check_cut(&view, time, 0..self.scenario.groups);
         Some(time)
     }
 
-    pub(super) fn judge_answers(&mut self, asker: NodeId, answers: &Answers) -> Option<u64> {
-        let time = self.wire(asker, |io| now(io, answers, &KnownVoters::new())).or_else(|few| {
-            let voters = self.voters_of(answers, &few.moving);
-            let time = self.wire(asker, |io| now(io, answers, &voters));
-            time.inspect(|_| self.counts.note("payments: times for a cut that took voters"))
-        });
+    pub(super) fn judge_answers(
+        &mut self,
+        asker: NodeId,
+        answers: &Answers,
+        purpose: Purpose,
+    ) -> Option<u64> {
+        let time =
+            self.wire(asker, |io| now(io, answers, &KnownVoters::new(), purpose)).or_else(|few| {
+                let voters = self.voters_of(answers, &few.moving);
+                let time = self.wire(asker, |io| now(io, answers, &voters, purpose));
+                time.inspect(|_| self.counts.note("payments: times for a cut that took voters"))
+            });
         time.ok()
     }
 

@@ -7,9 +7,10 @@ use crate::{
 };
 use quillmark_model::{BootId, NodeId};
 use quillmark_runtime::{
-    feed::closing,
+    feed::has_stored,
     time::{Leadership, vouches},
 };
+use quillmark_time::Purpose;
 
 /// After this the call has failed.
 const PATIENCE: Micros = 5 * SECOND;
@@ -17,6 +18,7 @@ const PATIENCE: Micros = 5 * SECOND;
 /// A call that has chosen its time. The other nodes never hear from it.
 pub(crate) struct Telling {
     pub(crate) time: u64,
+    purpose: Purpose,
     answers: Answers,
     told: Vec<(NodeId, BootId)>,
     storing: Vec<NodeId>,
@@ -27,12 +29,20 @@ pub(crate) struct Telling {
 
 impl Simulation {
     /// Begins a call of `Now`, if the answers of `nodes` are enough.
-    pub(crate) fn begin_telling(&mut self, nodes: &[NodeId]) -> Option<Telling> {
-        let (time, answers) = (self.ask_for_time(nodes)?, self.answers_of(nodes));
+    pub(crate) fn begin_telling(&mut self, purpose: Purpose, nodes: &[NodeId]) -> Option<Telling> {
+        let (time, answers) = (self.ask_for_time_as(purpose, nodes)?, self.answers_of(nodes));
         let nodes = Vec::from_iter(answers.keys().map(|it| it.node));
         let told = nodes.iter().map(|&node| (node, self.process(node).boot)).collect();
         let began = self.event_queue.now();
-        Some(Telling { time, answers, told, storing: nodes.clone(), unvouched: nodes, began })
+        Some(Telling {
+            time,
+            purpose,
+            answers,
+            told,
+            storing: nodes.clone(),
+            unvouched: nodes,
+            began,
+        })
     }
 
     /// Takes the next step of the clients' call. One is followed at a time.
@@ -56,7 +66,7 @@ impl Simulation {
         }
         call.storing.retain(|&node| {
             self.reach_time(node, call.time);
-            self.wire(node, |io| closing(io, call.time)) < Some(call.time)
+            self.wire(node, |io| has_stored(io, call.time)) != Some(true)
         });
         if !call.storing.is_empty() || !self.is_vouched_for(call) {
             return None;
@@ -81,6 +91,6 @@ impl Simulation {
         answers.retain(|disk, _| !call.unvouched.contains(&disk.node));
         call.unvouched.is_empty()
             || call.unvouched.len() < before
-                && self.judge_answers(call.told[0].0, &answers).is_some()
+                && self.judge_answers(call.told[0].0, &answers, call.purpose).is_some()
     }
 }

@@ -11,6 +11,7 @@ use quillmark_ledger::Extent;
 use quillmark_model::METADATA_GROUP;
 use quillmark_placement::Change;
 use quillmark_proto::Op;
+use quillmark_runtime::time::far_lead;
 use std::time::Duration;
 
 const DAY: Micros = 86_400 * SECOND;
@@ -188,16 +189,29 @@ fn they_do_so_after_a_short_jump_during_which_marks_were_made() {
 
 /// Bug 751.
 #[test]
-#[should_panic(expected = "changes outstay their time")]
 fn they_do_so_even_if_a_round_of_expiry_went_by_the_jump() {
     expire_after_a_jump_with_marks(HOLD + 120 * SECOND, 5 * SECOND);
 }
 
-/// Bug 751: a mark takes ledger time along, though no client has called.
+/// Bug 751: a mark took ledger time along, though no client had called.
 #[test]
-#[should_panic(expected = "changes outstay their time")]
 fn they_do_so_if_they_are_made_a_minute_after_such_a_jump() {
     expire_after_a_jump_with_marks(HOLD + 120 * SECOND, 70 * SECOND);
+}
+
+/// Bug 751 again, for all else that a cluster does by itself.
+#[test]
+fn neither_expiry_nor_an_edit_of_the_map_takes_ledger_time_along_with_a_jump() {
+    let mut simulation = written();
+    simulation.set_all_clocks(DAY as i64 / 2);
+    simulation.run_for(70 * SECOND);
+    simulation.keep_for(20 * SECOND);
+    simulation.demand_expiry_within(HOLD + 60 * SECOND);
+    simulation.set_all_clocks(0);
+    simulation.run_for(5 * SECOND);
+    for node in simulation.nodes() {
+        assert_eq!(simulation.wire(node, |io| far_lead(io)), None);
+    }
 }
 
 #[test]

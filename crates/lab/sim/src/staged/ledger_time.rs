@@ -8,6 +8,7 @@ use crate::{
 };
 use quillmark_feed::Question;
 use quillmark_model::{Body, GroupId, NodeId};
+use quillmark_time::Purpose;
 
 pub(super) const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 
@@ -26,7 +27,7 @@ impl Simulation {
     }
 
     pub(super) fn give_time_as_past(&mut self, nodes: &[NodeId]) {
-        self.telling = self.begin_telling(nodes);
+        self.telling = self.begin_telling(Purpose::Client, nodes);
         while self.telling.is_some() {
             self.go_on_telling();
             self.run_for(MILLISECOND);
@@ -284,7 +285,7 @@ fn now_waits_while_a_group_of_a_silent_node_has_no_other_leader() {
     simulation.withhold(group, |it| matches!(it.body, Body::Append { .. }));
     simulation.begin_absence(Absence::Paused(2));
     simulation.run_for(2 * SECOND);
-    simulation.telling = simulation.begin_telling(&[1, 3]);
+    simulation.telling = simulation.begin_telling(Purpose::Client, &[1, 3]);
     assert!(simulation.run_until(10 * SECOND, |it| it.telling.is_none()));
     assert_eq!(simulation.counts.get("payments: times that were not vouched for"), 1);
     simulation.network.filters.clear();

@@ -11,6 +11,7 @@ use quillmark_runtime::{
     time::{self, Leadership},
     transactions,
 };
+use quillmark_time::Purpose;
 use quillmark_transactions::MAX_ASKED_GROUPS;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -52,7 +53,11 @@ fn voters(node: &Node, groups: &[u64]) -> Vec<ReplicaVoters> {
         .collect()
 }
 
-pub(crate) fn conclude(node: &Node, answers: &[NodeHorizon]) -> Result<NowReply, Vec<u64>> {
+pub(crate) fn conclude(
+    node: &Node,
+    answers: &[NodeHorizon],
+    purpose: Purpose,
+) -> Result<NowReply, Vec<u64>> {
     let kept_after = answers.iter().map(|it| it.kept_after).max().unwrap_or(0);
     let horizon = |&NodeHorizon { disk, time, map_version, kept_after, .. }| {
         Some((
@@ -68,7 +73,7 @@ pub(crate) fn conclude(node: &Node, answers: &[NodeHorizon]) -> Result<NowReply,
         .flat_map(|it| it.bad_heads.iter().filter_map(|&group| Some((group, it.disk?.node))));
     let (horizons, voters) = (answers.iter().filter_map(horizon).collect(), voters.collect());
     let time = transactions::check_bad_heads(node, &horizons, &bad_heads.collect())
-        .and_then(|()| transactions::now(node, &horizons, &voters));
+        .and_then(|()| transactions::now(node, &horizons, &voters, purpose));
     Ok(NowReply { time: time.map_err(|it| it.moving)?, kept_after })
 }
 

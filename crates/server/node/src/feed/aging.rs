@@ -5,13 +5,15 @@ use quillmark_gateway::Timekeeper;
 use quillmark_placement::Command;
 use quillmark_replica::Role;
 use quillmark_runtime::expiry::due_aging;
+use quillmark_time::Purpose;
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const TICK: Duration = Duration::from_millis(250);
 
 pub(super) async fn run(node: Arc<Node>) {
-    let timekeeper = Timekeeper::new(Arc::new(Front(node.clone())), node.calls().clone());
+    let timekeeper =
+        Timekeeper::new(Arc::new(Front(node.clone())), node.calls().clone(), Purpose::Mark);
     let leads = |group| node.replicas.inspect(group, |it| it.status().role) == Some(Role::Leader);
     loop {
         sleep(TICK).await;

@@ -42,8 +42,6 @@ pub(crate) struct Books {
     instant: u64,
     /// Each time that a client has been told.
     times: Vec<u64>,
-    /// The earliest time to which a counter has been made to leap.
-    least_leap: Option<u64>,
     pub(crate) feeds: Vec<feeds::Feed>,
     /// How far any changes may have expired, and how far plain ones may.
     expired: (u64, u64),
@@ -119,10 +117,6 @@ impl Books {
         holds.nth(ago)
     }
 
-    pub(crate) fn note_leap(&mut self, to: u64) {
-        self.least_leap = Some(self.least_leap.map_or(to, |it| it.min(to)));
-    }
-
     /// One more copy reaches a node.
     pub(crate) fn send(&mut self, number: usize) -> Request {
         self.instant += 1;
@@ -144,17 +138,12 @@ impl Books {
             assert!(reply.time == 0, "a refusal of request {number} has a time");
             return order.unrefused -= usize::from(refusal.reason() != Reason::OutcomeUnknown);
         }
-        // A leap can take a counter that has no date yet among the times that no call may name. A plain read shows that as it is.
-        if limits::check_time(reply.time).is_ok() {
-            self.times.push(reply.time);
-        } else {
-            let is_plain = !order.request.writes() && !matches!(order.kind(), Kind::Statement(_));
-            assert!(
-                is_plain && self.least_leap.is_some_and(|it| it <= reply.time),
-                "request {number} was told {}, which is no time in nanoseconds",
-                reply.time
-            );
-        }
+        assert!(
+            limits::check_time(reply.time).is_ok(),
+            "request {number} was told {}, which is no time in nanoseconds",
+            reply.time
+        );
+        self.times.push(reply.time);
         let (_, first) = order.answer.get_or_insert((self.instant, reply.clone()));
         assert!(
             *first == reply || self.is_void,
