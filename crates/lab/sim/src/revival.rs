@@ -7,7 +7,7 @@ use crate::{
     world::Event,
 };
 use quillmark_forced_recovery::{Obstacle, Recovery, Step};
-use quillmark_model::{Data, GroupId, NodeId};
+use quillmark_model::{Data, GroupId, NodeId, ReplicaId};
 use quillmark_placement::Change;
 use quillmark_proto::{DiskName, ReviveRequest, Survivor, Survivors};
 use quillmark_runtime::revival::{self, Log};
@@ -144,12 +144,20 @@ impl Simulation {
     }
 
     /// Whether some node that runs has a member's copy of `group`.
-    pub(crate) fn has_running_copy(&self, group: GroupId) -> bool {
+    fn has_running_copy(&self, group: GroupId) -> bool {
         self.nodes().any(|node| {
             let applied = self.running(node).and_then(|it| it.data.applied(group));
             applied.is_some_and(|it| self.members(group).contains(&it.replica))
                 && self.log_of(node, group).is_some()
         })
+    }
+
+    /// The members of groups with no such copy whose own nodes run, and so could show one.
+    pub(crate) fn empty_replicas(&self) -> Vec<(GroupId, ReplicaId)> {
+        let uncopied = (0..self.scenario.groups).filter(|&it| !self.has_running_copy(it));
+        let members =
+            uncopied.flat_map(|group| self.members(group).into_iter().map(move |it| (group, it)));
+        members.filter(|it| self.view_of(it.1).is_some()).collect()
     }
 
     fn check_is_beyond_help(&self) -> Stranded {

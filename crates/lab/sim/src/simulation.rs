@@ -205,8 +205,8 @@ impl Simulation {
             if stranded != Stranded::NoCopy {
                 self.recover_the_rest(stranded);
             } else {
-                let uncopied = (0..self.scenario.groups).filter(|&it| !self.has_running_copy(it));
-                self.oracle.note_lost_payers(self.scenario.groups, Vec::from_iter(uncopied));
+                let empty = self.empty_replicas();
+                self.oracle.note_lost_payers(self.scenario.groups, &empty);
             }
         }
 

@@ -8,7 +8,7 @@ use super::{
     walk::{Met, Next, Place, walk},
 };
 use crate::{
-    Credit, PrepareId,
+    Credit, OwedCredit, Payee, PrepareId,
     encoding::{Reader, Writer},
     overlay::{Overlay, Span},
     summary::Summary,
@@ -148,8 +148,24 @@ impl Collection {
         let Label { time, id, accounts, memo, outbox, parties: Parties { caller, .. }, .. } = label;
         let from = &mut Reader(outbox);
         while time > self.after && !from.0.is_empty() {
-            let OutboxLeg { prepare, amount, .. } = OutboxLeg::read(from)?;
-            if prepare == self.id {
+            let OutboxLeg { prepare, account, key, amount } = OutboxLeg::read(from)?;
+            if self.id == PrepareId::RECONCILIATION {
+                let [account, key, memo, payer] =
+                    [account, key, memo, payer].map(Bytes::copy_from_slice);
+                let (payee, id) =
+                    (Payee { account, key, currency: String::new() }, id.try_into().ok()?);
+                let caller = str::from_utf8(caller).ok()?.into();
+                credits.value(&OwedCredit {
+                    payee,
+                    time,
+                    id,
+                    amount,
+                    accounts,
+                    memo,
+                    payer,
+                    caller,
+                });
+            } else if prepare == self.id {
                 Credit { time, id: id.try_into().ok()?, amount, accounts, memo, payer, caller }
                     .encode(credits);
             }

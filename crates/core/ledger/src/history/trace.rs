@@ -25,7 +25,7 @@ pub struct Trace {
     /// How many the request changes.
     accounts: u32,
     after: u64,
-    through: u64,
+    pub(crate) through: u64,
     /// The pages that end by this time have been read.
     pages_after: u64,
     /// The backlog has been read up to this key. A change leaves it only for a later record, or to settle.

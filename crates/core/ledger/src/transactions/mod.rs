@@ -26,8 +26,9 @@ pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub(crate) use revival::note_revival;
 pub use standing::{
-    CREDIT_LIMIT, Conclusion, Credit, Credited, Demand, Deposit, Mark, Payee, PayerGroups, Payment,
-    PrepareId, STANDING_TERM_NANOS, StandingPrepare, Survey, Terms,
+    CREDIT_LIMIT, Conclusion, Credit, Credited, Demand, Deposit, LATE_CREDITS, Mark, OwedCredit,
+    Payee, PayerGroups, Payment, PrepareId, Reconcile, STANDING_TERM_NANOS, StandingPrepare,
+    Survey, Terms,
 };
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Verdict, Work};
 
@@ -57,6 +58,7 @@ pub(crate) fn run(
             books.raise_time(collection.fence);
             books.collect(&collection)
         }
+        Some(Step::Reconcile(step)) => standing::reconciliation::run(step, tally, books),
         Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),
         Some(Step::Prepare(prepare, forgotten)) => {
             decide::forget(&forgotten, tally, books);
@@ -91,6 +93,9 @@ pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Repl
         Some(Step::Survey(account)) => standing::reads::survey(&account, tally, books),
         Some(Step::ReadAtMark { request, mark, stamp }) if is_plain_read(&request) => {
             standing::reads::read_at_mark(&request, (mark, stamp), tally, books)
+        }
+        Some(Step::Reconcile(Reconcile::Look(trace))) => {
+            standing::reconciliation::look(trace, tally, books)
         }
         Some(Step::Trace(trace)) => queries::trace(trace, tally, books).at(books.time()),
         Some(Step::Errand(Errand::Read(stretch))) => books.read_changes(&stretch),

@@ -12,11 +12,13 @@ mod credits;
 mod payer_groups;
 pub(super) mod payment;
 pub(super) mod reads;
+pub(super) mod reconciliation;
 
 pub use credits::{CREDIT_LIMIT, Credit, Payee};
 pub use payer_groups::PayerGroups;
 pub use payment::{Conclusion, Payment};
 pub use reads::{Credited, Mark, Survey};
+pub use reconciliation::{LATE_CREDITS, OwedCredit, Reconcile};
 
 use super::{
     Answer, Attempt, Books, Records, Tally, Work, locks::Claim, prepare::objection, records::Slot,
@@ -112,20 +114,25 @@ pub enum Demand {
 struct List {
     slot: Slot,
     all: Vec<Terms>,
+    /// It is stored as the last of them, but has no payee and no holder.
+    reconciliation: Option<Terms>,
 }
 
 impl List {
     fn read(tally: &Tally, copy: &impl Records) -> List {
         let (slot, all) = Slot::read(LIST.to_vec(), tally.standing_from != 0, copy);
         let all = if tally.standing_from == 0 { all } else { copy.demand(all) };
-        List { slot, all: all.unwrap_or_default() }
+        let mut all: Vec<Terms> = all.unwrap_or_default();
+        let reconciliation = all.pop_if(|it| it.id == PrepareId::RECONCILIATION);
+        List { slot, all, reconciliation }
     }
 
     fn place_of(&self, id: PrepareId) -> Option<usize> {
         self.all.iter().position(|it| it.id == id)
     }
 
-    fn write(self, tally: &mut Tally, books: &mut impl Books) {
+    fn write(mut self, tally: &mut Tally, books: &mut impl Books) {
+        self.all.extend(self.reconciliation);
         self.slot.set(Some(&self.all).filter(|it| !it.is_empty()), books);
         let open = self.all.iter().map(|it| it.through.saturating_add(1));
         tally.standing_from = open.min().unwrap_or(0);
@@ -251,7 +258,9 @@ pub(super) fn seal(id: PrepareId, tally: &mut Tally, books: &mut impl Books) -> 
 }
 
 pub(super) fn list(tally: &Tally, copy: &impl Records) -> Reply {
-    Answer::AllStanding(List::read(tally, copy).all).at(copy.time())
+    let List { mut all, reconciliation, .. } = List::read(tally, copy);
+    all.extend(reconciliation);
+    Answer::AllStanding(all).at(copy.time())
 }
 
 /// Deposits and renewals may be among the entries that are lost. None was later than the `time` of the revival.

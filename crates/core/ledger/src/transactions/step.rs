@@ -1,8 +1,8 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
 use super::{
-    Commit, Demand, Deposit, Encoded, Mark, Payment, PrepareId, StandingPrepare, Survey, Terms,
-    encoded, records::encode,
+    Commit, Demand, Deposit, Encoded, Mark, Payment, PrepareId, Reconcile, StandingPrepare, Survey,
+    Terms, encoded, records::encode,
 };
 use crate::{Collection, Errand, Trace, Traced};
 use bytes::Bytes;
@@ -153,6 +153,8 @@ pub enum Step {
     },
     /// Asks a node which of these groups may have credits of a sealed prepare, as far as its stored copies show. Nor does this.
     Sift(Terms, Vec<GroupId>),
+    /// Sees to the credits of the payments that a revival has committed.
+    Reconcile(Reconcile),
 }
 
 /// A group's version and time, as a read has found them.
@@ -275,6 +277,7 @@ impl Step {
             Step::CheckVacancy(_) | Step::Survey(_) => (step_class::READS, 0),
             Step::AskHolder { .. } | Step::Resume { .. } => (step_class::READS, 0),
             Step::ReadAtMark { .. } | Step::Sift(..) => (step_class::READS, 0),
+            Step::Reconcile(Reconcile::Look(_)) => (step_class::READS, 0),
             Step::Open(..) => (step_class::JOINS, 0),
             Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
                 (step_class::JOINS, work.room())
@@ -329,6 +332,7 @@ impl Step {
             Step::Open(_, time) => *time,
             Step::Deposit(deposit) => deposit.clock.max(deposit.through),
             Step::Collect(collection) => collection.fence,
+            Step::Reconcile(Reconcile::Complete { credit, .. }) => credit.time,
             _ => 0,
         }
     }

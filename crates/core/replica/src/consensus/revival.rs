@@ -2,14 +2,18 @@
 
 use super::{Consensus, wire::to_raft_entry};
 use crate::Revival;
-use quillmark_ledger::{Command, Heading};
+use quillmark_ledger::{Batch, Command, Heading, Reconcile, Step};
 use quillmark_model::{Membership, Replicas};
 
 impl Consensus {
     /// Commits the whole log, and after it a membership of this replica alone. It does nothing if the
     /// log has changed since the operator compared it with the other survivors'. Returns
-    /// whether it was done.
-    pub(crate) fn revive(&mut self, Revival { last, term }: Revival, heading: Heading) -> bool {
+    /// whether it was done. The times are those for an entry of one write.
+    pub(crate) fn revive(
+        &mut self,
+        Revival { last, term }: Revival,
+        (unix_micros, heading): (u64, Heading),
+    ) -> bool {
         let is_new_term = self.term() < term && term <= Revival::MAX_TERM;
         if self.last() != last || !is_new_term || self.has_unwritten() {
             return false;
@@ -23,15 +27,31 @@ impl Consensus {
             newest_voter: latest.newest_voter.max(self.id().version()),
             ..latest
         };
-        let entry =
-            Command::Configure(alone).to_entry(term, Heading { agreed: self.receipt(), ..heading });
-        let index = self.last_index() + 1;
+        let heading = Heading { agreed: self.receipt(), ..heading };
+        let commands =
+            self.reconciliation(unix_micros).into_iter().chain([Command::Configure(alone)]);
+        let entries = (self.last_index() + 1..).zip(commands);
+        let entries = Vec::from_iter(
+            entries.map(|(index, it)| to_raft_entry(index, it.to_entry(term, heading))),
+        );
         self.with_library(|raft| {
             raft.become_follower(term, raft::INVALID_ID);
             raft.vote = raft.id;
-            raft.raft_log.append(&[to_raft_entry(index, entry)]);
-            raft.raft_log.commit_to(index);
+            let last = raft.raft_log.append(&entries);
+            raft.raft_log.commit_to(last);
         });
         true
+    }
+
+    /// The entry that has the credits seen to, if the log ends in payments that are not known to have committed.
+    fn reconciliation(&self, unix_micros: u64) -> Option<Command> {
+        let uncommitted =
+            (self.committed() + 1..=self.last_index()).filter_map(|it| self.entry(it));
+        let first = uncommitted.filter_map(|it| Command::decode(&it)).find(|it| {
+            matches!(&it.command, Command::Writes(batch) if batch.requests.iter().any(|it| matches!(Step::of(it), Some(Step::Pay(_)))))
+        })?;
+        let begin =
+            Step::Reconcile(Reconcile::Begin { after: first.heading.time.saturating_sub(1) });
+        Some(Command::Writes(Batch::new(unix_micros, vec![begin.to_request(<_>::default())])))
     }
 }

@@ -206,7 +206,8 @@ impl<T> Member<T> {
 
     #[cold]
     pub(crate) fn revive(&mut self, revival: Revival, turn: &mut Turn<'_, T>) {
-        if self.consensus.revive(revival, turn.heading(1)) {
+        let times = (prune::entry_time(&self.lasting.pace, turn), turn.heading(1));
+        if self.consensus.revive(revival, times) {
             // What it proposed as leader is now committed, but on this disk alone.
             self.work.requests.abandon_in_flight(0, turn);
             self.lasting.election = Election::default();

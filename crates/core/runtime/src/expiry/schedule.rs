@@ -33,9 +33,12 @@ impl Schedule {
         let view = io.view()?;
         note_missed_holds(io, &view);
         let due = due_here(io, &view)?;
-        let slack = (view.map().retention().keep_for() / SLACK_PART).as_nanos();
+        let slack = view.map().retention().keep_for() / SLACK_PART;
+        // The marks of an idle cluster stand still, so a smaller rise may be the last.
+        let rise = Duration::from_nanos(due.plain.saturating_sub(self.through.plain));
         let is_new = due.all > self.through.all
-            || u128::from(due.plain) > u128::from(self.through.plain) + slack;
+            || rise > slack
+            || !rise.is_zero() && io.now() - self.ended_at > slack;
         let longest = if view.is_room_short() { LAST_URGENT_RETRY } else { LAST_RETRY };
         let rest = if self.is_partial { self.retry.min(longest) } else { longest };
         (is_new || io.now() - self.ended_at >= rest).then(|| {

@@ -45,11 +45,12 @@ struct Sweep {
     asked: Vec<Option<Asked>>,
 }
 
-struct Asked {
-    group: GroupId,
-    step: Collection,
-    /// If not, it was refused and awaits [`Recovery::retry`].
-    is_sent: bool,
+/// A step for a group that may have no copy left.
+pub(super) struct Asked {
+    pub(super) group: GroupId,
+    pub(super) step: Step,
+    /// If not, it was refused and awaits a retry.
+    pub(super) is_sent: bool,
     /// While its last replicas are asked in turn whether they are empty: their nodes, and how many have said so.
     vacancy: Option<(Vec<NodeId>, usize)>,
 }
@@ -104,12 +105,12 @@ impl Recovery {
                 *slot = match answer {
                     Some(Answer::Credits(credits, next)) => {
                         self.owed.add_all(&credits);
-                        next.map(|step| Asked::send(asked.group, step, token, turn))
+                        next.map(|step| Asked::send(asked.group, Step::Collect(step), token, turn))
                     }
-                    Some(Answer::Ended) if asked.vacancy.is_some() => {
+                    Some(Answer::Ended) if asked.is_checking_vacancy() => {
                         asked.go_on(true, token, turn)
                     }
-                    _ => Some(Asked { is_sent: false, ..asked }),
+                    _ => Some(asked.refused()),
                 };
             }
             (Phase::Depositing { terms, .. }, Some(Answer::Standing(now, _)))
@@ -174,7 +175,7 @@ impl Recovery {
             let has_disk = |&it: &GroupId| remnant(it).is_none_or(|it| !it.is_empty());
             let mut unasked = std::iter::from_fn(|| sweep.unasked.next(terms, token, turn));
             let Some(group) = unasked.find(has_disk) else { break };
-            let step = Collection::new(terms.id, terms.through, terms.expiry);
+            let step = Step::Collect(Collection::new(terms.id, terms.through, terms.expiry));
             *slot = Some(Asked::send(group, step, Token { owner: self.owner, part }, turn));
         }
         if !sweep.unasked.is_waiting() && sweep.asked.iter().all(Option::is_none) {
@@ -196,16 +197,38 @@ impl Recovery {
 }
 
 impl Asked {
-    fn send<T>(group: GroupId, step: Collection, token: Token, turn: &mut Turn<'_, T>) -> Asked {
-        turn.call(group, &Step::Collect(step.clone()), token);
+    pub(super) fn send<T>(
+        group: GroupId,
+        step: Step,
+        token: Token,
+        turn: &mut Turn<'_, T>,
+    ) -> Asked {
+        turn.call(group, &step, token);
         Asked { group, step, is_sent: true, vacancy: None }
+    }
+
+    pub(super) fn unsent(group: GroupId, step: Step) -> Asked {
+        Asked { group, step, is_sent: false, vacancy: None }
+    }
+
+    pub(super) fn refused(self) -> Asked {
+        Asked { is_sent: false, ..self }
+    }
+
+    pub(super) fn is_checking_vacancy(&self) -> bool {
+        self.vacancy.is_some()
     }
 
     /// Takes the next step for a group that has not answered. `None` if it has no copy left, and is passed over.
     ///
     /// One that has lost its majority may yet be revived with its outboxes, unless all its other replicas are empty.
     /// So those are asked by turns with the group itself. `was_vacant` says that the last one asked is empty.
-    fn go_on<T>(self, was_vacant: bool, token: Token, turn: &mut Turn<'_, T>) -> Option<Asked> {
+    pub(super) fn go_on<T>(
+        self,
+        was_vacant: bool,
+        token: Token,
+        turn: &mut Turn<'_, T>,
+    ) -> Option<Asked> {
         let (nodes, vacant) = match ((turn.outside.remnant)(self.group), &self.vacancy) {
             (Some(nodes), None) => (nodes, 0),
             (Some(nodes), Some((asked, vacant))) if was_vacant && nodes == *asked => {

@@ -3,7 +3,7 @@
 //! While all is well, the earliest time that a group's prepares keep open moves on with each round of deposits.
 //! Only when that stalls are they listed.
 
-use super::{TERM, recovery::Recovery};
+use super::{TERM, reconciliation::Reconciliation, recovery::Recovery};
 use crate::{
     interface::{Token, Turn},
     timers::Timers,
@@ -24,9 +24,10 @@ const SILENT_AFTER: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(crate) struct Watches {
     groups: BTreeMap<GroupId, Watch>,
-    /// Both by their tokens' owners.
+    /// All three by their tokens' owners.
     listings: BTreeMap<u64, GroupId>,
     recoveries: BTreeMap<u64, Recovery>,
+    reconciliations: BTreeMap<u64, Reconciliation>,
     /// Those that have stalled for far longer than a recovery should take.
     pub(crate) stuck: BTreeSet<GroupId>,
     /// How many recoveries it has begun.
@@ -107,6 +108,8 @@ impl Watches {
             self.timers.set(group, watch.due);
             let recoveries = self.recoveries.values_mut().filter(|it| it.is_for().0 == group);
             recoveries.for_each(|it| it.retry(turn));
+            let reconciliations = self.reconciliations.values_mut().filter(|it| it.group == group);
+            reconciliations.for_each(|it| it.retry(turn));
         }
     }
 
@@ -115,6 +118,12 @@ impl Watches {
         if let Some(recovery) = self.recoveries.get_mut(&token.owner) {
             if !recovery.hear(token, reply, turn) {
                 self.recoveries.remove(&token.owner);
+            }
+            return true;
+        }
+        if let Some(reconciliation) = self.reconciliations.get_mut(&token.owner) {
+            if !reconciliation.hear(reply, turn) {
+                self.reconciliations.remove(&token.owner);
             }
             return true;
         }
@@ -132,7 +141,15 @@ impl Watches {
         let earlier = std::mem::take(&mut watch.listed);
         let is_over = |(of, id)| of == group && all.iter().all(|it| it.id != id);
         self.recoveries.retain(|_, it| !is_over(it.is_for()));
-        for &Terms { id, expiry, is_sealed, .. } in all {
+        for &Terms { id, through, expiry, is_sealed, .. } in all {
+            if id == PrepareId::RECONCILIATION {
+                if self.reconciliations.values().all(|it| it.group != group) {
+                    let owner = turn.new_owner();
+                    self.reconciliations
+                        .insert(owner, Reconciliation::begin((group, through), owner, turn));
+                }
+                continue;
+            }
             let since = earlier.get(&id).filter(|it| it.0 == expiry).map_or(now, |it| it.1);
             watch.listed.insert(id, (expiry, since));
             let is_silent = is_sealed || now - since >= SILENT_AFTER;
@@ -149,5 +166,6 @@ impl Watches {
         self.groups.remove(&group);
         self.stuck.remove(&group);
         self.recoveries.retain(|_, it| it.is_for().0 != group);
+        self.reconciliations.retain(|_, it| it.group != group);
     }
 }

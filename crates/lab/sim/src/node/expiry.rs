@@ -31,7 +31,8 @@ impl Simulation {
             self.count_age(node, &mut expirer);
         }
         if let Some(through) = self.wire(node, |io| expirer.schedule.tick(io)) {
-            expirer.round.get_or_insert_with(|| (through, self.due_groups(node, through)));
+            expirer.round.get_or_insert_with(|| (through, self.due_groups(node, through))).0 =
+                through;
         }
         match expirer.round.take() {
             Some((through, mut groups)) if is_at_work && !groups.is_empty() => {

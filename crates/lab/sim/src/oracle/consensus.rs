@@ -355,7 +355,9 @@ pub(crate) fn decode(entry: &Entry) -> Membership {
 
 /// They are listed here, so that a step which the ledger puts in the wrong class is caught.
 fn begins_nothing(request: &Request) -> bool {
-    use Step::{Collect, Decide, Deposit, Errand, Forget, Inquire, Resolve, Retract, Seal};
+    use Step::{
+        Collect, Decide, Deposit, Errand, Forget, Inquire, Reconcile, Resolve, Retract, Seal,
+    };
     matches!(
         Step::of(request),
         Some(
@@ -368,6 +370,7 @@ fn begins_nothing(request: &Request) -> bool {
                 | Deposit(_)
                 | Seal(_)
                 | Collect(_)
+                | Reconcile(_)
         )
     )
 }

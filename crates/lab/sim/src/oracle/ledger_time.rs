@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 /// The promise allows three seconds, and the delays of the messages that hand the clock on.
 const DOUBT: i64 = 6 * SECOND as i64;
+/// What all else may add to the lead of a burst of entries.
+const BESIDE_BYTES: i64 = 100;
 
 #[derive(Default)]
 pub(crate) struct LedgerTime {
@@ -84,7 +86,7 @@ impl LedgerTime {
     /// `node` may give out `time`, while right clocks show `truth`.
     pub(crate) fn check(&self, node: NodeId, time: u64, truth: u64) {
         let (lead, by_bytes) = (lead(time, truth), lead(self.by_bytes, truth).max(0));
-        if lead > by_bytes + MILLISECOND as i64 {
+        if lead > (by_bytes + BESIDE_BYTES).max(MILLISECOND as i64) {
             assert!(
                 self.has_errors() || self.pushed > 0,
                 "the ledger time of node {node} is ahead, though every clock has been right"

@@ -41,8 +41,10 @@ impl Simulation {
             let reports =
                 self.ask_for_closings(if uses_closings { &holders } else { &[] }, group, time);
             let node = self.rng.pick_from(holders.into_iter());
-            if let Some(records) = node.and_then(|node| self.read_cut(node, group, time, &reports))
-            {
+            // Three tries leave four in five rounds with a sound reading, so damage costs few backups their end.
+            let tries = if self.damages.in_transit.is_empty() { 1 } else { 3 };
+            let read = |_| self.read_cut(node?, group, time, &reports);
+            if let Some(records) = (0..tries).find_map(read) {
                 self.oracle.books.add_to_backup(number, group, records);
             }
         }

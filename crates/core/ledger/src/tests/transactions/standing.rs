@@ -1,11 +1,11 @@
 use super::{attempt, last_result, prepare};
 use crate::{
-    Answer, Batch, Collection, Command, Counted, Credit, Deposit, Head, Heading, Payee,
-    PayerGroups, Payment, PrepareId, STANDING_TERM_NANOS, StandingPrepare, Step, Terms, Work,
-    preview, tests::Group,
+    Answer, Batch, Collection, Command, Counted, Credit, Deposit, Head, Heading, Ledger,
+    OwedCredit, Payee, PayerGroups, Payment, PrepareId, Reconcile, STANDING_TERM_NANOS,
+    StandingPrepare, Step, Terms, Traced, Work, preview, tests::Group,
 };
-use quillmark_model::{BootId, Membership, ReplicaId};
-use quillmark_proto::{Leg, Op, Reply, Transact};
+use quillmark_model::{BootId, CopyId, Membership, ReplicaId};
+use quillmark_proto::{Leg, Op, Reply, Request, Transact};
 use std::collections::BTreeSet;
 
 const ID: PrepareId = PrepareId(7);
@@ -113,6 +113,65 @@ fn deposits_may_repeat_and_overlap_but_leave_no_gap() {
     group.step(deposit((250, 400), &[300], true));
     group.step(deposit((250, 400), &[300], true));
     assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), "14");
+}
+
+fn read(group: &mut Group, request: &Request) -> Reply {
+    Ledger::open(&group.data, 0, CopyId::BOOTSTRAP, &group.summary, &mut group.cache).read(request)
+}
+
+/// Bug 760.
+#[test]
+fn a_read_tells_no_time_that_has_only_been_counted() {
+    for (time, told) in [(22, 0), (1 << 60, 1 << 60)] {
+        let mut group = Group::default();
+        group.heading.time = time;
+        group.step(Step::Forget(Vec::new()));
+        let get = Leg::new("shop", [Op::get("balance")]);
+        let look = Step::Look {
+            legs: Transact { legs: vec![get.clone()], ..<_>::default() },
+            reader: None,
+        };
+        let plain = Request { account: get.account, ops: get.ops, ..Request::default() };
+        assert_eq!(read(&mut group, &plain).time, told);
+        assert_eq!(
+            last_result(read(&mut group, &look.to_request("shop".into()))).legs[0].time,
+            told
+        );
+    }
+}
+
+#[test]
+fn a_late_credit_waits_for_earlier_prepares_and_is_made_once_unless_its_group_was_revived_meanwhile()
+ {
+    let mut group = shop();
+    let payee = Payee::of(&Leg::new("shop", [Op::add("balance", 0, None)])).unwrap().0;
+    let credit = OwedCredit {
+        payee,
+        time: 150,
+        id: attempt(150).id,
+        amount: 5,
+        accounts: 2,
+        memo: "".into(),
+        payer: "payer".into(),
+        caller: String::new(),
+    };
+    let look = Step::Reconcile(Reconcile::Look(credit.trace(200))).to_request("shop".into());
+    assert_eq!(Answer::of(&read(&mut group, &look)), Some(Answer::Vote(99)));
+    group.step(deposit((99, 300), &[], true));
+    let missing = read(&mut group, &look);
+    assert_eq!(Answer::of(&missing), Some(Answer::Traced(Traced::Missing)));
+
+    let complete = |looked_at| {
+        Step::Reconcile(Reconcile::Complete { credit: credit.clone().into(), looked_at })
+    };
+    let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+    group.store(&revival.to_entry(1, Heading { time: 900, is_second: true, ..group.heading }));
+    assert_eq!(Answer::of(&group.step(complete(missing.time))), Some(Answer::Absent));
+    let looked_at = read(&mut group, &look).time;
+    for _ in 0..2 {
+        assert_eq!(Answer::of(&group.step(complete(looked_at))), Some(Answer::Ended));
+    }
+    assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), "15");
 }
 
 #[test]

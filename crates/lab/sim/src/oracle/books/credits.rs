@@ -1,7 +1,7 @@
 //! What holds of payments under standing prepares even after `cluster recover` has lost entries.
 //!
-//! No credit is made twice, or at another time than its payment. One is lost only with the entry that opened its prepare,
-//! with a payer's log that is revived or has no copy left, or with history that has expired.
+//! No credit is made twice. It has its payment's time, or a later one if the payer's group was revived. One is lost only with
+//! the entry that opened its prepare or that made it late, with a group that has no copy left, or with history that has expired.
 
 use crate::{
     Counts,
@@ -9,16 +9,16 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_ledger::{Answer, Payment, PrepareId, Step};
-use quillmark_model::GroupId;
+use quillmark_model::{GroupId, ReplicaId};
 use quillmark_proto::{Request, Statement, group_of, op::Kind, reply::Outcome};
 use std::collections::BTreeMap;
 
 impl Oracle {
     /// A payment is lost whole with its payer's last copy, unless it was deposited. The rules then no longer hold.
     ///
-    /// No running node has a copy of the `uncopied` groups, though the map may list an empty replica.
-    pub(crate) fn note_lost_payers(&mut self, groups: u64, mut uncopied: Vec<GroupId>) {
-        uncopied.retain(|&it| self.has_lost_disks(it));
+    /// The `empty` replicas are those whose nodes run, and have no copy for them.
+    pub(crate) fn note_lost_payers(&mut self, groups: u64, empty: &[(GroupId, ReplicaId)]) {
+        let uncopied = Vec::from_iter((0..groups).filter(|&it| self.has_no_copy(it, empty)));
         if uncopied.is_empty() {
             return;
         }
@@ -44,13 +44,14 @@ impl Oracle {
         self.books.lost_groups = uncopied;
     }
 
-    /// Whether two or all of them are destroyed.
-    fn has_lost_disks(&self, group: GroupId) -> bool {
+    /// Whether two or all of its disks are destroyed, and any other replica is `empty`.
+    fn has_no_copy(&self, group: GroupId, empty: &[(GroupId, ReplicaId)]) -> bool {
         let Some(map) = self.maps.latest() else { return false };
         let is_destroyed =
             |id| map.disk_of(id).is_some_and(|it| self.restarts.destroyed.contains(&it));
         map.assignment(group).is_some_and(|it| {
             it.replicas().filter(|&id| is_destroyed(id)).count() >= it.replicas().count().min(2)
+                && it.replicas().all(|id| is_destroyed(id) || empty.contains(&(group, id)))
         })
     }
 
@@ -69,10 +70,10 @@ impl Oracle {
                 }
             }
         }
+        let is_revived = |group| self.revivals.keys().any(|it| it.0 == group);
+        let is_lost = |group| self.books.lost_groups.contains(&group);
         for (payer, payment, time) in payments {
             let Payment { work, prepares, conclusion, .. } = &payment;
-            let is_payer_lost = self.revivals.keys().any(|it| it.0 == payer)
-                || self.books.lost_groups.contains(&payer);
             let voters = Vec::from_iter(conclusion.iter().flat_map(|it| &it.others));
             let has_voted =
                 |group| group == payer || voters.iter().any(|it| group_of(it, groups) == group);
@@ -81,9 +82,18 @@ impl Oracle {
             for (leg, prepare) in credits.zip(prepares) {
                 let payee = (group_of(&leg.account, groups), &leg.account);
                 let Some(made) = self.changes_at(payee, time, &work.attempt.id) else { continue };
+                let later = match is_revived(payer) {
+                    true => self
+                        .changes_in(payee, (time, 0), &work.attempt.id)
+                        .unwrap_or(1 - made.min(1)),
+                    false => 0,
+                };
+                counts.add("recover: credits made later", later as u64);
+                let made = made + later;
                 let is_excused = opened.get(prepare).is_none_or(|&at| at > time)
-                    || is_payer_lost
-                    || self.books.is_void && time <= self.books.expired.0;
+                    || is_lost(payer)
+                    || is_revived(payer) && is_lost(payee.0)
+                    || (self.books.is_void || is_revived(payer)) && time <= self.books.expired.0;
                 assert!(
                     made == 1 || made == 0 && is_excused,
                     "{:?} has the credit of {:?} {made} times",
@@ -98,16 +108,33 @@ impl Oracle {
     /// How many changes with this `id` an account has at one time. `None` if they have expired, or are not final.
     pub(super) fn changes_at(
         &self,
-        (group, account): (GroupId, &Bytes),
+        account: (GroupId, &Bytes),
         time: u64,
         id: &[u8],
     ) -> Option<usize> {
-        let span = Statement { after: time - 1, through: time, limit: 1, ..<_>::default() };
-        let (account, ops) = (account.clone(), vec![Kind::Statement(span).into()]);
-        let request = Request { account, ops, ..<_>::default() };
-        let reply = reference::read(group, &self.copies.references[&group].data, &request);
-        let Some(Outcome::Done(done)) = reply.outcome else { return None };
-        let changes = done.results[0].statement.iter().flat_map(|it| &it.changes);
-        Some(changes.filter(|it| it.request_id == id).count())
+        self.changes_in(account, (time - 1, time), id)
+    }
+
+    /// The same for a statement's span.
+    fn changes_in(
+        &self,
+        (group, account): (GroupId, &Bytes),
+        (mut after, through): (u64, u64),
+        id: &[u8],
+    ) -> Option<usize> {
+        let mut count = 0;
+        loop {
+            let span = Statement { after, through, limit: 100, ..<_>::default() };
+            let (account, ops) = (account.clone(), vec![Kind::Statement(span).into()]);
+            let request = Request { account, ops, ..<_>::default() };
+            let reply = reference::read(group, &self.copies.references[&group].data, &request);
+            let Some(Outcome::Done(done)) = reply.outcome else { return None };
+            let page = done.results[0].statement.as_ref()?;
+            count += page.changes.iter().filter(|it| it.request_id == id).count();
+            match page.changes.last() {
+                Some(last) if page.more => after = last.time,
+                _ => return Some(count),
+            }
+        }
     }
 }

@@ -18,7 +18,7 @@ pub(crate) use backups::Record;
 use super::{Oracle, reference};
 use crate::Counts;
 use bytes::Bytes;
-use quillmark_ledger::{Answer, Attempt, Head, Payment, Step};
+use quillmark_ledger::{Answer, Attempt, Head, LATE_CREDITS, Payment, Reconcile, Step};
 use quillmark_model::{GroupId, section::TRANSACTIONS};
 use quillmark_proto::{
     Leg, Op, Reply, Request, group_of, limits, op::Kind, refusal::Reason, reply::Outcome,
@@ -265,7 +265,7 @@ impl Oracle {
             .data
             .contents(group, reference.applied.copy)
             .keys()
-            .any(|key| key[0] == TRANSACTIONS)
+            .any(|key| key[0] == TRANSACTIONS && !key.starts_with(&LATE_CREDITS))
     }
 }
 
@@ -315,6 +315,7 @@ fn describe(step: Option<&Step>, answer: Option<&Answer>, reply: &Reply) -> &'st
             "standing: recoveries after a revival"
         }
         (Some(Step::Seal(_)), Some(Answer::Sealed(..))) => "standing: recoveries",
+        (Some(Step::Reconcile(Reconcile::Begin { .. })), _) => "standing: reconciliations",
         (Some(Step::Run(_)), _) => "steps: whole in one group",
         (Some(Step::Prepare(it, _)), _) if it.work.legs().count() > 1 => {
             "steps: prepares of several legs"

@@ -1,11 +1,13 @@
 //! A shop's or a payer's group is revived from a copy that lacks its last entries.
 
-use super::{GROUPS, sale};
+use super::{GROUPS, sale, transfer};
 use crate::{
     event_queue::{MILLISECOND, SECOND},
     simulation::Simulation,
+    world::{Absence, Packet},
 };
-use quillmark_model::NodeId;
+use quillmark_ledger::{Reconcile, Step};
+use quillmark_model::{GroupId, NodeId};
 use quillmark_placement::Command;
 
 impl Simulation {
@@ -77,4 +79,91 @@ fn a_recovery_passes_over_a_payer_whose_only_living_replica_is_empty() {
     assert!(simulation.nodes_of(payer).contains(&to) && simulation.log_of(to, payer).is_none());
     simulation.run_for(20 * SECOND);
     assert_eq!(simulation.shops_balance_within(5 * SECOND), 1);
+}
+
+/// The holder crashes with payments of 7 and 20 in its log alone, and its prepare is recovered without them.
+/// Returns the payer's group, and the first of those payments.
+fn strand_payments(simulation: &mut Simulation) -> (GroupId, usize) {
+    let (holder, [payer, _]) = simulation.far_payers();
+    let nodes = simulation.nodes_of(payer);
+    simulation.open_prepares(&[payer]);
+    nodes[1..].iter().for_each(|&node| simulation.starve(payer, node));
+    let payments = [7, 20].map(|amount| {
+        let payment = simulation.begin_order(transfer(payer, 0, amount, None), 50 * SECOND);
+        simulation.deliver_payment(payment, 0, holder);
+        simulation.run_for(20 * MILLISECOND);
+        payment
+    });
+    simulation.begin_absence(Absence::Down(holder));
+    simulation.run_for(20 * MILLISECOND);
+    simulation.network.filters.clear();
+    assert_eq!(simulation.shops_balance_within(10 * SECOND), 1);
+    (payer, payments[0])
+}
+
+impl Simulation {
+    /// Loses the other disks of the `payer`'s group, and starts the holder.
+    fn leave_only_the_holder(&mut self, payer: GroupId) {
+        let nodes = self.nodes_of(payer);
+        self.lose(&nodes[1..]);
+        self.end_absence(&Absence::Down(nodes[0]));
+        self.run_for(SECOND);
+    }
+
+    /// Demands that the shop has had both stranded payments once, and that nothing is left over.
+    #[track_caller]
+    fn demand_both_credits(&mut self) {
+        self.replace_and_repair();
+        self.oracle.check_legs(GROUPS, &mut self.counts);
+        assert_eq!(self.counts.get("recover: credits made later"), 2);
+        assert_eq!(self.revived_shops_balance(), 1 + 7 + 20);
+        assert!((0..GROUPS).all(|group| !self.oracle.has_unfinished(group)));
+    }
+}
+
+/// Bug 705.
+#[test]
+fn payments_that_only_a_revival_commits_get_their_credits() {
+    let mut simulation = sale(|_| {});
+    let (payer, _) = strand_payments(&mut simulation);
+    simulation.leave_only_the_holder(payer);
+    simulation.recover_once();
+    simulation.demand_both_credits();
+}
+
+#[test]
+fn one_that_was_sent_again_and_credited_before_the_loss_is_not_credited_twice() {
+    let mut simulation = sale(|_| {});
+    let (payer, payment) = strand_payments(&mut simulation);
+    for node in simulation.nodes_of(payer).into_iter().skip(1).cycle().take(10) {
+        simulation.deliver_payment(payment, 0, node);
+        simulation.run_for(200 * MILLISECOND);
+    }
+    assert_eq!(simulation.shops_balance_within(SECOND), 1 + 7);
+    simulation.leave_only_the_holder(payer);
+    simulation.recover_once();
+    simulation.demand_both_credits();
+}
+
+#[test]
+fn a_late_credit_is_made_once_though_its_step_comes_twice_and_the_survivor_restarts() {
+    let mut simulation = sale(|_| {});
+    let (payer, _) = strand_payments(&mut simulation);
+    let survivor = simulation.nodes_of(payer)[0];
+    simulation.leave_only_the_holder(payer);
+    let is_completion = |it| matches!(it, Some(Step::Reconcile(Reconcile::Complete { .. })));
+    let captured = simulation
+        .capture(move |it| matches!(it, Packet::Step(.., step) if is_completion(Step::of(step))));
+    simulation.recover_once();
+    simulation.run_for(3 * SECOND);
+    let late = Vec::from_iter({ captured }.try_iter());
+    assert!(!late.is_empty(), "no credit was to be made");
+    simulation.crash(survivor);
+    simulation.run_for(SECOND);
+    simulation.start(survivor);
+    simulation.run_for(10 * SECOND);
+    for (from, to, packet) in late {
+        simulation.arrive(from, to, packet);
+    }
+    simulation.demand_both_credits();
 }

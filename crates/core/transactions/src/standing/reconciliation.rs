@@ -1,0 +1,126 @@
+//! Sees to it that the payments which a revival has committed get their credits.
+//!
+//! The revived group's leader collects them, and takes one credit at a time: it looks for that in its account's
+//! history, and has it made if it is missing. [`Reconcile`] has the rules that make any repetition harmless.
+
+use super::recovery::Asked;
+use crate::interface::{Token, Turn};
+use quillmark_ledger::{Answer, OwedCredit, Reconcile, Step, Traced};
+use quillmark_model::GroupId;
+use quillmark_proto::Reply;
+
+pub(super) struct Reconciliation {
+    pub(super) group: GroupId,
+    /// The time of the revival.
+    through: u64,
+    token: Token,
+    /// Those that are yet to be seen to. The last is under way, once all are collected.
+    credits: Vec<OwedCredit>,
+    /// When the search for that one began, by its group's time.
+    looked_at: Option<u64>,
+    /// Absent only within a turn.
+    asked: Option<Asked>,
+}
+
+impl Reconciliation {
+    /// Its token has this `owner`.
+    pub(super) fn begin<T>(
+        (group, through): (GroupId, u64),
+        owner: u64,
+        turn: &mut Turn<'_, T>,
+    ) -> Reconciliation {
+        let token = Token { owner, part: 0 };
+        let asked = Some(Asked::send(group, Step::Reconcile(Reconcile::Collect), token, turn));
+        Reconciliation { group, through, token, credits: Vec::new(), looked_at: None, asked }
+    }
+
+    /// Returns whether it goes on. If it has failed, the watch begins another.
+    pub(super) fn hear<T>(&mut self, reply: &Reply, turn: &mut Turn<'_, T>) -> bool {
+        let asked = self.asked.take().expect("a step was under way");
+        let group = asked.group;
+        match (Answer::of(reply), &asked.step) {
+            (Some(Answer::Ended), _) if asked.is_checking_vacancy() => {
+                self.go_on(asked, true, turn)
+            }
+            (Some(Answer::Credits(credits, next)), _) => {
+                let Some(credits) = OwedCredit::all_in(&credits) else { return false };
+                self.credits.extend(credits.into_iter().filter(|it| it.time <= self.through));
+                match next {
+                    Some(next) => self.send(group, Step::Collect(next), turn),
+                    None => self.look(turn),
+                }
+            }
+            (Some(Answer::Traced(traced)), _) => {
+                let looked_at = *self.looked_at.get_or_insert(reply.time);
+                let step = match traced {
+                    Traced::More(trace) => Reconcile::Look(trace),
+                    Traced::Missing => {
+                        let credit = Box::new(self.credits.last().expect("it was sought").clone());
+                        Reconcile::Complete { credit, looked_at }
+                    }
+                    // If history has expired, the credit was most likely made, and it must not be made twice.
+                    Traced::Found(_) | Traced::Expired => {
+                        self.take_next(turn);
+                        return true;
+                    }
+                };
+                self.send(group, Step::Reconcile(step), turn);
+            }
+            (Some(Answer::Ended), Step::Reconcile(Reconcile::Complete { .. })) => {
+                self.take_next(turn)
+            }
+            (Some(Answer::Absent), Step::Reconcile(Reconcile::Complete { .. })) => {
+                self.looked_at = None;
+                self.asked =
+                    Some(Asked::unsent(group, self.first_look().expect("it was sought").1));
+            }
+            _ if asked.is_checking_vacancy() => self.asked = Some(asked.refused()),
+            (None | Some(Answer::Vote(_)), _) => self.asked = Some(asked.refused()),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Sends again a step that was refused, or told to wait.
+    pub(super) fn retry<T>(&mut self, turn: &mut Turn<'_, T>) {
+        if let Some(asked) = self.asked.take_if(|it| !it.is_sent) {
+            self.go_on(asked, false, turn);
+        }
+    }
+
+    /// An account whose group has no copy left is passed over. This group has one, whatever disks it has lost.
+    fn go_on<T>(&mut self, asked: Asked, was_vacant: bool, turn: &mut Turn<'_, T>) {
+        if asked.group == self.group {
+            return self.send(self.group, asked.step, turn);
+        }
+        self.asked = asked.go_on(was_vacant, self.token, turn);
+        if self.asked.is_none() {
+            self.take_next(turn);
+        }
+    }
+
+    fn take_next<T>(&mut self, turn: &mut Turn<'_, T>) {
+        self.credits.pop();
+        self.look(turn);
+    }
+
+    fn look<T>(&mut self, turn: &mut Turn<'_, T>) {
+        self.looked_at = None;
+        match self.first_look() {
+            Some((account, step)) => self.send(turn.group_of(&account), step, turn),
+            None => {
+                let end = Reconcile::End { through: self.through };
+                self.send(self.group, Step::Reconcile(end), turn);
+            }
+        }
+    }
+
+    fn first_look(&self) -> Option<(bytes::Bytes, Step)> {
+        let trace = self.credits.last()?.trace(self.through);
+        Some((trace.account.clone(), Step::Reconcile(Reconcile::Look(trace))))
+    }
+
+    fn send<T>(&mut self, group: GroupId, step: Step, turn: &mut Turn<'_, T>) {
+        self.asked = Some(Asked::send(group, step, self.token, turn));
+    }
+}
