@@ -1,28 +1,27 @@
-# 705. `cluster recover` does not list a payment that it debits without its credits
+# 705. `cluster recover` commits a payment's debit without its credits
 
 **Status:** fixed before any release had it.
 
 **Found by:** a review, by reading.
 
-## How it would have shown
+## How it showed
 
 A holder is cut off with payments in its log that have not committed. The payers' groups elect other leaders, and its standing prepares are recovered without those payments.
-The other two disks of such a group are then lost, and the group is revived from the holder's copy. That commits the debits, and nobody makes the credits.
+The other two disks of such a group are then lost, and the group is revived from the holder's copy. That committed the debits, and nobody made the credits.
 
 ## Cause
 
-Such an entry has a time before its prepare's expiry, so it takes effect. It leaves no intent, which was all that `recover` listed.
+Such an entry has a time before its prepare's expiry, so it takes effect. It leaves no intent, so nothing asked how it had ended. The survivor cannot tell it from one that did commit, and whose credits have been made.
 
 ## Fix
 
-`recover` now lists the payments that the survivor's unapplied entries would commit, with all their legs, before it asks. The operator can complete any that `audit` then reports.
-
-The debit is not prevented. The survivor cannot tell such an entry from one that did commit, and whose credits have been made.
+The revived group [reconciles](../260-late-credits.md) every payment that it does not know to have committed. It looks for each credit in its account's history, and has those made that are missing, once. `recover` also lists those payments before it asks.
 
 ## Test
 
-`a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_legs`, and `a_payment_at_the_end_of_a_survivors_log_is_listed_with_all_its_legs` for what is printed. The disaster itself was not staged with real processes.
+`payments_that_only_a_revival_commits_get_their_credits`, its two neighbours for a resent payment and for a restart, and `a_late_credit_waits_for_earlier_prepares_and_is_made_once_unless_its_group_was_revived_meanwhile`.
+The simulator's oracle no longer excuses a missing credit because its payer's group was revived. The disaster was not staged with real processes.
 
 ## Cost
 
-None.
+A late credit has a later time than its debit, so a cut between the two does not balance, and `audit` lists the payment. It is not made if the account's history of that time has expired, or its key no longer holds a number that it fits.

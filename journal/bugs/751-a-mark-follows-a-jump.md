@@ -1,20 +1,30 @@
 # 751. A mark takes an idle cluster's ledger time along with a long jump of most clocks
 
-**Status:** open. Its expected failure is `they_do_so_if_they_are_made_a_minute_after_such_a_jump`.
-`they_do_so_even_if_a_round_of_expiry_went_by_the_jump`, which version 0.3.1 passed, fails for the same reason.
+**Status:** fixed before any release had it.
 
-**Found by:** a second reading of the changed tests. That test's jump had been shortened from 126 s to 55 s.
+**Found by:** a second reading of the changed tests. One test's jump had been shortened from 126 s to 55 s.
 
-## How it shows
+## How it showed
 
-Most of the metadata group's clocks jump half a day ahead for two minutes, and return. No client calls meanwhile. Yet [ledger time is ahead](../../docs/operating/troubleshoot.md#ledger-time-is-ahead) afterwards,
-so later writes are dated late, and do not expire by age until the clocks catch up. Nothing is lost or reordered.
+Most of the metadata group's clocks jump half a day ahead for two minutes, and return. No client calls meanwhile. Yet [ledger time was ahead](../../docs/operating/troubleshoot.md#ledger-time-is-ahead) afterwards,
+so later writes were dated late, and did not expire by age until the clocks had caught up. Nothing was lost or reordered.
 
 ## Cause
 
-The metadata group's leader makes a mark every eighth of `history keep`, with a time from `Now`, and `Now` raises ledger time to the present. The jump does harm only if a mark falls due while the present follows it.
+The cluster's own upkeep raised ledger time to the present, as a client's write does. A mark did so three times: when `Now` chose its time, when each node stored that, and when the metadata group logged the edit.
+Any other edit of the map, a change of a group's members and a round of expiry did so too.
 
-## What can be done
+## Fix
 
-`quillmark history expire` still works, given a ledger time.
-A mark need only be later than the changes that exist. So the fix is to take its time from the nodes' counters, without raising those to the present. Each node that stores the time also rises to the present, in `feed::closing`, so both steps of `Now` must change.
+Only a client's call raises ledger time to the present. The entries of upkeep take the next value of the counter, and a mark takes the greatest that any node has.
+
+An idle cluster's marks now stand still, which exposed a second fault. A node looked for expired history only once the threshold had risen by a sixteenth of `history keep`, or else after an hour.
+So the last changes before a lull stayed for that hour. A smaller rise now counts once that sixteenth has passed.
+
+## Test
+
+`they_do_so_if_they_are_made_a_minute_after_such_a_jump`, `they_do_so_even_if_a_round_of_expiry_went_by_the_jump` and `neither_expiry_nor_an_edit_of_the_map_takes_ledger_time_along_with_a_jump`.
+
+## Cost
+
+None.

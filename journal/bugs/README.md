@@ -557,7 +557,8 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | open | None | |
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | open | None | |
 | 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | fixed | `they_do_so_if_they_are_made_just_after_the_return` | A jump back to an error that was once corrected is followed at once |
-| 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | open | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | |
+| 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | fixed | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | None |
+| 760 | [A read tells a time that no call may name](760-a-read-tells-a-counted-time.md) | fixed | `a_read_tells_no_time_that_has_only_been_counted` | None |
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | fixed | `a_recovery_passes_over_a_payer_whose_only_living_replica_is_empty` | None |
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | fixed | `a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_legs` | None |
 | 830 | [Among five voters, a forgotten acknowledgement made a majority with a later one](830-forgotten-acknowledgement-among-five.md) | fixed | `a_vote_that_was_forgotten_before_the_next_was_given_elects_nobody` | A look at four boots for each acknowledgement among five |
@@ -565,3 +566,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 820 | [On slow disks, a busy group drops a prepare that has waited for only one commit](820-prepare-dropped-on-slow-disks.md) | fixed | `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | A look at a map for each step |
 | 770 | [Hot groups started slowly for half a minute after a bulk load](770-hot-groups-start-slowly.md) | fixed | `a_hot_spot_starts_as_high_as_the_slack_allows_whatever_an_earlier_spell_was_like` | None |
 | 771 | [A lane that waited for a core opened more lanes](771-lanes-open-for-want-of-cores.md) | fixed | `rounds_that_are_long_only_for_want_of_a_core_open_no_lane` | Two system calls in 20 ms |
+| 705 | [`cluster recover` commits a payment's debit without its credits](705-revived-payer-debits-alone.md) | fixed | `payments_that_only_a_revival_commits_get_their_credits` | Such a credit has a later time than its debit |

@@ -2036,10 +2036,9 @@ These are the changes from 9c258c6e, the last release, to dc1903ce. The verdicts
 Figures from runs are the authors'. Seven changes are weaker than they have to be, and three tests can fail by chance. The tables describe the tests as they were read. Since then:
 
 - The tests of the hot account and of leaving a core are strict again, and the sale through a holder's death runs alone. The test of the purge deadline turned out not to race.
-- The two old stagings of expiry are back. They fail, and so are expected failures of bugs 750 and 751.
-- **The four weaker oracles are still weaker.** [A patch](../unfinished/README.md) narrows them, and seed 200000128 fails with it.
-- **These later changes have had no second reader.** A payer's group counts as lost once two of its disks are destroyed and no running node has a copy (seed 9400000144). The oracle allows
-  for the bytes of a burst of entries. A cut's reading goes wrong in 60% of the tries in seeds with damage in transit, and not 20%, since sales had made cuts rarer.
+- The two old stagings of expiry are back, and pass since bugs 750 and 751 were fixed.
+- The four weaker oracles are strict again.
+- Three later changes have had [a second reading](#three-later-changes).
 
 ### Time in the simulator
 
@@ -2127,8 +2126,21 @@ The intended change is that [no old peer is supported](../161-no-old-peers.md).
 
 ### What was mended afterwards
 
-- Both stagings of expiry after a jump are back. They fail, and are now the expected failures of bugs [750](../bugs/750-dates-stay-ahead-after-a-return.md) and [751](../bugs/751-a-mark-follows-a-jump.md).
+- Both stagings of expiry after a jump are back. They failed, and pass since the fixes of bugs [750](../bugs/750-dates-stay-ahead-after-a-return.md) and [751](../bugs/751-a-mark-follows-a-jump.md).
 - Each seed of the hot account has a floor of 200, and the thread that leaves its core is pinned to it first.
 - The test whose holder is killed runs alone.
 - The test of rewritten files needed no change. It opens the store's state without starting its threads, which the reading had missed.
-- The simulator remembers that a boot has had the clock, and owes service to a node that reaches one that has. It voids the books only for a missing or expired credit, allows an undated read only after a leap, and lets a sole survivor follow only a step that has lasted.
+- The simulator remembers that a boot has had the clock, and owes service to a node that reaches one that has. It voids the books only for a missing or expired credit, allows no undated read ([bug 760](../bugs/760-a-read-tells-a-counted-time.md)), and lets a sole survivor follow only a step that has lasted.
+
+### Three later changes
+
+A model that wrote none of them read these. Each was a little weaker than it had to be, and was tightened.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| A payer's group counts as lost once two of its disks are destroyed and no running node has a copy. 750df8d9 | Yes. A repair may list a new, empty replica, and the product passes such a group over (seed 9400000144). | **No.** A copy on a node that was down also passed for none. Each replica that is left must now be on a running node, as the product demands. |
+| With right clocks, ledger time may lead by a nanosecond for each byte of a burst of entries. bc5bb0e9 | Yes. A node that hears an entry rises by its length, and the next entry begins there, so the bytes of all groups add up. | **No.** The bytes came on top of the old millisecond. The bound is now the greater of that millisecond, and the bytes with 100 µs more. |
+| A cut's reading goes wrong in 60% of the tries in seeds with damage in transit, and not 20%. 19efb821 | Yes. Sales had made cuts rarer, so the fault was seldom reached. No assertion changed. | **Not quite.** Only half as many rounds had a sound reading, so fewer backups were finished and checked. A round now has three tries in such seeds, which brings 78% against the old 80%. |
+
+The fix of [bug 705](../bugs/705-revived-payer-debits-alone.md) changed the oracles in three ways. A revived payer no longer excuses a missing credit, which is stricter.
+The steps of a reconciliation may commit on a revived group's one disk, as deposits may. The record of a late credit does not count as unfinished work.

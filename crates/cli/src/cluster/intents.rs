@@ -12,8 +12,8 @@ pub(super) const AUDIT: &str = "A transaction that was under way, or among the l
 
 const UNDECIDED: &str =
     "Their copies hold these undecided transactions, which will be finished or undone:";
-const UNCREDITED: &str = "Their copies hold these payments, which may never have committed. Each payer's leg will be made, \
-                          but the other legs may be missing. `quillmark audit` tells which:";
+const UNCONFIRMED: &str = "Their copies hold these payments, which may never have committed. Each payer's leg will be made, \
+                          and any credit that is missing will follow, at a later time:";
 
 /// Prints the intents of these groups' surviving copies, and the payments at the ends of their logs.
 pub(super) fn print(answers: &[Survivors], groups: &BTreeSet<u64>) {
@@ -32,7 +32,7 @@ fn listing(answers: &[Survivors], groups: &BTreeSet<u64>) -> String {
         let lines = String::from_iter(lines);
         if lines.is_empty() { lines } else { format!("{heading}\n{lines}") }
     };
-    let text = section(UNDECIDED, |it| &it.intents) + &section(UNCREDITED, |it| &it.payments);
+    let text = section(UNDECIDED, |it| &it.intents) + &section(UNCONFIRMED, |it| &it.payments);
     match survivors().map(|it| it.intents_left_out).sum::<u32>() {
         0 => text,
         more => format!("{text}  and {more} more\n"),
@@ -103,7 +103,7 @@ mod tests {
         let survivors = vec![Survivor { group: 3, payments, ..<_>::default() }];
         let answers = [Survivors { survivors, ..<_>::default() }];
         let line = "group 3, time 9, id 0a: on 'payer' add 'balance' -7 on 'shop' add 'balance' 7";
-        assert_eq!(listing(&answers, &[3].into()), format!("{UNCREDITED}\n  {line}\n"));
+        assert_eq!(listing(&answers, &[3].into()), format!("{UNCONFIRMED}\n  {line}\n"));
         assert_eq!(listing(&answers, &[4].into()), "");
     }
 

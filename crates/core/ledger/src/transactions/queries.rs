@@ -16,7 +16,7 @@ const PAGE_BYTES: usize = 64 << 10;
 
 /// Reads some legs at one instant. The reply has the group's version.
 pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records) -> Reply {
-    let (mut legs, time) = (Vec::new(), reply::told(books.time()));
+    let (mut legs, time) = (Vec::new(), books.time());
     for leg in &transact.legs {
         let outcome = books.try_leg(leg);
         if tally.has_intents() && is_held((&leg.account, &leg.ops, &[]), &outcome, books) {
@@ -25,7 +25,7 @@ pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records)
         let Outcome::Done(done) = outcome else {
             return Reply { outcome: Some(outcome), ..Reply::default() };
         };
-        legs.push(LegResult { results: done.results, time });
+        legs.push(LegResult { results: done.results, time: reply::told(time) });
         if let Err(refusal) = LegResult::fit(&mut legs) {
             return refusal.into();
         }
