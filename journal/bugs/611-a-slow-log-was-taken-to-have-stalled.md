@@ -29,5 +29,4 @@ On 12 seeds, nothing was gained by a longer life for intents, a smoothed time fo
 
 ## What is left
 
-About one seed in six still takes over 40 commits for some request, and those were not traced. In an earlier trace a leg waited 18 s at a hot account's gate, which rests for as long as it was shut. It was then given up as late, and begun again.
-So that test can still fail when an unrelated change shifts its course.
+About one seed in six still took over 40 commits for some request. That was [bug 761](761-requests-starve-on-slow-disks.md).

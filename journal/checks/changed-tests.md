@@ -2129,6 +2129,7 @@ The intended change is that [no old peer is supported](../161-no-old-peers.md).
 - Both stagings of expiry after a jump are back. They failed, and pass since the fixes of bugs [750](../bugs/750-dates-stay-ahead-after-a-return.md) and [751](../bugs/751-a-mark-follows-a-jump.md).
 - Each seed of the hot account has a floor of 200, and the thread that leaves its core is pinned to it first.
 - The test whose holder is killed runs alone.
+- The test of a hot account at any pace is unchanged, and its body passes on 36 seeds since [bug 761](../bugs/761-requests-starve-on-slow-disks.md) was fixed.
 - The test of rewritten files needed no change. It opens the store's state without starting its threads, which the reading had missed.
 - The simulator remembers that a boot has had the clock, and owes service to a node that reaches one that has. It voids the books only for a missing or expired credit, allows no undated read ([bug 760](../bugs/760-a-read-tells-a-counted-time.md)), and lets a sole survivor follow only a step that has lasted.
 

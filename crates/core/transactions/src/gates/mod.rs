@@ -4,6 +4,7 @@
 //! ended an intent. A hot account always has posts pending, so the group's *gate* meanwhile keeps later
 //! transactions from the accounts that are waited for. All this is only scheduling.
 
+mod duplicates;
 mod gate;
 mod looks;
 mod passage;
@@ -17,6 +18,7 @@ use crate::{
     timers::Timers,
 };
 use bytes::Bytes;
+use duplicates::Duplicates;
 use gate::Gate;
 use looks::Looks;
 use piggyback::Piggybacks;
@@ -32,6 +34,8 @@ const DEFERENCE: Duration = Duration::from_millis(10);
 /// nodes overload a group, it then spends itself only on votes that are still wanted.
 const BACKLOG: u32 = 128;
 const FRESHNESS: Duration = Duration::from_millis(200);
+/// With fewer requests than this at its replica and no gate, a group's steps are not worth comparing.
+const COMPARED_FROM: u32 = 16;
 
 /// The requests that one group's replica has.
 #[derive(Default)]
@@ -45,6 +49,7 @@ pub(crate) struct Gates<T> {
     /// With the replicas, by their tokens' owners.
     running: FxHashMap<u64, Passage<T>>,
     running_in: FxHashMap<GroupId, Running>,
+    duplicates: Duplicates<T>,
     /// Only groups with a recent conflict have one.
     gates: BTreeMap<GroupId, Gate<T>>,
     /// Those in which a [round of strict reads](crate::standing) is under way.
@@ -66,6 +71,7 @@ impl<T> Default for Gates<T> {
         Gates {
             running: FxHashMap::default(),
             running_in: FxHashMap::default(),
+            duplicates: Duplicates::default(),
             gates: BTreeMap::new(),
             bars: BTreeMap::new(),
             timers: Timers::default(),
@@ -88,6 +94,14 @@ impl<T> Gates<T> {
 
     pub(crate) fn enter(&mut self, passage: Passage<T>, turn: &mut Turn<'_, T>) {
         let (group, may_shut) = (passage.group, passage.reader.is_some());
+        let is_backed_up = self.gates.contains_key(&group)
+            || self.running_in.get(&group).is_some_and(|it| it.count >= COMPARED_FROM);
+        let first = if is_backed_up {
+            self.duplicates.join(passage, turn.outside.now)
+        } else {
+            Some(passage)
+        };
+        let Some(passage) = first else { return };
         if passage.is_commit && !self.is_wanted(group) {
             let refused = self.piggybacks.offer(passage, turn.outside.now);
             return refused.into_iter().for_each(|it| self.submit(it, turn));
@@ -205,6 +219,7 @@ impl<T> Gates<T> {
             gate.dismiss(&passage, now);
             self.timers.set(group, now);
         }
+        self.duplicates.end(&passage, reply, turn).into_iter().for_each(|it| self.enter(it, turn));
         Some(passage.asker)
     }
 
@@ -232,6 +247,11 @@ impl<T> Gates<T> {
 
     pub(crate) fn is_shut(&self, group: GroupId) -> bool {
         self.gates.get(&group).is_some_and(|it| it.shut.is_some())
+    }
+
+    /// Whether the gate of `group` is shut for a reader.
+    pub(crate) fn has_reader(&self, group: GroupId) -> bool {
+        self.gates.get(&group).is_some_and(|it| !it.readers.is_empty())
     }
 
     /// Whether a step of `attempt` waits at the gate of `group`.

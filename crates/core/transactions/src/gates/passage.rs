@@ -33,6 +33,11 @@ pub(crate) struct Passage<T> {
     pub(super) is_deposit: bool,
     /// Whether it is a step that has been sent here. However late that is, each try gets a deadline of its own.
     pub(crate) lacks_deadline: bool,
+    /// Whether it is a step whose copies may share one answer, and whether any that come now do.
+    pub(super) is_repeatable: bool,
+    pub(super) is_shared: bool,
+    /// When it first waited for the answer to another copy.
+    pub(super) joined_at: Option<Moment>,
     /// Present if it wants all writes held back.
     pub(super) reader: Option<Attempt>,
     /// What it could find, if it is a look.
@@ -74,7 +79,17 @@ impl<T> Passage<T> {
             }
             _ => (None, 0),
         };
+        let is_repeatable = match step {
+            Some(Step::Prepare(prepare, _)) => matches!(prepare.role, Role::Away { .. }),
+            Some(Step::Resolve(..) | Step::Decide(..)) => true,
+            // One without legs only renews a lease.
+            Some(Step::Look { legs, .. } | Step::LookAgain { legs, .. }) => !legs.legs.is_empty(),
+            _ => false,
+        };
         Passage {
+            is_repeatable: is_repeatable && matches!(asker, Asker::Outside(_)),
+            is_shared: false,
+            joined_at: None,
             group,
             request,
             asker,
@@ -100,6 +115,13 @@ impl<T> Passage<T> {
     /// Whether it wants some account, and begins no transaction.
     pub(super) fn is_plain(&self) -> bool {
         self.born.is_none() && !self.accounts.is_empty()
+    }
+
+    pub(super) fn repeatable_step(&self) -> Option<&Bytes> {
+        match self.request.ops.first()?.kind.as_ref()? {
+            Kind::Step(step) if self.is_repeatable => Some(step),
+            _ => None,
+        }
     }
 
     /// One that was held until its deadline is told of the intent, and not that it came too late.

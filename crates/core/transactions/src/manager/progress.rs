@@ -97,7 +97,11 @@ impl<T> Desk<T> {
 
     pub(super) fn inspect_tasks(&mut self, turn: &mut Turn<'_, T>) {
         for owner in self.jobs.take_due(turn.outside.now) {
-            self.jobs.get_mut(owner).expect("no inspection ends one").task.inspect(owner, turn);
+            let job = self.jobs.get_mut(owner).expect("no inspection ends one");
+            if let Task::Coordination(it) = &mut job.task {
+                it.is_in_readers_way = self.gates.has_reader(job.group);
+            }
+            job.task.inspect(owner, turn);
             self.go_on(owner, Standing::Waiting, turn);
         }
     }

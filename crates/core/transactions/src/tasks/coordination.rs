@@ -44,6 +44,8 @@ pub(crate) struct Coordination<T> {
     usual_vote: Duration,
     pub(crate) slowest_vote: Duration,
     pub(super) is_late: bool,
+    /// Whether its home's gate is shut for a reader.
+    pub(crate) is_in_readers_way: bool,
     /// Whether the attempt ends only because it took too long, so that the request is to be begun again.
     may_repeat: bool,
     /// Whether an earlier attempt ended so.
@@ -169,6 +171,7 @@ impl<T> Coordination<T> {
             usual_vote: Duration::ZERO,
             slowest_vote: Duration::ZERO,
             is_late: false,
+            is_in_readers_way: false,
             may_repeat: false,
             is_repeat: false,
             is_retracted: false,

@@ -105,6 +105,10 @@ impl<T> Coordination<T> {
         let Some(excess) = (turn.outside.now - it.asked_at).checked_sub(turn.patience) else {
             return false;
         };
+        // The reader waits for its intent, while another gate that is shut for that reader may keep this vote back.
+        if self.is_in_readers_way && matches!(it.awaited, Some(Awaited::Vote)) {
+            return excess >= self.usual_vote / SLACK;
+        }
         excess >= SLACK * turn.paces.of(it.part.group).max(self.usual_vote)
     }
 

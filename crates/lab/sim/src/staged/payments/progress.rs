@@ -17,21 +17,28 @@ const PACES: [(Micros, Micros); 4] = [(5, 0), (50, 0), (600, 0), (5, 30)];
 
 /// Gives `run` a market of each pace, in which only `slow` nodes have slow disks, and about what a commit in another node's group takes there.
 fn at_each_pace(slow: &[NodeId], run: impl Fn(&mut Simulation, Micros) + Sync) {
-    side_by_side(0..PACES.len() as u64, |seed| {
-        let ((sync, journey), mut simulation) = (PACES[seed as usize], market(seed));
-        simulation.slow_down(slow.iter().copied(), sync * MILLISECOND);
-        simulation.network.delay = journey * MILLISECOND;
-        // A disk that suddenly slows down is at first taken to have stalled.
-        for turn in 0..300 {
-            simulation.order(on(turn % GROUPS, post(0)), 5 * SECOND, 0);
-            simulation.run_for(100 * MILLISECOND);
-        }
-        simulation.run_for(5 * SECOND);
-        run(&mut simulation, 2 * (sync + 2 * journey + 1) * MILLISECOND);
-        simulation.slow_down(1..=5, 0);
-        simulation.network.delay = 0;
-        simulation.demand_balanced_books();
-    });
+    side_by_side(0..PACES.len() as u64, |seed| at_pace(seed, PACES[seed as usize], slow, &run));
+}
+
+fn at_pace(
+    seed: u64,
+    (sync, journey): (Micros, Micros),
+    slow: &[NodeId],
+    run: impl Fn(&mut Simulation, Micros),
+) {
+    let mut simulation = market(seed);
+    simulation.slow_down(slow.iter().copied(), sync * MILLISECOND);
+    simulation.network.delay = journey * MILLISECOND;
+    // A disk that suddenly slows down is at first taken to have stalled.
+    for turn in 0..300 {
+        simulation.order(on(turn % GROUPS, post(0)), 5 * SECOND, 0);
+        simulation.run_for(100 * MILLISECOND);
+    }
+    simulation.run_for(5 * SECOND);
+    run(&mut simulation, 2 * (sync + 2 * journey + 1) * MILLISECOND);
+    simulation.slow_down(1..=5, 0);
+    simulation.network.delay = 0;
+    simulation.demand_balanced_books();
 }
 
 /// A leg for another account of `group`.
@@ -144,6 +151,14 @@ fn demand_every_kind_of_request(simulation: &mut Simulation, commit: Micros) {
 #[test]
 fn every_kind_of_request_to_a_hot_account_succeeds_at_any_pace() {
     at_each_pace(&[1, 2, 3, 4, 5], demand_every_kind_of_request);
+}
+
+/// Bug 761. Some request starved in each of these seeds.
+#[test]
+fn it_does_so_with_other_seeds_on_the_slowest_disks() {
+    side_by_side([1, 15, 16, 19, 22, 27].into_iter(), |seed| {
+        at_pace(seed, (600, 0), &[1, 2, 3, 4, 5], demand_every_kind_of_request);
+    });
 }
 
 #[test]
