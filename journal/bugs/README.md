@@ -559,6 +559,8 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | fixed | `they_do_so_if_they_are_made_just_after_the_return` | A jump back to an error that was once corrected is followed at once |
 | 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | fixed | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | None |
 | 760 | [A read tells a time that no call may name](760-a-read-tells-a-counted-time.md) | fixed | `a_read_tells_no_time_that_has_only_been_counted` | None |
+| 761 | [Requests to a hot account starve on very slow disks](761-requests-starve-on-slow-disks.md) | fixed | `it_does_so_with_other_seeds_on_the_slowest_disks` | A lookup for each step in a busy group |
+| 762 | [A resent payment is credited twice after its payer's group is revived](762-resent-payment-credited-twice.md) | fixed | `a_deposit_leaves_out_an_unconfirmed_credit_whose_request_has_been_credited_since` | None |
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | fixed | `a_recovery_passes_over_a_payer_whose_only_living_replica_is_empty` | None |
 | 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | fixed | `a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_legs` | None |
 | 830 | [Among five voters, a forgotten acknowledgement made a majority with a later one](830-forgotten-acknowledgement-among-five.md) | fixed | `a_vote_that_was_forgotten_before_the_next_was_given_elects_nobody` | A look at four boots for each acknowledgement among five |

@@ -56,6 +56,9 @@ pub struct Collection {
     /// The entry is dated beyond this.
     pub(crate) fence: u64,
     from: Cursor,
+    /// The span of the group's reconciliation, as `(after, through]`. The group fills it in for each step.
+    #[serde(skip)]
+    unconfirmed: (u64, u64),
 }
 
 /// A change leaves a record of the backlog only for a later one, or for a page. So this order misses none.
@@ -68,7 +71,12 @@ enum Cursor {
 impl Collection {
     /// The first step. With the prepare's expiry as its `fence`, the group commits no further payment under that.
     pub fn new(id: PrepareId, after: u64, fence: u64) -> Collection {
-        Collection { id, after, fence, from: Cursor::Backlog(Vec::new()) }
+        Collection { id, after, fence, from: Cursor::Backlog(Vec::new()), unconfirmed: (0, 0) }
+    }
+
+    /// The same, but that the credits in this span are marked as [unconfirmed](Credit::is_unconfirmed).
+    pub(crate) fn marking(self, unconfirmed: (u64, u64)) -> Collection {
+        Collection { unconfirmed, ..self }
     }
 
     /// Returns encoded credits, of which some may come again, and the next step if there is one. No page may be open.
@@ -166,8 +174,18 @@ impl Collection {
                     caller,
                 });
             } else if prepare == self.id {
-                Credit { time, id: id.try_into().ok()?, amount, accounts, memo, payer, caller }
-                    .encode(credits);
+                let is_unconfirmed = self.unconfirmed.0 < time && time <= self.unconfirmed.1;
+                Credit {
+                    time,
+                    id: id.try_into().ok()?,
+                    amount,
+                    accounts,
+                    memo,
+                    payer,
+                    caller,
+                    is_unconfirmed,
+                }
+                .encode(credits);
             }
         }
         Some(())

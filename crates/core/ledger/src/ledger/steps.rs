@@ -214,7 +214,7 @@ impl Books for Ledger<'_> {
         // Its lock and its escrow leave only damage as a cause.
         if self.demand((ending == Ending::Changed).then_some(())).is_some() {
             let changes = credits.iter().map(
-                |&Credit { time, id, amount, accounts, memo, payer, caller }| {
+                |&Credit { time, id, amount, accounts, memo, payer, caller, .. }| {
                     let parties = Parties { caller, first_account: payer, legs: &[] };
                     (
                         Label {
@@ -257,10 +257,14 @@ impl Books for Ledger<'_> {
     fn drop_those_made(&mut self, account: &[u8], credits: &mut Vec<Credit<'_>>) {
         let Some(last) = credits.last() else { return };
         let ((recorder, group), mut made) = (self.history(), BTreeSet::new());
-        recorder.visit_unsettled(last.time, &group, &mut |name, it| {
-            made.extend(it.id.try_into().ok().filter(|_| name == account).map(|id| (it.time, id)));
+        let through = if credits.iter().any(|it| it.is_unconfirmed) { u64::MAX } else { last.time };
+        recorder.visit_unsettled(through, &group, &mut |name, it| {
+            made.extend(it.id.try_into().ok().filter(|_| name == account).map(|id| (id, it.time)));
         });
-        credits.retain(|it| !made.contains(&(it.time, *it.id)));
+        credits.retain(|it| {
+            let latest = if it.is_unconfirmed { u64::MAX } else { it.time };
+            made.range((*it.id, it.time)..=(*it.id, latest)).next().is_none()
+        });
     }
 
     fn expire(&mut self, expiry: &Expiry) -> Reply {

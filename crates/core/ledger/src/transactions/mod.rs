@@ -56,7 +56,8 @@ pub(crate) fn run(
         Some(Step::Seal(id)) => standing::seal(id, tally, books),
         Some(Step::Collect(collection)) => {
             books.raise_time(collection.fence);
-            books.collect(&collection)
+            let unconfirmed = standing::reconciliation::span(tally, books);
+            books.collect(&collection.marking(unconfirmed))
         }
         Some(Step::Reconcile(step)) => standing::reconciliation::run(step, tally, books),
         Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),

@@ -217,7 +217,7 @@ pub(super) fn deposit(deposit: &Deposit, tally: &mut Tally, books: &mut impl Boo
     books.raise_time(deposit.clock.max(deposit.through).saturating_add(1));
     let mut credits = books.demand(Credit::all_in(&deposit.credits)).unwrap_or_default();
     credits.retain(|it| it.time > terms.through);
-    if terms.is_sealed {
+    if terms.is_sealed || credits.iter().any(|it| it.is_unconfirmed) {
         // After a revival, a trace may have taken the payment for the commit of an earlier attempt, and made that leg.
         books.drop_those_made(&prepare.payee.account, &mut credits);
     }

@@ -207,7 +207,16 @@ impl<T> State<T> {
             if let Some((time, (_, amount))) = time.zip(Payee::credit_in(leg)) {
                 let (id, accounts, memo) = (&attempt.id, *accounts, &transact.memo);
                 let (payer, caller) = (&transact.legs[0].account, transact.caller.as_bytes());
-                held.owed.add(Credit { time, id, amount, accounts, memo, payer, caller });
+                held.owed.add(Credit {
+                    time,
+                    id,
+                    amount,
+                    accounts,
+                    memo,
+                    payer,
+                    caller,
+                    is_unconfirmed: false,
+                });
             }
             is_due |= held.end_payment(paying.born);
         }

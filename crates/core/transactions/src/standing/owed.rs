@@ -21,6 +21,7 @@ pub(super) struct Owed {
 struct Rest {
     amount: i64,
     accounts: u32,
+    is_unconfirmed: bool,
     /// Its memo, its payer and its caller, and where the first two end.
     texts: SmallVec<[u8; 64]>,
     ends: [u16; 2],
@@ -33,13 +34,17 @@ impl Owed {
     }
 
     pub(super) fn add(&mut self, credit: Credit<'_>) {
-        let Credit { time, id, amount, accounts, memo, payer, caller } = credit;
+        let Credit { time, id, amount, accounts, memo, payer, caller, is_unconfirmed } = credit;
         let mut texts = SmallVec::from_slice(memo);
         texts.extend_from_slice(payer);
         let ends = [memo.len() as u16, texts.len() as u16];
         texts.extend_from_slice(caller);
         let bytes = CREDIT_BYTES + texts.len();
-        if self.credits.insert((time, *id), Rest { amount, accounts, texts, ends }).is_none() {
+        if self
+            .credits
+            .insert((time, *id), Rest { amount, accounts, is_unconfirmed, texts, ends })
+            .is_none()
+        {
             self.bytes += bytes;
         }
     }
@@ -61,7 +66,8 @@ impl Owed {
     pub(super) fn encode(&self, after: u64, through: u64) -> (Bytes, u64) {
         let (mut encoded, mut last) = (Vec::with_capacity(self.bytes.min(DEPOSIT_BYTES)), after);
         let later = self.credits.range((after.saturating_add(1), [0; ID_BYTES])..);
-        for (&(time, ref id), &Rest { amount, accounts, ref texts, ends }) in later {
+        for (&(time, ref id), &Rest { amount, accounts, is_unconfirmed, ref texts, ends }) in later
+        {
             if time > through {
                 break;
             }
@@ -70,7 +76,8 @@ impl Owed {
             }
             let (front, caller) = texts.split_at(ends[1].into());
             let (memo, payer) = front.split_at(ends[0].into());
-            Credit { time, id, amount, accounts, memo, payer, caller }.encode(&mut encoded);
+            Credit { time, id, amount, accounts, memo, payer, caller, is_unconfirmed }
+                .encode(&mut encoded);
             last = time;
         }
         (encoded.into(), through)

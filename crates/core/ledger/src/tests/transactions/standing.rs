@@ -37,8 +37,17 @@ fn deposit((after, through): (u64, u64), times: &[u64], is_last: bool) -> Step {
     let mut credits = Vec::new();
     for &time in times {
         let id = &attempt(time).id;
-        Credit { time, id, amount: 1, accounts: 2, memo: b"", payer: b"alice", caller: b"till" }
-            .encode(&mut credits);
+        Credit {
+            time,
+            id,
+            amount: 1,
+            accounts: 2,
+            memo: b"",
+            payer: b"alice",
+            caller: b"till",
+            is_unconfirmed: false,
+        }
+        .encode(&mut credits);
     }
     let (clock, credits) = (through, credits.into());
     Step::Deposit(Deposit {
@@ -172,6 +181,23 @@ fn a_late_credit_waits_for_earlier_prepares_and_is_made_once_unless_its_group_wa
         assert_eq!(Answer::of(&group.step(complete(looked_at))), Some(Answer::Ended));
     }
     assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), "15");
+}
+
+/// Bug 762.
+#[test]
+fn a_deposit_leaves_out_an_unconfirmed_credit_whose_request_has_been_credited_since() {
+    for (is_unconfirmed, balance) in [(true, "11"), (false, "12")] {
+        let mut group = shop();
+        group.heading.time = 200;
+        group.step(prepare(150, [Op::add("balance", 1, None)]));
+        group.step(Step::Resolve(attempt(150), Some(Counted { time: 200, vote: 200 })));
+        let Step::Deposit(mut last) = deposit((99, 300), &[150], true) else { unreachable!() };
+        let mut credits = Vec::new();
+        Credit { is_unconfirmed, ..Credit::all_in(&last.credits).unwrap()[0] }.encode(&mut credits);
+        last.credits = credits.into();
+        group.step(Step::Deposit(last));
+        assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), balance);
+    }
 }
 
 #[test]

@@ -61,6 +61,8 @@ pub struct Credit<'a> {
     pub memo: &'a [u8],
     pub payer: &'a [u8],
     pub caller: &'a [u8],
+    /// Whether only a revival may have committed it. Its request may then have been sent again, and been credited for that.
+    pub is_unconfirmed: bool,
 }
 
 impl<'a> Credit<'a> {
@@ -69,7 +71,7 @@ impl<'a> Credit<'a> {
         out.word(self.time);
         out.extend_from_slice(self.id);
         out.varint(self.amount as u64);
-        out.varint(self.accounts.into());
+        out.varint(u64::from(self.accounts) << 1 | u64::from(self.is_unconfirmed));
         [self.memo, self.payer, self.caller].into_iter().for_each(|it| out.string(it));
     }
 
@@ -77,11 +79,14 @@ impl<'a> Credit<'a> {
     pub fn all_in(encoded: &'a [u8]) -> Option<Vec<Credit<'a>>> {
         let (mut from, mut all) = (Reader(encoded), Vec::with_capacity(encoded.len() / 32));
         while !from.0.is_empty() {
+            let (time, id) = (from.word()?, from.array()?);
+            let (amount, accounts_and_flag) = (from.varint()?.try_into().ok()?, from.varint32()?);
             all.push(Credit {
-                time: from.word()?,
-                id: from.array()?,
-                amount: from.varint()?.try_into().ok()?,
-                accounts: from.varint32()?,
+                time,
+                id,
+                amount,
+                accounts: accounts_and_flag >> 1,
+                is_unconfirmed: accounts_and_flag & 1 == 1,
                 memo: from.string()?,
                 payer: from.string()?,
                 caller: from.string()?,

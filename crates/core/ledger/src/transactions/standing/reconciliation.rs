@@ -135,6 +135,13 @@ pub(in crate::transactions) fn run(
     }
 }
 
+/// The times `(after, through]` of the payments that are being reconciled.
+pub(in crate::transactions) fn span(tally: &Tally, copy: &impl Records) -> (u64, u64) {
+    let Some(terms) = List::read(tally, copy).reconciliation else { return (0, 0) };
+    let after = Slot::read::<u64>(key_of(terms.id), true, copy).1;
+    (copy.demand(after).unwrap_or(0), terms.through)
+}
+
 /// Other reconciliations are not waited for, or two revived groups could wait for each other.
 pub(in crate::transactions) fn look(trace: Trace, tally: &Tally, copy: &impl Records) -> Reply {
     let open = List::read(tally, copy).all.into_iter().map(|it| it.through);
