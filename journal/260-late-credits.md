@@ -34,3 +34,4 @@ Three rules keep a credit from being made twice.
 
 History is final once it has settled, so no design can put a credit at its payment's time. A cut between the two times does not balance, and `audit` lists the payment.
 The opposite gap is not closed either. A payment that the survivor lacks keeps the credits that were deposited, and no group that is left knows its payer.
+Nor are legs made up for whose groups had voted with an intent. If the home was asked last and only the revival commits its decision, those intents may have been undone, and `audit` lists the transaction as it always has.

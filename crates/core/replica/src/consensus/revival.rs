@@ -4,6 +4,7 @@ use super::{Consensus, wire::to_raft_entry};
 use crate::Revival;
 use quillmark_ledger::{Batch, Command, Heading, Reconcile, Step};
 use quillmark_model::{Membership, Replicas};
+use quillmark_proto::Request;
 
 impl Consensus {
     /// Commits the whole log, and after it a membership of this replica alone. It does nothing if the
@@ -47,8 +48,9 @@ impl Consensus {
     fn reconciliation(&self, unix_micros: u64) -> Option<Command> {
         let uncommitted =
             (self.committed() + 1..=self.last_index()).filter_map(|it| self.entry(it));
+        let is_payment = |request: &Request| matches!(Step::of(request), Some(Step::Pay(_)));
         let first = uncommitted.filter_map(|it| Command::decode(&it)).find(|it| {
-            matches!(&it.command, Command::Writes(batch) if batch.requests.iter().any(|it| matches!(Step::of(it), Some(Step::Pay(_)))))
+            matches!(&it.command, Command::Writes(batch) if batch.requests.iter().any(is_payment))
         })?;
         let begin =
             Step::Reconcile(Reconcile::Begin { after: first.heading.time.saturating_sub(1) });
