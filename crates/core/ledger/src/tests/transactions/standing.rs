@@ -153,7 +153,7 @@ fn a_read_tells_no_time_that_has_only_been_counted() {
 fn a_late_credit_waits_for_earlier_prepares_and_is_made_once_unless_its_group_was_revived_meanwhile()
  {
     let mut group = shop();
-    let payee = Payee::of(&Leg::new("shop", [Op::add("balance", 0, None)])).unwrap().0;
+    let payee = Payee::of(&Leg::new("shop", [Op::add("balance", 0, None)])).unwrap();
     let credit = OwedCredit {
         payee,
         time: 150,
