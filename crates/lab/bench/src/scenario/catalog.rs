@@ -13,7 +13,7 @@ macro_rules! embed {
 
 #[rustfmt::skip]
 const BUILT_IN: &[(&str, &str)] = embed![
-    "idle", "calm", "hot", "storm", "storm-full", "storm-shared", "storm-separate", "flicker",
+    "idle", "calm", "hot", "storm", "storm-full", "storm-large", "storm-shared", "storm-separate", "flicker",
     "storm-plain", "storm-shared-plain", "overload-shared",
     "hot-account", "hot-large", "hot-reads", "move-off", "move-on", "overload-2x", "overload-5x",
     "kill", "pause", "cut-off", "slow-disk", "catch-up", "second-failure", "empty-disk",
