@@ -27,6 +27,11 @@ A request stopped counting after 100 to 200 ms, so that groups without a leader 
 A node that served 4,000 reached a median wait of 16 s. Old requests now go on counting while most answers are theirs, and that wait is 111 ms.
 Requests that were forgotten before the first answer came still blur the count, which hides a trial's gain at 400 ms.
 
+## Payments
+
+A payment's delay was never sampled, since it includes waits for other groups. So beside few quiet requests the window stayed at 7,168, and in `flood-payments` a payment spent 170 to 200 ms in its node on average.
+Payments now have a second window of the same kind, with a target of 60 ms, which binds only them. In the model, five times too many then have a median wait of under 100 ms.
+
 ## What failed
 
 - Stepping down one doubling after a failed trial. Rounds last for a few delays, so a flood that met a large window took over 10 s to shrink it.

@@ -16,6 +16,7 @@ mod probing;
 #[cfg(test)]
 mod tests;
 mod weight;
+mod window;
 
 pub(crate) use weight::Weight;
 
@@ -26,15 +27,17 @@ use hot_groups::{HotGroups, Share};
 use lightness::Lightness;
 use occupancy::Occupancy;
 use precedence::Precedence;
-use pressure::{MIN_ALLOWANCE, Pressure};
-use probing::Probing;
 use quillmark_proto::{GroupWindow, HotSpot};
 use std::time::{Duration, Instant};
+use window::Window;
 
 /// A group is hot above this heat: about 350 small requests a second, or a burst of 128.
 const MAX_QUIET_HEAT: f32 = 65_536.0;
 /// A group gives way to cooler ones above this heat, once the node is nearly full.
 const WARM_HEAT: f32 = 8_192.0;
+
+/// While most payments take longer than this, the node lets fewer in.
+const PAYMENT_DELAY: Duration = Duration::from_millis(60);
 
 /// How much may be in a node at once.
 #[derive(Debug, Clone, Copy)]
@@ -133,8 +136,10 @@ pub(crate) struct Admission {
     demand: Demand,
     lightness: Lightness,
     precedence: Precedence,
-    pressure: Pressure,
-    probing: Probing,
+    /// It goes by quiet requests, and binds all.
+    window: Window,
+    /// It goes by payments, and binds only those. They wait for other groups, so their delay must not shut out the rest.
+    payment_window: Window,
     occupancy: Occupancy,
     bytes: u64,
     group_bytes: Holdings,
@@ -152,8 +157,8 @@ impl Admission {
             demand: Demand::new(now),
             lightness: Lightness::new(now),
             precedence: Precedence::new(now),
-            pressure: Pressure::new(credits.target_delay, now),
-            probing: Probing::new((credits.widest_window() as f64 * MIN_ALLOWANCE) as u64, now),
+            window: Window::new(credits.widest_window(), credits.target_delay, now),
+            payment_window: Window::new(credits.widest_window(), PAYMENT_DELAY, now),
             occupancy: Occupancy::new(now),
             bytes: 0,
             group_bytes: Holdings::default(),
@@ -195,13 +200,20 @@ impl Admission {
         let goes_first = is_quiet && self.precedence.add(charge);
         let light = self.lightness.add(heat) && !hot || goes_first;
         let share = hot.then(|| self.share(group, connection));
+        let payment_window = (leg_heat > 0.0).then(|| self.payment_window.size());
+        let size = self.window().min(payment_window.unwrap_or(u64::MAX));
         let verdict = if !self.group_has_room(group, share.as_ref(), charge.into()) {
             Err(Busy::Group)
         } else {
-            self.check_node(&applicant, heat > WARM_HEAT, light)
+            self.check_node(&applicant, size, heat > WARM_HEAT, light)
         };
-        if is_quiet && matches!(verdict, Err(Busy::HeavyGroup | Busy::HeavyConnection)) {
-            self.probing.note_refusal();
+        if matches!(verdict, Err(Busy::HeavyGroup | Busy::HeavyConnection)) {
+            if payment_window == Some(size) {
+                self.payment_window.note_refusal();
+            }
+            if is_quiet && self.window() == size {
+                self.window.note_refusal();
+            }
         }
         let window = |share: Share| GroupWindow { group, requests: share.window(charge.into()) };
         verdict.map_err(|limit| Refused { limit, window: share.map(window) })?;
@@ -244,13 +256,17 @@ impl Admission {
             self.hot_groups.remove(group, connection, charge.into());
             self.hot_groups.note_done(took.map_or(0, |_| charge.into()));
         } else if let Some(took) = took {
-            self.pressure.observe(took);
-            self.probing.observe(took);
+            self.window.observe(took);
         }
         hot.then(|| GroupWindow {
             group,
             requests: self.share(group, connection).window(charge.into()),
         })
+    }
+
+    /// Notes how long a payment was in the node.
+    pub(crate) fn observe_payment(&mut self, took: Duration) {
+        self.payment_window.observe(took);
     }
 
     pub(crate) fn hottest(&self, count: usize, now: Instant) -> Vec<HotSpot> {
@@ -266,13 +282,13 @@ impl Admission {
 
     /// How many requests heavy users may fill the node to.
     pub(crate) fn window(&self) -> u64 {
-        self.pressure.scale(self.credits.widest_window()).max(self.probing.least_window()).max(1)
+        self.window.size()
     }
 
     fn advance(&mut self, now: Instant) {
         self.now = now;
-        self.pressure.advance(now);
-        self.probing.advance(now);
+        self.window.advance(now);
+        self.payment_window.advance(now);
         self.occupancy.advance(now);
         self.demand.advance(now);
         self.heat.advance(now);
@@ -284,7 +300,7 @@ impl Admission {
     fn share(&self, group: u64, connection: u64) -> Share {
         let Credits { hot_bytes, group_bytes, .. } = self.credits;
         let pool = self.hot_groups.pool(hot_bytes);
-        let share = self.hot_groups.group_share(self.pressure.scale(pool), group);
+        let share = self.hot_groups.group_share(self.window.pressure.scale(pool), group);
         let limit = share.min(group_bytes + (pool - hot_bytes));
         self.hot_groups.share(group, connection, self.group_bytes.of(group), limit)
     }
@@ -297,9 +313,9 @@ impl Admission {
         held == 0 || held + charge <= self.credits.group_bytes
     }
 
-    fn check_node(&self, applicant: &Applicant<'_>, warm: bool, light: bool) -> Result<(), Busy> {
+    fn check_node(&self, applicant: &Applicant<'_>, window: u64, warm: bool, light: bool) -> Result<(), Busy> {
         let Applicant { connection, group, weight: Weight { charge }, .. } = *applicant;
-        let (occupied, window) = (self.occupancy.places(), self.window());
+        let occupied = self.occupancy.places();
         let has_reserve = occupied * 16 < self.credits.node_requests * 15;
         let is_spared = light && has_reserve;
         // A warm group's only request may go further, so that no group is starved by its peers.

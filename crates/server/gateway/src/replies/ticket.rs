@@ -118,6 +118,9 @@ fn deliver(closing: &mut Vec<Closing>, now: Instant) {
         let counts = answer.reply.refusal().is_none_or(|it| !answer.hot && is_late(it));
         let ran = answer.times.filter(|_| counts);
         let grant = grant.take().expect("credits are returned once");
+        if let Some(arrived) = answer.payment_arrived.filter(|_| counts && !answer.hot) {
+            admission.observe_payment(now - arrived);
+        }
         answer.window = admission.release(grant, ran.map(|(arrived, now)| now - arrived));
     }
     drop(admission);

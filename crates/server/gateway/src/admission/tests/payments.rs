@@ -44,3 +44,24 @@ fn a_flood_over_quiet_groups_is_shed_beside_payments_too() {
         assert!(millisecond < 1_500 || longest < 20 * MILLISECOND, "{longest:?} at {millisecond}");
     }
 }
+
+#[test]
+fn a_flood_of_payments_alone_keeps_a_short_queue_and_leaves_the_window_of_writes_open() {
+    let (mut port, mut waiting) = (Port::new(), VecDeque::new());
+    let (widest, mut delays) = (port.admission.window(), Vec::new());
+    for millisecond in 0..10_000 {
+        port.now += MILLISECOND;
+        for payment in 0..50 {
+            waiting.extend(port.pay(payment % 4, payment % 5).map(|grant| (grant, port.now)));
+        }
+        for _ in 0..10 {
+            let (grant, admitted) = waiting.pop_front().expect("the node ran out of work");
+            port.admission.observe_payment(port.now - admitted);
+            port.admission.release(grant, None);
+            delays.extend((millisecond >= 2_000).then(|| port.now - admitted));
+        }
+    }
+    delays.sort_unstable();
+    assert!(delays[delays.len() / 2] < 100 * MILLISECOND, "{:?}", delays[delays.len() / 2]);
+    assert_eq!(port.admission.window(), widest);
+}

@@ -1,0 +1,39 @@
+//! How many requests heavy users may fill the node to, going by the delay of one kind of request.
+
+use super::{
+    pressure::{MIN_ALLOWANCE, Pressure},
+    probing::Probing,
+};
+use std::time::{Duration, Instant};
+
+pub(super) struct Window {
+    widest: u64,
+    pub(super) pressure: Pressure,
+    probing: Probing,
+}
+
+impl Window {
+    pub(super) fn new(widest: u64, target_delay: Duration, now: Instant) -> Window {
+        let probing = Probing::new((widest as f64 * MIN_ALLOWANCE) as u64, now);
+        Window { widest, pressure: Pressure::new(target_delay, now), probing }
+    }
+
+    pub(super) fn size(&self) -> u64 {
+        self.pressure.scale(self.widest).max(self.probing.least_window()).max(1)
+    }
+
+    pub(super) fn observe(&mut self, delay: Duration) {
+        self.pressure.observe(delay);
+        self.probing.observe(delay);
+    }
+
+    /// Notes that it has shut out a request of that kind.
+    pub(super) fn note_refusal(&mut self) {
+        self.probing.note_refusal();
+    }
+
+    pub(super) fn advance(&mut self, now: Instant) {
+        self.pressure.advance(now);
+        self.probing.advance(now);
+    }
+}
