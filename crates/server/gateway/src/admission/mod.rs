@@ -313,7 +313,13 @@ impl Admission {
         held == 0 || held + charge <= self.credits.group_bytes
     }
 
-    fn check_node(&self, applicant: &Applicant<'_>, window: u64, warm: bool, light: bool) -> Result<(), Busy> {
+    fn check_node(
+        &self,
+        applicant: &Applicant<'_>,
+        window: u64,
+        warm: bool,
+        light: bool,
+    ) -> Result<(), Busy> {
         let Applicant { connection, group, weight: Weight { charge }, .. } = *applicant;
         let occupied = self.occupancy.places();
         let has_reserve = occupied * 16 < self.credits.node_requests * 15;
