@@ -22,3 +22,9 @@ A leader lowers what it believes of that member to the commit index, and not to 
 ## The model
 
 [The model of recovery](checks/recovery-model.md#five-voters) now takes the number of voters and of faults as bounds. It drops old promises only when a new one arrives, as the node does.
+The rule holds in 19 checks with five voters, of 84 million states in all, and their 23 controls fail. Seven of the searches have a move.
+
+## Wrong guesses
+
+- A whole move seemed small enough to search once its first change was done. It ran out of 9 GB.
+- The first test of a forgotten vote passed without the fix. Its candidate won, and handed the lead back before the test looked.

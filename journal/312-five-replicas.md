@@ -38,12 +38,20 @@ These are exact counts for one calm posting in the core, over all its replicas. 
 | | Three, before | Three | Five |
 |---|---|---|---|
 | Instructions | 82,429 | 82,519 | 149,939 |
+| Allocations | 10.00 | 10.00 | 14.83 |
+| Bytes allocated | 2,911 | 2,911 | 4,652 |
 | Turns | 7 | 7 | 12 |
 | Messages | 6 | 6 | 12 |
 | Log writes | 3 | 3 | 5 |
 | Rebuilds of raft-rs's state | 0 | 0 | 0 |
 
+So five cost 1.82 times as much as three, where their copies alone would explain 1.67. The leader has four acknowledgements to read, and a group of five is never *stable*, so each turn looks its members up in the view.
+
+Three pay 90 instructions more, or 0.1%, most likely for asking of each message and commit whether its group has five. A replica's state grew by one pointer, to 1,032 bytes, and its slot in the scheduler is still 1,152.
+With five, the lists of members no longer fit in line, and go to the heap. That memory was not measured, and neither was latency. A consumer of the feed keeps 8 bytes more for each group, whatever the count.
+
 ## How it was checked
 
 - The simulator's seeds from 100 million have five replicas, and let two disks of a group be at fault together. The first 1,200 all passed, with 2,539 such second faults.
 - `quillmark chaos --replicas 5` has two faults of its own, `two-absences` and `two-lost-disks`. Its first run failed for a fault of the test: on six nodes a move's only possible target was given up on, the move ended as `ABORTED`, as the manual says, and the test kept asking.
+- A second run passed, in which two disks were wiped at once, two were rolled back at once, two nodes were cut off, and copies were damaged.

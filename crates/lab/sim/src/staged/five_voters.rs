@@ -83,8 +83,11 @@ fn a_vote_that_was_forgotten_before_the_next_was_given_elects_nobody() {
         assert_eq!(simulation.status(heir, group).unwrap().role, Role::Candidate);
         simulation.forge(group, (heir, late), term + 1, request);
         simulation.await_state("a second has voted", |it| term_of(it, late) > term);
-        simulation.run_for(SECOND / 50);
-        assert_ne!(simulation.status(heir, group).unwrap().role, Role::Leader);
+        // A winner would hand the lead back at once.
+        for _ in 0..400 {
+            simulation.run_for(50);
+            assert_ne!(simulation.status(heir, group).unwrap().role, Role::Leader);
+        }
         simulation.recover_unaided();
     }
 }
