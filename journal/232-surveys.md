@@ -32,7 +32,9 @@ On four nodes with 240,000 groups and 20,001 accounts, `quillmark accounts` took
 Through Python the listing took 2.4 to 2.7 s, and the sum 0.7 s. Those are three runs and two on a crowded machine.
 
 In `market` at a quarter of its size, the trial balance's window ended after 5.7 s, of which 5 are its least length. Other work had the cores, so that run says nothing of latency: quiet p99 was 186 ms before the trial balance, and 137 ms beside it.
-The changes were made together, so what each gains by itself is not known.
+With all 400,000 groups and an eighth of the load, on a machine with six runnable threads for each core, it took 33 and 34 s. In one of those runs the five nodes' bulk threads ran for 15 s in all,
+and waited 242 s for a core. With half of the quiet load and a quarter of the payments on that machine, the cluster was overloaded before the trial balance began, and that had not ended after 45 s.
+So its time and its harm on cores of its own have yet to be measured. The changes were made together, so what each gains by itself is not known.
 
 ## What went wrong
 
