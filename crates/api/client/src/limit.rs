@@ -145,6 +145,8 @@ impl Limit {
         self.interval = Interval::new(now, self.open);
         let latency = latencies.checked_div(served);
         if let (Some(latency), Some(unloaded)) = (latency, &mut self.unloaded) {
+            // An interval that follows a fall has only the calls that were quick enough to end in it.
+            let latency = latency.max(self.latency);
             for (aim, it) in [Aim::Throughput, Aim::Latency].into_iter().zip(unloaded) {
                 // It rises by steps, since the delay may be that of other clients, which are giving way too.
                 let may_rise = most_open <= aim.least();
@@ -160,7 +162,8 @@ impl Limit {
         let kept = if busy * TOLERATED_BUSY > served + busy {
             0.8
         } else if queueing <= allowed {
-            if most_open >= self.size {
+            // Nor must such an interval raise the limit, or it would never get low enough to learn an empty node's latency.
+            if most_open >= self.size && self.latency <= unloaded + allowed {
                 let is_far_off = queueing < allowed / 4 && now - self.lowered_at >= CAUTION;
                 self.size += 1 + self.size / if is_far_off { 2 } else { 8 };
             }
@@ -244,5 +247,37 @@ mod tests {
     fn a_node_that_has_become_slow_without_being_full_is_filled_again() {
         let (served, ..) = flood(1, 20, |tick| if tick < 1_000 { 3 } else { 100 }, usize::MAX);
         assert!(served >= 85_000, "{served}");
+    }
+
+    /// How many calls a node without any queue serves in 5 s, each after `millis` of its number and the time.
+    fn served_without_queue(millis: impl Fn(u64, u64) -> u64) -> usize {
+        let began = Instant::now();
+        let (mut limit, mut open, mut calls, mut served) = (Limit::new(began), Vec::new(), 0, 0);
+        for tick in 0..15_000 {
+            let now = began + tick as u32 * MILLISECOND;
+            for (sent_at, _) in Vec::from_iter(open.extract_if(.., |(_, due)| *due <= tick)) {
+                limit.close();
+                limit.observe(sent_at, false, Aim::Latency, now);
+                served += usize::from(tick >= 10_000);
+            }
+            // It is offered one a millisecond.
+            if limit.has_room() {
+                limit.open(now);
+                calls += 1;
+                open.push((now, tick + millis(calls, tick)));
+            }
+        }
+        served
+    }
+
+    #[test]
+    fn latencies_that_vary_for_other_reasons_are_not_taken_for_a_queue() {
+        let draw = |key: u64, bound| {
+            (key.wrapping_mul(key + 7).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 33) % bound
+        };
+        let by_distance =
+            served_without_queue(|call, _| [30, 60, 120, 240][draw(call, 4) as usize]);
+        let by_spells = served_without_queue(|_, tick| 60 + draw(tick / 300, 100));
+        assert!(by_distance >= 4_500 && by_spells >= 3_500, "{by_distance}, {by_spells}");
     }
 }

@@ -507,6 +507,11 @@ impl Budget {
         self.permits.has_waiters()
     }
 
+    /// Whether any does so for an election.
+    pub fn owes_elections(&self) -> bool {
+        self.permits.has_waiters_for(Purpose::Elect)
+    }
+
     /// Whether none is out, and none is waited for. That holds in an idle cluster.
     pub fn are_permits_unused(&self) -> bool {
         self.permits.are_unused()

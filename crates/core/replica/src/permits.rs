@@ -85,6 +85,10 @@ impl Permits {
         self.has_waiters.load(Relaxed)
     }
 
+    pub(crate) fn has_waiters_for(&self, purpose: Purpose) -> bool {
+        self.lock().get(&purpose).is_some_and(|it| !it.waiters.is_empty())
+    }
+
     pub(crate) fn are_unused(&self) -> bool {
         self.lock().values().all(|it| it.waiters.is_empty() && Arc::strong_count(&it.issued) == 1)
     }

@@ -149,15 +149,15 @@ pub(crate) fn take_addressed<I: Io>(
             carry_out(io, with_context(io, |it| payments.holder.resume((id, pause), mark, it)));
             Answer::Ended
         }
-        (Some(Step::Sift(terms, groups)), _) => Answer::Payers(sift(io, terms, groups)),
+        (Some(Step::Sift(terms, groups)), _) => sift(io, terms, groups),
         _ => Answer::Absent,
     };
     reply(io, [(waiter, answer.at(0))]);
 }
 
 /// Leaves out the groups whose copies here show that they owe nothing. It gives none a turn, and reads no disk.
-fn sift(io: &impl Io, terms: Terms, mut groups: Vec<GroupId>) -> Vec<GroupId> {
-    let view = io.view();
+fn sift(io: &impl Io, terms: Terms, mut groups: Vec<GroupId>) -> Answer {
+    let (view, asked) = (io.view(), groups.len());
     groups.retain(|&group| {
         let mut head = None;
         if view.as_deref().is_some_and(|it| it.own_replica(group).is_some()) {
@@ -165,7 +165,9 @@ fn sift(io: &impl Io, terms: Terms, mut groups: Vec<GroupId>) -> Vec<GroupId> {
         }
         !head.is_some_and(|it| terms.is_owed_nothing_by(&it))
     });
-    groups
+    // The elections that wait here will clear them far more cheaply than collections would.
+    let is_too_early = 2 * groups.len() > asked && io.budget().owes_elections();
+    if is_too_early { Answer::Absent } else { Answer::Payers(groups) }
 }
 
 fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {

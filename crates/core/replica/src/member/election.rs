@@ -259,10 +259,11 @@ impl Election {
                 // A vote that is still being synced has not been asked for yet.
                 turn.now + FIRST_BACKOFF
             } else if self.could_win(consensus, turn) {
-                if self.is_background(demand, turn) {
+                if self.is_background(consensus, demand, turn) {
                     *permit = turn.take_permit(Purpose::Elect);
                     if permit.is_none() {
-                        self.campaign_at = Some(at);
+                        // Each turn plans anew, so it campaigns only if it is still the first in line.
+                        self.campaign_at = Some(Moment(u64::MAX));
                         return self.disclaim(consensus, turn);
                     }
                 }
@@ -284,11 +285,12 @@ impl Election {
     }
 
     /// Whether its next campaign is one that a failure may ask of all groups at once, and that nobody waits for.
-    fn is_background<T>(&self, demand: Demand, turn: &Turn<'_, T>) -> bool {
+    fn is_background<T>(&self, consensus: &Consensus, demand: Demand, turn: &Turn<'_, T>) -> bool {
         demand == Demand::None
             && self.attempts == 0
             && !self.is_contested
             && turn.group != METADATA_GROUP
+            && first_candidate(consensus, turn) == Some(consensus.id())
     }
 
     /// The limping voters that a first campaign does without. It costs them nothing, and does not wait for them.

@@ -147,6 +147,7 @@ impl Recovery {
                 self.ask_further_groups(turn);
             }
             Phase::Collecting(_, sweep) => {
+                sweep.unasked.retry();
                 for (part, slot) in (0..).zip(&mut sweep.asked) {
                     let Some(asked) = slot.take_if(|it| !it.is_sent) else { continue };
                     *slot = asked.go_on(false, Token { owner: self.owner, part }, turn);

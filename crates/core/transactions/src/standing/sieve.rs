@@ -12,6 +12,9 @@ use quillmark_model::GroupId;
 /// A node takes about a quarter of a millisecond for so many.
 const PAGE: usize = 256;
 
+/// How often a sweep waits a tenth of a second for a node's elections, before it forces them itself.
+const POSTPONEMENTS: u8 = 100;
+
 type Groups = Box<dyn Iterator<Item = GroupId> + Send>;
 
 pub(super) struct Sieve {
@@ -19,6 +22,9 @@ pub(super) struct Sieve {
     /// The page that a node is being asked about.
     asked: Option<Vec<GroupId>>,
     suspects: Groups,
+    /// One that is to be asked about again, and whether it is time to.
+    postponed: Option<(Vec<GroupId>, bool)>,
+    postponements: u8,
 }
 
 impl Sieve {
@@ -27,6 +33,8 @@ impl Sieve {
         Sieve {
             unsifted: Box::new(std::iter::empty()),
             asked: None,
+            postponed: None,
+            postponements: 0,
             suspects: Box::new(groups.fuse()),
         }
     }
@@ -41,7 +49,12 @@ impl Sieve {
 
     /// Whether there will be more, though [`next`](Self::next) has none.
     pub(super) fn is_waiting(&self) -> bool {
-        self.asked.is_some()
+        self.asked.is_some() || self.postponed.is_some()
+    }
+
+    /// Lets it ask again about a page that it has postponed.
+    pub(super) fn retry(&mut self) {
+        self.postponed.iter_mut().for_each(|(_, is_due)| *is_due = true);
     }
 
     /// The next group to collect from. If it has none at hand, it may make a call with this `token`.
@@ -54,10 +67,11 @@ impl Sieve {
         if let next @ Some(_) = self.suspects.next() {
             return next;
         }
+        let again = self.postponed.take_if(|it| it.1).map(|it| it.0);
         if self.is_waiting() {
             return None;
         }
-        let page = Vec::from_iter(self.unsifted.by_ref().take(PAGE));
+        let page = again.unwrap_or_else(|| self.unsifted.by_ref().take(PAGE).collect());
         let Some(node) = (turn.outside.likely_leader)(*page.first()?) else {
             self.suspects = Box::new(page.into_iter());
             return self.suspects.next();
@@ -67,9 +81,13 @@ impl Sieve {
         None
     }
 
-    /// Takes the answer to that call. Without one, the whole page is collected from.
+    /// Takes the answer to that call. [`Answer::Absent`] means that it is too early. Without any, the whole page is collected from.
     pub(super) fn hear(&mut self, answer: Option<Answer>) {
         let page = self.asked.take().expect("each call has one reply");
+        if answer == Some(Answer::Absent) && self.postponements < POSTPONEMENTS {
+            self.postponements += 1;
+            return self.postponed = Some((page, false));
+        }
         let suspects = if let Some(Answer::Payers(it)) = answer { it } else { page };
         self.suspects = Box::new(suspects.into_iter());
     }

@@ -6,7 +6,7 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Limp, Packet},
 };
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{Body, GroupId, NodeId};
 use quillmark_replica::Role;
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
@@ -49,6 +49,20 @@ fn a_node_has_only_so_many_elections_under_way_and_all_get_their_turn() {
         });
         simulation.recover_unaided();
     }
+}
+
+/// It would be next in line, and hold its permit for the 20 s that such a member waits between tries.
+#[test]
+fn a_group_that_is_no_longer_first_in_line_when_its_permit_comes_gives_that_back() {
+    let mut simulation = three_nodes(0, 600, 1);
+    simulation.network.filters.push(Box::new(|_, _, packet| {
+        matches!(packet, Packet::Message(_, it) if matches!(it.body, Body::RequestVote { .. }))
+    }));
+    let is_idle = |it: &Simulation| it.running(2).unwrap().budget.are_permits_unused();
+    simulation.begin_absence(Absence::Down(1));
+    assert!(simulation.run_until(2 * SECOND, |it| !is_idle(it)));
+    simulation.end_absence(&Absence::Down(1));
+    assert!(simulation.run_until(5 * SECOND, is_idle));
 }
 
 #[test]
