@@ -1,6 +1,6 @@
 # A node that stands out gives way
 
-**Status:** in use.
+**Status:** in use. Such a node now [abdicates](301-abdication.md), and does not hand its groups over one by one.
 
 ## The problem
 

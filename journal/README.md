@@ -181,6 +181,9 @@ Older entries name files and flags as they were then, and `inf` in a table means
 290. [Lending memory](290-lending-memory.md). Filters and indexes borrow what the node's other parts are not using.
 291. [Old work first](291-old-work-first.md). An overloaded node keeps up with its peers, and leaders do not resend what is only late.
 292. [Probing the window](292-probing-the-window.md). A slow node tries a larger window, and keeps it if that serves more.
+300. [Permits](300-permits.md). Elections for idle groups go as fast as earlier ones end, so a full node fails over in a second.
+301. [Abdication](301-abdication.md). A limping node's heartbeat vacates all its leaderships, and steps go round a bad link.
+302. [Sifting a sweep](302-sifting-a-sweep.md). Stored heads show which groups owe a standing prepare nothing.
 310. [Five voters](310-five-voters.md). A vote or an acknowledgement counts only while its boot lasts.
 311. [Witness nodes](311-witness-nodes.md). A fourth node without data lets three restart while one is down.
 312. [Five replicas](312-five-replicas.md). What assumed three, what five cost, and that three pay nothing for them.
@@ -243,6 +246,7 @@ Measurements and hunts for a cause.
 - [Power cuts under payments](investigations/power-cuts-under-payments.md). 58 cuts, some during migrations, lost nothing.
 - [A thousand nodes](investigations/thousand-nodes.md). They form in seconds, and a returning zone stalls the metadata group's members.
 - [The storm in 0.4](investigations/storm-0.4.md). The main job after the shorter beat and the back-off, against its targets.
+- [Failures at the peak](investigations/failures-at-the-peak.md). Kills, pauses, limps and restarts beside payments, at full size.
 - [Sixty machines in 0.4](investigations/sixty-machines-0.4.md). Where the time goes in the main job at full size, and how starved nodes collapse.
 - [Twelve machines](investigations/twelve-machines.md). How much of 400,000 writes a second they carry with one down.
 - [Six machines](investigations/six-machines.md). Full groups in three zones, with a disk for each node.
