@@ -39,8 +39,8 @@ should not notice them, but their bound now counts round trips too. Catching up 
 
 ## What went wrong
 
-- **A permit could be held for 20 s.** A group that had queued while the first in line was briefly absent campaigned all the same, and then waited as a second in line does. On a crowded machine one node of three elected
-  200 a second for 15 s. That this was the cause is inferred from the code. Only the first in line now takes a permit, and it looks again when that comes.
+- **After a restart on a crowded machine, one node of three elected only 200 a second for 15 s.** My first guess was a permit that is held for 20 s, by a group that had queued while the first in line
+  was briefly absent. That fault was real, and only the first in line now takes a permit. But the stalls remained, and reading the scheduler then found [groups that waited behind reviews](bugs/822-requests-wait-behind-reviews.md).
 - The simulator has too few groups to fill a window. So one seed in five has a single permit of each kind, and every seed demands that none is out or owed once the cluster is idle.
 
 ## What is left

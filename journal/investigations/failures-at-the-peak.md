@@ -13,7 +13,7 @@ The runs with loss and delay had each node in a network namespace, behind a rout
 
 ## The first runs
 
-They had [permits](../300-permits.md), [abdication](../301-abdication.md) and [sifting](../302-sifting-a-sweep.md), but not the last change of each of the first and third, nor [the client's fix](../bugs/821-client-limit-sticks-at-varied-latency.md).
+They had [permits](../300-permits.md), [abdication](../301-abdication.md) and [sifting](../302-sifting-a-sweep.md), but not the last change of each of the first and third, nor the fixes of [the client's limit](../bugs/821-client-limit-sticks-at-varied-latency.md) and of [the reviews' backlog](../bugs/822-requests-wait-behind-reviews.md).
 Each cell has the quiet p99 in ms, of the first 5 s after the event and of the next 5 s. It was 7 to 9 before.
 
 | Scenario | Failure | Return | Second failure | Second return | Deadlines missed |

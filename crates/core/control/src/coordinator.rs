@@ -195,6 +195,11 @@ impl ControlPlane {
         self.monitor.recent_syncs()
     }
 
+    /// Says how many groups wait for a turn in the queue that reviews join. They are held back while that is long.
+    pub fn set_review_queue(&mut self, groups: usize) {
+        self.publisher.set_queued(groups);
+    }
+
     /// How long the fastest heartbeats have lately taken to each neighbour that is present, and back.
     pub fn round_trips(&self) -> BTreeMap<NodeId, Duration> {
         self.monitor.round_trips()

@@ -85,6 +85,10 @@ impl<T> Dispatcher<T> {
         self.shared.lock().ready.waiting()
     }
 
+    pub(crate) fn unhurried(&self) -> usize {
+        self.shared.lock().ready.unhurried()
+    }
+
     pub(crate) fn has_work_for_lane(&self) -> bool {
         self.ring_lane.get().is_some() && self.shared.lock().ready.workers_wanted() > 0
     }

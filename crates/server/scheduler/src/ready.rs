@@ -115,6 +115,10 @@ impl<T> ReadyQueue<T> {
         self.quiet.len() + self.hot.len()
     }
 
+    pub(crate) fn unhurried(&self) -> usize {
+        self.unhurried.len()
+    }
+
     /// How many workers it would be worth waking for what is queued.
     pub(crate) fn workers_wanted(&self) -> usize {
         self.wanted_for_quiet() + self.wanted_for_others()

@@ -60,6 +60,11 @@ impl<S, M: Send> Router<S, M> {
         self.0.dispatcher.waiting()
     }
 
+    /// How many more do so with mail that could wait. Prompt mail does not take a group out of that queue.
+    pub fn unhurried_groups(&self) -> usize {
+        self.0.dispatcher.unhurried()
+    }
+
     /// Looks at a group's state between turns; `None` if it has never had one.
     /// This waits for a turn under way, so a handler must not call it on its own pool.
     pub fn inspect<R>(&self, key: u64, look: impl FnOnce(&S) -> R) -> Option<R> {

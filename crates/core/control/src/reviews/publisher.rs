@@ -76,6 +76,10 @@ impl Publisher {
         self.sweeps.hurry();
     }
 
+    pub(crate) fn set_queued(&mut self, groups: usize) {
+        self.sweeps.queued = groups;
+    }
+
     pub(crate) fn note_repair(&mut self) {
         self.is_map_repaired = true;
     }

@@ -7,6 +7,11 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 const SLICE: Duration = Duration::from_millis(2);
 /// A late slice makes up for this many at most.
 const MAX_SLICES_AT_ONCE: u32 = 4;
+/// No slice is due while more groups than this wait for the workers that take reviews. A request to a group that is queued
+/// there waits behind all of them, and those workers get little of a core that is short.
+const MOST_QUEUED: usize = 512;
+/// But other mail may keep so many there, so one goes this often all the same.
+const LONGEST_HOLD: Duration = Duration::from_millis(100);
 /// 50,000 a second. Most of these reviews find nothing to do, and take about 8 µs.
 const ROUTINE_PER_SLICE: u64 = 100;
 /// 150,000 a second, for a node that is stopping and has seconds to find all that it leads.
@@ -27,6 +32,9 @@ pub(crate) struct Sweeps {
     routine: Sweep,
     /// When the next slice is due, while there is a backlog.
     next_slice: Moment,
+    last_slice: Moment,
+    /// How many groups were last said to wait for those workers.
+    pub(crate) queued: usize,
 }
 
 impl Sweeps {
@@ -75,6 +83,12 @@ impl Sweeps {
             slices += 1;
         }
         self.next_slice = self.next_slice.max(now);
+        if self.queued > MOST_QUEUED {
+            slices = slices.min(u32::from(now - self.last_slice >= LONGEST_HOLD));
+        }
+        if slices > 0 {
+            self.last_slice = now;
+        }
         self.reassigned.take(REASSIGNED_PER_SLICE * u64::from(slices), &mut groups);
         let routine = if self.is_hurried { HURRIED_PER_SLICE } else { ROUTINE_PER_SLICE };
         self.routine.take(routine * u64::from(slices), &mut groups);
@@ -93,7 +107,7 @@ fn may_inherit(assignment: &Assignment, view: &View) -> bool {
         .min_by_key(|&id| willingness(id) == Some(Willingness::Unwilling));
     first.is_some_and(|id| id.node() == view.node())
         && 2 * members().filter(|&id| view.presence(id).is_some()).count() > members().count()
-        && (others().any(|it| it.is_none()) || others().all(|it| it == Some(Willingness::Settling)))
+        && (others().any(|it| it.is_none()) || others().all(|it| it != Some(Willingness::Willing)))
 }
 
 /// A set of groups, and a hand that goes round and round it.
@@ -158,6 +172,20 @@ mod tests {
         }
         assert_eq!(take(&mut sweep, 99), [0, 1, 2, 3], "visited again after the last change");
         assert!(sweep.owed.is_empty());
+    }
+
+    #[test]
+    fn reviews_only_trickle_while_the_workers_are_behind() {
+        let mut sweeps = Sweeps::default();
+        sweeps.add(Some(0..1_000_000));
+        for (second, queued, expected) in [(1, MOST_QUEUED + 1, 900), (2, MOST_QUEUED, 50_000)] {
+            let mut count = 0;
+            sweeps.queued = queued;
+            while let Some(now) = sweeps.next_wake().filter(|now| now.0 < second * 1_000_000) {
+                count += sweeps.take_due(now).0.len();
+            }
+            assert_eq!(count, expected);
+        }
     }
 
     #[test]

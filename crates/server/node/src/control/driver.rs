@@ -122,6 +122,7 @@ impl Driver {
         self.node.budget.set_disk_headroom(headroom_bytes);
         self.node.budget.set_last_disk_room(self.node.state.last_room_bytes());
         self.node.budget.set_recent_sync(health.recent_sync);
+        self.coordinator.set_review_queue(self.node.replicas.unhurried_groups());
         self.handle(Event::Disk(disk));
         if let Some(space) = self.space.measure(&self.node) {
             self.handle(Event::Space(space));
