@@ -39,8 +39,8 @@ pub use options::Options;
 pub use replies::ticket::Ticket;
 
 use admin::AdminService;
-use axum::middleware::{from_fn, from_fn_with_state};
-use connection::cross_site::{guard_calls, guard_pages};
+use axum::middleware::from_fn_with_state;
+use connection::cross_site::guard_pages;
 use monitoring::health::Readiness;
 use monitoring::surveyor::Surveyor;
 use peers::Peers;
@@ -142,13 +142,10 @@ pub async fn serve<B: Backend>(
                 .max_decoding_message_size(QUESTION_BYTES),
         )
         .into_axum_router()
-        .merge(ledger.routes())
-        .route_layer(from_fn_with_state(shared.clone(), calls::intake::check))
-        .route_layer(from_fn_with_state(backend, strangers::turn_away::<B>))
-        .route_layer(from_fn(guard_calls))
+        .route_layer(from_fn_with_state((shared.clone(), backend), calls::check_routed::<B>))
         .merge(pages)
-        .fallback(monitoring::web::not_found)
-        .layer(from_fn_with_state(shared.clone(), calls::meter::count));
+        .fallback(monitoring::web::not_found);
+    let routes = ledger.before(routes);
 
     let accepting =
         connection::listener::accept(listener, routes, clock, &options, shared, closing.clone());

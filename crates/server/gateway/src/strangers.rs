@@ -1,16 +1,11 @@
 //! Turns away calls that name another cluster or node, or come from a retired node, before they are read.
 
 use crate::{Backend, connection::caller::Caller, peers::FORWARDED_HEADER};
-use axum::{
-    extract::{Request, State},
-    middleware::Next,
-    response::Response,
-};
+use axum::{extract::Request, response::Response};
 use quillmark_proto::{
     CLUSTER_HEADER, ClusterName, NODE_HEADER, RELAY_HEADER, Refusal, refusal::Reason,
 };
 use quillmark_tls::{Role, audit};
-use std::sync::Arc;
 use tonic::Status;
 
 /// What a node that has no cluster answers all the same, so that an operator can see why it waits.
@@ -30,23 +25,20 @@ const SELF_CALLS: [&str; 4] = [
     "/quillmark.v1.Admin/ReadMembership",
 ];
 
-pub(crate) async fn turn_away<B: Backend>(
-    State(backend): State<Arc<B>>,
-    call: Request,
-    next: Next,
-) -> Response {
+/// The answer to such a call.
+pub(crate) fn turn_away(backend: &impl Backend, call: &Request) -> Option<Response> {
     if let Some(meant) = call.headers().get(CLUSTER_HEADER).filter(|name| !name.is_empty()) {
         let own = backend.cluster();
         let only_describes = own.is_empty() && DESCRIPTIONS.contains(&call.uri().path());
         if *meant != own && !only_describes {
-            return ClusterName::new(&own).refusal().into_http();
+            return Some(ClusterName::new(&own).refusal().into_http());
         }
     }
     if let Some((meant, own)) = call.headers().get(NODE_HEADER).zip(backend.id())
         && meant.to_str().ok().and_then(|it| it.parse().ok()) != Some(own)
     {
         let why = format!("its address now belongs to node {own}");
-        return Status::from(Refusal::new(Reason::NotLeader, why)).into_http();
+        return Some(Status::from(Refusal::new(Reason::NotLeader, why)).into_http());
     }
     let caller: &Caller = call.extensions().get().expect("the listener names the caller");
     // Its connections close a moment after the map says so.
@@ -59,11 +51,11 @@ pub(crate) async fn turn_away<B: Backend>(
         let is_forwarded =
             [FORWARDED_HEADER, RELAY_HEADER].iter().any(|it| call.headers().contains_key(*it));
         let reason = if is_forwarded { Reason::NotLeader } else { Reason::Denied };
-        return Status::from(Refusal::new(reason, why)).into_http();
+        return Some(Status::from(Refusal::new(reason, why)).into_http());
     }
     // A supervisor's health check names no cluster, and may come from this side of a firewall.
     if call.headers().contains_key(CLUSTER_HEADER) && !SELF_CALLS.contains(&call.uri().path()) {
         backend.note_call();
     }
-    next.run(call).await
+    None
 }

@@ -13,12 +13,7 @@ use crate::{
     },
     shared::{Shared, claim::Claim},
 };
-use axum::{
-    body::Body,
-    extract::{Request, State},
-    middleware::Next,
-    response::Response,
-};
+use axum::{body::Body, extract::Request, response::Response};
 use bytes::Bytes;
 use futures::stream;
 use quillmark_proto::limits::{BATCH_BYTES, Invalid, LISTED_MESSAGES};
@@ -35,10 +30,32 @@ const COPIES: usize = 3;
 const BYTES_PER_BYTE: usize = 8;
 const BYTES_PER_MESSAGE: usize = 256;
 
-pub(crate) async fn check(
-    State(shared): State<Arc<Shared>>,
+/// What a call that has been let in has to say.
+pub(crate) enum Content {
+    /// Messages that have yet to be read.
+    Stream(Body),
+    /// Its only one.
+    Message(Bytes),
+}
+
+impl Content {
+    /// As it came.
+    pub(crate) fn into_body(self) -> Body {
+        match self {
+            Content::Stream(body) => body,
+            Content::Message(message) => {
+                let parts = [Bytes::copy_from_slice(&prefix(message.len())), message];
+                Body::from_stream(stream::iter(parts.map(Ok::<_, Infallible>)))
+            }
+        }
+    }
+}
+
+/// Has `next` answer the call, unless it is refused.
+pub(super) async fn check<F: Future<Output = Response>>(
+    shared: &Shared,
     call: Request,
-    next: Next,
+    next: impl FnOnce(Request<Content>) -> F,
 ) -> Response {
     let (head, body) = call.into_parts();
     let caller: &Caller = head.extensions.get().expect("the listener names the caller");
@@ -56,22 +73,22 @@ pub(crate) async fn check(
             turn_down(body, claim, status).await
         };
     }
-    let body = if path == PIPELINE_PATH {
-        body
+    let content = if path == PIPELINE_PATH {
+        Content::Stream(body)
     } else if path.starts_with("/grpc.reflection.") {
         // It reads a stream of questions, and only as fast as its answers are read.
         if !claim.try_grow(shared.stream_window) {
             return shared.out_of_memory().into_http();
         }
-        body
+        Content::Stream(body)
     } else {
         let mut messages = Messages::new(body, caller.roll_call.clone());
-        match only_message(&shared, &mut messages, path, caller, claim).await {
-            Ok(message) => message,
+        match only_message(shared, &mut messages, path, caller, claim).await {
+            Ok(message) => Content::Message(message),
             Err(status) => return turn_down(messages.into_body(), claim, status).await,
         }
     };
-    next.run(Request::from_parts(head, body)).await
+    next(Request::from_parts(head, content)).await
 }
 
 async fn only_message(
@@ -80,7 +97,7 @@ async fn only_message(
     path: &str,
     caller: &Caller,
     claim: &Claim,
-) -> Result<Body, Status> {
+) -> Result<Bytes, Status> {
     // Nothing runs of a call whose framing is wrong, and its caller is to know that.
     let unreadable = |status: Status| match status.code() {
         Code::Unimplemented | Code::Internal => shared.refuse(invalid(status.message())),
@@ -121,6 +138,5 @@ async fn only_message(
         }
         make_room(length * BYTES_PER_BYTE + listed * BYTES_PER_MESSAGE)?;
     }
-    let parts = [Bytes::copy_from_slice(&prefix(length)), message];
-    Ok(Body::from_stream(stream::iter(parts.map(Ok::<_, Infallible>))))
+    Ok(message)
 }

@@ -13,6 +13,7 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::{Stream, StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
+use prost::Message;
 use std::{future::poll_fn, task::Poll};
 use tonic::Status;
 
@@ -119,6 +120,15 @@ pub(crate) fn respond(
         )
     });
     ([(CONTENT_TYPE, "application/grpc")], Body::new(StreamBody::new(frames))).into_response()
+}
+
+/// The reply to a call that has only one.
+pub(crate) fn respond_once(message: impl Message) -> Response {
+    let length = message.encoded_len();
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
+    bytes.extend(prefix(length));
+    message.encode_raw(&mut bytes);
+    respond(stream::iter([Ok(bytes.into())]))
 }
 
 fn trailers(status: Status) -> Result<Frame<Bytes>, Status> {

@@ -7,9 +7,8 @@ use crate::{
 };
 use axum::{
     body::{Body, HttpBody},
-    extract::{Request, State},
+    extract::Request,
     http::{HeaderName, HeaderValue, StatusCode},
-    middleware::Next,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -37,10 +36,10 @@ const SURVEYS: [&str; 4] = [
 ];
 
 /// Gives the call a [`Claim`], among its extensions, which lasts until its reply has left.
-pub(crate) async fn count(
-    State(shared): State<Arc<Shared>>,
+pub(crate) async fn count<F: Future<Output = Response>>(
+    shared: &Shared,
     mut call: Request,
-    next: Next,
+    next: impl FnOnce(Request) -> F,
 ) -> Response {
     let (lease, pass): (Arc<Lease>, Pass) =
         call.extensions_mut().remove().expect("the listener gives a lease");
@@ -66,7 +65,7 @@ pub(crate) async fn count(
         return turn_down(call.into_body(), &claim, status).await;
     }
     call.extensions_mut().insert(claim.clone());
-    next.run(call).await.map(|body| Body::new(Counted { body, claim }))
+    next(call).await.map(|body| Body::new(Counted { body, claim }))
 }
 
 struct Counted {

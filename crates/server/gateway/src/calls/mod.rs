@@ -8,16 +8,59 @@ pub(crate) mod intake;
 pub(crate) mod messages;
 pub(crate) mod meter;
 
-use crate::shared::claim::Claim;
-use axum::{body::Body, response::Response};
-use futures::StreamExt;
-use std::time::Duration;
+use crate::{
+    Backend,
+    connection::cross_site::guard_calls,
+    shared::{Shared, claim::Claim},
+    strangers::turn_away,
+};
+use axum::{
+    Router,
+    body::Body,
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use futures::{FutureExt, StreamExt, future::BoxFuture};
+use intake::Content;
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 use tonic::Status;
+use tower::ServiceExt;
 
 /// How long a refusal waits for the end of its request, and what the call takes meanwhile.
 const LINGER: Duration = Duration::from_secs(1);
 const LINGER_BYTES: usize = 4 << 10;
+
+/// Answers the requests of a port.
+pub(crate) type Service = Arc<dyn Fn(Request) -> BoxFuture<'static, Response> + Send + Sync>;
+
+/// The answer that `routes` give.
+pub(crate) fn route(routes: &Router, request: Request) -> BoxFuture<'static, Response> {
+    routes.clone().oneshot(request).map(|Ok(response)| response).boxed()
+}
+
+/// Has `next` answer a gRPC call, unless one of the checks refuses it.
+pub(crate) async fn check<F: Future<Output = Response>>(
+    shared: &Shared,
+    backend: &impl Backend,
+    call: Request,
+    next: impl FnOnce(Request<Content>) -> F,
+) -> Response {
+    match guard_calls(&call).or_else(|| turn_away(backend, &call)) {
+        Some(refusal) => refusal,
+        None => intake::check(shared, call, next).await,
+    }
+}
+
+/// The same, as a router's layer.
+pub(crate) async fn check_routed<B: Backend>(
+    State((shared, backend)): State<(Arc<Shared>, Arc<B>)>,
+    call: Request,
+    next: Next,
+) -> Response {
+    check(&shared, &*backend, call, |call| next.run(call.map(Content::into_body))).await
+}
 
 /// Answers a call whose request is thrown away. Answering before that has ended would reset the
 /// stream, and HTTP/2 ends a connection on which too much arrives for streams that were reset.

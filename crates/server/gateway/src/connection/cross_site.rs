@@ -17,17 +17,18 @@ pub(crate) fn is_grpc(headers: &HeaderMap) -> bool {
     headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
 }
 
-/// Lets through only what a gRPC client sends. A page cannot give this content type to another
+/// The answer to whatever no gRPC client sends. A page cannot give this content type to another
 /// site without its consent, and cannot leave out its origin.
-pub(crate) async fn guard_calls(request: Request, next: Next) -> Response {
+pub(crate) fn guard_calls(request: &Request) -> Option<Response> {
     let headers = request.headers();
     if headers.contains_key(ORIGIN) {
-        return (StatusCode::FORBIDDEN, "Web pages may not call this.\n").into_response();
+        return Some((StatusCode::FORBIDDEN, "Web pages may not call this.\n").into_response());
     }
     if request.version() != Version::HTTP_2 || !is_grpc(headers) {
-        return (StatusCode::UNSUPPORTED_MEDIA_TYPE, "This takes only gRPC.\n").into_response();
+        let refusal = (StatusCode::UNSUPPORTED_MEDIA_TYPE, "This takes only gRPC.\n");
+        return Some(refusal.into_response());
     }
-    next.run(request).await
+    None
 }
 
 /// A port that only its being on loopback protects shows nothing under any other name. A site that

@@ -2,6 +2,7 @@
 
 use crate::{
     Options,
+    calls::{Service, meter},
     connection::absence::LOOK_INTERVAL,
     connection::backlog::Backlog,
     connection::caller::Caller,
@@ -13,7 +14,7 @@ use crate::{
     connection::{EXECUTE_PATH, Failure, PIPELINE_PATH, frames::PREFACE, http1, http2::Http2},
     shared::Shared,
 };
-use axum::{Router, extract::Request};
+use axum::extract::Request;
 use futures::task::AtomicWaker;
 use quillmark_telemetry::Counter;
 use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
@@ -38,7 +39,6 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
 
 /// Failing to accept usually means no file descriptors, which retrying at once will not cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -50,7 +50,7 @@ type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
 /// Serves `routes` until `closing`.
 pub(crate) async fn accept(
     listener: TcpListener,
-    routes: Router,
+    routes: Service,
     clock: Clock,
     options: &Options,
     shared: Arc<Shared>,
@@ -130,7 +130,7 @@ pub(crate) async fn accept(
 
 #[derive(Clone)]
 struct Server {
-    routes: Router,
+    routes: Service,
     clock: Clock,
     tls: Option<Identity>,
     stall_timeout: Duration,
@@ -218,13 +218,13 @@ impl Server {
             }
             let wait = (request.uri().path() == EXECUTE_PATH).then(|| backlog.join());
             let is_indirect = wait.is_some() && !caller.roll_call.is_direct();
-            let routes = self.routes.clone();
+            let (routes, shared) = (self.routes.clone(), self.shared.clone());
             async move {
                 if let Some(wait) = wait {
                     let waited = wait.await;
                     request.extensions_mut().insert(waited);
                 }
-                let Ok(mut response) = routes.oneshot(request).await;
+                let mut response = meter::count(&shared, request, &*routes).await;
                 if is_indirect {
                     note_indirect(response.headers_mut());
                 }

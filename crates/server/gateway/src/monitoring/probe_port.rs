@@ -3,6 +3,7 @@
 use crate::{
     Backend, Options,
     admin::AdminService,
+    calls,
     connection::listener,
     monitoring::{health::Readiness, web},
     shared::Shared,
@@ -35,8 +36,8 @@ pub(crate) async fn serve<B: Backend>(
     let routes = Routes::new(health.max_decoding_message_size(QUESTION_BYTES))
         .into_axum_router()
         .merge(web::probes(admin).layer(map_response(async |it: Response| it.status())))
-        .fallback(axum::http::StatusCode::NOT_FOUND)
-        .layer(axum::middleware::from_fn_with_state(shared.clone(), crate::calls::meter::count));
+        .fallback(axum::http::StatusCode::NOT_FOUND);
+    let routes = Arc::new(move |request| calls::route(&routes, request));
     let clock = Arc::new(quillmark_proto::unix_micros);
     listener::accept(port, routes, clock, &options, shared, closing).await;
 }

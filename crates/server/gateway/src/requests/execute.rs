@@ -30,7 +30,7 @@ use tokio::{
     task::yield_now,
     time::{sleep, timeout},
 };
-use tonic::{Response, Status};
+use tonic::Status;
 
 /// An attempt may run this far past the deadline, so that its own, more exact answer can arrive.
 const GRACE: Duration = Duration::from_millis(100);
@@ -42,7 +42,7 @@ const MAX_RELAY_ATTEMPTS: usize = 8;
 pub(crate) async fn run<B: Backend>(
     ledger: &LedgerService<B>,
     call: tonic::Request<Bytes>,
-) -> Result<Response<Reply>, Status> {
+) -> Result<Reply, Status> {
     let claim: &Arc<Claim> = call.extensions().get().expect("every call is counted");
     let caller = Caller::of(&call);
     let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
@@ -79,11 +79,11 @@ pub(crate) async fn run<B: Backend>(
         }
         Reply { outcome: Some(Outcome::Refusal(mut refusal)), tag, version, time } => {
             refusal.indirect = !caller.roll_call.is_direct() && !refusal.holds_for_every_copy();
-            Ok(Response::new(Reply { tag, version, time, ..refusal.into() }))
+            Ok(Reply { tag, version, time, ..refusal.into() })
         }
         // Only a read can truthfully be refused after it has run.
         reply if !call.outline.writes && !fits(&reply, claim) => Err(ledger.shared.out_of_memory()),
-        reply => Ok(Response::new(reply)),
+        reply => Ok(reply),
     }
 }
 

@@ -1,36 +1,52 @@
-//! The calls of the `Ledger` service, routed by hand because the generated server decodes whole batches.
+//! The calls of the `Ledger` service, which are routed by hand.
+//!
+//! The generated server decodes whole batches. And a router copies each of its layers for every call, which
+//! costs an `Execute` call more than all its checks do.
 
 use crate::{
     Backend,
-    calls::messages::respond,
+    calls::{
+        self, Service,
+        intake::Content,
+        messages::{respond, respond_once},
+    },
     connection::{EXECUTE_PATH, PIPELINE_PATH},
-    requests::{execute, pipeline, service::LedgerService, wire::Undecoded},
+    requests::{execute, pipeline, service::LedgerService},
 };
 use axum::{
     Router,
-    extract::{Request, State},
-    response::IntoResponse,
-    routing::post,
+    extract::Request,
+    http::{Method, StatusCode, header::ALLOW},
+    response::{IntoResponse, Response},
 };
-use quillmark_proto::limits::BATCH_BYTES;
+use futures::FutureExt;
 use std::sync::Arc;
-use tower::service_fn;
+use tonic::Status;
 
 impl<B: Backend> LedgerService<B> {
-    pub(crate) fn routes(self) -> Router {
-        Router::new()
-            .route(EXECUTE_PATH, post(Self::execute))
-            .route(PIPELINE_PATH, post(Self::pipeline))
-            .with_state(Arc::new(self))
+    /// Answers its own calls, and leaves the rest to `others`.
+    pub(crate) fn before(self, others: Router) -> Service {
+        let ledger = Arc::new(self);
+        Arc::new(move |call| match call.uri().path() {
+            EXECUTE_PATH | PIPELINE_PATH => ledger.clone().check(call).boxed(),
+            _ => calls::route(&others, call),
+        })
     }
 
-    async fn execute(State(ledger): State<Arc<Self>>, request: Request) -> impl IntoResponse {
-        let service = service_fn(|call| execute::run(&ledger, call));
-        Undecoded::grpc(BATCH_BYTES).unary(service, request).await
+    async fn check(self: Arc<Self>, call: Request) -> Response {
+        calls::check(&self.shared, &*self.backend, call, |call| self.answer(call)).await
     }
 
-    async fn pipeline(State(ledger): State<Arc<Self>>, request: Request) -> impl IntoResponse {
-        let call = tonic::Request::from_http(request);
-        pipeline::open(ledger, call).map_or_else(tonic::Status::into_http, respond)
+    async fn answer(self: &Arc<Self>, call: Request<Content>) -> Response {
+        let (head, content) = call.into_parts();
+        if head.method != Method::POST {
+            return (StatusCode::METHOD_NOT_ALLOWED, [(ALLOW, "POST")]).into_response();
+        }
+        let call = tonic::Request::from_http(Request::from_parts(head, ()));
+        let answer = match content {
+            Content::Message(it) => execute::run(self, call.map(|()| it)).await.map(respond_once),
+            Content::Stream(it) => pipeline::open(self.clone(), call.map(|()| it)).map(respond),
+        };
+        answer.unwrap_or_else(Status::into_http)
     }
 }

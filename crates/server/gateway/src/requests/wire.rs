@@ -3,54 +3,11 @@
 //! Decoding a batch whole would let 1 MiB of empty requests take 50 MiB and hold a thread for many
 //! milliseconds. It would also let one small request keep its whole batch in memory.
 
-use bytes::{Buf, Bytes};
-use prost::{
-    Message,
-    encoding::{self, DecodeContext, WireType},
-};
-use std::marker::PhantomData;
-use tonic::{
-    Status,
-    codec::{BufferSettings, Codec, DecodeBuf, Decoder},
-    server::Grpc,
-};
-use tonic_prost::ProstEncoder;
+use prost::encoding::{self, DecodeContext, WireType};
+use tonic::Status;
 
 /// The number of the field `RequestBatch.requests`.
 const REQUESTS: u32 = 1;
-
-/// A gRPC codec that encodes `Out`, and leaves what comes in as bytes.
-pub(crate) struct Undecoded<Out>(PhantomData<Out>);
-
-impl<Out: Message + 'static> Undecoded<Out> {
-    pub(crate) fn grpc(most_bytes: usize) -> Grpc<Self> {
-        Grpc::new(Undecoded(PhantomData)).max_decoding_message_size(most_bytes)
-    }
-}
-
-impl<Out: Message + 'static> Codec for Undecoded<Out> {
-    type Encode = Out;
-    type Decode = Bytes;
-    type Encoder = ProstEncoder<Out>;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> ProstEncoder<Out> {
-        ProstEncoder::new(BufferSettings::default())
-    }
-
-    fn decoder(&mut self) -> Self {
-        Undecoded(PhantomData)
-    }
-}
-
-impl<Out> Decoder for Undecoded<Out> {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn decode(&mut self, source: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
-        Ok(Some(source.copy_to_bytes(source.remaining())))
-    }
-}
 
 /// The value of a field of an encoded message.
 pub(crate) enum Field<'a> {
@@ -91,6 +48,7 @@ pub(crate) fn take_request<'a>(batch: &mut &'a [u8]) -> Result<Option<&'a [u8]>,
 mod tests {
     use super::*;
     use proptest::prelude::*;
+    use prost::Message;
     use quillmark_proto::{Op, Request, RequestBatch};
 
     fn decode_one_at_a_time(mut batch: &[u8]) -> Option<Vec<Request>> {
