@@ -14,7 +14,7 @@ use bytes::Bytes;
 use prost::Message;
 use quillmark_model::{
     Applied, CopyId, Data, Entry, GroupId, Membership, PackedChanges, Position, Receipt, ReplicaId,
-    Replicas,
+    Replicas, Visit,
 };
 use quillmark_proto::Request;
 use smallvec::SmallVec;
@@ -48,7 +48,7 @@ impl Default for Draft {
 }
 
 impl Reusable for Draft {
-    const MAX_SPARES: usize = 256;
+    const MAX_SPARES: usize = 1024;
     const MAX_BYTES: usize = 2 << 10;
 
     fn shelf() -> &'static LocalKey<Shelf<Self>> {
@@ -59,6 +59,10 @@ impl Reusable for Draft {
     fn clear(&mut self) -> usize {
         (self.applied.summary, self.news) = (Bytes::new(), None);
         self.run.clear()
+    }
+
+    fn visit_room(&self, visit: &impl Visit) {
+        self.run.visit_room(visit);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Buffers and records that each thread keeps for reuse, so that a write allocates next to nothing.
 
+use quillmark_model::Visit;
 use std::{
     cell::Cell,
     hash::{Hash, Hasher},
@@ -33,6 +34,9 @@ pub trait Reusable: Default + 'static {
 
     /// Makes it as good as a new one, and returns roughly the memory that it holds.
     fn clear(&mut self) -> usize;
+
+    /// Shows `visit` the empty memory that it holds, as far as that is usually filled.
+    fn visit_room(&self, _: &impl Visit) {}
 }
 
 /// An empty `T` on the heap, which goes to the shelf of the thread that drops it.
@@ -42,6 +46,19 @@ impl<T> Shelf<T> {
     /// One that holds nothing.
     pub const fn empty() -> Shelf<T> {
         Shelf(Cell::new(None))
+    }
+}
+
+impl<T: Reusable> Lease<T> {
+    /// Shows `visit` the room in the next that this thread will lease, and the one after that itself.
+    #[inline]
+    pub fn visit_next(visit: &impl Visit) {
+        T::shelf().with(|Shelf(first)| {
+            let Some(spare) = first.take() else { return };
+            spare.value.visit_room(visit);
+            spare.next.as_deref().inspect(|&next| visit.visit(next));
+            first.set(Some(spare));
+        });
     }
 }
 

@@ -18,6 +18,7 @@ mod receipt;
 mod stamp;
 mod time;
 mod versions;
+mod visit;
 mod world;
 
 pub use announcement::{Announcement, Checkpoint};
@@ -39,4 +40,5 @@ pub use receipt::{Opinion, Receipt};
 pub use stamp::Stamp;
 pub use time::{CEILING_LEAD, FAR_AHEAD, Horizon, Moment};
 pub use versions::{ClusterVersion, Versions};
+pub use visit::Visit;
 pub use world::{Bootstrap, Presence, Willingness, World};

@@ -7,6 +7,7 @@ use crate::{
     line::Line,
     permits::{Permit, Permits, Purpose},
 };
+use crossbeam_utils::CachePadded;
 use quillmark_model::{GroupId, Moment, Strain};
 use quillmark_proto::limits::VALUE_BYTES;
 use quillmark_time::LedgerClock;
@@ -149,8 +150,9 @@ impl Drop for HeldBytes {
 pub struct Budget {
     /// They never change.
     pub limits: Limits,
-    pending_bytes: AtomicUsize,
-    retained_bytes: AtomicUsize,
+    /// Every write changes these two. They are padded, or each would take the other fields out of every core's cache.
+    pending_bytes: CachePadded<AtomicUsize>,
+    retained_bytes: CachePadded<AtomicUsize>,
     stranded_bytes: AtomicUsize,
     undrafted_bytes: AtomicUsize,
     followed_bytes: AtomicUsize,
@@ -192,7 +194,7 @@ pub struct Budget {
     pub(crate) disk: Headroom,
     pub(crate) line: Line,
     /// The node's ledger time.
-    pub clock: LedgerClock,
+    pub clock: CachePadded<LedgerClock>,
     /// What keeps history from expiring.
     pub holds: Holds,
     /// Whoever gives the replicas their turns keeps this up to date.

@@ -7,6 +7,7 @@
 //! some of its own beneath the headroom. What is reserved keeps a leader from beginning more, and keeps out no
 //! other leader's entry: the step that would free it may lie behind that one.
 
+use crossbeam_utils::CachePadded;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The cutoffs of as many accounts as one step of an expiry takes, with the longest names.
@@ -31,7 +32,7 @@ pub(crate) struct Headroom {
     /// As last measured.
     free_bytes: AtomicU64,
     /// What was unapplied then, and all that have been taken since.
-    owed_bytes: AtomicU64,
+    owed_bytes: CachePadded<AtomicU64>,
     /// What intents may come to store. The entries that commit them are small.
     reserved_bytes: AtomicU64,
     /// How much of that is about to be stored beneath the headroom.

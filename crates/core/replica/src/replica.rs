@@ -1,7 +1,7 @@
 //! A group's place on a node, and the life of whoever occupies it: arrival, parking and removal.
 
 use crate::{
-    Input, Role, Snapshot, Status, Turn,
+    Input, Role, Snapshot, Status, Turn, Visit,
     consensus::Consensus,
     member::Member,
     recovery::{Recovered, next_reminder, recover},
@@ -14,12 +14,6 @@ use quillmark_model::{
     Moment, NodeId, Position, ReplicaId, Stored, Urgency, World,
 };
 use std::mem;
-
-/// Something to do with a value of any type, such as fetching it into the processor's cache.
-pub trait Visit {
-    /// Does it.
-    fn visit<V: ?Sized>(&self, value: &V);
-}
 
 /// One group on one node.
 pub struct Replica<T> {
@@ -111,9 +105,19 @@ impl<T> Replica<T> {
         self.occupant.member().map_or(1, Member::answers_needed)
     }
 
-    /// Shows `visit` the memory that its next turn will read behind so many `pointers`, one or two.
+    /// Shows `visit` the memory that its next turn will read behind so many `pointers`, up to three.
     pub fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
         self.occupant.member().inspect(|member| member.visit_memory(pointers, visit));
+    }
+
+    /// Whether it has given back what it borrows while it is awake.
+    pub fn is_parked(&self) -> bool {
+        self.occupant.member().is_some_and(|it| !it.is_awake())
+    }
+
+    /// Whether its next turn is likely to write to the store.
+    pub fn may_store(&self) -> bool {
+        self.occupant.member().is_some_and(|it| it.consensus.agreed() < it.consensus.last_index())
     }
 
     /// Looks without waking. Callers outside the node are told only what is [`shown`](Self::shown).

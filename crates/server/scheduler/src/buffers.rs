@@ -4,6 +4,7 @@
 //! the others only a magazine at a time. So mail needs no allocation, even if one thread sends it all
 //! and another reads it all, and it is mostly written to memory that is in the cache.
 
+use crate::table::prefetch_from;
 use parking_lot::Mutex;
 use std::{cell::RefCell, collections::VecDeque};
 use thread_local::ThreadLocal;
@@ -14,8 +15,8 @@ const SPARE_MAGAZINES: usize = 64;
 /// A buffer that has grown beyond this many messages is freed.
 const KEPT_CAPACITY: usize = 8;
 
-/// Messages, each with its cost. The box keeps an idle mailbox small.
-pub(crate) type Buffer<M> = Box<VecDeque<(M, u32)>>;
+/// Messages, each with its cost.
+pub(crate) type Buffer<M> = VecDeque<(M, u32)>;
 
 pub(crate) struct Buffers<M: Send> {
     own: ThreadLocal<RefCell<Vec<Buffer<M>>>>,
@@ -27,13 +28,17 @@ impl<M: Send> Buffers<M> {
         Buffers { own: ThreadLocal::new(), spare: Mutex::default() }
     }
 
-    /// An empty buffer.
+    /// An empty buffer. The next is fetched meanwhile, since a sender has mail for many groups.
     pub(crate) fn take(&self) -> Buffer<M> {
         let mut own = self.own.get_or_default().borrow_mut();
         if own.is_empty() {
             own.extend(self.spare.lock().pop().into_iter().flatten());
         }
-        own.pop().unwrap_or_default()
+        let buffer = own.pop().unwrap_or_default();
+        if let Some(next) = own.last() {
+            prefetch_from(next.as_slices().0.as_ptr().cast(), size_of::<(M, u32)>());
+        }
+        buffer
     }
 
     /// Takes back a buffer that is empty.
@@ -61,7 +66,7 @@ mod tests {
     #[test]
     fn what_one_thread_gives_back_serves_another_and_is_bounded() {
         let buffers = Buffers::<u8>::new();
-        let used = || Box::new(VecDeque::with_capacity(KEPT_CAPACITY));
+        let used = || VecDeque::with_capacity(KEPT_CAPACITY);
         (0..100_000).for_each(|_| buffers.give(used()));
         let take_all = || (0..).take_while(|_| buffers.take().capacity() > 0).count();
         let reused = std::thread::scope(|scope| scope.spawn(take_all).join().unwrap());

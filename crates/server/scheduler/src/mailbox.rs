@@ -204,33 +204,33 @@ mod tests {
     #[test]
     fn an_idle_mailbox_is_small_and_holds_no_buffer() {
         let mut mailbox = Mailbox::new();
-        mailbox.hold([0u8; 200], 1, Box::default);
+        mailbox.hold([0u8; 200], 1, Buffer::new);
         assert_eq!(mailbox.hurry(NOW), Some(Class::Quiet));
         assert!(mailbox.begin_turn().is_some());
         assert_eq!(mailbox.release(Spent { mail_cost: 1, ..LITTLE }, NOW), None);
         assert!(mailbox.mail.is_none() && mailbox.cost() == 0);
-        assert!(size_of_val(&mailbox) <= 56);
+        assert!(size_of_val(&mailbox) <= 80);
     }
 
     #[test]
     fn unread_mail_keeps_its_place_and_its_cost() {
         let mut mailbox = Mailbox::new();
-        (1..=2).for_each(|number| mailbox.hold(number, 10, Box::default));
+        (1..=2).for_each(|number| mailbox.hold(number, 10, Buffer::new));
         assert!(mailbox.hurry(NOW).is_some());
         let mut mail = mailbox.begin_turn().unwrap();
         assert_eq!(mail.pop_front(), Some((1, 10)));
-        mailbox.hold(3, 10, Box::default);
+        mailbox.hold(3, 10, Buffer::new);
         assert_eq!(mailbox.cost(), 30);
         mailbox.put_back(mail);
         assert!(mailbox.release(Spent { mail_cost: 10, ..LITTLE }, NOW).is_some());
         assert_eq!(mailbox.cost(), 20);
-        assert_eq!(*mailbox.begin_turn().unwrap(), [(2, 10), (3, 10)]);
+        assert_eq!(mailbox.begin_turn().unwrap(), [(2, 10), (3, 10)]);
     }
 
     #[test]
     fn deferred_mail_is_listed_once_for_each_period_and_needs_no_turn_if_it_was_read() {
         let mut mailbox = Mailbox::new();
-        mailbox.hold((), 1, Box::default);
+        mailbox.hold((), 1, Buffer::new);
         let listed = [Haste::Lazy, Haste::Lazy, Haste::Unhurried, Haste::Lazy];
         assert_eq!(listed.map(|haste| mailbox.defer(haste)), [true, false, true, false]);
         assert_eq!(mailbox.end_period(NOW), Some(Class::Unhurried));

@@ -37,12 +37,18 @@ impl<S, M: Send> Router<S, M> {
 
     /// Makes a delivery to these groups, which follows at once, wait less for memory.
     pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
-        self.0.groups.prefetch(keys, |slot| &slot.head);
+        keys.clone().for_each(|key| self.prefetch_place(key));
+        keys.for_each(|key| self.0.groups.prefetch_slot(key, |slot| &slot.head));
     }
 
-    /// The same for [`Router::with_idle`].
-    pub fn prefetch_states(&self, keys: impl Iterator<Item = u64> + Clone) {
-        self.0.groups.prefetch(keys, |slot| slot);
+    /// Asks for the memory that says where a group is.
+    pub fn prefetch_place(&self, key: u64) {
+        self.0.groups.prefetch_entry(key);
+    }
+
+    /// Reads that, and asks for what [`Router::with_idle`] will need.
+    pub fn prefetch_state(&self, key: u64) {
+        self.0.groups.prefetch_slot(key, |slot| slot);
     }
 
     /// A prompt [`Delivery::send`] by itself.

@@ -16,7 +16,7 @@ pub(crate) struct Slot<S, M> {
     pub(crate) state: Mutex<Option<S>>,
 }
 
-/// What a sender touches, which is one line of the cache.
+/// What a sender touches, which lies in two lines of the cache.
 pub(crate) struct Head<M> {
     /// Never held during a turn, so a sender never waits for one.
     mailbox: Mutex<Mailbox<M>>,

@@ -61,15 +61,14 @@ impl<S, M> Table<S, M> {
         self.find(key).unwrap_or_else(|| self.add(key))
     }
 
-    /// Begins to bring what `part` picks of these keys' slots into the processor's cache.
-    pub(crate) fn prefetch<P>(
-        &self,
-        keys: impl Iterator<Item = u64> + Clone,
-        part: impl Fn(&Slot<S, M>) -> &P,
-    ) {
-        keys.clone().for_each(|key| prefetch_lines(&self.entries_of(key)[0]));
-        let found = keys.filter_map(|key| self.in_entries(key));
-        found.for_each(|id| prefetch_lines(part(self.slot(id))));
+    /// Begins to bring the key's entry into the processor's cache.
+    pub(crate) fn prefetch_entry(&self, key: u64) {
+        prefetch_lines(&self.entries_of(key)[0]);
+    }
+
+    /// The same for what `part` picks of its slot.
+    pub(crate) fn prefetch_slot<P>(&self, key: u64, part: impl Fn(&Slot<S, M>) -> &P) {
+        self.in_entries(key).inspect(|&id| prefetch_lines(part(self.slot(id))));
     }
 
     #[cold]
@@ -113,13 +112,14 @@ pub(crate) fn spread(key: u64, count: usize) -> usize {
     ((u128::from(key.wrapping_mul(0x9e37_79b9_7f4a_7c15)) * count as u128) >> 64) as usize
 }
 
-/// Asks for `value`, and for the line before it, where an `Arc` keeps its counts.
+/// Asks for `value`, and for what lies just before it, where an `Arc` keeps its counts.
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>().wrapping_sub(16);
-    prefetch_from(start, size_of_val(value) + CACHE_LINE_BYTES);
+    const COUNTS_BYTES: usize = 16;
+    let start = std::ptr::from_ref(value).cast::<i8>().wrapping_sub(COUNTS_BYTES);
+    prefetch_from(start, size_of_val(value) + COUNTS_BYTES);
 }
 
-/// Asks for a `value` that begins a line, or lies within one.
+/// Asks for `value` alone.
 pub(crate) fn prefetch_lines<T>(value: &T) {
     prefetch_from(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
@@ -130,7 +130,9 @@ pub(crate) fn prefetch_lines<T>(value: &T) {
 #[inline]
 pub fn prefetch_from(start: *const i8, bytes: usize) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    for offset in (0..bytes).step_by(CACHE_LINE_BYTES) {
+    let before = start.addr() % CACHE_LINE_BYTES;
+    let start = start.wrapping_sub(before);
+    for offset in (0..bytes.wrapping_add(before)).step_by(CACHE_LINE_BYTES) {
         // SAFETY: every x86-64 processor has the instruction, and it faults on no address.
         unsafe { _mm_prefetch(start.wrapping_add(offset), _MM_HINT_T0) };
     }
@@ -151,7 +153,7 @@ mod tests {
             let table = Table::<(), ()>::new(100);
             let keys = || [u64::MAX, 1 << 32].into_iter().chain(0..1_000);
             let ids = Vec::from_iter(keys().map(|key| table.find_or_add(key)));
-            table.prefetch(keys(), |slot| slot);
+            keys().for_each(|key| table.prefetch_slot(key, |slot| slot));
             assert!(keys().map(|key| table.find_or_add(key)).eq(ids.iter().copied()));
             assert!(ids.iter().map(|&id| table.slot(id).key()).eq(keys()));
             assert!((0..100).all(|key| table.in_entries(key).is_some()));

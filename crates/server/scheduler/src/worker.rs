@@ -8,14 +8,13 @@ use crate::{
     ready::Class,
     shared::{Ready, ReadyGroups},
     slot::SlotId,
-    table::{prefetch, prefetch_lines},
+    table::prefetch_lines,
     time::Time,
 };
-use smallvec::SmallVec;
 use std::time::{Duration, Instant};
 
-/// So many groups' memory is fetched together, and is still in the nearest cache at their turns.
-const FETCHED_TOGETHER: usize = 16;
+/// A group's memory is fetched as far as this many pointers from its state.
+const POINTERS: usize = 3;
 
 /// What groups do with their turns. Each worker has its own.
 pub trait Handler: Send + 'static {
@@ -33,10 +32,8 @@ pub trait Handler: Send + 'static {
     /// Runs before a batch's first turn.
     fn begin_batch(&mut self) {}
 
-    /// Runs before the turns of a few groups, with their keys: to fetch what they need from elsewhere.
-    fn expect(&mut self, _: impl Iterator<Item = u64> + Clone) {}
-
-    /// Runs next, for each of their states: to fetch what lies behind one pointer, and then behind two.
+    /// Runs three times before a group's turn, each a turn or so after the last: to fetch what lies behind one
+    /// pointer, behind two, and behind three.
     fn prefetch(&self, _key: u64, _: &Self::State, _pointers: usize) {}
 
     /// Gives a group a turn. Returns when it wants another even if no mail comes, which replaces
@@ -113,40 +110,38 @@ impl<H: Handler> Worker<H> {
     }
 
     /// Gives each group of the batch its turn.
+    ///
+    /// This is software pipelining. Each step asks for the memory of the next few groups, and goes one pointer
+    /// further for each than the last step did. So that memory arrives during the turn which the step then runs.
     fn serve(&mut self, began: Time) {
         let Worker { router: Router(shared), handler, batch, served, .. } = self;
-        for groups in batch.chunks(FETCHED_TOGETHER) {
-            let slots = groups.iter().map(|ready| shared.groups.slot(ready.id));
-            slots.clone().for_each(prefetch_lines);
-            handler.expect(slots.clone().map(|slot| slot.key()));
-            let mut held = SmallVec::<[_; FETCHED_TOGETHER]>::new();
-            held.extend(
-                slots.map(|slot| (slot, slot.state.lock(), slot.head.change(Mailbox::begin_turn))),
-            );
-            for pointers in [1, 2] {
-                for (slot, state, mail) in &held {
-                    mail.iter().for_each(|mail| prefetch_mail(mail, pointers));
-                    state.iter().for_each(|state| handler.prefetch(slot.key(), state, pointers));
-                }
+        let mut held: [Option<_>; POINTERS + 1] = Default::default();
+        for step in 0..=batch.len() + POINTERS {
+            let place = |age| step.checked_sub(age).filter(|&it| it < batch.len());
+            place(0).inspect(|&it| prefetch_lines(shared.groups.slot(batch[it].id)));
+            if let Some(place) = place(1) {
+                let slot = shared.groups.slot(batch[place].id);
+                let (state, mail) = (slot.state.lock(), slot.head.change(Mailbox::begin_turn));
+                // It may have waited long, or come from another core.
+                mail.iter().flatten().take(3).for_each(prefetch_lines);
+                held[place % (POINTERS + 1)] = Some((slot.key(), state, mail));
             }
-            for (&Ready { id, class, since, .. }, (slot, mut state, mail)) in
-                groups.iter().zip(held.drain(..))
-            {
-                let mut inbox =
-                    Inbox::new(mail, &shared.config, class != Class::Quiet, began - since);
-                let state = state.get_or_insert_with(|| handler.create(slot.key()));
-                let timer = handler.turn(slot.key(), state, &mut inbox);
-                let (spent, mut unread) = inbox.close();
-                if let Some(empty) = unread.take_if(|mail| mail.is_empty()) {
-                    shared.buffers.give(empty);
-                }
-                served.push(Served {
-                    id,
-                    spent,
-                    unread,
-                    timer: timer.map(|it| shared.clock.time(it)),
-                });
+            for pointers in 1..=POINTERS {
+                let group = place(pointers).and_then(|it| held[it % (POINTERS + 1)].as_ref());
+                let Some((key, state, _)) = group else { continue };
+                state.iter().for_each(|state| handler.prefetch(*key, state, pointers));
             }
+            let Some(place) = place(POINTERS + 1) else { continue };
+            let Ready { id, class, since, .. } = batch[place];
+            let (key, mut state, mail) = held[place % (POINTERS + 1)].take().expect("it is held");
+            let mut inbox = Inbox::new(mail, &shared.config, class != Class::Quiet, began - since);
+            let state = state.get_or_insert_with(|| handler.create(key));
+            let timer = handler.turn(key, state, &mut inbox).map(|it| shared.clock.time(it));
+            let (spent, mut unread) = inbox.close();
+            if let Some(empty) = unread.take_if(|mail| mail.is_empty()) {
+                shared.buffers.give(empty);
+            }
+            served.push(Served { id, spent, unread, timer });
         }
         batch.clear();
     }
@@ -172,13 +167,5 @@ impl<H: Handler> Worker<H> {
             shared.timers.check(checks);
             checks.clear();
         }
-    }
-}
-
-/// Asks for a buffer, and then for its first messages. They may have waited long, or come from another core.
-fn prefetch_mail<M>(mail: &Buffer<M>, pointers: usize) {
-    match pointers {
-        1 => prefetch_lines(&**mail),
-        _ => mail.iter().take(3).for_each(prefetch),
     }
 }

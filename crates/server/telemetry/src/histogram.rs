@@ -1,8 +1,9 @@
 //! A histogram of waits that many threads can fill at once.
 
+use crate::stripes::{STRIPES, own_stripe};
 use quillmark_proto::StageWait;
 use std::{
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -20,15 +21,6 @@ const BOUNDS: [u64; 7 * DECADE.len()] = {
     }
     bounds
 };
-
-/// Threads record into different copies, so that they rarely share a cache line.
-const STRIPES: usize = 16;
-
-static THREADS_SEEN: AtomicUsize = AtomicUsize::new(0);
-
-thread_local! {
-    static OWN_STRIPE: usize = THREADS_SEEN.fetch_add(1, Relaxed) % STRIPES;
-}
 
 #[repr(align(64))]
 struct Stripe {
@@ -49,7 +41,7 @@ impl Histogram {
     pub(crate) fn record(&self, wait: Duration, count: u64) {
         let micros = u64::try_from(wait.as_micros()).unwrap_or(u64::MAX);
         let bucket = BOUNDS.partition_point(|&bound| bound < micros).min(BOUNDS.len() - 1);
-        let stripe = &self.0[OWN_STRIPE.with(|&stripe| stripe)];
+        let stripe = &self.0[own_stripe()];
         stripe.counts[bucket].fetch_add(count, Relaxed);
         stripe.sum_micros.fetch_add(micros.wrapping_mul(count), Relaxed);
     }

@@ -6,6 +6,7 @@ mod histogram;
 mod metric;
 mod prometheus;
 mod stage;
+mod stripes;
 
 pub use console::{Console, last_words};
 pub use histogram::quantile_micros;

@@ -1,5 +1,6 @@
 //! Counters and gauges.
 
+use crate::stripes::{STRIPES, own_stripe};
 use std::{
     fmt,
     sync::{
@@ -50,17 +51,21 @@ impl fmt::Display for Series {
 
 /// A number that only rises. Clones share it.
 #[derive(Debug, Clone, Default)]
-pub struct Counter(Arc<AtomicU64>);
+pub struct Counter(Arc<[Stripe; STRIPES]>);
+
+#[derive(Debug, Default)]
+#[repr(align(64))]
+struct Stripe(AtomicU64);
 
 impl Counter {
     /// Raises it by `amount`.
     pub fn add(&self, amount: u64) {
-        self.0.fetch_add(amount, Relaxed);
+        self.0[own_stripe()].0.fetch_add(amount, Relaxed);
     }
 
     /// Its present value.
     pub fn get(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.0.iter().map(|stripe| stripe.0.load(Relaxed)).fold(0, u64::wrapping_add)
     }
 }
 

@@ -4,7 +4,7 @@ use super::{
     Span,
     filter::{Filter, MIN_CHANGES},
 };
-use quillmark_model::{ChangeRef, PackedChanges};
+use quillmark_model::{ChangeRef, PackedChanges, Visit};
 
 /// Changes that ascend by key, and can be searched.
 #[derive(Default)]
@@ -39,6 +39,11 @@ impl Run {
         self.starts.clear();
         self.filter = Filter::default();
         self.bytes.capacity()
+    }
+
+    pub(crate) fn visit_room(&self, visit: &impl Visit) {
+        visit.visit_room(&self.bytes, self.bytes.capacity());
+        visit.visit_room(&self.starts, 1);
     }
 
     pub(crate) fn packed(&self) -> PackedChanges<'_> {

@@ -51,7 +51,6 @@ impl Applier {
             }
             self.pass_first_draft();
         }
-        context.budget.finish_applying(bytes);
         true
     }
 

@@ -1,7 +1,7 @@
 //! What a replica asks of its applier, and what comes back.
 
 use super::Answers;
-use crate::{SnapshotOrder, consensus::memory_of};
+use crate::{SnapshotOrder, Visit, consensus::memory_of};
 use bytes::Bytes;
 use quillmark_ledger::{Findings, Lease, Reusable, Shelf};
 use quillmark_model::{Applied, Entry, Envelope, MapVersion, Position, ReplicaId, Urgency};
@@ -125,7 +125,7 @@ impl Default for Drafted {
 }
 
 impl Reusable for Drafted {
-    const MAX_SPARES: usize = 256;
+    const MAX_SPARES: usize = 1024;
     const MAX_BYTES: usize = 1 << 10;
 
     fn shelf() -> &'static LocalKey<Shelf<Self>> {
@@ -136,6 +136,10 @@ impl Reusable for Drafted {
     fn clear(&mut self) -> usize {
         self.findings = Findings::default();
         self.answers.clear()
+    }
+
+    fn visit_room(&self, visit: &impl Visit) {
+        visit.visit_room(&self.answers.each, 1);
     }
 }
 

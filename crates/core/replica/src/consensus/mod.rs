@@ -98,9 +98,14 @@ impl Consensus {
         matches!(&self.engine, Engine::Steady(steady) if steady.leader.is_some())
     }
 
-    pub(crate) fn visit_memory(&self, visit: &impl Visit) {
+    pub(crate) fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
         let log = self.engine.log();
-        log.get(log.last()).into_iter().for_each(|entry| visit.visit(entry));
+        match (log.get(log.last()), pointers) {
+            (Some(entry), 1) => visit.visit(entry),
+            // Its heading, and the count of its references.
+            (Some(entry), 2) => visit.visit(&entry.data[..entry.data.len().min(32)]),
+            _ => {}
+        }
     }
 
     /// Leaves the steady path, and has the library do `work`.

@@ -8,7 +8,7 @@ use super::{
     spares,
     steady::{Follower, Followers, Output, Steady},
 };
-use quillmark_model::{Applied, Entry, Envelope, HardState, Position};
+use quillmark_model::{Applied, Entry, Envelope, HardState, Position, Visit};
 use std::{collections::VecDeque, mem};
 
 /// Empty vectors that a member borrows while it is awake.
@@ -16,6 +16,13 @@ use std::{collections::VecDeque, mem};
 pub(crate) struct Buffers {
     entries: VecDeque<Entry>,
     messages: Vec<Envelope>,
+}
+
+impl Buffers {
+    pub(crate) fn visit_room(&self, visit: &impl Visit) {
+        visit.visit_room(self.entries.as_slices().0, 1);
+        visit.visit_room(&self.messages, 1);
+    }
 }
 
 /// A vector that has grown beyond this is freed, and not lent again.

@@ -1,6 +1,6 @@
 //! Which of a member's drafts a second copy has worked out too, and which are contradicted.
 
-use crate::Drafted;
+use crate::{Drafted, Visit};
 use quillmark_ledger::{Lease, Reusable, Shelf};
 use quillmark_model::{Moment, Opinion, Position, Receipt, ReplicaId};
 use std::{
@@ -60,7 +60,7 @@ pub(super) struct Retry {
 }
 
 impl Reusable for Agreement {
-    const MAX_SPARES: usize = 256;
+    const MAX_SPARES: usize = 1024;
     const MAX_BYTES: usize = 1 << 10;
 
     fn shelf() -> &'static LocalKey<Shelf<Self>> {
@@ -75,6 +75,11 @@ impl Reusable for Agreement {
         opinions.clear();
         (*returned, *superseded, *careful_through, *redraft, *ask) = Default::default();
         slots.capacity() * size_of::<Slot>() + opinions.capacity() * size_of::<(Source, Opinion)>()
+    }
+
+    fn visit_room(&self, visit: &impl Visit) {
+        visit.visit_room(&self.slots, 1);
+        visit.visit_room(&self.opinions, 1);
     }
 }
 
@@ -92,6 +97,19 @@ impl Slot {
 }
 
 impl Agreement {
+    /// See [`Replica::visit_memory`](crate::Replica::visit_memory).
+    pub(super) fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
+        match (pointers, self.slots.first()) {
+            (1, _) => visit.visit(self),
+            (2, first) => {
+                first.inspect(|&slot| visit.visit(slot));
+                visit.visit_room(&self.opinions, 2);
+            }
+            (_, Some(Slot { drafted: Some(drafted), .. })) => visit.visit(&**drafted),
+            _ => {}
+        }
+    }
+
     #[inline]
     pub(super) fn is_empty(&self) -> bool {
         self.slots.is_empty() && self.opinions.is_empty() && self.ask.is_none()

@@ -236,11 +236,11 @@ impl<T> Member<T> {
             }
         }
         self.consensus.agree(index, receipt);
-        turn.budget.begin_applying(bytes);
         let store = |applier: &mut Applier, context: Context<'_>| {
             applier.store_in_memory(context, index, bytes).then_some(())
         };
         if self.in_place(bytes, store, turn).is_none() {
+            turn.budget.begin_applying(bytes);
             turn.hand_to_applier(Task::Store { index, bytes });
         }
     }

@@ -174,15 +174,16 @@ impl<T> Member<T> {
 
     /// See [`Replica::visit_memory`](crate::Replica::visit_memory).
     pub(crate) fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
-        match self.work.get() {
-            Some(work) if pointers == 1 => {
+        let Some(work) = self.work.get() else { return };
+        self.lasting.agreement.iter().for_each(|it| it.visit_memory(pointers, visit));
+        self.consensus.visit_memory(pointers, visit);
+        match pointers {
+            1 => {
                 visit.visit(work);
-                self.lasting.agreement.iter().for_each(|agreement| visit.visit(&**agreement));
                 self.lasting.followers.visit_memory(visit);
-                self.consensus.visit_memory(visit);
             }
-            Some(work) => work.requests.visit_memory(visit),
-            None => {}
+            2 if self.consensus.is_leader() => work.requests.visit_memory(visit),
+            _ => {}
         }
     }
 

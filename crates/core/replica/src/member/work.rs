@@ -1,8 +1,8 @@
 //! What a member needs only while it is awake. It borrows that from its worker's pool.
 
-use super::{followers::Followers, readings::Readings, requests::Requests};
-use crate::{Permit, consensus::Buffers};
-use quillmark_ledger::Adoption;
+use super::{agreement::Agreement, followers::Followers, readings::Readings, requests::Requests};
+use crate::{Drafted, Permit, Visit, consensus::Buffers};
+use quillmark_ledger::{Adoption, Draft, Lease};
 use quillmark_model::MapVersion;
 use std::{
     hash::{Hash, Hasher},
@@ -10,8 +10,8 @@ use std::{
     ops::{Deref, DerefMut},
 };
 
-/// More than a worker has awake in the calm. Each takes about 3 KiB with its vectors.
-const MAX_SPARES: usize = 256;
+/// More than a worker has awake at the peak. Each takes about 3 KiB with its vectors.
+const MAX_SPARES: usize = 1024;
 
 pub(super) struct Work<T> {
     pub(super) requests: Requests<T>,
@@ -52,6 +52,17 @@ impl<T> Default for Spares<T> {
 }
 
 impl<T> Spares<T> {
+    /// Shows `visit` what the next member to wake for a write will borrow, here and from this thread's
+    /// other pools. Those pools are deep under load, and what lies in them is in no cache.
+    pub fn visit_memory(&self, visit: &impl Visit) {
+        let mut next = self.0.iter().rev().filter_map(Loan::get);
+        next.next().inspect(|work| work.buffers.visit_room(visit));
+        next.next().inspect(|&work| visit.visit(work));
+        Lease::<Agreement>::visit_next(visit);
+        Lease::<Drafted>::visit_next(visit);
+        Lease::<Draft>::visit_next(visit);
+    }
+
     #[inline]
     pub(super) fn lend(&mut self) -> Loan<T> {
         self.0.pop().unwrap_or_else(Work::allocate)

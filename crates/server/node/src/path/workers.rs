@@ -59,6 +59,10 @@ impl Visit for Prefetch {
     fn visit<V: ?Sized>(&self, value: &V) {
         quillmark_scheduler::prefetch(value);
     }
+
+    fn visit_room<V>(&self, items: &[V], count: usize) {
+        quillmark_scheduler::prefetch_from(items.as_ptr().cast(), count * size_of::<V>());
+    }
 }
 
 impl Handler for Worker {
@@ -75,15 +79,19 @@ impl Handler for Worker {
         )
     }
 
-    fn expect(&mut self, groups: impl Iterator<Item = GroupId> + Clone) {
-        self.node.state.prefetch(groups.clone());
-        self.node.appliers.prefetch_states(groups);
-    }
-
     fn prefetch(&self, group: GroupId, replica: &Replica<Waiter>, pointers: usize) {
+        let Node { appliers, state, .. } = &*self.node;
         replica.visit_memory(pointers, &Prefetch);
-        if pointers == 2 {
-            self.node.appliers.with_idle(group, |applier| applier.visit_memory(&Prefetch));
+        match pointers {
+            1 => {
+                appliers.prefetch_place(group);
+                state.prefetch_lock(group);
+            }
+            2 => {
+                appliers.prefetch_state(group);
+                state.prefetch_group(group, replica.may_store());
+            }
+            _ => appliers.with_idle(group, |applier| applier.visit_memory(&Prefetch)),
         }
     }
 
@@ -97,6 +105,9 @@ impl Handler for Worker {
         match self.waits.last_mut() {
             Some((wait, count)) if *wait == (inbox.hot(), inbox.waited()) => *count += 1,
             _ => self.waits.push(((inbox.hot(), inbox.waited()), 1)),
+        }
+        if replica.is_parked() {
+            self.effects.spares.visit_memory(&Prefetch);
         }
         self.inputs.extend(&mut *inbox);
         self.turns += 1;

@@ -48,7 +48,9 @@ pub(crate) fn run(state: &State, arguments: &Arguments) {
             let accounts =
                 [(); TURNS].map(|()| poster.random.random_range(0..poster.balances.len()));
             accounts.iter().for_each(|&account| prefetch(&poster.balances[account]));
-            state.prefetch(accounts.iter().map(|account| (account / ACCOUNTS) as u64));
+            let groups = accounts.iter().map(|account| (account / ACCOUNTS) as u64);
+            groups.clone().for_each(|group| state.prefetch_lock(group));
+            groups.for_each(|group| state.prefetch_group(group, true));
             accounts.into_iter().for_each(|account| poster.post(account, arguments));
             count += TURNS as u64 * arguments.batch;
         }

@@ -25,9 +25,14 @@ fn encode_key(group: GroupId, copy: CopyId, key: &[u8]) -> SmallKey {
 }
 
 impl State {
-    /// Begins to bring what these groups' reads and writes look at first into the processor's cache.
-    pub fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone) {
-        self.engine().buffer.prefetch(groups, true);
+    /// Begins to bring the lock that the group's reads and writes take into the processor's cache.
+    pub fn prefetch_lock(&self, group: GroupId) {
+        self.engine().buffer.prefetch_lock(group);
+    }
+
+    /// The same for what they look at next. It should come a little later.
+    pub fn prefetch_group(&self, group: GroupId, to_write: bool) {
+        self.engine().buffer.prefetch_group(group, to_write);
     }
 
     fn advance(

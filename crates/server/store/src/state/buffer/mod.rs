@@ -20,6 +20,7 @@ pub(super) use write::{Span, Write};
 
 use super::spin::lock_soon;
 use crate::signal::Signal;
+use crossbeam_utils::CachePadded;
 use frozen::Frozen;
 use parking_lot::{Mutex, MutexGuard};
 use pool::Pool;
@@ -48,8 +49,9 @@ pub(super) struct Buffer {
     pool: Arc<Pool>,
     max_bytes: usize,
     freezes: AtomicU64,
-    /// Of the active writes and of the frozen, which take turns with these.
-    bytes: [AtomicUsize; 2],
+    /// Of the active writes and of the frozen, which take turns with these. Padded, since every write changes
+    /// them, and every read needs the other fields.
+    bytes: CachePadded<[AtomicUsize; 2]>,
     releases: AtomicUsize,
     /// Writers wait here while it is full.
     emptied: Signal<()>,
@@ -132,14 +134,26 @@ impl Buffer {
 
     /// Taking a lock waits for every earlier request to memory. So the addresses are all found first, and
     /// asked for afterwards, which lets those waits overlap.
-    pub(super) fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone, to_write: bool) {
-        groups.clone().for_each(|group| prefetch(self.lock_of(group)));
-        let find = |group| Some(self.lock_of(group).try_lock()?.places(group));
-        let places: SmallVec<[_; 32]> = groups.filter_map(find).collect();
+    pub(super) fn prefetch(&self, groups: &[GroupId]) {
+        groups.iter().for_each(|&group| self.prefetch_lock(group));
+        let places: SmallVec<[_; 32]> = groups.iter().filter_map(|&it| self.places(it)).collect();
         places.iter().for_each(|it| prefetch_from(it.0, groups::SLOT_BYTES));
-        for bytes in [1, arena::USUAL_WRITE_BYTES].into_iter().filter(|_| to_write) {
-            places.iter().for_each(|it| prefetch_from(it.1, bytes));
+    }
+
+    pub(super) fn prefetch_lock(&self, group: GroupId) {
+        prefetch(self.lock_of(group));
+    }
+
+    pub(super) fn prefetch_group(&self, group: GroupId, to_write: bool) {
+        let Some((slot, end)) = self.places(group) else { return };
+        prefetch_from(slot, groups::SLOT_BYTES);
+        if to_write {
+            prefetch_from(end, arena::USUAL_WRITE_BYTES);
         }
+    }
+
+    fn places(&self, group: GroupId) -> Option<(*const i8, *const i8)> {
+        Some(self.lock_of(group).try_lock()?.places(group))
     }
 
     fn lock_of(&self, group: GroupId) -> &Mutex<Stripe> {

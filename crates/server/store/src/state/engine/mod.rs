@@ -109,7 +109,7 @@ impl Engine {
 
     /// Begins to bring what [`Engine::progress`] looks at into the processor's cache.
     pub(crate) fn prefetch_progress(&self, groups: &[GroupId]) {
-        self.buffer.prefetch(groups.iter().copied(), false);
+        self.buffer.prefetch(groups);
     }
 
     pub(crate) fn set(&self, key: Key, value: &impl Serialize) {

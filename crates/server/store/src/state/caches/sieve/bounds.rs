@@ -27,8 +27,8 @@ pub(super) struct Bounds {
 
 impl Probe<'_> {
     pub(super) fn new(bytes: &[u8]) -> Probe<'_> {
-        let mut head = [0; size_of::<Head>()];
-        head.iter_mut().zip(bytes).for_each(|(to, from)| *to = *from);
+        let padded = || std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
+        let head = bytes.first_chunk().copied().unwrap_or_else(padded);
         Probe { bytes, head: Head::from_be_bytes(head) }
     }
 }
