@@ -10,9 +10,7 @@ use crate::{
     feed::{self, Feed},
     gauges,
     metrics::Metrics,
-    path::{
-        Appliers, ApplyWorker, Lanes, Mailboxes, Peers, Rests, Synced, Worker, lane, lanes_among,
-    },
+    path::{Appliers, ApplyWorker, Lanes, Mailboxes, Peers, Synced, Worker, lane, lanes_among},
     snapshots::{self, Snapshots},
     stop,
 };
@@ -26,10 +24,7 @@ use quillmark_store::{Anchor, Descriptors, OpenError, Recovered, Store};
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::Transport;
-use std::{
-    cell::RefCell, future::pending, io, mem::ManuallyDrop, net::TcpListener, sync::Arc, thread,
-    time::Instant,
-};
+use std::{future::pending, io, mem::ManuallyDrop, net::TcpListener, sync::Arc, thread};
 use tokio::{
     runtime::{self, Handle, Runtime},
     sync::oneshot,
@@ -109,7 +104,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
         .name("control".into())
         .spawn(move || end.send(driver.run(&mailbox)).is_ok())?;
 
-    let runtimes = (0..threads(3)).map(|_| start_gateway()).collect::<Result<_, _>>()?;
+    let runtimes = (0..threads(3)).map(|_| start_alone("gateway")).collect::<Result<_, _>>()?;
     single_threaded("admin")?.block_on(async {
         let usual = node.settings.shares().client_port();
         let options = quillmark_gateway::Options {
@@ -171,7 +166,7 @@ fn assemble(
         tls: identity.clone(),
         connection_limit,
         lane_runtimes: lanes[1..].to_vec(),
-        hot_runtime: Some(start_alone("hot-links", single_threaded("admin")?)?),
+        hot_runtime: Some(start_alone("hot-links")?),
         ..usual
     };
     let transport =
@@ -331,28 +326,14 @@ fn threads(most: usize) -> usize {
 
 /// `name` is for the threads that it starts for blocking calls.
 fn single_threaded(name: &str) -> io::Result<Runtime> {
-    single_threaded_builder(name).build()
-}
-
-fn single_threaded_builder(name: &str) -> runtime::Builder {
     let mut builder = runtime::Builder::new_current_thread();
-    builder.event_interval(TASKS_PER_POLL).thread_name(name).enable_all();
-    builder
-}
-
-/// One of the threads for the connections that no lane serves.
-fn start_gateway() -> io::Result<Handle> {
-    thread_local!(static RESTS: RefCell<Rests> = RefCell::new(Rests::new(Instant::now())));
-    let runtime = single_threaded_builder("admin")
-        .on_thread_unpark(|| RESTS.with_borrow_mut(|it| it.begin_round(Instant::now())))
-        .on_thread_park(|| thread::sleep(RESTS.with_borrow_mut(|it| it.end_round(Instant::now()))))
-        .build()?;
-    start_alone("gateway", runtime)
+    builder.event_interval(TASKS_PER_POLL).thread_name(name).enable_all().build()
 }
 
 /// A runtime with one thread. Threads that share a runtime wake each other to look for work, which
 /// costs more than a small request does.
-fn start_alone(name: &str, runtime: Runtime) -> io::Result<Handle> {
+fn start_alone(name: &str) -> io::Result<Handle> {
+    let runtime = single_threaded("admin")?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(pending::<()>()))?;
     Ok(handle)

@@ -19,7 +19,6 @@ mod output;
 mod peers;
 mod port;
 mod priority;
-mod rests;
 mod synced;
 mod workers;
 
@@ -27,6 +26,5 @@ pub(crate) use appliers::ApplyWorker;
 pub(crate) use lanes::{Lanes, lanes_among};
 pub(crate) use mailboxes::{Appliers, Mailboxes, Waiter};
 pub(crate) use peers::Peers;
-pub(crate) use rests::Rests;
 pub(crate) use synced::{Awaited, Synced};
 pub(crate) use workers::Worker;
