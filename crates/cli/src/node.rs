@@ -38,7 +38,7 @@ pub(crate) struct Arguments {
 /// What the nodes of a cluster usually have in common. `quillmark up` takes these too.
 #[derive(clap::Args)]
 pub(crate) struct Flags {
-    /// Threads that run consensus [default: 8, or fewer under a CPU limit]
+    /// Threads that run consensus [default: 8 to 12 by the cores, or fewer under a CPU limit]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     workers: Option<u16>,
     /// Keep at least this many lanes open. Half of the workers are lanes, which serve clients and

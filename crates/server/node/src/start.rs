@@ -24,7 +24,10 @@ use quillmark_store::{Anchor, Descriptors, OpenError, Recovered, Store};
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::Transport;
-use std::{future::pending, io, mem::ManuallyDrop, net::TcpListener, sync::Arc, thread};
+use std::{
+    future::pending, io, mem::ManuallyDrop, net::TcpListener, ops::RangeInclusive, sync::Arc,
+    thread,
+};
 use tokio::{
     runtime::{self, Handle, Runtime},
     sync::oneshot,
@@ -33,8 +36,9 @@ use tokio::{
 /// They wait on cold reads, so there are more of them than there is work for when all is cached.
 const QUIET_APPLIERS: usize = 5;
 const OTHER_APPLIERS: usize = 11;
-/// The workers that are not lanes, which are as many.
-const OTHER_WORKERS: usize = 4;
+/// A node has a lane for so many of its cores, within these bounds, and as many other workers.
+const CORES_PER_LANE: usize = 5;
+const LANES: RangeInclusive<usize> = 4..=6;
 /// How many tasks a runtime runs between looks at its sockets. On a lane, any more wait a beat.
 const TASKS_PER_POLL: u32 = 256;
 
@@ -244,7 +248,8 @@ fn assemble(
 
 /// How many threads run consensus, unless an operator says. A CPU limit lowers that.
 pub fn default_workers() -> usize {
-    2 * heavy_threads(OTHER_WORKERS)
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    2 * heavy_threads((cores / CORES_PER_LANE).clamp(*LANES.start(), *LANES.end()))
 }
 
 /// The first of them are the lanes, each of which runs the tasks of one of `links`.
