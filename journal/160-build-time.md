@@ -1,6 +1,6 @@
 # 160. Thin link-time optimisation
 
-**Status:** in use.
+**Status:** in use. A build from a checkout now also uses [a profile](250-profile-guided-optimisation.md), and takes longer.
 
 ## The problem
 

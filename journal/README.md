@@ -184,6 +184,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 300. [Permits](300-permits.md). Elections for idle groups go as fast as earlier ones end, so a full node fails over in a second.
 301. [Abdication](301-abdication.md). A limping node's heartbeat vacates all its leaderships, and steps go round a bad link.
 302. [Sifting a sweep](302-sifting-a-sweep.md). Stored heads show which groups owe a standing prepare nothing.
+250. [Profile-guided optimisation](250-profile-guided-optimisation.md). A checked-in profile takes a sixth off a write's CPU in an ordinary release build.
+251. [Where a write's CPU goes](251-waiting-for-memory.md). A quarter of a lane's time was waiting for memory, so a batch is now a software pipeline.
 310. [Five voters](310-five-voters.md). A vote or an acknowledgement counts only while its boot lasts.
 311. [Witness nodes](311-witness-nodes.md). A fourth node without data lets three restart while one is down.
 312. [Five replicas](312-five-replicas.md). What assumed three, what five cost, and that three pay nothing for them.

@@ -30,6 +30,8 @@ mod help;
 mod history;
 mod hold;
 mod init;
+#[cfg(instrumented)]
+mod instrumented;
 mod limit;
 mod logging;
 mod missing_map;
@@ -136,6 +138,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(instrumented)]
+    instrumented::keep_saving();
     let outcome = match help::parse() {
         Command::Node(arguments) => node::run(arguments),
         Command::Init(arguments) => block_on(init::run(arguments)),
