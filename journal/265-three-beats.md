@@ -52,7 +52,9 @@ A cell of the storm has only one or two turns. A second lane that had opened sta
 - **A lane knows how long it waits for a core,** from the kernel's figures for its thread. As that grows from 8 to 30% of its time, the longest beat doubles. That wait is also left out when lanes are opened ([bug 771](bugs/771-lanes-open-for-want-of-cores.md)).
 - **A lane closes by the mean wait that the others would then have.** Before, one slow interval in twelve kept it open.
 
-So idle cores are spent on latency, and scarce ones are saved. A CPU limit counts as scarcity too, since a throttled thread is waiting for a core.
+So idle cores are spent on latency, and scarce ones are saved. A CPU limit should count as scarcity too, since a throttled thread is waiting for a core. That was not timed.
+
+**Together they took the calm median from 3.7 to 3.1 ms, for about 45 µs more CPU a write,** most of it in the log's threads. The hot windows' median fell from 4.0 to 3.4. On 16 cores the worst window's p99 did not move.
 
 ## Considered, and left
 

@@ -1,6 +1,6 @@
 # Giving way to a disk that slows down
 
-**Status:** in use. [The storm after these changes](investigations/storm-0.4.md) has the runs of the whole.
+**Status:** in use. It brings most seconds of a spell from 12 to 40 ms down to 8 to 10. **The storm still misses when the disk stalls outright.** [The storm after these changes](investigations/storm-0.4.md) has the runs of the whole.
 
 ## The problem
 
@@ -47,7 +47,7 @@ A flush also writes each posting's history and request id, and the head of each 
 
 ## The design
 
-- **Flushes are spread out** (`engine/progress.rs`). One had run at full speed once an eighth of its size had arrived since it began, which beside hot groups was nearly all of it. It now keeps just ahead of the new writes, as PostgreSQL's checkpoints do.
+- **Flushes are spread out** (`engine/progress.rs`). One had run at full speed once an eighth of its size had arrived since it began, which beside hot groups was nearly all of it. It now keeps just ahead of the new writes, as PostgreSQL's checkpoints do. Its gain was not timed by itself.
 - **Flushes and merges back off while syncs are late** (`tables/backoff.rs`). A sync is late by what it takes beyond twice the usual time and 2 ms. A leaky bucket tolerates 4 ms of that in a second, and each 3 ms more halve the pace, down to a sixteenth.
   Two syncs of 12 ms are enough for that. The governor needs half a second, and had left merges 42% of their pace and flushes all of theirs.
 - **Nothing starves.** An earlier gate on all bulk requests once starved a wave. Here moves are not touched, a merge resumes once it is in debt or something waits for it, and a flush still ends before its room does. A disk that stays slow becomes the usual one.

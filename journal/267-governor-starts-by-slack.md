@@ -21,5 +21,6 @@ The preload had made quiet requests slow, so the governor had measured a calm of
 - **A hot spot starts as high as that p99 leaves slack.** With a quarter of the target to spare it starts at the most. With none it starts as before.
 - **Each reading in a row that is a quarter over doubles the cut,** twice at most. One stall still costs nothing, and a slow spell takes the share to its least in five readings, where it took thirteen.
 - **The target falls by up to 1 ms while lanes wait for cores.** On 16 cores a node's own p99 of 6.3 ms was 9 at the client, whose waits in sockets and for a core the node cannot see.
+  With this and the changes to lanes, two of its three windows fell from 9.0 to 7.7 ms, and hot groups lost a fifth or more. That is one run of each.
 
 **The price.** A hot spot now begins with a step. In the three such storms the hot window's p99 was 6.6, 7.2 and 7.6 ms, against 6.1 and 6.5 with the slow start, at two fifths more hot writes. The last of the three had its share fixed at the most.

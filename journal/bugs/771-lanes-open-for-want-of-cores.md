@@ -14,7 +14,7 @@ Lanes open when rounds are long, and a round's length included its wait for a co
 
 ## Fix
 
-[That wait is left out](../265-three-beats.md), and it lengthens the beat instead.
+[That wait is left out](../265-three-beats.md), and it lengthens the beat instead. Two lanes then opened, and waited for 2.0 cores. [The storm on 16 cores](../investigations/storm-0.4.md) still misses its targets.
 
 ## Test
 
