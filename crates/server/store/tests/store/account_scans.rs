@@ -73,11 +73,12 @@ fn a_cold_scan_reads_only_the_runs_that_have_its_account() {
     let node = Node::open(&directory);
     for run in 0..RUNS {
         let own = (run..ACCOUNTS).step_by(RUNS as usize);
-        let entries = own.clone().flat_map(|it| {
+        let entries = own.flat_map(|it| {
             [ENTRIES, HISTORY].map(|section| (key(section, it, b"entry"), Some(payload(it, 1_000))))
         });
-        // None is overwritten, or a merge would replace the files amid the count.
-        let balances = own.map(|it| (key(NUMBERS, it, BALANCE), Some("7".into())));
+        // All in one run. Several of a like size are due for a merge, which could replace the files amid the count.
+        let balances = 0..if run == 0 { ACCOUNTS } else { 0 };
+        let balances = balances.map(|it| (key(NUMBERS, it, BALANCE), Some("7".into())));
         node.state.write(1, &applied(2 + run), &Vec::from_iter(entries.chain(balances)));
         node.flush();
     }
