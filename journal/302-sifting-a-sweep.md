@@ -29,4 +29,7 @@ The head has that date, the time of the last change, and a checksum. So a node a
 
 A holder also prefers a neighbour in another zone, unless that is over 8 ms further away. So a zone's failure needs no sweep within one region.
 
+That prune was at first dated by the present. A review found that an idle cluster which restarted with wrong clocks then followed them, as in [bug 751](bugs/751-a-mark-follows-a-jump.md).
+It now has the node's ledger time, which the first client's write brings up to date. Groups that elect a leader before that are collected from.
+
 Two mistakes are planted: a sieve that overlooks the expiry, and one that overlooks changes.

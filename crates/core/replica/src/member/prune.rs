@@ -86,7 +86,8 @@ impl<T> Member<T> {
     }
 
     /// The first leader after a restart prunes at once, in the append that begins its term. Most groups would need that a moment
-    /// later. And it is dated, so the group's head shows a sweep that no payment of an earlier boot can commit any more.
+    /// later. And it has the node's ledger time. Once any client's call has brought that up to date, the group's head thus
+    /// shows a sweep that no payment of an earlier boot can commit any more.
     pub(super) fn prune_after_restart(&mut self, turn: &Turn<'_, T>) {
         let floor = turn.world.floor(turn.group).term;
         if floor > 0
@@ -94,7 +95,7 @@ impl<T> Member<T> {
             && turn.group != METADATA_GROUP
             && turn.present.is_some()
         {
-            self.consensus.propose_at(&prune_for(turn), turn.heading(1));
+            self.consensus.propose_at(&prune_for(turn), turn.upkeep_heading(1));
         }
     }
 

@@ -215,6 +215,23 @@ fn neither_expiry_nor_an_edit_of_the_map_takes_ledger_time_along_with_a_jump() {
 }
 
 #[test]
+fn nor_do_the_elections_after_a_restart_of_all_nodes() {
+    let mut simulation = written();
+    simulation.nodes().for_each(|node| simulation.halt(node));
+    simulation.set_all_clocks(DAY as i64 / 2);
+    simulation.nodes().for_each(|node| simulation.start(node));
+    simulation.run_for(10 * SECOND);
+    for node in simulation.nodes() {
+        let time = simulation.process(node).budget.clock.horizon().time;
+        assert!(simulation.leads_any(node) || node > 1, "there have been no elections");
+        assert!(
+            time / 1_000 < crate::world::EPOCH + DAY / 4,
+            "node {node} has followed the clocks"
+        );
+    }
+}
+
+#[test]
 fn a_clock_that_steps_while_its_node_is_cut_off_expires_nothing() {
     let mut simulation = written();
     let cuts = [1, 2].map(|node| Absence::partition(&[node], simulation.nodes()));
