@@ -28,3 +28,21 @@ Each cell has the quiet p99 in ms, of the first 5 s after the event and of the n
 - **With 5% loss** on one node, at 10,000 payments a second, it was found after 4.5 s and led nothing 2.5 s later. Quiet p99 was about 280 ms until then, and then 7 to 14, against 5 before. No deadline was missed.
 - **With 5% loss on one link,** payments' p99 was 17 ms over those 10 s, against 7 before, and that of transfers 14. They were 158 and 88 in the worst single seconds, before the link was found late.
 - **Across zones 30 ms apart,** three quarters of 3,000 payments a second missed their deadlines on idle nodes. That was the client's fault.
+
+**So the targets are met for a first failure, and missed for every return.** The later fixes have not been timed on a quiet machine, and nor has the build before these changes.
+On a crowded one, that build took 12.6 s to fail over where the first with permits took 2.1.
+
+## Smaller runs, on a crowded machine
+
+**Zones 30 ms apart,** after the client's fix. Three nodes had only 3,000 replicas each, and took 900 writes and 1,500 payments a second from a client in one zone. The load average was 110 on 32 cores.
+
+| | Writes | Reads | Payments to busy accounts | Transfers |
+|---|---|---|---|---|
+| The limit for a leader in another zone, ms | 60 | 60 | 90, with the neighbour's answer | 60 to 90 |
+| p50 and p99, ms | 68, 92 | 65, 84 | 100, 130 | 82, 122 |
+| The longest wait when a node was paused, ms | 655 | 582 | 1,081 | 1,180 |
+
+No deadline was missed. The run at full size, before that fix, had a median of 115 to 133 ms for writes, and took 6 s to fail over. Neither is explained, and it was not repeated.
+
+**Open files do not level off within half an hour.** Five nodes with 10,000 groups made 30,000 moves under a light load, with no wrong answer. The most that a node had open was 114 at first,
+525 after 10 minutes, 728 after 20 and 1,018 after 30. Each node's count fell by half or more now and then, so they are not simply leaked. Memory grew from 125 MiB to about 250. The cause was not looked for.
