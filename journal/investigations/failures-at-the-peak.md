@@ -46,3 +46,7 @@ No deadline was missed. The run at full size, before that fix, had a median of 1
 
 **Open files do not level off within half an hour.** Five nodes with 10,000 groups made 30,000 moves under a light load, with no wrong answer. The most that a node had open was 114 at first,
 525 after 10 minutes, 728 after 20 and 1,018 after 30. Each node's count fell by half or more now and then, so they are not simply leaked. Memory grew from 125 MiB to about 250. The cause was not looked for.
+
+**The outage of 100 s under changing delays did not recur** in one run of the recorder: six nodes in three zones, 60 groups, 110 s, one-way delays that changed between 0 and 40 ms, and 14 faults.
+The longest gap between answers to `Now` was 6.6 s. Of 74,410 attempts to write, 18,580 ran, and 27 moves ended well. The only objections among 600,248 judgements were to 1,551 writes without ids, which 0.4 refuses by design.
+`trial-balance` could not be used, as the workload's balances are not all numbers. The cause of the first outage was never found, so this does not show that it is fixed.
