@@ -171,6 +171,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 280. [Pausing for a read](280-pause-for-reads.md). A strict read holds payments up for one commit, and the group takes later credits off again.
 281. [Warm merchants](281-warm-merchants.md). Only they vote, the fee stays under its prepare, and their `Resolve` shares an entry.
 282. [Where a payment's time and CPU go](282-where-a-payment-goes.md). One lane took them all, and the ledger's rules are a ninth of the cost.
+283. [Pacing a surge](283-pacing-a-surge.md). Payments to busy accounts give way to quiet requests, but never below their usual rate.
 230. [Account rules and holds](230-rules-and-holds.md). They are reserved keys that a vote checks, and a hold expires with no write.
 320. [Tenants](320-tenants.md). The prefix is in the name that gives a certificate its role, and a method is refused unless it is confined.
 321. [Two waits in the clients](321-clients-and-the-future.md). A statement of the future fails at once, and TypeScript has a wide window.

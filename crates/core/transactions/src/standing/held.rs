@@ -155,6 +155,11 @@ impl Held {
         self.phase == Phase::Ending && self.under_way.is_empty()
     }
 
+    /// How many have been begun since the oldest that has not ended.
+    pub(super) fn under_way(&self) -> usize {
+        self.under_way.len()
+    }
+
     /// When the oldest payment was born that has not ended.
     pub(super) fn oldest_payment(&self) -> Option<u64> {
         self.under_way.front().map(|it| it.0)

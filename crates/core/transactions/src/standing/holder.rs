@@ -8,6 +8,7 @@ use super::{
     busy_accounts::BusyAccounts,
     held::{Held, Phase},
     intake::Candidate,
+    pacing::Pacing,
     upkeep::Upkeep,
 };
 use crate::Token;
@@ -76,6 +77,7 @@ pub(super) struct State<T> {
     pub(super) payers: PayerGroups,
     /// The payments that wait for a prepare.
     pub(super) waiting: Vec<Candidate<T>>,
+    pub(super) pacing: Pacing<T>,
     pub(super) announcer: Announcer<T>,
     /// The payments that have been begun and announced, and wait for a pause to end.
     pub(super) kept: Vec<Paying<T>>,
@@ -107,6 +109,7 @@ impl<T> Holder<T> {
             waiting,
             announcer,
             kept: Vec::new(),
+            pacing: Pacing::default(),
             upkeep,
         };
         Holder(Mutex::new(state))

@@ -28,7 +28,9 @@ impl<T> Holder<T> {
             }
         }
         if !payments.is_empty() {
-            self.lock().begin_all(payments, context, &mut output);
+            let mut state = self.lock();
+            state.pace(&mut payments, context, &mut output);
+            state.begin_all(payments, context, &mut output);
         }
         output
     }

@@ -18,6 +18,7 @@ mod holder;
 mod intake;
 mod neighbour;
 mod owed;
+mod pacing;
 mod pause;
 mod paying;
 mod readers;
@@ -29,6 +30,7 @@ mod watches;
 
 pub use holder::{Context, Holder, Output};
 pub use neighbour::{Neighbour, address_of, addressee};
+pub use pacing::Load;
 pub use paying::{Paying, Unbegun};
 pub(crate) use readers::{Read, Readers};
 pub(crate) use watches::Watches;

@@ -70,7 +70,8 @@ impl<T> Holder<T> {
         }
         state.watch_neighbour(context, &mut output);
         state.tend_pauses(context, &mut output);
-        let waiting = mem::take(&mut state.waiting);
+        let mut waiting = mem::take(&mut state.waiting);
+        state.pacing.release(&mut waiting, context.now);
         state.begin_all(waiting, context, &mut output);
         state.send_what_is_due(context, &mut output);
         state.advance_checkpoint(context);
@@ -232,7 +233,11 @@ impl<T> State<T> {
         let inspection = (!is_idle).then(|| now + self.policy.patience / 3);
         let deposits =
             self.prepares.values().filter_map(|it| it.pause.as_ref().map(|it| it.until).or(it.due));
-        deposits.chain(self.upkeep.inquiries.iter().map(|it| it.1)).chain(inspection).min()
+        deposits
+            .chain(self.upkeep.inquiries.iter().map(|it| it.1))
+            .chain(inspection)
+            .chain(self.pacing.timer())
+            .min()
     }
 }
 

@@ -6,6 +6,7 @@
 //! one they would refuse work for nothing. So hot groups may also get more, unless the operator has set their limit.
 
 mod controller;
+mod surge;
 mod surplus;
 mod tail;
 mod transfers;
@@ -15,6 +16,7 @@ use controller::{Controller, MIN_BACKGROUND_SHARE};
 use quillmark_model::Moment;
 use quillmark_telemetry::Stage;
 use std::time::Duration;
+use surge::Surge;
 use surplus::{Demand, Surplus};
 use tail::Tail;
 use transfers::Transfers;
@@ -43,6 +45,9 @@ pub(crate) struct Governor {
     controller: Controller,
     transfers: Transfers,
     surplus: Surplus,
+    surge: Surge,
+    /// When that last had a reading.
+    surge_read_at: Moment,
     looked_at: Moment,
     /// The time booked for hot work by then.
     hot_time: Duration,
@@ -64,7 +69,18 @@ impl Governor {
     pub(crate) fn new(is_limited: bool) -> Governor {
         let (tail, transfers, surplus, looked_at, hot_time) = Default::default();
         let controller = Controller::new(greatest_share(is_limited));
-        Governor { is_limited, tail, controller, transfers, surplus, looked_at, hot_time }
+        let (surge, surge_read_at) = Default::default();
+        Governor {
+            is_limited,
+            tail,
+            controller,
+            transfers,
+            surplus,
+            surge,
+            surge_read_at,
+            looked_at,
+            hot_time,
+        }
     }
 
     /// Call it at least ten times a second.
@@ -85,11 +101,13 @@ impl Governor {
                 self.controller = Controller::new(greatest_share(self.is_limited));
                 self.transfers = Transfers::default();
                 self.surplus.observe(Duration::ZERO, target, None, demand);
+                self.pace_payments(node, None, target);
             }
             tail::Reading::P99(tail) => {
                 self.controller.observe(tail, target, now);
                 self.surplus.observe(tail, target, self.controller.unloaded(), demand);
                 self.transfers.observe(tail, target, node.snapshots.were_active());
+                self.pace_payments(node, Some(tail), target);
             }
         }
         if !node.budget.has_hot_work(now) {
@@ -103,6 +121,13 @@ impl Governor {
         metrics.heavy_share.set((hot.min(1.0) * 100.0) as u64);
         metrics.hot_bandwidth.set((hot * node.settings.usual_hot_bytes_per_second() as f64) as u64);
         metrics.tolerated_latency.set(self.controller.tolerated(target).as_micros() as u64);
+    }
+
+    fn pace_payments(&mut self, node: &Node, p99: Option<Duration>, target: Duration) {
+        let holder = &node.payments.holder;
+        let period = self.looked_at - std::mem::replace(&mut self.surge_read_at, self.looked_at);
+        self.surge.observe(p99, target, holder.take_load(), period);
+        holder.set_pace(self.surge.pace());
     }
 
     /// Since the last look.

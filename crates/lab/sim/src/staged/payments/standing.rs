@@ -142,6 +142,25 @@ fn whatever_conflicts_with_standing_prepares_is_answered_amid_a_sale_and_costs_n
 }
 
 #[test]
+fn a_surge_that_is_paced_is_served_at_that_pace_and_the_rest_is_refused() {
+    let mut simulation = sale(|_| {});
+    simulation.open_prepares(&Vec::from_iter(1..GROUPS));
+    let (holder, [payer, _]) = simulation.far_payers();
+    let payments = simulation.process(holder).manager.payments.clone().unwrap();
+    payments.holder.set_pace(100.try_into().ok());
+    let offered = Vec::from_iter((0..60).map(|_| simulation.ask(transfer(payer, 0, 1, None))));
+    let mut served_after = |time| {
+        simulation.run_for(time);
+        offered.iter().filter(|&&it| simulation.oracle.books.reply(it).is_some()).count()
+    };
+    assert!((9..=11).contains(&served_after(100 * MILLISECOND)));
+    assert_eq!(served_after(SECOND), 22);
+    payments.holder.set_pace(None);
+    simulation.pay_under_prepare(payer, 1);
+    simulation.demand_balanced_books();
+}
+
+#[test]
 fn a_debit_that_only_an_undeposited_credit_covers_waits_for_that() {
     let mut simulation = sale(|_| {});
     let (_, [payer, other]) = simulation.far_payers();
