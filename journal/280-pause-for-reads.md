@@ -51,5 +51,6 @@ The aims of 10 ms for a payment and 25 ms for a read are still missed. A pause l
 
 ## The checks
 
+A review found that such a read reported a version which counted the credits that it had taken off. It now takes their number off too.
 Staged tests place a payment and a write inside a pause, and let a pause lapse. Seeds with standing prepares now often read the busy account, and 800 fresh ones made 983 pauses.
 Five mistakes are planted: a holder that reports too early, one that keeps nothing back, and a read that ignores the mark, the stamp, or the credits beyond the mark.

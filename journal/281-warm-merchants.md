@@ -17,7 +17,7 @@ The fee account so always had intents, and every strict read of it had to hold a
 | One prepare for each merchant, held by its own leader and lent to the payers' nodes | About 1.4 | It is the cheapest, and has one round. But a prepare whose holder and neighbour both fail needs a sweep of all groups, and a restart of the cluster would begin a thousand of those. It needs sweeps that are shared first. |
 | The merchant and the payer vote at once, with the fee under its prepare | About 3.5 | It keeps one round, but saves no entry, and cores are what is short. |
 | **The merchant votes first, and the payer's one entry decides** | About 3.1 | Built. |
-| **And the merchant's `Resolve` shares its next entry** | About 2.5 | Built. |
+| And the merchant's `Resolve` shares its next entry | About 2.5 | Built in 7281a153, and removed. See below. |
 
 The counts are worked out from the scenario's rates. They include the entries that forget decisions, and leave out prunes.
 
@@ -27,8 +27,13 @@ It is the last-agent optimisation of two-phase commit, which a busy node already
 those that have voted, and keeps the other credits in its outbox. Nothing new is recovered: intents end by inquiry, and credits are collected from history.
 If that entry has no effect, because a prepare has ended or a lock is in the way, the same attempt asks the remaining groups to vote.
 
-A commit's `Resolve` waits up to 100 ms for its group's next step, if that group has been asked for three votes in the last second or two. The client has had its answer by then, and posts share their key.
-Any request that meets the intent ends the wait. Such a group is now seldom free of intents, which would have had it searched four times a second. So its head now tells the manager of its oldest vote, and a search is made only if that is old.
+A group that is seldom free of intents was searched four times a second. Its head now tells the manager of its oldest vote, and a search is made only if that is old.
+
+## What was removed
+
+A commit's `Resolve` waited up to 100 ms for its group's next step, if that group had been asked for three votes in the last second or two. Any request that met the intent ended the wait.
+It saved about 3% of the CPU. But changes that settle in one entry share a page of history, and history expires by whole pages. So an operator's `history expire --through` left changes
+of accounts that were paid only a few times a second, and `what_has_expired_is_too_old_for_a_cut_and_stays_so_after_a_restore` failed. It also delayed the feed, and each read of such a merchant.
 
 ## What each gained
 

@@ -21,3 +21,7 @@ Slow means over 8 ms at p99, and a seventh above what was usual. The pace never 
 A payment waits its turn unbegun, and is refused as `BUSY` if that is over 200 ms away. A node with no quiet requests paces nothing.
 
 It cannot tell a sale's payments from the usual ones, so both wait alike.
+
+## What it gained
+
+**That has not been measured.** Four runs on a machine with no idle core could not tell it from none, since the sale there never reached the least pace. Only its unit tests and a staged test show that it acts as described.

@@ -169,7 +169,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 267. [The governor starts by the slack](267-governor-starts-by-slack.md). Why hot groups started slowly, and faster cuts.
 210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 280. [Pausing for a read](280-pause-for-reads.md). A strict read holds payments up for one commit, and the group takes later credits off again.
-281. [Warm merchants](281-warm-merchants.md). Only they vote, the fee stays under its prepare, and their `Resolve` shares an entry.
+281. [Warm merchants](281-warm-merchants.md). Only they vote, and the fee stays under its prepare.
 282. [Where a payment's time and CPU go](282-where-a-payment-goes.md). One lane took them all, and the ledger's rules are a ninth of the cost.
 283. [Pacing a surge](283-pacing-a-surge.md). Payments to busy accounts give way to quiet requests, but never below their usual rate.
 230. [Account rules and holds](230-rules-and-holds.md). They are reserved keys that a vote checks, and a hold expires with no write.

@@ -571,3 +571,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 705 | [`cluster recover` commits a payment's debit without its credits](705-revived-payer-debits-alone.md) | fixed | `payments_that_only_a_revival_commits_get_their_credits` | Such a credit has a later time than its debit |
 | 821 | [Once it has shed calls, the Rust client serves few for good if its calls differ in latency](821-client-limit-sticks-at-varied-latency.md) | fixed | `latencies_that_vary_for_other_reasons_are_not_taken_for_a_queue` | None |
 | 822 | [On a node that is short of cores, requests wait behind a backlog of reviews](822-requests-wait-behind-reviews.md) | fixed | `reviews_only_trickle_while_the_workers_are_behind` | One lock for each wake of the control thread |
+| 800 | [A read of a busy account reported a version that counted credits which it had left out](800-version-counts-hidden-credits.md) | fixed | `a_read_leaves_out_the_credits_that_are_deposited_beyond_its_mark` | One more number for each standing prepare |
+| 801 | [`history expire` left changes of an account that was paid three times in a second](801-shared-resolves-outlast-expiry.md) | fixed | `what_has_expired_is_too_old_for_a_cut_and_stays_so_after_a_restore` | About 3% of the CPU in `bench market` |

@@ -102,9 +102,6 @@ impl<T> Manager<T> {
                 desk.leave_replica(passage, Refusal::held(true).into(), turn);
             }
         }
-        while let Some(group) = desk.gates.piggybacks.next_due(outside.now) {
-            desk.gates.flush(group, turn);
-        }
         desk.watches.ring(turn);
         desk.standing.ring(turn);
         desk.inspect_tasks(turn);
@@ -117,7 +114,6 @@ impl<T> Manager<T> {
             &desk.windows.timers,
             &desk.standing.timers,
             &desk.readers.timers,
-            &desk.gates.piggybacks.timers,
         ];
         timers.into_iter().map(|it| it.next()).chain(others).flatten().min()
     }

@@ -8,7 +8,6 @@ mod duplicates;
 mod gate;
 mod looks;
 mod passage;
-mod piggyback;
 
 pub(crate) use gate::LONGEST_NOTICE;
 pub(crate) use passage::{Asker, Passage};
@@ -21,7 +20,6 @@ use bytes::Bytes;
 use duplicates::Duplicates;
 use gate::Gate;
 use looks::Looks;
-use piggyback::Piggybacks;
 use quillmark_ledger::{Answer, Attempt, Demand};
 use quillmark_model::GroupId;
 use quillmark_proto::{Refusal, Reply, refusal::Reason};
@@ -56,7 +54,6 @@ pub(crate) struct Gates<T> {
     bars: BTreeMap<GroupId, Bar<T>>,
     pub(crate) timers: Timers,
     pub(crate) looks: Looks<T>,
-    pub(crate) piggybacks: Piggybacks<T>,
 }
 
 /// Keeps the transactions that were born after a time from one account.
@@ -76,14 +73,13 @@ impl<T> Default for Gates<T> {
             bars: BTreeMap::new(),
             timers: Timers::default(),
             looks: Looks::default(),
-            piggybacks: Piggybacks::default(),
         }
     }
 }
 
 impl<T> Gates<T> {
     pub(crate) fn is_idle(&self) -> bool {
-        self.running.is_empty() && self.gates.is_empty() && self.piggybacks.is_idle()
+        self.running.is_empty() && self.gates.is_empty()
     }
 
     /// Whether `passage` is a look, and too many of those wait their turns.
@@ -102,14 +98,6 @@ impl<T> Gates<T> {
             Some(passage)
         };
         let Some(passage) = first else { return };
-        if passage.is_commit && !self.is_wanted(group) {
-            let refused = self.piggybacks.offer(passage, turn.outside.now);
-            return refused.into_iter().for_each(|it| self.submit(it, turn));
-        }
-        if passage.is_perishable {
-            self.piggybacks.note_vote(group, turn.outside.now);
-        }
-        self.flush(group, turn);
         if let Some(bar) = self.bars.get_mut(&group)
             && passage.born > Some(bar.since)
             && passage.accounts.contains(&bar.account)
@@ -128,22 +116,11 @@ impl<T> Gates<T> {
         }
     }
 
-    /// Submits the steps that wait to share the next entry of `group`.
-    pub(crate) fn flush(&mut self, group: GroupId, turn: &mut Turn<'_, T>) {
-        self.piggybacks.take(group).into_iter().for_each(|it| self.submit(it, turn));
-    }
-
-    /// Whether some request waits for intents of `group` to end, or lately has.
-    fn is_wanted(&self, group: GroupId) -> bool {
-        self.gates.contains_key(&group) || self.bars.contains_key(&group)
-    }
-
     /// Lets in the transactions that have been kept from some account of `group`, and keeps later ones from this `account`.
     pub(crate) fn bar(&mut self, group: GroupId, account: Option<Bytes>, turn: &mut Turn<'_, T>) {
         for passage in self.bars.remove(&group).into_iter().flat_map(|it| it.behind) {
             self.enter(passage, turn);
         }
-        self.flush(group, turn);
         let new = account.map(|account| Bar { account, since: turn.ledger_time(), behind: vec![] });
         self.bars.extend(new.map(|it| (group, it)));
     }
@@ -202,7 +179,6 @@ impl<T> Gates<T> {
             if is_outranked { DEFERENCE } else { gate::patience(commit, blocked_for, is_crowded) };
         let until = passage.since.unwrap_or(now) + patience;
         if reply.is_held() && now < until {
-            self.flush(group, turn);
             let gate = self.gates.entry(group).or_default();
             // A write's reply comes before the news of any later entry. A read's may come after it.
             if passage.request.writes() {

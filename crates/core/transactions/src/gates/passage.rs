@@ -27,8 +27,6 @@ pub(crate) struct Passage<T> {
     pub(super) born: Option<u64>,
     /// Whether it asks for a vote that its coordinator will not wait long for.
     pub(super) is_perishable: bool,
-    /// Whether it ends an intent that has committed.
-    pub(super) is_commit: bool,
     /// Whether it is a deposit, whose answer may bring a [`Demand`](quillmark_ledger::Demand).
     pub(super) is_deposit: bool,
     /// Whether it is a step that has been sent here. However late that is, each try gets a deadline of its own.
@@ -99,7 +97,6 @@ impl<T> Passage<T> {
                 step,
                 Some(Step::Prepare(Prepare { role: Role::Away { .. }, .. }, _))
             ),
-            is_commit: matches!(step, Some(Step::Resolve(_, Some(_)))),
             is_deposit: matches!(step, Some(Step::Deposit(_))),
             reader,
             most_result_bytes,

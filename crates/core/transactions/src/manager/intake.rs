@@ -112,7 +112,6 @@ impl<T> Desk<T> {
                 Task::Reading(reading)
             }
             Some(Kind::Statement(it)) => {
-                self.gates.flush(group, turn);
                 let has_prepares = self.standing.has_prepares(group);
                 Task::Stating(Stating::begin(
                     (group, request, it, ticket),

@@ -23,9 +23,10 @@ pub struct Mark {
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credited {
     count: u64,
-    /// The pause of the last mark that its deposits have passed, and the sum of the credits beyond that.
+    /// The pause of the last mark that its deposits have passed, and the sum and the number of the credits beyond that.
     pause: u64,
     beyond_mark: i64,
+    count_beyond_mark: u64,
 }
 
 /// What stands between an account and its true state.
@@ -44,10 +45,12 @@ impl Terms {
     pub(super) fn count(&mut self, credits: &[Credit<'_>], through: u64, mark: Option<Mark>) {
         let (it, mut beyond) = (&mut self.credited, 0);
         if let Some(mark) = mark.filter(|it| (self.through..=through).contains(&it.time)) {
-            (it.pause, it.beyond_mark, beyond) = (mark.pause, 0, mark.time);
+            (it.pause, it.beyond_mark, it.count_beyond_mark, beyond) =
+                (mark.pause, 0, 0, mark.time);
         }
         it.count = it.count.wrapping_add(credits.len() as u64);
         let later = credits.iter().filter(|it| it.time > beyond);
+        it.count_beyond_mark = it.count_beyond_mark.wrapping_add(later.clone().count() as u64);
         it.beyond_mark = later.fold(it.beyond_mark, |sum, it| sum.saturating_add(it.amount));
     }
 }
@@ -74,7 +77,10 @@ pub(in crate::transactions) fn read_at_mark(
         return Refusal::held(false).into();
     }
     let later = own.iter().map(|(terms, it)| (&it.payee.key[..], terms.credited.beyond_mark));
-    copy.read_without(request, later, mark.time)
+    let reply = copy.read_without(request, later, mark.time);
+    // A read reports the version that it saw.
+    let unseen = own.iter().map(|(terms, _)| terms.credited.count_beyond_mark);
+    Reply { version: unseen.fold(reply.version, u64::saturating_sub), ..reply }
 }
 
 impl List {

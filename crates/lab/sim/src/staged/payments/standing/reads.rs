@@ -55,6 +55,10 @@ fn a_read_leaves_out_the_credits_that_are_deposited_beyond_its_mark() {
     simulation.pay_under_prepare(payer, 100);
     simulation.release(deposits);
     assert_eq!((simulation.balance_in(read), simulation.ends_demanded()), (11, 0));
+    let later = simulation.ask(on(0, Op::get("balance")));
+    assert_eq!(simulation.balance_in(later), 111);
+    let versions = [read, later].map(|it| simulation.oracle.books.reply(it).unwrap().version);
+    assert_eq!(versions[0] + 1, versions[1]);
     simulation.demand_balanced_books();
 }
 

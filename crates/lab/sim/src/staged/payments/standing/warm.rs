@@ -46,20 +46,6 @@ fn a_payment_to_a_warm_merchant_takes_one_entry_of_its_payer_and_no_vote_of_the_
 }
 
 #[test]
-fn a_read_does_not_wait_long_for_a_resolve_that_waits_for_the_next_entry() {
-    let (mut simulation, payer, merchant) = market();
-    for _ in 0..5 {
-        let payment = simulation.ask(with_fee(payer, merchant, 0));
-        simulation.outcome_within(50 * MILLISECOND, payment);
-    }
-    simulation.run_for(30 * MILLISECOND);
-    assert!(simulation.oracle.has_unfinished(merchant));
-    let read = simulation.ask(on(merchant, Op::get("balance")));
-    simulation.outcome_within(30 * MILLISECOND, read);
-    simulation.demand_balanced_books();
-}
-
-#[test]
 fn a_failure_at_the_merchant_pays_no_fee() {
     let (mut simulation, payer, merchant) = market();
     let payment = simulation.ask(with_fee(payer, merchant, 100));
