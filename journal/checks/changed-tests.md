@@ -2145,3 +2145,54 @@ A model that wrote none of them read these. Each was a little weaker than it had
 
 The fix of [bug 705](../bugs/705-revived-payer-debits-alone.md) changed the oracles in three ways. A revived payer no longer excuses a missing credit, which is stricter.
 The steps of a reconciliation may commit on a revived group's one disk, as deposits may. The record of a late credit does not count as unfinished work.
+
+## Rules, five replicas and reads at a mark
+
+These are the changes from 8ab7dc04 to 33aa0e09. The verdicts are a model's reading of that difference and of the code around it. The model wrote none of the changes, and nothing was run.
+Figures from runs are the authors'. None hid a breach of safety. Seven are weaker, and are marked. The planted bugs that were refitted were not read, nor were the changes to the model of recovery, beyond its list of searches.
+
+### Ceilings
+
+| Change | Verdict |
+|---|---|
+| A payment may take 775,000 instructions, and not 726,000. ba9994c4 | **It is weaker,** by 7%. The count rose from 705,000 to 752,500, and the ceiling followed with the same margin. [Rules and holds](../230-rules-and-holds.md) were measured at 0.2%, so most of the rise is not traced. A posting's ceiling stands. |
+| A payment may allocate 101,000 bytes, and not 96,500. A sale may allocate 18,000, and not 16,500. cd55f81a | **It is weaker,** by 5% and 9%. Requests now carry their callers, so this is the price of a feature. The ceilings on the number of allocations stand. |
+| A sale between accounts with rules may take 10% more turns, messages and log writes than one without, and not 2%. 6b129e86 | **It is weaker** than when it was written in f4557b44, and no reason is recorded. It still catches a sale that takes two phases, which costs over three times as much. It could miss one sale in forty doing so. |
+| A sale's ceiling on turns in the apply pool fell from 0.06 to 0.046. | It is stricter. |
+| An idle mailbox may take 80 bytes, and not 56. 2e6cfb1b | **It is weaker,** by design, since the queue is now held in place. That is about 6 MB for each table of 240,000 mailboxes. It must still hold no buffer. |
+
+### The simulator
+
+| Change | Verdict |
+|---|---|
+| No undated time is excused. A revived payer no longer excuses a missing credit, and a late credit counts towards a double one. A lost payer voids the books only if a credit is missing. | They are stricter. A revived payer's credit is still excused if the payee has no copy left, or its history has expired, and the product can do no better there. |
+| A reconciliation may commit on a revived group's one disk, and the record of a late credit is no unfinished work. | They are justified by [late credits](../260-late-credits.md). Each names just that step or that key. |
+| The check of credits leaves out the legs of groups that have voted. | It is as strict, since the check of legs takes such a payment for its home's vote and decision. |
+| A group is owed service by the newest map among the nodes that reach each other, and not by the newest anywhere. 9278e08c | It is justified, since no node can go by a map that only dead nodes have. A node that can inherit the clock is now owed service too, and one that has had the clock must keep it. |
+| The model of a leg takes rules, and the time of its vote. The last scan of an account has no limit of 100. | It is as strict for legs without rules, and each change's parties are compared too. |
+| Two disks of a group of five may be at fault together. The checks of health, waits and disasters count by the number of replicas. | They are the same for three. But the check of a surrendered copy still asks for two other holders, and is excused by one fault. Among five the product asks for four, so that check would miss a mistake there. |
+| Seeds with standing prepares also read the busy account, give half of the second payees a floor, and deposit every 40 ms more often. Every fifth seed has one permit of each kind. | They are justified, since they reach the new paths. Every count that was demanded still is, with three more, and no permit may be left out. A pinned seed of those kinds may no longer take the course that it was pinned for. |
+| A round of expiry takes a newer threshold while it is under way. | It is justified, since the simulator had dropped that threshold. A real node ends its round first, so it may expire a change one round later than the simulator does. |
+| Seeds with damage in transit try a cut three times. Each sound cut is compared with a survey. | They are stricter. |
+| Three expected failures of bugs 750 and 751 must now pass. | They are stricter, and otherwise unchanged. |
+| A plain read or scan of a busy account must not end its standing prepares, where it had to. | It is justified by [the pause](../280-pause-for-reads.md). The other six cases, the limits on time and the check of the books stand. |
+| The test of a sweep after a power cut brings ledger time up to date by hand. 8c3117e1 | It is justified, since a new leader's prune must not do that ([bug 751](../bugs/751-a-mark-follows-a-jump.md)). It now shows only the best case, in which a write precedes all elections. |
+| The test of a read that meets a waiting `Resolve` is deleted. 33aa0e09 | Its subject is gone, since [none waits](../bugs/801-shared-resolves-outlast-expiry.md). The black-box test that found that bug is unchanged. |
+
+### Everything else
+
+| Change | Verdict |
+|---|---|
+| `chaos` takes a move that ends as `ABORTED` for final, on at most four nodes with three replicas, or seven with five. 3d2d30b7 | **It is weaker.** The old test was wrong, since the manual allows that end once the target is dead. But nothing checks that it was, and from then on any replica may return unasked. Seven nodes are the default for five replicas, and one test with three replicas has four nodes. It should demand that the target has been given up on. |
+| The four saved cases of the planner's test of full disks were deleted. 3d2d30b7 | **It was weaker,** by accident. afde0474 has brought them back. |
+| The test of how many handovers may be under way follows their permits. da187c82 | **It is slightly weaker.** Its figures for handing back stand, and it has two more. But nothing pins the 857 of a node that is stopping any more. |
+| The unit test of a listing's page whose time is up is deleted. | Its subject is gone. The black-box test in which all pages are late still demands progress, and every account once. |
+| Lanes close by their mean wait, so one slow interval need no longer keep one open. | It is justified, since the rule changed. Both sides of the new rule are tested, and a stall must weigh less than before. |
+| The test of a cold scan keeps its balances in one run, so that no merge is due. 054369ee | It is justified. Entries and history still lie in three runs, and the counts of reads are the same. |
+| A repeated transfer must give the first one's time, where it had to give none. | It is stricter. Of eight that race, exactly one must pay, at the time that a lookup finds. |
+| The guide's test of holds uses the servers' holds, and not a recipe. | Its subject is gone. Captures still race with voids, and a capture after the expiry is declined. The race with an expiry has moved to the simulator and to `chaos`. |
+| The test of access has a tenant, who may make eight calls. | It is as strict. The other roles gain only the two new calls. |
+| The expected failure of bug 533 must now pass. | It is stricter. |
+| A backup has the third format, TypeScript has its own mark, a note's sample has the count of replicas, and the chart is checked with a witness. | They are as strict. The chart's default, which has no witness, is no longer what that check renders. |
+| Half of the planner's large random clusters have five replicas. `chaos` and the verifier also pay between accounts with rules. | They check more. Clusters of three get fewer of the planner's cases in each run. |
+| Other tests follow new fields and names. No existing benchmark's promise or aim has changed. | They are as strict. |
