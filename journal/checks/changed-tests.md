@@ -2196,3 +2196,5 @@ Figures from runs are the authors'. None hid a breach of safety. Seven are weake
 | A backup has the third format, TypeScript has its own mark, a note's sample has the count of replicas, and the chart is checked with a witness. | They are as strict. The chart's default, which has no witness, is no longer what that check renders. |
 | Half of the planner's large random clusters have five replicas. `chaos` and the verifier also pay between accounts with rules. | They check more. Clusters of three get fewer of the planner's cases in each run. |
 | Other tests follow new fields and names. No existing benchmark's promise or aim has changed. | They are as strict. |
+
+Afterwards, the mover of `chaos` was made as strict as before for three replicas. With five it still takes any `ABORTED` move of a small cluster as final, and does not check that the target had died.

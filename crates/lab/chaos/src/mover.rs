@@ -114,11 +114,11 @@ pub(crate) async fn is_confirmed(run: &Run, request: &MoveRequest) -> bool {
     unconfirmed.is_empty()
 }
 
-/// Whether the nodes that a group may lose can be all those that it could move to.
+/// Whether the two nodes that a group of five may lose can be all those that it could move to.
 fn is_cramped(run: &Run) -> bool {
     let map = run.routing.map();
     let replicas = holders(&map, 0).len();
-    map.nodes.len() <= replicas + replicas / 2
+    replicas > 3 && map.nodes.len() <= replicas + replicas / 2
 }
 
 fn is_refusal(status: &Status) -> bool {
