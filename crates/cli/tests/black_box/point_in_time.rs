@@ -54,6 +54,8 @@ async fn a_ledger_comes_back_at_any_time_from_its_backup_or_its_changes_or_both(
         let cluster = Cluster::launch(3, |options| options.groups = 7).await;
         let refused = cluster.shell(&format!("restore {backup} --changes {gapped}")).await;
         refused.exits_with(1, "gapped, line");
+        let early = cluster.shell(&format!("restore {backup} --through 2020-01-01T00:00")).await;
+        early.exits_with(1, "the ledger had no account at that time");
         assert_eq!(cluster.shell("accounts").await.succeeds(), "");
         cluster.shell(&format!("restore --no-wait {words}")).await.succeeds();
         assert_eq!(ledger(&cluster, time).await, due, "{words}");

@@ -163,7 +163,13 @@ impl Replay {
         let latest_deadline = time / 1_000 + DEADLINE_AHEAD_MICROS;
         let resendable_until_unix_micros =
             if count > 0 { latest_deadline } else { resendable_until.min(latest_deadline) };
-        let (contents, rebuilt) = (kept.and(contents), Some(Rebuilt { replaced, records }));
+        let contents = kept.and(contents);
+        // A mistyped year would otherwise succeed, and could hand the series to an empty cluster.
+        ensure!(
+            !replaced.is_rewound || contents.keys > 0,
+            "the ledger had no account at that time, so there is nothing to restore"
+        );
+        let rebuilt = Some(Rebuilt { replaced, records });
         // The same result may be resumed from any files, and no other.
         let id = backup.as_ref().map_or("000000", |it| &it.id);
         let name = format!("{id} with changes {:016x} through {time}", contents.sum());
