@@ -574,3 +574,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 800 | [A read of a busy account reported a version that counted credits which it had left out](800-version-counts-hidden-credits.md) | fixed | `a_read_leaves_out_the_credits_that_are_deposited_beyond_its_mark` | One more number for each standing prepare |
 | 801 | [`history expire` left changes of an account that was paid three times in a second](801-shared-resolves-outlast-expiry.md) | fixed | `what_has_expired_is_too_old_for_a_cut_and_stays_so_after_a_restore` | About 3% of the CPU in `bench market` |
 | 850 | [A restore to a time before the first write succeeded, with an empty ledger](850-restore-before-the-first-write.md) | fixed | `a_ledger_comes_back_at_any_time_from_its_backup_or_its_changes_or_both` | None |
+| 851 | [An import took holds whose keys contradicted each other, which could stop a group](851-import-takes-contradictory-holds.md) | fixed | `rules_and_holds_that_the_servers_could_not_have_left_are_refused` | A look at each line's keys during a restore |

@@ -6,6 +6,7 @@
 
 mod form;
 mod rebuild;
+mod reserved;
 #[cfg(test)]
 mod tests;
 

@@ -1,6 +1,6 @@
 //! Works out the accounts that differ from the backup, a bucket at a time, and matches up the legs of transactions. All of this blocks.
 
-use super::{Place, name};
+use super::{Place, name, reserved::Reserved};
 use crate::{
     block::Record,
     contents::Contents,
@@ -116,6 +116,8 @@ impl Rebuild<'_> {
     ) -> Result<u64> {
         let keys = old.iter().map(|it| (it.key.clone(), it.value.clone()));
         let (mut import, mut count) = (Import::new(account, keys), 0);
+        let mut reserved = Reserved::default();
+        old.iter().for_each(|it| reserved.set(&it.key, Some(&it.value)));
         let note = |time, record: &Record, why: String| {
             self.note(time, record, format!("in the account `{}`, {why}", shown(account)));
         };
@@ -130,7 +132,7 @@ impl Rebuild<'_> {
                     format!("{first} has the same time and request id, but is another change"),
                 );
             }
-            if let Err(why) = import.add(&change) {
+            if let Err(why) = import.add(&change).and(reserved.apply(&change)) {
                 note(change.time, first, why);
             }
             if change.accounts > 1 {

@@ -86,3 +86,44 @@ async fn the_earliest_fault_is_named_by_its_line() {
     }
     assert!(import(Vec::new(), None).await.is_err());
 }
+
+#[tokio::test]
+async fn rules_and_holds_that_the_servers_could_not_have_left_are_refused() {
+    const DUE: &str = "quillmark/due/00000000000000000077/stay";
+    let sound = [
+        ("balance", "100"),
+        ("quillmark/rules", "EUR open 0"),
+        ("quillmark/hold/stay", "open 50 10 77"),
+        (DUE, "40"),
+        ("quillmark/held", "40"),
+    ];
+    let line = |step: u64, keys: &[(&'static str, Option<&'static str>)]| Change {
+        account: "alice".into(),
+        time: TIME + step,
+        accounts: 1,
+        keys: Vec::from_iter(keys.iter().map(|&(key, value)| KeyChange {
+            key: key.into(),
+            value: value.map(Into::into),
+            ..KeyChange::default()
+        })),
+        ..Change::default()
+    };
+    let then = async |keys: &[_]| {
+        let first = line(1, &sound.map(|(key, value)| (key, Some(value))));
+        import(vec![first, line(2, keys)], None).await
+    };
+    let voided = ("quillmark/hold/stay", Some("voided 50 10 77"));
+    then(&[voided, (DUE, None), ("quillmark/held", Some("0"))]).await.unwrap();
+    for (key, words) in [
+        (("balance", Some("1.50")), "must be a whole number"),
+        ((DUE, None), "an open hold needs the key"),
+        ((DUE, Some("50")), "to hold 40"),
+        (voided, "is left of no open hold"),
+        (("quillmark/held", Some("much")), "must hold 40"),
+        (("quillmark/held", None), "must hold 40"),
+        (("quillmark/rules", None), "it has no rules"),
+    ] {
+        let error = then(&[key]).await.unwrap_err().to_string();
+        assert!(error.starts_with("lines, line 2: ") && error.contains(words), "{error}");
+    }
+}
