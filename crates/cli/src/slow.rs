@@ -40,6 +40,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { request_id, account, payments, limit, spelling, target } = arguments;
     let account = account.map(|it| spelling.name(&it)).transpose()?;
+    target.refuse_tenant()?;
     let client = target.connect_to_nodes().await?;
     let map = client.map();
     let wanted = ListSlowRequest {

@@ -67,6 +67,15 @@ impl Target {
         self.tls().map_or(Ok(false), |directory| Ok(identity(&directory)?.is_tenant()))
     }
 
+    /// For a command that concerns the whole cluster. It would take each node's refusal of a tenant for an outage.
+    pub(crate) fn refuse_tenant(&self) -> Result<()> {
+        ensure!(
+            !self.is_tenant()?,
+            "this command concerns the whole cluster, so a certificate that is limited to a prefix may not give it"
+        );
+        Ok(())
+    }
+
     /// The addresses to try first.
     pub(crate) fn seeds(&self) -> Result<Vec<String>> {
         if !self.address.is_empty() {

@@ -142,6 +142,7 @@ enum Action {
 }
 
 pub(crate) async fn run(Arguments { action, no_wait, target }: Arguments) -> Result<()> {
+    target.refuse_tenant()?;
     let (change, goal) = match action {
         Action::Add(arguments) => {
             let entry = add::list_node(arguments, &target).await?;

@@ -23,6 +23,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { json, group, target }: Arguments) -> Result<()> {
+    target.refuse_tenant()?;
     let client = target.connect_to_nodes().await?;
     if let Some(group) = group {
         let report = render(&group::survey(&target, &client, group).await?, json)?;

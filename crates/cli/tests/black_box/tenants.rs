@@ -59,7 +59,9 @@ async fn a_tenant_is_refused_every_call_that_names_anothers_account() {
     assert_eq!(tenants.shell("acme2", "get acme2/shop balance").await.succeeds().trim(), "7");
     assert_eq!(tenants.shell("acme", "get acme/shop balance").await.succeeds().trim(), "30");
 
-    tenants.shell("acme", "slow").await.fails_with("limited to a prefix");
+    for line in ["slow", "status", "status --json", "cluster wait", "cluster safe-to-stop 1"] {
+        tenants.shell("acme", line).await.fails_with("this command concerns the whole cluster");
+    }
     for (path, code) in [("/livez", "200"), ("/status.json", "403"), ("/cluster.json", "403")] {
         assert_eq!(tenants.http_code("acme", path).await, code, "{path}");
     }
