@@ -576,3 +576,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 850 | [A restore to a time before the first write succeeded, with an empty ledger](850-restore-before-the-first-write.md) | fixed | `a_ledger_comes_back_at_any_time_from_its_backup_or_its_changes_or_both` | None |
 | 851 | [An import took holds whose keys contradicted each other, which could stop a group](851-import-takes-contradictory-holds.md) | fixed | `rules_and_holds_that_the_servers_could_not_have_left_are_refused` | A look at each line's keys during a restore |
 | 852 | [`status` told a tenant that a healthy cluster was unavailable](852-tenant-is-told-of-an-outage.md) | fixed | `a_tenant_is_refused_every_call_that_names_anothers_account` | None |
+| 853 | [One account without rules could block the trial balance of every currency](853-stray-value-blocks-a-currency.md) | fixed | `a_trial_balance_never_adds_one_currency_to_another` | None |

@@ -40,9 +40,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         return Err(exit::misused(anyhow!("only the key `balance` has a currency")));
     }
     let reader = target.reader().await?;
-    let add_up = async |time| trial_balance(&reader, key, prefix, time).await;
+    let add_up = async |time| trial_balance(&reader, key, prefix, currency.as_deref(), time).await;
     let Totals(mut totals) = at.read(&reader, add_up).await?;
-    totals.retain(|code, _| currency.as_ref().is_none_or(|wanted| wanted == code));
     eprintln!("Accounts that hold the key: {}.", totals.values().map(|it| it.1).sum::<u64>());
     if totals.keys().any(|code| !code.is_empty()) {
         for (code, (sum, accounts)) in &totals {

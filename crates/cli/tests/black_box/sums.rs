@@ -52,4 +52,7 @@ async fn a_trial_balance_never_adds_one_currency_to_another() {
     cluster.shell("add stray balance 5").await.succeeds();
     sum("--prefix stray --check").await.exits_with(1, "out by 5 (no currency)");
     sum("points --currency EUR").await.exits_with(2, "only the key `balance`");
+    cluster.shell("put stray balance much").await.succeeds();
+    sum("").await.fails_with("`stray` does not hold a number");
+    assert_eq!(sum("--currency USD").await.succeeds(), "-100\n");
 }

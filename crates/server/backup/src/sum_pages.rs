@@ -59,7 +59,7 @@ pub(crate) async fn page(reader: &Reader, request: SumRequest) -> Result<SumRepl
         let (began, at_once) = (Instant::now(), token.runs_at_once.clamp(2, MAX_RUNS_AT_ONCE));
         let next = (token.runs_done + at_once).min(runs);
         let groups = (token.runs_done..next).flat_map(|place| groups_of(place, reader.groups()));
-        add_groups(reader, &cut, groups.collect(), &mut totals).await?;
+        add_groups(reader, &cut, false, groups.collect(), &mut totals).await?;
         token.runs_done = next;
         token.runs_at_once = match began.elapsed() {
             took if took < PAGE_TIME / 4 => at_once * 4,

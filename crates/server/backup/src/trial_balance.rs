@@ -21,16 +21,19 @@ const GROUPS_AT_ONCE: usize = 1 << 20;
 pub(crate) struct Final(pub(crate) Refusal);
 
 /// Adds up `key` as of `time`, over the accounts with a prefix. It fails if an account holds anything but a number there.
+/// With a `currency`, it looks only at the accounts whose rules have that.
 pub async fn trial_balance(
     reader: &Reader,
     key: Bytes,
     account_prefix: Bytes,
+    currency: Option<&str>,
     time: u64,
 ) -> Result<Totals> {
     let (cut, mut totals) = (cut_of(key, account_prefix, time), Totals::default());
     for groups in reader.all_groups().chunks(GROUPS_AT_ONCE) {
-        add_groups(reader, &cut, groups.into(), &mut totals).await?;
+        add_groups(reader, &cut, currency.is_some(), groups.into(), &mut totals).await?;
     }
+    totals.0.retain(|code, _| currency.is_none_or(|wanted| wanted == code));
     Ok(totals)
 }
 
@@ -44,10 +47,11 @@ pub(crate) fn cut_of(key: Bytes, account_prefix: Bytes, time: u64) -> Cut {
     }
 }
 
-/// Adds the accounts of some groups to `totals`.
+/// Adds the accounts of some groups to `totals`. If it `needs_rules`, it may leave out those that have none.
 pub(crate) async fn add_groups(
     reader: &Reader,
     cut: &Cut,
+    needs_rules: bool,
     groups: Vec<u64>,
     totals: &mut Totals,
 ) -> Result<()> {
@@ -68,12 +72,14 @@ pub(crate) async fn add_groups(
         }
         totals.merge(&group.totals.to_sums()).context("a sum is no number")
     };
-    cut::gather(reader, (cut.clone(), surveyed.skipped), Counter::default, add, end).await
+    let begin = || Counter { needs_rules, ..Counter::default() };
+    cut::gather(reader, (cut.clone(), surveyed.skipped), begin, add, end).await
 }
 
 /// Adds up the records of one group's cut, in which an account's rules follow its balance.
 #[derive(Default)]
 struct Counter {
+    needs_rules: bool,
     totals: Totals,
     /// Its account's rules may be yet to come.
     last: Option<Record>,
@@ -93,7 +99,8 @@ impl Counter {
     }
 
     fn count_last(&mut self, rules: Option<&[u8]>) {
-        let uncounted = self.last.take().filter(|it| self.totals.count(&it.value, rules).is_none());
+        let last = self.last.take().filter(|_| rules.is_some() || !self.needs_rules);
+        let uncounted = last.filter(|it| self.totals.count(&it.value, rules).is_none());
         self.odd = self.odd.take().or(uncounted);
     }
 }
