@@ -1,5 +1,6 @@
 //! `quillmark certs`
 
+use crate::names;
 use anyhow::{Result, ensure};
 use quillmark_config::ClusterFile;
 use quillmark_tls::{Authority, Permission, Prefix, Revoked, Role};
@@ -36,6 +37,7 @@ pub(crate) struct Arguments {
     set_rules: bool,
     /// Let that application use only the accounts whose names begin with this, such as `acme/`
     #[arg(long, conflicts_with_all = ["nodes", "cluster", "operator", "revoke"])]
+    #[arg(value_parser = prefix)]
     prefix: Option<String>,
     /// Make an admin's certificate for one person, in CERTDIR/NAME
     #[arg(long, value_name = "NAME", group = "task")]
@@ -97,4 +99,25 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     println!("{directory} has certificates for an admin, a client and {} nodes.", nodes.len());
     println!("Pass `--tls {directory}` to the nodes and to every command.");
     Ok(())
+}
+
+/// A prefix may end in a space, as the middle of a name may have one. Other flaws are refused as in any name.
+fn prefix(word: &str) -> Result<String, String> {
+    match names::flaw(&format!("{word}.")) {
+        Some(flaw) => Err(format!("it has {flaw}, and so is not the prefix that it looks like")),
+        None => Ok(word.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefix_from_a_file_with_windows_line_ends_or_a_byte_order_mark_is_refused() {
+        for word in ["acme/\r", "\u{feff}acme/", " acme/"] {
+            assert!(prefix(word).is_err(), "{word:?}");
+        }
+        assert_eq!(prefix("Acme Ltd ").unwrap(), "Acme Ltd ");
+    }
 }
