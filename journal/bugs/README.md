@@ -578,3 +578,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 852 | [`status` told a tenant that a healthy cluster was unavailable](852-tenant-is-told-of-an-outage.md) | fixed | `a_tenant_is_refused_every_call_that_names_anothers_account` | None |
 | 853 | [One account without rules could block the trial balance of every currency](853-stray-value-blocks-a-currency.md) | fixed | `a_trial_balance_never_adds_one_currency_to_another` | None |
 | 854 | [`certs --prefix` took a prefix with a control character](854-prefix-with-a-line-end.md) | fixed | `a_prefix_from_a_file_with_windows_line_ends_or_a_byte_order_mark_is_refused` | None |
+| 855 | [The status page listed the cluster's map among the largest accounts](855-map-among-the-largest-accounts.md) | fixed | `an_account_is_in_the_copy_that_has_its_largest_file` | None |

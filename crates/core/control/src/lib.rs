@@ -34,7 +34,7 @@ pub use interface::{Action, Counts, Event, Settings};
 pub use joining::boots::next_boot;
 pub use message::Committed;
 pub use metadata::job::{Computed, Job};
-pub use metadata::layout::holds_map;
+pub use metadata::layout::{METADATA_ACCOUNT, holds_map};
 pub use quillmark_liveness::{
     DiskReport, FrameFilter, Health, LinkQuality, Redials, StoreReport, StrainGauge, Symptom,
 };

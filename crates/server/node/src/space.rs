@@ -7,7 +7,7 @@ use quillmark_ledger::account_of;
 use quillmark_model::Moment;
 use quillmark_placement::{AccountSize, Space};
 use quillmark_proto::account_hash;
-use quillmark_store::Usage;
+use quillmark_store::{AccountUsage, Usage};
 use std::time::Duration;
 
 /// While any data is refused, deletions and expiries wait no longer than this for the flush that makes them count.
@@ -76,8 +76,8 @@ pub(crate) fn notices(node: &Node, view: &View) -> Vec<String> {
         .collect()
 }
 
-pub(crate) fn accounts(usage: &Usage) -> impl Iterator<Item = (&[u8], AccountSize)> {
-    usage.accounts.iter().filter_map(|&(ref key, bytes)| {
+fn accounts(usage: &Usage) -> impl Iterator<Item = (&[u8], AccountSize)> {
+    usage.accounts.iter().filter_map(|&AccountUsage { ref key, bytes, .. }| {
         let name = account_of(key)?;
         Some((name, AccountSize { hash: account_hash(name), bytes }))
     })

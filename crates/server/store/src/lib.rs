@@ -42,8 +42,8 @@ pub use recovery::Recovered;
 pub use space::Room;
 pub use spool::Spool;
 pub use state::{
-    Arrivals, ChunkBuilder, Cleanup, Engine, Fault, Legacy, Mark, Marks, Origin, Shelved,
-    SnapshotReader, Staging, State, Tables, Usage, Warming, decode_chunk, deletions_passed,
-    disk_reads::reads_under_way,
+    AccountUsage, Arrivals, ChunkBuilder, Cleanup, Engine, Fault, Legacy, Mark, Marks, Origin,
+    Shelved, SnapshotReader, Staging, State, Tables, Usage, Warming, decode_chunk,
+    deletions_passed, disk_reads::reads_under_way,
 };
 pub use store::Store;

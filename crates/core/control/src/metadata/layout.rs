@@ -18,7 +18,8 @@ use quillmark_placement::{Delta, Map};
 use quillmark_proto::{Aborted, Done, Op, Request};
 use std::{ops::ControlFlow, sync::Arc};
 
-const ACCOUNT: &str = "map";
+/// An application may have an account of the same name, in an ordinary group.
+pub const METADATA_ACCOUNT: &str = "map";
 const VERSION_KEY: &str = "version";
 const RECORDS_PER_READ: u32 = 64;
 const DEADLINE_MICROS: u64 = 3_000_000;
@@ -37,7 +38,7 @@ pub(crate) enum Found {
 
 pub(crate) fn request(ops: Vec<Op>, unix_micros: u64) -> Request {
     Request {
-        account: Bytes::from_static(ACCOUNT.as_bytes()),
+        account: Bytes::from_static(METADATA_ACCOUNT.as_bytes()),
         ops,
         deadline_unix_micros: unix_micros + DEADLINE_MICROS,
         ..Request::default()

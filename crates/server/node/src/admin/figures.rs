@@ -1,11 +1,13 @@
 //! What a node adds to the status page of any node.
 
-use crate::{Node, space};
+use crate::Node;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use quillmark_control::Event;
-use quillmark_proto::{BackupNote, Figures, LargeAccount};
+use quillmark_control::{Event, METADATA_ACCOUNT};
+use quillmark_ledger::account_of;
+use quillmark_proto::{BackupNote, Figures, LargeAccount, group_of};
+use quillmark_store::AccountUsage;
 use std::collections::BTreeMap;
 use tonic::Status;
 
@@ -45,11 +47,23 @@ fn is_past(backup: &BackupNote, node: &Node) -> bool {
     backup.unix_micros.saturating_sub(SKEW_MICROS) <= node.agreed_unix_micros()
 }
 
+/// Whether these are files of the group that `account` hashes to, as the metadata group's are not.
+/// So that it never waits for the disk, it says no if that group is not in memory.
+fn is_in_own_group(node: &Node, account: &[u8], files: &AccountUsage) -> bool {
+    let Some(view) = node.view.load_full() else { return false };
+    let (group, engine) = (group_of(account, view.map().groups()), node.state.engine());
+    engine.has_head_in_memory(group)
+        && engine.applied(group).is_some_and(|it| files.is_in(group, it.copy))
+}
+
 pub(crate) fn figures(node: &Node) -> Figures {
     let (room, usage, view) =
         (node.state.room(), node.state.tables().usage(), node.view.load_full());
-    let largest = space::accounts(&usage)
-        .map(|(name, size)| LargeAccount { account: name.to_vec().into(), bytes: size.bytes });
+    let largest = usage.accounts.iter().filter_map(|it| {
+        let name = account_of(&it.key)?;
+        let is_account = name != METADATA_ACCOUNT.as_bytes() || is_in_own_group(node, name, it);
+        is_account.then(|| LargeAccount { account: name.to_vec().into(), bytes: it.bytes })
+    });
     Figures {
         health: view.map_or("starting", |it| it.health(node.settings.id).name()).into(),
         disk_bytes: room.total_bytes,

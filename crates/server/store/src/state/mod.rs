@@ -46,7 +46,10 @@ pub use garbage::{Origin, Shelved};
 pub use keys::Mark;
 pub(crate) use keys::{Key, Records};
 pub use merge::deletions_passed;
-pub use tables::{Tables, usage::Usage};
+pub use tables::{
+    Tables,
+    usage::{AccountUsage, Usage},
+};
 pub use warming::Warming;
 
 use crate::{OpenError, Options, Room, directory::Directory};
