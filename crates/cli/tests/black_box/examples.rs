@@ -6,7 +6,7 @@
 mod post_entry;
 
 use crate::harness::{Cluster, Output, run};
-use crate::python::python;
+use crate::{python::python, python_use::check};
 use tokio::process::Command;
 
 #[tokio::test]
@@ -49,4 +49,9 @@ const BUSY_EXAMPLES: &str = "crates/cli/tests/black_box/busy_examples.py";
 #[tokio::test]
 async fn a_refused_run_does_not_say_that_the_entry_is_not_posted() {
     run(python(BUSY_EXAMPLES).arg("post_entry")).await.fails_with("an earlier one may have posted");
+}
+
+#[tokio::test]
+async fn the_wallet_is_safe_through_races_and_repeats_with_no_checks_of_its_own() {
+    check("wallet_example", "all").await;
 }

@@ -231,3 +231,8 @@ async fn the_guides_code_runs_and_its_recipes_survive_races_and_repeats() {
 async fn the_readmes_code_runs() {
     check("guide", "readmes").await;
 }
+
+#[tokio::test]
+async fn each_recipe_that_tigerbeetle_publishes_has_a_counterpart() {
+    check("ledger_recipes", "all").await;
+}
