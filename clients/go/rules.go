@@ -107,7 +107,10 @@ func (c *Client) Hold(ctx context.Context, h Hold) error {
 	case reason == BelowFloor:
 		return insufficientFunds(current)
 	case reason == HoldExists && strings.HasPrefix(current, "open "+strconv.FormatInt(h.Amount, 10)+" "):
-		return nil
+		// A repeat is recognised before the currency is checked.
+		if found, failure := c.Account(ctx, h.Account); failure != nil || found != nil && found.Currency == h.Currency {
+			return failure
+		}
 	}
 	return err
 }

@@ -95,9 +95,24 @@ func (c *Client) Transfer(ctx context.Context, t Transfer) (Paid, error) {
 	paid := Paid{Earlier: true}
 	// It is known to have been paid, which an error would hide.
 	if first, _ := c.lastChange(ctx, t.Payer, key); first != nil {
+		if differInCurrency(first.Legs, legs) {
+			return Paid{}, &KeyReusedError{Terms: earlier.Data}
+		}
 		paid.Time = first.Time
 	}
 	return paid, nil
+}
+
+// differInCurrency compares what the stored terms lack. A transfer may name no currency, as before there were rules.
+func differInCurrency(first []ChangedLeg, repeat []Leg) bool {
+	for _, was := range first {
+		for _, is := range repeat {
+			if is.Account == was.Account && was.Currency != "" && is.Currency != "" && is.Currency != was.Currency {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Payment gives the payer's change for its transfer with this idempotency key, or nil if it made none. That has

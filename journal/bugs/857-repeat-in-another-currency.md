@@ -1,6 +1,6 @@
 # 857. A repeat that names the wrong currency is reported as done
 
-**Status:** open.
+**Status:** fixed in 0.4.0.
 
 **Found by:** a trial of the features for money, as a payments company would use them.
 
@@ -14,4 +14,15 @@ A repeat is recognised before any rule is checked, so that it gets the same answ
 
 ## Fix
 
-None yet. An account's currency never changes, so a client could compare it when it finds a repeat, for one more read. The stored terms cannot gain it, since a payment that was made before its accounts were opened has none.
+The clients already read the first payment's change, for its time. They now compare its legs' currencies too, and report `KeyReused` if both name one and those differ. The stored terms cannot gain the currency, since a payment that was made before its accounts were opened has none.
+So a repeat is still judged by its terms alone if that change has expired, or cannot be read in time.
+
+A repeated hold reads the account's currency, and stays declined if it named another. Its lifetime is not compared, since a caller may well count that from the present.
+
+## Test
+
+The conformance test of rules, in all four clients.
+
+## Cost
+
+One read for each repeated hold.

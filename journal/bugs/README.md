@@ -580,4 +580,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 854 | [`certs --prefix` took a prefix with a control character](854-prefix-with-a-line-end.md) | fixed | `a_prefix_from_a_file_with_windows_line_ends_or_a_byte_order_mark_is_refused` | None |
 | 855 | [The status page listed the cluster's map among the largest accounts](855-map-among-the-largest-accounts.md) | fixed | `an_account_is_in_the_copy_that_has_its_largest_file` | None |
 | 856 | [Python logs a traceback when a client is used after another's event loop has closed](856-python-logs-a-closed-loop.md) | open | None |  |
-| 857 | [A repeat that names the wrong currency is reported as done](857-repeat-in-another-currency.md) | open | None |  |
+| 857 | [A repeat that names the wrong currency is reported as done](857-repeat-in-another-currency.md) | fixed | The conformance test of rules | A read for each repeated hold |

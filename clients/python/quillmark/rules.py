@@ -44,6 +44,10 @@ async def hold(
             raise errors.InsufficientFunds(aborted.reason, 0, aborted.current, 0) from None
         if aborted.reason != "HOLD_EXISTS" or int(_record(aborted)[1]) != amount:
             raise
+        # A repeat is recognised before the currency is checked.
+        found = await read(send, account)
+        if not found or found.currency != currency:
+            raise
 
 
 async def void(send: Send, account: Data, id: Data) -> None:

@@ -97,7 +97,9 @@ class Transfer:
         except errors.Aborted as aborted:
             terms = await self._earlier_terms(aborted, send)
             if terms == self._terms:
-                return Paid(None, await self._earlier_time(send))
+                first = await self._earlier_change(send)
+                if not first or not self._differs_in_currency(first):
+                    return Paid(None, first.time if first else None)
             if terms is not None:
                 raise errors.KeyReused("MISMATCH", 0, terms, 0) from None
             if (aborted.leg, aborted.op, aborted.reason) == (0, self._debit, "BELOW_FLOOR"):
@@ -107,12 +109,18 @@ class Transfer:
             raise
         return Paid(time, time)
 
-    async def _earlier_time(self, send: Send) -> int | None:
+    async def _earlier_change(self, send: Send) -> Change | None:
         try:
-            change = await Pages(self._request.account, None, None).last_change(send, self._key)
+            return await Pages(self._request.account, None, None).last_change(send, self._key)
         except errors.Error:
             return None  # It is known to have been paid, which an error would hide.
-        return change.time if change else None
+
+    def _differs_in_currency(self, first: Change) -> bool:
+        """The stored terms have no currency. A transfer may name none, as before rules existed."""
+        named = {it.account: it.currency for it in self._request.ops[0].transact.legs}
+        return any(
+            it.currency and named.get(it.account, "") not in ("", it.currency) for it in first.legs
+        )
 
     async def _earlier_terms(self, aborted: errors.Aborted, send: Send) -> bytes | None:
         if aborted.leg == 0:

@@ -50,6 +50,8 @@ export async function placeHold(send: Send, it: Hold): Promise<void> {
     if (!(error instanceof Aborted)) throw error;
     if (error.reason === "BELOW_FLOOR") throw new InsufficientFunds(error);
     if (error.reason !== "HOLD_EXISTS" || record(error)[1] !== String(amount)) throw error;
+    // A repeat is recognised before the currency is checked.
+    if ((await readAccount(send, account))?.currency !== currency) throw error;
   }
 }
 

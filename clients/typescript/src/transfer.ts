@@ -2,7 +2,7 @@
 
 import { type Amount, amount, type Data, data, fields, list, text } from "./arguments.js";
 import { Aborted, InsufficientFunds, Invalid, KeyReused } from "./errors.js";
-import { type Change, lastChange } from "./history.js";
+import { type Change, type ChangedLeg, lastChange } from "./history.js";
 import * as ops from "./ops.js";
 import { type Leg, leg, runOne, type Send, transaction } from "./requests.js";
 
@@ -122,6 +122,10 @@ export async function pay(send: Send, it: Transfer): Promise<Paid> {
     if (!earlier?.equals(terms)) throw earlier ? new KeyReused(earlier) : error;
     // It is known to have been paid, which an error would hide.
     const first = await lastChange(send, payer, key).catch(() => null);
+    // The stored terms have no currency. A transfer may name none, as before there were rules.
+    const differs = ({ account, currency }: ChangedLeg) =>
+      legs.some((it) => it.account.equals(account) && it.currency && it.currency !== currency);
+    if (first?.legs.some((it) => it.currency && differs(it))) throw new KeyReused(earlier);
     return { time: null, paidAt: first?.time ?? null };
   }
 }

@@ -53,11 +53,13 @@ impl Client {
         currency: &str,
         lifetime: Duration,
     ) -> Result<(), Error> {
-        let leg = Leg::new(account, [Op::hold(id, amount, lifetime)]).in_currency(currency);
-        self.run_leg(leg).await.or_else(|error| match hold_in(&error, Reason::HoldExists) {
-            Some(earlier) if earlier.amount == amount => Ok(()),
-            _ => Err(error.of_debit()),
-        })
+        let account = account.into();
+        let leg = Leg::new(account.clone(), [Op::hold(id, amount, lifetime)]).in_currency(currency);
+        let Err(error) = self.run_leg(leg).await else { return Ok(()) };
+        // A repeat is recognised before the currency is checked.
+        let is_repeat = hold_in(&error, Reason::HoldExists).is_some_and(|it| it.amount == amount)
+            && self.account(account).await?.is_some_and(|it| it.currency == currency);
+        if is_repeat { Ok(()) } else { Err(error.of_debit()) }
     }
 
     /// Frees what is left of a hold. It succeeds too if that was voided before or has expired, but not if a capture ended it.

@@ -158,6 +158,16 @@ impl Transfer {
     }
 }
 
+/// The stored terms have no currency. A transfer may name none, as before there were rules.
+fn differs_in_currency(first: &Change, repeat: &[Leg]) -> bool {
+    let mut named = first.legs.iter().filter(|was| !was.currency.is_empty());
+    named.any(|was| {
+        repeat.iter().any(|is| {
+            is.account == was.account && !is.currency.is_empty() && is.currency != was.currency
+        })
+    })
+}
+
 /// Where its payer keeps an idempotency key.
 pub fn payment_key(key: &[u8]) -> Result<Bytes, Error> {
     if !(1..=KEY_BYTES).contains(&key.len()) {
@@ -210,8 +220,12 @@ impl Client {
         if terms != transfer.terms() {
             return Err(Error::KeyReused { terms });
         }
-        let first = self.last_change(transfer.payer.clone(), key).await;
-        Ok(Paid::Earlier(first.ok().flatten().map(|it| it.time)))
+        let first = self.last_change(transfer.payer.clone(), key).await.ok().flatten();
+        let repeat = transfer.legs()?;
+        if first.as_ref().is_some_and(|first| differs_in_currency(first, &repeat)) {
+            return Err(Error::KeyReused { terms });
+        }
+        Ok(Paid::Earlier(first.map(|it| it.time)))
     }
 
     /// The payer's change for the transfer that it made with this idempotency `key`, or `None` if it has made none.

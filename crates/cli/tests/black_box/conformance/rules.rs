@@ -50,6 +50,9 @@ pub(super) async fn rules_and_holds(it: &Driver) {
         it.ok(hold("h,", "70")).await;
         it.ok(capture("first", "20", true)).await;
     }
+    let in_dollars = json!(["transfer", "wage", bank, alice, "100", {"currency": "USD"}]);
+    it.fails(in_dollars, json!(["KeyReused", format!("100 to {alice}")])).await;
+    it.is_declined(json!(["hold", alice, "h,", "70", "USD", DAY_MILLIS]), "HOLD_EXISTS").await;
     it.gives(json!(["get", alice, "payment/first"]), json!(format!(r"20 to {shop}, of hold h\,")))
         .await;
     it.gives(json!(["account", alice]), json!(["EUR", "open", "-10", "80", "50"])).await;
