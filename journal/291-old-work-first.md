@@ -38,3 +38,5 @@ The last two changes were not timed apart.
 - **An even share of the cores for all workers.** Hot groups would then take it from quiet writes (entry 44).
 - **Refusing by a follower's lag.** One sick node would slow all its neighbours' groups. A node that keeps up with its peers slows only its own clients, since their requests join the same queues.
 - **A timeout learned from acknowledgements.** An answer that follows a resend cannot be timed, as Karn observed, and every failover would have taught a long one.
+
+[The runs on an idle machine](investigations/full-groups-and-floods.md) have the sum of these changes.

@@ -256,6 +256,7 @@ Measurements and hunts for a cause.
 - [Six machines](investigations/six-machines.md). Full groups in three zones, with a disk for each node.
 - [Five machines](investigations/five-machines.md). Where the time goes on separate machines, and what did not help.
 - [Sixty machines](investigations/sixty-machines.md). Where the time went on 60 virtual machines.
+- [Full groups and floods](investigations/full-groups-and-floods.md). The floods before and after their fixes, and two attempts at `storm-full`.
 - [Many calls](investigations/many-calls.md). 2,000 removals in 2,000 calls, and a planner that stalled for seconds.
 - [First runs at scale](investigations/first-runs-at-scale.md). Version 0.1 on 15, 60 and 640 machines.
 
