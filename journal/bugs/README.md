@@ -553,16 +553,12 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 703 | [A late copy of `Open` brought back a standing prepare that had been recovered](703-late-opening.md) | fixed | `a_late_copy_of_its_opening_does_not_bring_back_a_prepare_that_was_recovered` | A group that takes over a second for a step gives none |
 | 730 | [The guide's recipe let an expired hold be captured](730-an-expired-hold-was-captured.md) | fixed | `a_hold_expires_at_its_very_time_with_no_write` | |
 | 731 | [A trial balance added dollars to yen](731-a-trial-balance-netted-currencies.md) | fixed | `a_trial_balance_never_adds_one_currency_to_another` | None |
-| 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | open | `they_do_so_if_they_are_made_just_after_the_return` | |
-| 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | open | None | |
-| 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | open | None | |
 | 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | fixed | `they_do_so_if_they_are_made_just_after_the_return` | A jump back to an error that was once corrected is followed at once |
 | 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | fixed | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | None |
 | 760 | [A read tells a time that no call may name](760-a-read-tells-a-counted-time.md) | fixed | `a_read_tells_no_time_that_has_only_been_counted` | None |
 | 761 | [Requests to a hot account starve on very slow disks](761-requests-starve-on-slow-disks.md) | fixed | `it_does_so_with_other_seeds_on_the_slowest_disks` | A lookup for each step in a busy group |
 | 762 | [A resent payment is credited twice after its payer's group is revived](762-resent-payment-credited-twice.md) | fixed | `a_deposit_leaves_out_an_unconfirmed_credit_whose_request_has_been_credited_since` | None |
 | 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | fixed | `a_recovery_passes_over_a_payer_whose_only_living_replica_is_empty` | None |
-| 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | fixed | `a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_legs` | None |
 | 830 | [Among five voters, a forgotten acknowledgement made a majority with a later one](830-forgotten-acknowledgement-among-five.md) | fixed | `a_vote_that_was_forgotten_before_the_next_was_given_elects_nobody` | A look at four boots for each acknowledgement among five |
 | 790 | [The planner can fill a disk slightly beyond four fifths](790-planner-overfills-a-disk.md) | open | `as_data_grows_no_disk_is_overfilled_and_the_moves_end`, once in 15,300 cases | |
 | 820 | [On slow disks, a busy group drops a prepare that has waited for only one commit](820-prepare-dropped-on-slow-disks.md) | fixed | `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | A look at a map for each step |
@@ -581,3 +577,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 855 | [The status page listed the cluster's map among the largest accounts](855-map-among-the-largest-accounts.md) | fixed | `an_account_is_in_the_copy_that_has_its_largest_file` | None |
 | 856 | [Python logs a traceback when a client is used after another's event loop has closed](856-python-logs-a-closed-loop.md) | open | None |  |
 | 857 | [A repeat that names the wrong currency is reported as done](857-repeat-in-another-currency.md) | fixed | The conformance test of rules | A read for each repeated hold |
+| 791 | [Expired history could stay on the disk until the next expiry](791-thinning-misses-a-merged-file.md) | likely fixed | None of its own | More rounds of reading |

@@ -75,7 +75,11 @@ impl Tables {
             left.extend(files.iter().map(File::number));
         }
         let Some(number) = left.pop() else { return Some(false) };
-        let Some(file) = files.iter().find(|it| it.number() == number) else { return Some(true) };
+        let Some(file) = files.iter().find(|it| it.number() == number) else {
+            // The merge that took it may have begun before the cutoff, and its files are not in this round.
+            compaction.thinning.call_for_round();
+            return Some(true);
+        };
 
         let mut sample = sample_of(&self.database.db, file);
         sample.truncate(SAMPLE_KEYS);
