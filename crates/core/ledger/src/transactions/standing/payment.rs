@@ -52,11 +52,15 @@ impl Payment {
 
     /// The legs that are under standing prepares.
     pub fn credits(&self) -> impl Iterator<Item = &Leg> {
-        let (owed, legs) = (self.owed_legs(), (0..u16::BITS).zip(&self.work.transact.legs));
-        legs.filter(move |(place, _)| owed >> place & 1 == 1).map(|(_, leg)| leg)
+        self.legs_in(self.owed_legs())
     }
 
-    /// A bit for each of those.
+    fn legs_in(&self, mask: u16) -> impl Iterator<Item = &Leg> {
+        let legs = (0..u16::BITS).zip(&self.work.transact.legs);
+        legs.filter(move |(place, _)| mask >> place & 1 == 1).map(|(_, leg)| leg)
+    }
+
+    /// A bit for each of the credits.
     fn owed_legs(&self) -> u16 {
         !(self.work.own | self.conclusion.as_ref().map_or(0, |it| it.legs))
     }
@@ -69,7 +73,20 @@ impl Payment {
             let ((key, amount), &prepare) = Payee::credit_in(leg).zip(prepares.next())?;
             OutboxLeg { prepare, account: &leg.account, key, amount }.encode(&mut outbox);
         }
+        self.add_voted_credits(&mut outbox);
         (own & 1 == 1 && transact.legs.first()?.writes()).then_some(outbox)
+    }
+
+    /// If only a revival commits this entry, the other groups may have undone their intents. So their credits go
+    /// last in the outbox, where only a reconciliation collects them. None does if a leg that is no credit would stay
+    /// undone, since a credit could then be made without its debit or its condition.
+    fn add_voted_credits(&self, outbox: &mut Vec<u8>) {
+        let (voted, before) = (self.conclusion.as_ref().map_or(0, |it| it.legs), outbox.len());
+        for leg in self.legs_in(voted) {
+            let Some((key, amount)) = Payee::credit_in(leg) else { return outbox.truncate(before) };
+            let prepare = PrepareId::RECONCILIATION;
+            OutboxLeg { prepare, account: &leg.account, key, amount }.encode(outbox);
+        }
     }
 }
 

@@ -116,7 +116,7 @@ impl Oracle {
     }
 
     /// The same for a statement's span.
-    fn changes_in(
+    pub(super) fn changes_in(
         &self,
         (group, account): (GroupId, &Bytes),
         (mut after, through): (u64, u64),

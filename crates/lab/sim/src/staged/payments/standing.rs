@@ -69,10 +69,15 @@ impl Simulation {
         assert_eq!(self.check_books().get(PAYMENTS), before + 1, "it has taken the other path");
     }
 
-    /// Asks whoever leads, until it is answered.
     #[track_caller]
     fn shops_balance_within(&mut self, timeout: Micros) -> i64 {
-        let read = self.order(on(0, Op::get("balance")), timeout, 0);
+        self.balance_within(0, timeout)
+    }
+
+    /// Asks whoever leads, until it is answered.
+    #[track_caller]
+    fn balance_within(&mut self, group: GroupId, timeout: Micros) -> i64 {
+        let read = self.order(on(group, Op::get("balance")), timeout, 0);
         let Outcome::Done(done) = self.outcome_within(timeout, read) else { panic!() };
         str::from_utf8(done.results[0].value.as_ref().unwrap()).unwrap().parse().unwrap()
     }

@@ -1,14 +1,16 @@
 //! A shop's or a payer's group is revived from a copy that lacks its last entries.
 
-use super::{GROUPS, sale, transfer};
+use super::{GROUPS, on, sale, transfer};
 use crate::{
     event_queue::{MILLISECOND, SECOND},
+    payments::whole,
     simulation::Simulation,
     world::{Absence, Packet},
 };
 use quillmark_ledger::{Reconcile, Step};
 use quillmark_model::{GroupId, NodeId};
 use quillmark_placement::Command;
+use quillmark_proto::Op;
 
 impl Simulation {
     fn revive_without(&mut self, lost: &[NodeId]) {
@@ -166,4 +168,50 @@ fn a_late_credit_is_made_once_though_its_step_comes_twice_and_the_survivor_resta
         simulation.arrive(from, to, packet);
     }
     simulation.demand_both_credits();
+}
+
+/// The holder crashes with one payment in its log alone. That pays 1 to the shop and these `amounts` to merchants
+/// that have voted, and whose intents are then undone. Returns what each of them has gained after the revival.
+fn revive_payment_to_warm_merchants<const N: usize>(amounts: [i64; N]) -> [i64; N] {
+    let mut simulation = sale(|_| {});
+    let (holder, [payer, _]) = simulation.far_payers();
+    let nodes = simulation.nodes_of(payer);
+    let is_spared = |it: &GroupId| {
+        simulation.nodes_of(*it).iter().filter(|node| nodes[1..].contains(node)).count() < 2
+    };
+    let merchants = Vec::from_iter((1..GROUPS).filter(is_spared).take(N));
+    simulation.open_prepares(&[payer]);
+    nodes[1..].iter().for_each(|&node| simulation.starve(payer, node));
+    let ends = [(payer, -1 - amounts.iter().sum::<i64>()), (0, 1)];
+    let legs = ends.into_iter().chain(merchants.iter().copied().zip(amounts));
+    let legs = legs.map(|(group, amount)| on(group, Op::add("balance", amount, None)));
+    let payment = simulation.begin_order(whole(legs.collect(), ""), 50 * SECOND);
+    simulation.deliver_payment(payment, 0, holder);
+    simulation.run_for(40 * MILLISECOND);
+    simulation.begin_absence(Absence::Down(holder));
+    simulation.run_for(20 * MILLISECOND);
+    simulation.network.filters.clear();
+    assert_eq!(simulation.shops_balance_within(10 * SECOND), 1);
+    merchants.iter().for_each(|&it| assert_eq!(simulation.balance_within(it, 10 * SECOND), 0));
+
+    simulation.leave_only_the_holder(payer);
+    simulation.recover_once();
+    simulation.replace_and_repair();
+    if amounts.iter().all(|&it| it > 0) {
+        simulation.oracle.check_legs(GROUPS, &mut simulation.counts);
+    }
+    assert_eq!(simulation.revived_shops_balance(), 2);
+    // The payment by which the repair was checked has given each of them 1.
+    std::array::from_fn(|place| simulation.balance_within(merchants[place], 5 * SECOND) - 1)
+}
+
+/// Bug 840.
+#[test]
+fn a_warm_merchant_is_credited_for_a_payment_that_only_a_revival_commits() {
+    assert_eq!(revive_payment_to_warm_merchants([9]), [9]);
+}
+
+#[test]
+fn no_voter_is_credited_late_if_another_voters_debit_has_been_undone() {
+    assert_eq!(revive_payment_to_warm_merchants([9, -9]), [0, 0]);
 }
