@@ -225,6 +225,7 @@ How the promises were checked, and what each check found.
 - [All the planted bugs](checks/planted-bugs.md). What caught each, and five that the checks had stopped catching.
 - [Independent check](checks/independent-check.md). Reviewers who had not written the node checked it with recorders of their own.
 - [Recovery model](checks/recovery-model.md). An exhaustive model of the recovery rule, and the lost writes that it found.
+- [Payments under attack](checks/payments-under-attack.md). A separate checker of payments, rules and holds, with faults aimed at standing prepares.
 - [Power loss](checks/power-loss.md). 131 power cuts on virtual machines, under load.
 - [Checking histories](checks/checking-histories.md). How `quillmark chaos` judges linearizability from outside.
 - [Checking benchmark answers](checks/checking-benchmark-answers.md). How the benchmark checks every answer without keeping a history.
