@@ -2198,3 +2198,5 @@ Figures from runs are the authors'. None hid a breach of safety. Seven are weake
 | Other tests follow new fields and names. No existing benchmark's promise or aim has changed. | They are as strict. |
 
 Afterwards, the mover of `chaos` was made as strict as before for three replicas. With five it still takes any `ABORTED` move of a small cluster as final, and does not check that the target had died.
+
+The fix of bug 840 changed the simulator's checks of credits and legs. That change has had no second reader.
