@@ -1,13 +1,13 @@
 //! Compiles the little that must be said to RocksDB in C++.
 
 const SOURCES: &[&str] = &[
-    "src/state/caches/sieve/accounts.cc",
-    "src/state/caches/sieve/building.cc",
-    "src/state/caches/sieve/filter.cc",
+    "src/state/caches/filter_index/accounts.cc",
+    "src/state/caches/filter_index/building.cc",
+    "src/state/caches/filter_index/filter.cc",
     "src/state/database/version.cc",
     "src/state/readers.cc",
-    "src/state/tables/compaction/steering.cc",
-    "src/state/tables/compaction/weeding.cc",
+    "src/state/tables/compaction/cancellation.cc",
+    "src/state/tables/compaction/tombstones.cc",
     "src/state/tables/file_system.cc",
 ];
 

@@ -42,7 +42,7 @@ impl Replay {
 }
 
 fn replay(rates: DiskTraffic, directory: &Path, stopped: &Receiver<()>) -> io::Result<String> {
-    quillmark_priority::Priority::Bulk.adopt();
+    quillmark_priority::Priority::Bulk.apply();
     let mut buffer = vec![0; REQUEST_BYTES + PAGE];
     rand::rng().fill_bytes(&mut buffer);
     let aligned = buffer.as_ptr().align_offset(PAGE);

@@ -19,18 +19,20 @@ pub(crate) fn register(node: &Arc<Node>, busy: BusyTime) {
         "Age of the latest backup that this node was told of, or the time since 1970. Take the least over all nodes",
         crate::admin::figures::backup_age_micros,
     );
-    watch("disk_bytes", "Size of the data's file system", |node| node.state.room().total_bytes);
+    watch("disk_bytes", "Size of the data's file system", |node| {
+        node.state.disk_space().total_bytes
+    });
     watch("disk_free_bytes", "Free space on the data's file system", |node| {
-        node.state.room().free_bytes
+        node.state.disk_space().free_bytes
     });
     watch("disk_spare_bytes", "Free space until writes are refused", |node| {
-        node.state.room().spare_bytes()
+        node.state.disk_space().spare_bytes()
     });
     watch("disk_reserved_bytes", "What undecided transactions may yet store", |node| {
         node.budget.reserved_disk_bytes()
     });
     watch("disk_full", "Whether writes that add data are refused", |node| {
-        node.state.room().is_full.into()
+        node.state.disk_space().is_full.into()
     });
     watch("accounts_refused", "Large accounts that this disk has no more room for", |node| {
         node.view.load().as_ref().map_or(0, |view| view.refused_accounts().len() as u64)

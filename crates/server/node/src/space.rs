@@ -32,7 +32,7 @@ impl SpaceGauge {
 }
 
 fn measure(node: &Node, view: &View) -> Space {
-    let (usage, room) = (node.state.tables().usage(), node.state.room());
+    let (usage, room) = (node.state.tables().usage(), node.state.disk_space());
     // Lingering copies are purged before their room is needed, so no replica should move on their account.
     let lingering_bytes = node.state.cleanup().unpurged_bytes().min(usage.bytes);
     let lingering_bytes = if room.is_short() { 0 } else { lingering_bytes };

@@ -20,7 +20,7 @@ use quillmark_model::DiskId;
 use quillmark_priority::Priority;
 use quillmark_replica::{Budget, Limits};
 use quillmark_scheduler::{Config, Pool};
-use quillmark_store::{Anchor, Descriptors, OpenError, Recovered, Store};
+use quillmark_store::{Descriptors, DirectoryHandle, OpenError, Recovered, Store};
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
 use quillmark_transport::Transport;
@@ -278,7 +278,7 @@ fn open_store(
 ) -> Result<(Store, Recovered), Error> {
     let refused = |cause| Error::Store { path: settings.data.clone(), cause };
     // Or a disk that is mounted meanwhile would be set aside for the damage of another.
-    let data = &*Anchor::create(&settings.data).map_err(|error| refused(error.into()))?;
+    let data = &*DirectoryHandle::create(&settings.data).map_err(|error| refused(error.into()))?;
     let open = || {
         let Settings { id, sync_delay, delete_delay, state_file_bytes, .. } = *settings;
         let fit = quillmark_store::Options::fitting(id, settings.shares().store(), data);
@@ -349,7 +349,7 @@ fn start_runtime(name: &str, threads: usize, priority: Option<Priority>) -> io::
     let runtime = runtime::Builder::new_multi_thread()
         .thread_name(name)
         .worker_threads(threads)
-        .on_thread_start(move || priority.into_iter().for_each(Priority::adopt))
+        .on_thread_start(move || priority.into_iter().for_each(Priority::apply))
         .enable_all()
         .build()?;
     Ok(ManuallyDrop::new(runtime).handle().clone())

@@ -30,7 +30,7 @@ impl Priority {
     /// The first refusal is logged.
     #[cfg(target_os = "linux")]
     #[expect(unsafe_code, reason = "no library wraps `sched_setattr`")]
-    pub fn adopt(self) {
+    pub fn apply(self) {
         const SHORTEST_SLICE_NANOS: u64 = 100_000;
         const BULK_NICENESS: i32 = 8;
         let (policy, niceness, slice_nanos) = match self {
@@ -67,5 +67,5 @@ impl Priority {
 
     /// Only Linux takes such hints.
     #[cfg(not(target_os = "linux"))]
-    pub fn adopt(self) {}
+    pub fn apply(self) {}
 }

@@ -1,7 +1,7 @@
 //! Puts mail in mailboxes, and queues the groups that it makes ready.
 
 use crate::{
-    Haste,
+    MailPriority,
     lane_queue::SlotIds,
     mailbox::Mailbox,
     ready::Class,
@@ -39,18 +39,24 @@ impl<'a, S, M: Send> Delivery<'a, S, M> {
     }
 
     /// Delivers a message however full the mailbox is. The caller must bound their number.
-    pub fn send(&mut self, key: u64, message: M, cost: u32, haste: Haste) {
-        _ = self.add(key, (message, cost, haste), u64::MAX);
+    pub fn send(&mut self, key: u64, message: M, cost: u32, priority: MailPriority) {
+        _ = self.add(key, (message, cost, priority), u64::MAX);
     }
 
     /// Delivers a message, or returns it if the mailbox holds more than
     /// [`Config::mailbox_cost`](crate::Config::mailbox_cost).
-    pub fn try_send(&mut self, key: u64, message: M, cost: u32, haste: Haste) -> Result<(), M> {
-        self.add(key, (message, cost, haste), self.shared.config.mailbox_cost)
+    pub fn try_send(
+        &mut self,
+        key: u64,
+        message: M,
+        cost: u32,
+        priority: MailPriority,
+    ) -> Result<(), M> {
+        self.add(key, (message, cost, priority), self.shared.config.mailbox_cost)
     }
 
-    fn add(&mut self, key: u64, mail: (M, u32, Haste), max_cost: u64) -> Result<(), M> {
-        let ((message, cost, haste), shared, now) = (mail, self.shared, self.began);
+    fn add(&mut self, key: u64, mail: (M, u32, MailPriority), max_cost: u64) -> Result<(), M> {
+        let ((message, cost, priority), shared, now) = (mail, self.shared, self.began);
         let id = shared.groups.find_or_add(key);
         let head = &shared.groups.slot(id).head;
         let (class, listing) = head.change(|mailbox| {
@@ -58,23 +64,31 @@ impl<'a, S, M: Send> Delivery<'a, S, M> {
                 return Err(message);
             }
             if mailbox.may_move() {
-                head.home.move_to(shared.lane_for(key));
+                head.affinity.move_to(shared.lane_for(key));
             }
             mailbox.hold(message, cost, || shared.buffers.take());
-            Ok(match if haste == Haste::Answer { mailbox.count_answer() } else { Some(haste) } {
-                Some(Haste::Prompt) => (mailbox.hurry(now), None),
-                Some(Haste::Deferred) if shared.lanes().is_empty() || mailbox.is_hot(now) => {
-                    (mailbox.hurry(now), None)
-                }
-                Some(haste) => (None, mailbox.defer(haste).then_some(haste)),
-                None => (None, None),
-            })
+            Ok(
+                match if priority == MailPriority::Answer {
+                    mailbox.count_answer()
+                } else {
+                    Some(priority)
+                } {
+                    Some(MailPriority::Prompt) => (mailbox.hurry(now), None),
+                    Some(MailPriority::Deferred)
+                        if shared.lanes().is_empty() || mailbox.is_hot(now) =>
+                    {
+                        (mailbox.hurry(now), None)
+                    }
+                    Some(priority) => (None, mailbox.defer(priority).then_some(priority)),
+                    None => (None, None),
+                },
+            )
         })?;
-        self.note_ready(id, class, head.home.lane());
+        self.note_ready(id, class, head.affinity.lane());
         match listing {
-            Some(Haste::Deferred) => self.deferred.push((head.home.lane(), id)),
-            Some(Haste::Unhurried) => self.unhurried.push(id),
-            Some(Haste::Lazy) => self.lazy.push(id),
+            Some(MailPriority::Deferred) => self.deferred.push((head.affinity.lane(), id)),
+            Some(MailPriority::Unhurried) => self.unhurried.push(id),
+            Some(MailPriority::Lazy) => self.lazy.push(id),
             Some(_) => self.idle.push(id),
             None => {}
         }
@@ -88,7 +102,7 @@ impl<'a, S, M: Send> Delivery<'a, S, M> {
     ) {
         let head = &self.shared.groups.slot(id).head;
         let class = head.change(|mailbox| change(mailbox, self.began));
-        self.note_ready(id, class, head.home.lane());
+        self.note_ready(id, class, head.affinity.lane());
     }
 
     fn note_ready(&mut self, id: SlotId, class: Option<Class>, lane: u8) {

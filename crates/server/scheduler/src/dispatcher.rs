@@ -1,7 +1,7 @@
 //! The one ready queue that all workers share, and their sleeping and waking.
 
 use crate::{
-    Config, Duty,
+    Config, WorkerRole,
     ready::{Class, ReadyQueue},
     sync::{self, Condvar, Mutex, MutexGuard},
 };
@@ -26,7 +26,7 @@ struct Shared<T> {
     stopped: bool,
 }
 
-/// The workers of one [`Duty`] that have no batch.
+/// The workers of one [`WorkerRole`] that have no batch.
 #[derive(Default)]
 struct Sleepers {
     /// The last to fall asleep is woken first, since its cache is warmest.
@@ -56,28 +56,28 @@ impl<T> Dispatcher<T> {
     /// The batch stays empty only when the pool stops.
     pub(crate) fn exchange(
         &self,
-        (duty, wakeup): (Duty, &Wakeup),
+        (role, wakeup): (WorkerRole, &Wakeup),
         unfinished: impl ExactSizeIterator<Item = (T, Class)>,
         batch: &mut Vec<T>,
     ) {
         let (mut shared, mut has_news) = (self.shared.lock(), unfinished.len() > 0);
         unfinished.for_each(|(group, class)| shared.ready.push(group, class));
         while !shared.stopped {
-            shared.take(duty, batch);
+            shared.take(role, batch);
             if !batch.is_empty() {
                 return self.wake_if_wanted(shared);
             }
-            // What it has handed back is for a worker of the other duty.
+            // What it has handed back is for a worker of the other role.
             if mem::take(&mut has_news) {
                 self.wake_if_wanted(shared);
                 shared = self.shared.lock();
                 continue;
             }
-            shared.sleepers(duty).asleep.push(wakeup.clone());
-            while shared.sleepers(duty).asleep.iter().any(|other| Arc::ptr_eq(other, wakeup)) {
+            shared.sleepers(role).asleep.push(wakeup.clone());
+            while shared.sleepers(role).asleep.iter().any(|other| Arc::ptr_eq(other, wakeup)) {
                 shared = sync::wait(wakeup, shared);
             }
-            shared.sleepers(duty).waking -= 1;
+            shared.sleepers(role).waking -= 1;
         }
     }
 
@@ -115,14 +115,14 @@ impl<T> Dispatcher<T> {
     pub(crate) fn stop(&self) {
         let mut shared = self.shared.lock();
         shared.stopped = true;
-        for duty in [Duty::Reserved, Duty::General] {
-            while let Some(wakeup) = shared.sleepers(duty).rouse(usize::MAX) {
+        for role in [WorkerRole::Reserved, WorkerRole::General] {
+            while let Some(wakeup) = shared.sleepers(role).rouse(usize::MAX) {
                 wakeup.notify_one();
             }
         }
     }
 
-    /// Wakes at most one worker of each duty. That one wakes the next if there is still reason to.
+    /// Wakes at most one worker of each role. That one wakes the next if there is still reason to.
     fn wake_if_wanted(&self, mut shared: MutexGuard<'_, Shared<T>>) {
         let for_quiet = shared.ready.wanted_for_quiet();
         let overflow = if shared.reserved.count() == 0 { for_quiet } else { 0 };
@@ -139,18 +139,18 @@ impl<T> Dispatcher<T> {
 }
 
 impl<T> Shared<T> {
-    fn sleepers(&mut self, duty: Duty) -> &mut Sleepers {
-        match duty {
-            Duty::Reserved => &mut self.reserved,
-            Duty::General => &mut self.general,
+    fn sleepers(&mut self, role: WorkerRole) -> &mut Sleepers {
+        match role {
+            WorkerRole::Reserved => &mut self.reserved,
+            WorkerRole::General => &mut self.general,
         }
     }
 
-    fn take(&mut self, duty: Duty, batch: &mut Vec<T>) {
-        match (duty, self.reserved.count()) {
-            (Duty::Reserved, free) => self.ready.take_quiet(free, batch),
-            (Duty::General, 0) => self.ready.take(self.general.count(), batch),
-            (Duty::General, _) => self.ready.take_others(batch),
+    fn take(&mut self, role: WorkerRole, batch: &mut Vec<T>) {
+        match (role, self.reserved.count()) {
+            (WorkerRole::Reserved, free) => self.ready.take_quiet(free, batch),
+            (WorkerRole::General, 0) => self.ready.take(self.general.count(), batch),
+            (WorkerRole::General, _) => self.ready.take_others(batch),
         }
     }
 }

@@ -34,8 +34,8 @@ impl<'a, M> Inbox<'a, M> {
         self.cost += u64::from(cost);
     }
 
-    /// Says how many [answers](crate::Haste::Answer) it will take to make another turn worth while,
-    /// if that is not one. Fewer wait for other mail or the group's timer.
+    /// Says how many [answers](crate::MailPriority::Answer) it will take to make another turn worth
+    /// while, if that is not one. Fewer wait for other mail or the group's timer.
     pub fn await_answers(&mut self, count: u8) {
         self.answers_needed = count;
     }

@@ -66,7 +66,7 @@ impl<H: Handler> Lane<H> {
         router.0.dispatcher.take_starved(is_starved, batch.len() + config.lane_batch, batch);
     }
 
-    /// Since when the oldest of its [deferred](crate::Haste::Deferred) mail has waited.
+    /// Since when the oldest of its [deferred](crate::MailPriority::Deferred) mail has waited.
     pub fn deferred_since(&self) -> Option<Instant> {
         self.queue().deferred_since().map(|since| self.worker.router.0.clock.instant(since))
     }
@@ -78,7 +78,7 @@ impl<H: Handler> Lane<H> {
         for id in shared.lanes()[self.index].take_deferred(shared.config.deferred_batch, |_| true) {
             let head = &shared.groups.slot(id).head;
             let Some(class) = head.change(|mailbox| mailbox.hurry(now)) else { continue };
-            let ready = Ready { id, class, lane: head.home.lane(), since: now };
+            let ready = Ready { id, class, lane: head.affinity.lane(), since: now };
             match class {
                 Class::Quiet => batch.push(ready),
                 _ => shared.dispatcher.push([(ready, class)]),

@@ -1,4 +1,5 @@
-//! A fair batch system: very many small state machines, called groups, on a few threads.
+//! An actor scheduler, like TiKV's batch system: very many small state machines, called groups,
+//! share a few threads fairly.
 //!
 //! Each group has a key, a state and a mailbox. A [`Router`] delivers mail; a [`Pool`] of workers
 //! takes ready groups in batches and gives each a bounded turn with a [`Handler`].
@@ -15,11 +16,10 @@ mod busy_time;
 mod config;
 mod delivery;
 mod dispatcher;
-mod duty;
-mod haste;
 mod inbox;
 mod lane;
 mod lane_queue;
+mod mail_priority;
 mod mailbox;
 #[cfg(test)]
 mod model_check;
@@ -34,15 +34,16 @@ mod time;
 mod timers;
 mod usage;
 mod worker;
+mod worker_role;
 
 pub use busy_time::BusyTime;
 pub use config::Config;
 pub use delivery::Delivery;
-pub use duty::Duty;
-pub use haste::Haste;
 pub use inbox::Inbox;
 pub use lane::{Lane, current_lane};
+pub use mail_priority::MailPriority;
 pub use pool::Pool;
 pub use router::Router;
 pub use table::{prefetch, prefetch_from};
 pub use worker::Handler;
+pub use worker_role::WorkerRole;

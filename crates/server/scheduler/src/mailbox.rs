@@ -11,7 +11,9 @@
 //! Every method that returns a [`Class`] has made the group ready, and its caller must queue it.
 //! That happens once per turn, which is why no two workers ever hold the same group.
 
-use crate::{Haste, buffers::Buffer, ready::Class, time::Time, timers::check_time, usage::Usage};
+use crate::{
+    MailPriority, buffers::Buffer, ready::Class, time::Time, timers::check_time, usage::Usage,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -41,7 +43,7 @@ pub(crate) struct Mailbox<M> {
     /// When the wheel will next look at the timer.
     check: Option<Time>,
     /// The shortest period for which it has been listed since its last turn.
-    listed: Option<Haste>,
+    listed: Option<MailPriority>,
     /// How many more answers would be worth a turn.
     answers_needed: u8,
 }
@@ -77,14 +79,14 @@ impl<M> Mailbox<M> {
 
     /// Counts an answer that is about to be added, and says how soon it must be read.
     /// `None` means that it can wait for the group's timer.
-    pub(crate) fn count_answer(&mut self) -> Option<Haste> {
+    pub(crate) fn count_answer(&mut self) -> Option<MailPriority> {
         match self.answers_needed {
             2.. if self.timer.is_some() => {
                 self.answers_needed -= 1;
                 None
             }
-            0 => Some(Haste::Deferred),
-            _ => Some(Haste::Prompt),
+            0 => Some(MailPriority::Deferred),
+            _ => Some(MailPriority::Prompt),
         }
     }
 
@@ -101,10 +103,10 @@ impl<M> Mailbox<M> {
     /// Lets the mail wait for the end of a period, or until other mail comes. Returns whether
     /// the group must be listed for that. One that is not idle will find the mail by itself.
     #[must_use]
-    pub(crate) fn defer(&mut self, haste: Haste) -> bool {
-        let is_unlisted = self.phase == Phase::Idle && self.listed.is_none_or(|it| it > haste);
+    pub(crate) fn defer(&mut self, priority: MailPriority) -> bool {
+        let is_unlisted = self.phase == Phase::Idle && self.listed.is_none_or(|it| it > priority);
         if is_unlisted {
-            self.listed = Some(haste);
+            self.listed = Some(priority);
         }
         is_unlisted
     }
@@ -231,23 +233,24 @@ mod tests {
     fn deferred_mail_is_listed_once_for_each_period_and_needs_no_turn_if_it_was_read() {
         let mut mailbox = Mailbox::new();
         mailbox.hold((), 1, Buffer::new);
-        let listed = [Haste::Lazy, Haste::Lazy, Haste::Unhurried, Haste::Lazy];
-        assert_eq!(listed.map(|haste| mailbox.defer(haste)), [true, false, true, false]);
+        let listed =
+            [MailPriority::Lazy, MailPriority::Lazy, MailPriority::Unhurried, MailPriority::Lazy];
+        assert_eq!(listed.map(|priority| mailbox.defer(priority)), [true, false, true, false]);
         assert_eq!(mailbox.end_period(NOW), Some(Class::Unhurried));
         mailbox.begin_turn();
         assert_eq!(mailbox.release(LITTLE, NOW), None);
         assert_eq!(mailbox.end_period(NOW), None);
-        assert!(mailbox.defer(Haste::Lazy));
+        assert!(mailbox.defer(MailPriority::Lazy));
     }
 
     #[test]
     fn answers_wait_until_there_are_enough_but_only_while_a_timer_is_set() {
-        let prompt = Some(Haste::Prompt);
+        let prompt = Some(MailPriority::Prompt);
         for (answers_needed, timer, expected) in [
             (2, Some(NOW), [None, prompt, prompt]),
             (2, None, [prompt; 3]),
             (1, Some(NOW), [prompt; 3]),
-            (0, None, [Some(Haste::Deferred); 3]),
+            (0, None, [Some(MailPriority::Deferred); 3]),
         ] {
             let mut mailbox = Mailbox::<()>::new();
             assert!(mailbox.wake(NOW).is_some());

@@ -2,7 +2,7 @@
 //! a few preemptions. Lost mail or a lost wake-up leaves every thread asleep, which loom reports
 //! as a deadlock; a group queued twice trips the mailbox's assertions.
 
-use crate::{Config, Duty, Handler, Inbox, Router, worker::Worker};
+use crate::{Config, Handler, Inbox, Router, WorkerRole, worker::Worker};
 use loom::{
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
@@ -42,16 +42,16 @@ fn check(model: impl Fn() + Send + Sync + 'static) {
 
 /// Runs `send` beside two workers, until they stop.
 fn run(
-    first_duty: Duty,
+    first_role: WorkerRole,
     turn_messages: u32,
     finished: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
     send: impl FnOnce(&Numbers),
 ) -> Numbers {
     let router = Router::new(Config { turn_messages, ..Config::default() });
-    let workers = [first_duty, Duty::General].map(|duty| {
+    let workers = [first_role, WorkerRole::General].map(|role| {
         let handler = Collector { router: router.clone(), finished: finished.clone() };
         let worker = Worker::new(router.clone(), handler);
-        thread::spawn(move || worker.run(duty, |_| ()))
+        thread::spawn(move || worker.run(role, |_| ()))
     });
     send(&router);
     workers.into_iter().for_each(|worker| worker.join().unwrap());
@@ -61,12 +61,12 @@ fn run(
 #[test]
 fn mail_sent_during_a_release_is_read_once_and_in_order() {
     // A turn of one message makes the group hot, which a reserved worker must then pass on.
-    for (duty, turn_messages) in
-        [Duty::General, Duty::Reserved].map(|it| [(it, 1), (it, 8)]).concat()
+    for (role, turn_messages) in
+        [WorkerRole::General, WorkerRole::Reserved].map(|it| [(it, 1), (it, 8)]).concat()
     {
         check(move || {
             let send = |router: &Numbers| (1..=2).for_each(|number| router.send(0, number, 1));
-            let router = run(duty, turn_messages, |seen| seen.len() == 2, send);
+            let router = run(role, turn_messages, |seen| seen.len() == 2, send);
             assert_eq!(router.inspect(0, Vec::clone), Some(vec![1, 2]));
         });
     }
@@ -74,10 +74,10 @@ fn mail_sent_during_a_release_is_read_once_and_in_order() {
 
 #[test]
 fn a_wake_is_followed_by_a_turn_that_sees_what_came_before_it() {
-    [Duty::General, Duty::Reserved].into_iter().for_each(check_wakes);
+    [WorkerRole::General, WorkerRole::Reserved].into_iter().for_each(check_wakes);
 }
 
-fn check_wakes(duty: Duty) {
+fn check_wakes(role: WorkerRole) {
     check(move || {
         let flag = Arc::new(AtomicBool::new(false));
         let raised = flag.clone();
@@ -86,6 +86,6 @@ fn check_wakes(duty: Duty) {
             flag.store(true, SeqCst);
             router.wake(0);
         };
-        run(duty, 1, move |_| raised.load(SeqCst), wake_twice);
+        run(role, 1, move |_| raised.load(SeqCst), wake_twice);
     });
 }

@@ -1,6 +1,6 @@
 //! The threads.
 
-use crate::{BusyTime, Duty, Handler, Lane, Router, lane_queue::LaneQueue, worker::Worker};
+use crate::{BusyTime, Handler, Lane, Router, WorkerRole, lane_queue::LaneQueue, worker::Worker};
 use std::{
     ops::Range,
     thread::{self, JoinHandle},
@@ -66,10 +66,11 @@ impl Pool {
         let mut threads = Vec::new();
         let first_general = indexes.start + router.0.config.reserved_workers.min(indexes.len() / 3);
         for index in indexes {
-            let duty = if index < first_general { Duty::Reserved } else { Duty::General };
+            let role =
+                if index < first_general { WorkerRole::Reserved } else { WorkerRole::General };
             let worker = Worker::new(router.clone(), handler(index));
             let busy = busy.clone();
-            let work = move || worker.run(duty, |time| busy.add(index, time));
+            let work = move || worker.run(role, |time| busy.add(index, time));
             threads.push(spawn(format!("{name}-{index}"), work));
         }
         let timers = router.clone();

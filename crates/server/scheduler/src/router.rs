@@ -1,10 +1,10 @@
 //! Finds a group by its key, and queues it when it has something to do.
 
 use crate::{
-    Config, Delivery, Haste,
+    Config, Delivery, MailPriority,
     mailbox::Mailbox,
     shared::Shared,
-    slot::{Home, Slot, SlotId},
+    slot::{Affinity, Slot, SlotId},
     table::prefetch_lines,
 };
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -53,7 +53,7 @@ impl<S, M: Send> Router<S, M> {
 
     /// A prompt [`Delivery::send`] by itself.
     pub fn send(&self, key: u64, message: M, cost: u32) {
-        self.delivery().send(key, message, cost, Haste::Prompt);
+        self.delivery().send(key, message, cost, MailPriority::Prompt);
     }
 
     /// Gives the group a turn that begins after this call, even if it has no mail.
@@ -95,7 +95,7 @@ impl<S, M: Send> Router<S, M> {
 
     /// The lane that the group belongs to for now, even if another worker gives it a turn.
     pub fn lane_of(&self, key: u64) -> usize {
-        self.find(key).map_or(0, |slot| slot.head.home.lane().into())
+        self.find(key).map_or(0, |slot| slot.head.affinity.lane().into())
     }
 
     /// The calling thread's lane, or if it runs none, the open one that `key` falls to.
@@ -105,12 +105,12 @@ impl<S, M: Send> Router<S, M> {
 
     /// Keeps the group with its lane until a matching [`Router::unpin`], and returns that lane.
     pub fn pin(&self, key: u64) -> usize {
-        self.home(key).pin().into()
+        self.affinity(key).pin().into()
     }
 
     /// Ends one [`Router::pin`].
     pub fn unpin(&self, key: u64) {
-        self.home(key).unpin();
+        self.affinity(key).unpin();
     }
 
     /// Fires timers until the pool stops.
@@ -146,7 +146,7 @@ impl<S, M: Send> Router<S, M> {
         self.0.groups.find(key).map(|id| self.0.groups.slot(id))
     }
 
-    fn home(&self, key: u64) -> &Home {
-        &self.0.groups.slot(self.0.groups.find_or_add(key)).head.home
+    fn affinity(&self, key: u64) -> &Affinity {
+        &self.0.groups.slot(self.0.groups.find_or_add(key)).head.affinity
     }
 }

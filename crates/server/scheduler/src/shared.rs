@@ -86,11 +86,11 @@ impl<S, M: Send> Shared<S, M> {
     pub(crate) fn offer_to_lanes(&self, groups: &mut ReadyGroups) {
         let lanes = self.lanes();
         for distance in 0..lanes.len() {
-            for (home, lane) in lanes.iter().cycle().skip(distance).take(lanes.len()).enumerate() {
+            for (owner, lane) in lanes.iter().cycle().skip(distance).take(lanes.len()).enumerate() {
                 if groups.is_empty() {
                     return;
                 }
-                let wanted = |it: &Ready| it.class == Class::Quiet && usize::from(it.lane) == home;
+                let wanted = |it: &Ready| it.class == Class::Quiet && usize::from(it.lane) == owner;
                 lane.keep(groups, wanted, self.config.lane_batch);
             }
         }

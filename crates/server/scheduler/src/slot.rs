@@ -20,7 +20,7 @@ pub(crate) struct Slot<S, M> {
 pub(crate) struct Head<M> {
     /// Never held during a turn, so a sender never waits for one.
     mailbox: Mutex<Mailbox<M>>,
-    pub(crate) home: Home,
+    pub(crate) affinity: Affinity,
     /// What [`Mailbox::is_idle`] said after the last change.
     is_idle: AtomicBool,
 }
@@ -28,7 +28,7 @@ pub(crate) struct Head<M> {
 impl<S, M> Default for Slot<S, M> {
     fn default() -> Slot<S, M> {
         let mailbox = Mutex::new(Mailbox::new());
-        let head = Head { mailbox, home: Home::default(), is_idle: true.into() };
+        let head = Head { mailbox, affinity: Affinity::default(), is_idle: true.into() };
         Slot { head, key: 0.into(), state: Mutex::new(None) }
     }
 }
@@ -59,11 +59,11 @@ impl<M> Head<M> {
 
 /// The lane that a group belongs to for now, in the low byte, and how many pins hold it there.
 #[derive(Default)]
-pub(crate) struct Home(AtomicU32);
+pub(crate) struct Affinity(AtomicU32);
 
 const PIN: u32 = 1 << u8::BITS;
 
-impl Home {
+impl Affinity {
     pub(crate) fn lane(&self) -> u8 {
         self.0.load(Acquire) as u8
     }

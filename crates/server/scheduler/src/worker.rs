@@ -1,7 +1,7 @@
 //! One worker: take a batch, give each group a turn, finish the batch, let the groups go.
 
 use crate::{
-    Duty, Inbox, Router,
+    Inbox, Router, WorkerRole,
     buffers::Buffer,
     dispatcher::Wakeup,
     mailbox::{Mailbox, Spent},
@@ -24,7 +24,7 @@ pub trait Handler: Send + 'static {
     type Message: Send;
 
     /// Runs first, on a thread that the pool has started for it.
-    fn start(&mut self, _: Duty) {}
+    fn start(&mut self, _: WorkerRole) {}
 
     /// Makes a group's state, just before its first turn.
     fn create(&mut self, key: u64) -> Self::State;
@@ -76,13 +76,13 @@ impl<H: Handler> Worker<H> {
     }
 
     /// Works until the pool stops, telling `worked` how long each batch took.
-    pub(crate) fn run(mut self, duty: Duty, worked: impl Fn(Duration)) {
-        self.handler.start(duty);
+    pub(crate) fn run(mut self, role: WorkerRole, worked: impl Fn(Duration)) {
+        self.handler.start(role);
         let wakeup = Wakeup::default();
         loop {
             self.router.0.offer_to_lanes(&mut self.unfinished);
             let unfinished = self.unfinished.drain(..).map(|ready| (ready, ready.class));
-            self.router.0.dispatcher.exchange((duty, &wakeup), unfinished, &mut self.batch);
+            self.router.0.dispatcher.exchange((role, &wakeup), unfinished, &mut self.batch);
             if self.batch.is_empty() {
                 return;
             }
@@ -159,7 +159,7 @@ impl<H: Handler> Worker<H> {
             unfinished.extend(class.map(|class| Ready {
                 id,
                 class,
-                lane: head.home.lane(),
+                lane: head.affinity.lane(),
                 since: now,
             }));
         }

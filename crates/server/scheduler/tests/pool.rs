@@ -1,6 +1,6 @@
 //! The scheduler on real threads.
 
-use quillmark_scheduler::{Config, Handler, Haste, Inbox, Lane, Pool, Router};
+use quillmark_scheduler::{Config, Handler, Inbox, Lane, MailPriority, Pool, Router};
 use std::{
     sync::{Arc, Barrier, Mutex, mpsc},
     thread,
@@ -105,9 +105,9 @@ fn five_hot_groups_run_on_five_workers_at_once() {
 #[test]
 fn a_full_mailbox_refuses_only_what_may_be_refused() {
     let router = Router::<(), u8>::new(Config { mailbox_cost: 10, ..Config::default() });
-    assert_eq!(router.delivery().try_send(1, 1, 11, Haste::Prompt), Ok(()));
-    assert_eq!(router.delivery().try_send(1, 2, 1, Haste::Prompt), Err(2));
-    assert_eq!(router.delivery().try_send(2, 3, 1, Haste::Prompt), Ok(()));
+    assert_eq!(router.delivery().try_send(1, 1, 11, MailPriority::Prompt), Ok(()));
+    assert_eq!(router.delivery().try_send(1, 2, 1, MailPriority::Prompt), Err(2));
+    assert_eq!(router.delivery().try_send(2, 3, 1, MailPriority::Prompt), Ok(()));
 }
 
 #[test]
@@ -141,8 +141,13 @@ fn mail_that_can_wait_is_read_without_any_other() {
         inbox.for_each(|message| report.send(message).unwrap());
         None
     });
-    for (message, haste) in (0..).zip([Haste::Lazy, Haste::Unhurried, Haste::Lazy, Haste::Lazy]) {
-        router.delivery().send(1, message, 1, haste);
+    for (message, priority) in (0..).zip([
+        MailPriority::Lazy,
+        MailPriority::Unhurried,
+        MailPriority::Lazy,
+        MailPriority::Lazy,
+    ]) {
+        router.delivery().send(1, message, 1, priority);
         assert_eq!(take(&read, 1), [message]);
     }
 }
@@ -167,7 +172,7 @@ fn a_lane_is_rung_for_quiet_groups_and_leaves_the_rest_to_other_workers() {
         assert_eq!(take(&turns, 1), [(Some(0), true)]);
 
         let mut delivery = router.delivery();
-        (1..=2).for_each(|number| delivery.send(1, number, 1, Haste::Prompt));
+        (1..=2).for_each(|number| delivery.send(1, number, 1, MailPriority::Prompt));
         drop(delivery);
         while lane.has_work() {
             lane.run_batch();
@@ -194,7 +199,7 @@ fn a_reserved_worker_stays_free_for_quiet_groups_however_many_are_hot() {
     let _dropped_before_the_pool = release;
     let mut delivery = router.delivery();
     for key in 1..=5 {
-        (0..2).for_each(|number| delivery.send(key, number, 1, Haste::Prompt));
+        (0..2).for_each(|number| delivery.send(key, number, 1, MailPriority::Prompt));
     }
     drop(delivery);
     take(&turns, 2);
@@ -300,8 +305,8 @@ fn what_a_second_lane_delivers_to_a_pool_without_lanes_is_read_at_once() {
         None
     });
     lanes[1].adopt_thread();
-    for haste in [Haste::Prompt, Haste::Deferred] {
-        other.delivery().send(7, 0, 1, haste);
+    for priority in [MailPriority::Prompt, MailPriority::Deferred] {
+        other.delivery().send(7, 0, 1, priority);
         assert_eq!(take(&turns, 1), [(7, 1)]);
     }
 }
@@ -312,7 +317,7 @@ fn deferred_mail_waits_for_spare_time_or_prompt_mail_or_its_limit() {
         let (router, (report, turns)) =
             (Router::new(Config { max_deferral, ..Config::default() }), mpsc::channel());
         let (_pool, mut lanes) = start_lanes(&router, report);
-        (1..=2).for_each(|key| router.delivery().send(key, 0, 1, Haste::Deferred));
+        (1..=2).for_each(|key| router.delivery().send(key, 0, 1, MailPriority::Deferred));
         assert!(lanes[0].has_work() && !lanes[1].has_work());
         router.send(2, 0, 1);
         let expected = [(2, 2), (1, 1)];
@@ -340,7 +345,7 @@ fn the_first_lane_runs_the_groups_that_a_starved_worker_has_left_waiting() {
     [1, 0].into_iter().for_each(|key| router.send(key, 0, 1));
     stuck.wait();
     router.send(2, 0, 1);
-    router.delivery().send(3, 0, 1, Haste::Unhurried);
+    router.delivery().send(3, 0, 1, MailPriority::Unhurried);
     let (mut keys, began) = (Vec::new(), Instant::now());
     while keys.len() < 4 && began.elapsed() < Duration::from_secs(30) {
         lanes[0].run_batch();

@@ -1,6 +1,6 @@
-//! Folds the log into the state store, so that the log can be cut.
+//! Folds the log into the state store, so that the log can be truncated.
 
-mod apart;
+mod out_of_line;
 
 pub(crate) use crate::log::backlog::Backlog;
 
@@ -9,8 +9,8 @@ use crate::{
     log::{Outline, Record, Stream, Synced},
     state::{Key, State, record::setting},
 };
-use apart::Apart;
 use bytes::Bytes;
+use out_of_line::OutOfLine;
 use quillmark_model::{Entry, GroupId, HardState, LogRecord, ReplicaId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ use std::{
 /// A group's record is pruned each time it has grown by this much.
 const PRUNE_BYTES: usize = 8 << 10;
 /// In the calm they hold a few dozen records.
-const PREFETCHED_COMMITS: usize = 8;
+const PREFETCHED_BATCHES: usize = 8;
 /// Between two checkpoints, large records that have not grown again are pruned this many times.
 const REVISITS: u64 = 8;
 /// How long a checkpoint waits for a flush that would happen anyway.
@@ -35,7 +35,7 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 /// A group's record in the checkpoint.
 ///
 /// A checkpoint takes many writes, and a crash may keep only the first few. Each record therefore
-/// says for itself which commits it includes.
+/// says for itself which batches it includes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Saved {
     pub(crate) through: u64,
@@ -48,7 +48,7 @@ struct Folded {
     growth: usize,
     /// Whether that pruning had to leave something that was not yet applied.
     has_leftovers: bool,
-    apart: Apart,
+    out_of_line: OutOfLine,
 }
 
 /// What the log adds to the last checkpoint.
@@ -58,13 +58,13 @@ pub(crate) struct Checkpointer {
     /// The groups written to since, and those whose saved records still hold entries or a snapshot.
     groups: FxHashMap<GroupId, Folded>,
     /// Of the saved records that have one, so that most need be neither read nor written again.
-    ballots: FxHashMap<GroupId, Ballot>,
-    /// The groups whose saved entries are apart from their records.
+    compact_states: FxHashMap<GroupId, CompactHardState>,
+    /// The groups whose saved entries are stored outside their records.
     large: BTreeSet<GroupId>,
     values: BTreeMap<String, Option<Bytes>>,
-    /// The last commit folded in.
+    /// The last batch folded in.
     index: u64,
-    /// What the commits since the last checkpoint take of the log's files.
+    /// What the batches since the last checkpoint take of the log's files.
     bytes: u64,
     /// What has been folded in since the last turn, or replayed before the first.
     new_bytes: usize,
@@ -72,36 +72,47 @@ pub(crate) struct Checkpointer {
 
 impl Checkpointer {
     pub(crate) fn new(state: State, options: &Options) -> Checkpointer {
-        let (groups, ballots, large, values, index, bytes, new_bytes) = Default::default();
+        let (groups, compact_states, large, values, index, bytes, new_bytes) = Default::default();
         let interval = options.checkpoint_bytes;
-        Checkpointer { state, interval, groups, ballots, large, values, index, bytes, new_bytes }
+        Checkpointer {
+            state,
+            interval,
+            groups,
+            compact_states,
+            large,
+            values,
+            index,
+            bytes,
+            new_bytes,
+        }
     }
 
     /// Takes up a saved record, if later records must be folded into it rather than replace it.
-    /// It is first given back the `entries` that were saved apart, each with its index.
+    /// It is first given back the `entries` that were saved out of line, each with its index.
     pub(crate) fn resume(
         &mut self,
         group: GroupId,
         record: &mut LogRecord,
         entries: Vec<(u64, Entry)>,
     ) -> Result<(), OpenError> {
-        let apart = Apart::join(record, entries)?;
-        self.large.extend((!apart.is_empty()).then_some(group));
-        self.ballots.extend(Ballot::of(record).map(|ballot| (group, ballot)));
-        if !is_settled(record) {
-            self.groups.insert(group, Folded { apart, ..Folded::new(record.clone(), 0) });
+        let out_of_line = OutOfLine::join(record, entries)?;
+        self.large.extend((!out_of_line.is_empty()).then_some(group));
+        self.compact_states
+            .extend(CompactHardState::of(record).map(|compact_state| (group, compact_state)));
+        if !is_fully_applied(record) {
+            self.groups.insert(group, Folded { out_of_line, ..Folded::new(record.clone(), 0) });
         }
         Ok(())
     }
 
-    /// Waits for commits, folds them in, and makes a checkpoint if one is due. `None` once closed.
+    /// Waits for batches, folds them in, and makes a checkpoint if one is due. `None` once closed.
     pub(crate) fn turn(&mut self, backlog: &Backlog, stream: &Arc<Stream>) -> Option<()> {
         let revisits_before = self.revisits_due();
         let limit = (!self.large.is_empty()).then_some(RELEASE_INTERVAL);
-        for commits in backlog.take(limit)?.chunks(PREFETCHED_COMMITS) {
-            self.prefetch(commits);
-            for commit in commits {
-                self.fold(commit).expect("a commit decodes as it was encoded");
+        for batches in backlog.take(limit)?.chunks(PREFETCHED_BATCHES) {
+            self.prefetch(batches);
+            for batch in batches {
+                self.fold(batch).expect("a commit decodes as it was encoded");
             }
         }
         self.state.engine().note_logged(mem::take(&mut self.new_bytes));
@@ -109,18 +120,19 @@ impl Checkpointer {
             self.save(Arc::clone(stream));
         } else if self.revisits_due() > revisits_before {
             self.revisit();
-        } else if self.state.room().is_short() {
+        } else if self.state.disk_space().is_short() {
             self.release();
         }
         Some(())
     }
 
-    /// Each record is of another group, whose progress and ballot are in no cache. Here those waits overlap.
-    fn prefetch(&self, commits: &[Synced<Box<[u8]>>]) {
-        let records = commits.iter().flat_map(|it| Record::all_in(&it.records)).flatten();
+    /// Each record is of another group, whose progress and hard state are in no cache. Here those
+    /// waits overlap.
+    fn prefetch(&self, batches: &[Synced<Box<[u8]>>]) {
+        let records = batches.iter().flat_map(|it| Record::all_in(&it.records)).flatten();
         let groups = Vec::from_iter(records.filter_map(|it| Some(it.outline?.group)));
         self.state.engine().prefetch_progress(&groups);
-        groups.iter().for_each(|group| _ = hint::black_box(self.ballots.get(group)));
+        groups.iter().for_each(|group| _ = hint::black_box(self.compact_states.get(group)));
     }
 
     fn revisits_due(&self) -> u64 {
@@ -133,13 +145,14 @@ impl Checkpointer {
         large.for_each(|(&group, folded)| folded.prune(group, &self.state));
     }
 
-    /// Deletes the entries that were saved apart, of each group that no longer needs to. A full disk
-    /// takes few writes, so its next checkpoint may never come.
+    /// Deletes the entries that were saved out of line, of each group that no longer needs to. A
+    /// full disk takes few writes, so its next checkpoint may never come.
     fn release(&mut self) {
         for group in self.large.clone() {
-            let mut folded = self.groups.remove(&group).expect("a large record is not settled");
+            let mut folded =
+                self.groups.remove(&group).expect("a large record is not fully applied");
             folded.prune(group, &self.state);
-            if apart::is_large(&folded.record) {
+            if out_of_line::is_large(&folded.record) {
                 self.groups.insert(group, folded);
             } else {
                 self.save_record(group, folded);
@@ -147,31 +160,31 @@ impl Checkpointer {
         }
     }
 
-    /// Folds in a commit that a start has read, and revisits as often as a running node does. Nothing is
-    /// applied meanwhile, so it drops only what the state store has made durable.
-    pub(crate) fn replay(&mut self, commit: &Synced<&[u8]>, writes: Vec<Write>) {
+    /// Folds in a batch that a start has read, and revisits as often as a running node does.
+    /// Nothing is applied meanwhile, so it drops only what the state store has made durable.
+    pub(crate) fn replay(&mut self, batch: &Synced<&[u8]>, writes: Vec<Write>) {
         let revisits_before = self.revisits_due();
-        self.count(commit);
+        self.count(batch);
         writes.into_iter().for_each(|write| self.fold_write(write, false));
         if self.revisits_due() > revisits_before {
             self.revisit();
         }
     }
 
-    fn count(&mut self, commit: &Synced<impl AsRef<[u8]>>) {
-        self.index = commit.index;
-        self.bytes += commit.used_bytes;
-        self.new_bytes += commit.records.as_ref().len();
+    fn count(&mut self, batch: &Synced<impl AsRef<[u8]>>) {
+        self.index = batch.index;
+        self.bytes += batch.used_bytes;
+        self.new_bytes += batch.records.as_ref().len();
     }
 
-    /// Most records have been applied, and change no ballot. They are not even decoded.
-    fn fold(&mut self, commit: &Synced<impl AsRef<[u8]>>) -> postcard::Result<()> {
-        self.count(commit);
-        for record in Record::all_in(commit.records.as_ref()) {
+    /// Most records have been applied, and change no hard state. They are not even decoded.
+    fn fold(&mut self, batch: &Synced<impl AsRef<[u8]>>) -> postcard::Result<()> {
+        self.count(batch);
+        for record in Record::all_in(batch.records.as_ref()) {
             let record = record?;
             let applied = record.outline.as_ref().filter(|outline| self.is_applied(outline));
             let is_applied = applied.is_some();
-            if !applied.is_some_and(|outline| self.has_ballot_of(outline)) {
+            if !applied.is_some_and(|outline| self.has_hard_state_of(outline)) {
                 self.fold_write(record.decode()?, is_applied);
             }
         }
@@ -187,13 +200,13 @@ impl Checkpointer {
             })
     }
 
-    /// Whether the group's record is settled, with the same ballot.
-    fn has_ballot_of(&self, outline: &Outline) -> bool {
-        let ballot = match self.groups.get(&outline.group) {
-            Some(folded) => Ballot::of(&folded.record),
-            None => self.ballots.get(&outline.group).copied(),
+    /// Whether the group's record is fully applied, with the same hard state.
+    fn has_hard_state_of(&self, outline: &Outline) -> bool {
+        let compact_state = match self.groups.get(&outline.group) {
+            Some(folded) => CompactHardState::of(&folded.record),
+            None => self.compact_states.get(&outline.group).copied(),
         };
-        ballot == Some(Ballot::new(outline.replica, outline.hard_state))
+        compact_state == Some(CompactHardState::new(outline.replica, outline.hard_state))
     }
 
     fn fold_write(&mut self, write: Write, is_applied: bool) {
@@ -206,7 +219,7 @@ impl Checkpointer {
             Slot::Vacant(slot) => (slot.insert(Folded::new(record, cost)), false),
             Slot::Occupied(slot) => {
                 let folded = slot.into_mut();
-                folded.apart.note(&record);
+                folded.out_of_line.note(&record);
                 folded.record.absorb(record);
                 folded.growth += cost;
                 let is_large = folded.growth >= PRUNE_BYTES;
@@ -242,26 +255,27 @@ impl Checkpointer {
         }
         state.engine().set(Key::Checkpoint, &through);
         self.bytes = 0;
-        state.engine().after_flush(FLUSH_TIMEOUT, move || stream.ring.cut_before(through));
+        state.engine().after_flush(FLUSH_TIMEOUT, move || stream.ring.truncate_before(through));
     }
 
-    /// Saves a record that has been taken out of `groups`, and puts it back unless it is settled.
+    /// Saves a record that has been taken out of `groups`, and puts it back unless it is fully
+    /// applied.
     fn save_record(&mut self, group: GroupId, mut folded: Folded) {
-        let ballot = Ballot::of(&folded.record);
-        let before = match ballot {
-            Some(ballot) => self.ballots.insert(group, ballot),
-            None => self.ballots.remove(&group),
+        let compact_state = CompactHardState::of(&folded.record);
+        let before = match compact_state {
+            Some(compact_state) => self.compact_states.insert(group, compact_state),
+            None => self.compact_states.remove(&group),
         };
-        if ballot.is_none() || ballot != before {
-            let (record, mut changes) = folded.apart.split(group, &folded.record);
+        if compact_state.is_none() || compact_state != before {
+            let (record, mut changes) = folded.out_of_line.split(group, &folded.record);
             changes.push(setting(Key::Record(group), &Saved { through: self.index, record }));
             self.state.engine().set_together(group, changes);
-            match folded.apart.is_empty() {
+            match folded.out_of_line.is_empty() {
                 true => self.large.remove(&group),
                 false => self.large.insert(group),
             };
         }
-        if !is_settled(&folded.record) {
+        if !is_fully_applied(&folded.record) {
             self.groups.insert(group, folded);
         }
     }
@@ -269,7 +283,7 @@ impl Checkpointer {
 
 impl Folded {
     fn new(record: LogRecord, growth: usize) -> Folded {
-        Folded { record, growth, has_leftovers: false, apart: Apart::default() }
+        Folded { record, growth, has_leftovers: false, out_of_line: OutOfLine::default() }
     }
 
     fn may_be_large(&self) -> bool {
@@ -278,17 +292,17 @@ impl Folded {
 
     fn prune(&mut self, group: GroupId, state: &State) {
         self.growth = 0;
-        if !is_settled(&self.record)
+        if !is_fully_applied(&self.record)
             && let Some((replica, copy, applied)) = state.engine().progress(group)
         {
             self.record.prune_through(replica, copy, applied);
         }
-        self.has_leftovers = !is_settled(&self.record);
+        self.has_leftovers = !is_fully_applied(&self.record);
     }
 }
 
 /// Whether nothing in `record` waits to be applied.
-fn is_settled(record: &LogRecord) -> bool {
+fn is_fully_applied(record: &LogRecord) -> bool {
     match record {
         LogRecord::Tail(tail) => tail.entries.is_empty() && tail.restore.is_none(),
         LogRecord::Tombstone(_) => true,
@@ -298,21 +312,21 @@ fn is_settled(record: &LogRecord) -> bool {
 /// All that matters of a replica's record once nothing in it waits to be applied: the applied index
 /// then stands in for the commit index.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Ballot {
+struct CompactHardState {
     replica: ReplicaId,
     term: u64,
     vote: Option<ReplicaId>,
 }
 
-impl Ballot {
-    fn new(replica: ReplicaId, HardState { term, vote, .. }: HardState) -> Ballot {
-        Ballot { replica, term, vote }
+impl CompactHardState {
+    fn new(replica: ReplicaId, HardState { term, vote, .. }: HardState) -> CompactHardState {
+        CompactHardState { replica, term, vote }
     }
 
-    fn of(record: &LogRecord) -> Option<Ballot> {
+    fn of(record: &LogRecord) -> Option<CompactHardState> {
         match record {
-            LogRecord::Tail(tail) if is_settled(record) => {
-                Some(Ballot::new(tail.replica, tail.hard_state))
+            LogRecord::Tail(tail) if is_fully_applied(record) => {
+                Some(CompactHardState::new(tail.replica, tail.hard_state))
             }
             _ => None,
         }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! identity      format, node, store, lanes and a checksum; `identity.new` until the store is complete
-//! log/0/        the log's files and its tip; earlier formats have more such lanes
+//! log/0/        the log's files and its last-synced marker; earlier formats have more such lanes
 //! state/        the state store
 //! spool/      entries for members that lag; it may be deleted while the node is down
 //! set-aside-N/  earlier contents; `setting-aside` while they are being moved
@@ -11,15 +11,12 @@
 //! Each lane and the state store hold a marker that names the store. All markers are checked before
 //! anything is changed, so a part that is not mounted, or is another store's, never passes for damage.
 
-use crate::{
-    Anchor, OpenError, Options, aside,
-    files::{names, sync_directory},
-    first_start,
-    ownership::{
-        IDENTITY, LOG, LOST_AND_FOUND, MARKER, NEW_IDENTITY, SPOOL, STATE, StoreId, find_foreign,
-        lock, read_identity,
-    },
+use crate::files::{names, sync_directory};
+use crate::ownership::{
+    IDENTITY, LOG, LOST_AND_FOUND, MARKER, NEW_IDENTITY, SPOOL, STATE, StoreId, find_foreign, lock,
+    read_identity,
 };
+use crate::{DirectoryHandle, OpenError, Options, first_start, set_aside};
 use quillmark_model::NodeId;
 use std::{
     collections::BTreeMap,
@@ -46,7 +43,7 @@ const CHECKSUM: &str = "checksum ";
 
 /// A locked data directory.
 pub(crate) struct Directory {
-    pub(crate) anchors: Arc<Anchors>,
+    pub(crate) handles: Arc<DirectoryHandles>,
     pub(crate) store: StoreId,
     pub(crate) lanes: u64,
     /// Whether the log and the state store have yet to be made.
@@ -59,13 +56,13 @@ pub(crate) struct Directory {
 }
 
 /// Each part may be a mount point or a link, and so has its own. Whoever uses their paths holds them.
-pub(crate) struct Anchors {
-    root: Anchor,
-    state: Anchor,
-    lanes: Vec<Anchor>,
+pub(crate) struct DirectoryHandles {
+    root: DirectoryHandle,
+    state: DirectoryHandle,
+    lanes: Vec<DirectoryHandle>,
 }
 
-impl Anchors {
+impl DirectoryHandles {
     /// Where the log's files are.
     pub(crate) fn log(&self) -> &Path {
         &self.lanes[0]
@@ -74,10 +71,10 @@ impl Anchors {
 
 impl Directory {
     pub(crate) fn open(path: &Path, options: &Options) -> Result<Directory, OpenError> {
-        let root = Anchor::create(path)?;
+        let root = DirectoryHandle::create(path)?;
         let path = &*root;
         let lock = lock(path)?.ok_or(OpenError::InUse)?;
-        aside::finish(path)?;
+        set_aside::finish(path)?;
         let identity = read_identity(&path.join(IDENTITY))?;
         let is_new = identity.is_none();
         let (format, store, lanes) = match identity {
@@ -85,21 +82,21 @@ impl Directory {
             Some(text) => identify(&text, options.node)?,
         };
         let is_earlier = format < SINGLE_LANE_FORMAT;
-        let anchored = parts(store, lanes).map(|(part, marker)| anchor_part(path, part, &marker));
-        let mut anchored = anchored.collect::<Result<Vec<_>, _>>()?;
-        let state = anchored.pop().expect("the state store comes last");
-        // With fewer lanes than it has, an earlier log would be read with commits left out.
+        let opened = parts(store, lanes).map(|(part, marker)| open_part(path, part, &marker));
+        let mut opened = opened.collect::<Result<Vec<_>, _>>()?;
+        let state = opened.pop().expect("the state store comes last");
+        // With fewer lanes than it has, an earlier log would be read with batches left out.
         if is_earlier && path.join(LOG).join(lanes.to_string()).try_exists()? {
             return Err(OpenError::damaged(format_args!("log/ should hold {lanes} lanes")));
         }
         // A part on a disk of its own can be reached without passing through the directory.
-        for part in [&root, &state].into_iter().chain(&anchored) {
+        for part in [&root, &state].into_iter().chain(&opened) {
             if let Err(error) = close_to_others(part) {
                 tracing::warn!(%error, "cannot close the data directory to other users");
             }
         }
-        let anchors = Arc::new(Anchors { root, state, lanes: anchored });
-        Ok(Directory { anchors, store, lanes, is_new, format, is_earlier, _lock: lock })
+        let handles = Arc::new(DirectoryHandles { root, state, lanes: opened });
+        Ok(Directory { handles, store, lanes, is_new, format, is_earlier, _lock: lock })
     }
 
     /// Marks a new store as complete. From now on a missing part is damage.
@@ -128,15 +125,15 @@ impl Directory {
     }
 
     pub(crate) fn path(&self) -> &Path {
-        &self.anchors.root
+        &self.handles.root
     }
 
     pub(crate) fn lane(&self, number: u64) -> &Path {
-        &self.anchors.lanes[number as usize]
+        &self.handles.lanes[number as usize]
     }
 
     pub(crate) fn state(&self) -> &Path {
-        &self.anchors.state
+        &self.handles.state
     }
 
     /// A file that the state store's directory always has.
@@ -146,7 +143,7 @@ impl Directory {
 
     /// One path on each of the file systems that the store writes to.
     pub(crate) fn disks(&self) -> io::Result<Vec<PathBuf>> {
-        let Anchors { root, state, lanes } = &*self.anchors;
+        let DirectoryHandles { root, state, lanes } = &*self.handles;
         let mut disks = BTreeMap::new();
         for part in [root, state].into_iter().chain(lanes) {
             disks.insert(part.metadata()?.dev(), part.to_path_buf());
@@ -178,7 +175,7 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
             _ => {
                 name.starts_with(AUDIT_LOG)
                     || name.starts_with('.')
-                    || aside::number(&name).is_some()
+                    || set_aside::number(&name).is_some()
             }
         };
         if !is_harmless {
@@ -242,10 +239,10 @@ fn identify(text: &str, node: NodeId) -> Result<(u32, StoreId, u64), OpenError> 
     Ok((format, field(text, "store ")?, field::<NonZeroU64>(text, "lanes ")?.get()))
 }
 
-/// The marker is looked for behind the anchor, so that what is checked is what will be used.
-fn anchor_part(path: &Path, part: String, marker: &str) -> Result<Anchor, OpenError> {
-    match Anchor::open(&path.join(&part)) {
-        Ok(anchor) if anchor.join(marker).try_exists()? => Ok(anchor),
+/// The marker is looked for through the handle, so that what is checked is what will be used.
+fn open_part(path: &Path, part: String, marker: &str) -> Result<DirectoryHandle, OpenError> {
+    match DirectoryHandle::open(&path.join(&part)) {
+        Ok(handle) if handle.join(marker).try_exists()? => Ok(handle),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
         _ => Err(OpenError::Incomplete { part }),
     }

@@ -1,6 +1,6 @@
 //! What can go wrong: a refusal at start-up, or the end of the process after it.
 
-use crate::anchor::with_names;
+use crate::directory_handle::with_names;
 use quillmark_model::NodeId;
 use quillmark_telemetry::last_words;
 use std::{fmt::Display, io, path::PathBuf};

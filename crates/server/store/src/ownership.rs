@@ -15,10 +15,10 @@ pub(crate) const LOG: &str = "log";
 pub(crate) const STATE: &str = "state";
 pub(crate) const SPOOL: &str = "spool";
 /// The extension of the log's files.
-pub(crate) const COMMITS: &str = "commits";
+pub(crate) const LOG_EXTENSION: &str = "commits";
 /// A file of the log that is being deleted.
 pub(crate) const DISCARDED: &str = "discarded";
-pub(crate) const TIP: &str = "receipt";
+pub(crate) const SYNCED_MARKER: &str = "receipt";
 /// What a file system keeps at its top.
 pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 /// How the name of a file begins until the state store has taken it in.
@@ -90,9 +90,9 @@ pub(crate) fn is_log_file(name: &str, extension: &str) -> bool {
 }
 
 pub(crate) fn is_lane_file(name: &str) -> bool {
-    matches!(name, TIP | DISCARDED)
+    matches!(name, SYNCED_MARKER | DISCARDED)
         || name.starts_with(MARKER)
-        || is_log_file(name, COMMITS)
+        || is_log_file(name, LOG_EXTENSION)
         || is_earlier_log_file(name)
 }
 

@@ -27,11 +27,11 @@ pub struct Recovered {
 #[derive(Default)]
 struct Recovery {
     found: Recovered,
-    /// The last commit that the checkpoint as a whole includes.
+    /// The last batch that the checkpoint as a whole includes.
     checkpoint: u64,
     /// Groups that an unfinished checkpoint took further than that.
     ahead: FxHashMap<GroupId, u64>,
-    /// The last commit that the state store knows to have been synced.
+    /// The last batch that the state store knows to have been synced.
     synced: u64,
 }
 
@@ -49,7 +49,7 @@ pub(crate) fn recover(
         let is_needed = |index, write: &Write| recovery.is_needed(index, write);
         EarlierLog::open(directory)?.copy(directory, options, recovery.checkpoint, is_needed)?;
     }
-    let log = Stream::read(directory, &mut |commit| recovery.replay(&commit, checkpointer))?;
+    let log = Stream::read(directory, &mut |batch| recovery.replay(&batch, checkpointer))?;
     if log.first > recovery.checkpoint {
         return Err(OpenError::damaged("the log starts later than the state store ends"));
     }
@@ -84,9 +84,9 @@ impl Recovery {
             self.synced = self.synced.max(current.synced);
             self.found.groups.entry(Key::group(key)).or_default().applied = Some(current.applied);
         })?;
-        let (mut apart, mut outcome) = (FxHashMap::<_, Vec<_>>::default(), Ok(()));
+        let (mut out_of_line, mut outcome) = (FxHashMap::<_, Vec<_>>::default(), Ok(()));
         state.engine().read_all(Records::Entries, |key, entry| {
-            apart.entry(Key::group(key)).or_default().push((Key::index(key), entry));
+            out_of_line.entry(Key::group(key)).or_default().push((Key::index(key), entry));
         })?;
         state.engine().read_all(Records::Logs, |key, Saved { through, mut record }| {
             let group = Key::group(key);
@@ -95,7 +95,7 @@ impl Recovery {
                 self.ahead.insert(group, through);
             }
             if outcome.is_ok() {
-                let entries = apart.remove(&group).unwrap_or_default();
+                let entries = out_of_line.remove(&group).unwrap_or_default();
                 outcome = checkpointer.resume(group, &mut record, entries);
             }
             self.found.groups.entry(group).or_default().record = Some(record);
@@ -108,15 +108,15 @@ impl Recovery {
 
     fn replay(
         &mut self,
-        commit: &Synced<&[u8]>,
+        batch: &Synced<&[u8]>,
         checkpointer: &mut Checkpointer,
     ) -> Result<(), OpenError> {
-        if commit.index <= self.checkpoint {
+        if batch.index <= self.checkpoint {
             return Ok(());
         }
-        let writes = Record::all_in(commit.records).map(|record| record?.decode());
+        let writes = Record::all_in(batch.records).map(|record| record?.decode());
         let mut writes = writes.collect::<Result<Vec<_>, _>>()?;
-        writes.retain(|write| self.is_needed(commit.index, write));
+        writes.retain(|write| self.is_needed(batch.index, write));
         for write in &writes {
             let Write::Values(values) = write else { continue };
             for (name, value) in values {
@@ -126,11 +126,11 @@ impl Recovery {
                 };
             }
         }
-        checkpointer.replay(commit, writes);
+        checkpointer.replay(batch, writes);
         Ok(())
     }
 
-    /// Whether the checkpoint may still lack `write`, which is from a commit after it.
+    /// Whether the checkpoint may still lack `write`, which is from a batch after it.
     fn is_needed(&self, index: u64, write: &Write) -> bool {
         let Write::Record(group, _) = write else { return true };
         self.ahead.get(group).is_none_or(|&through| through < index)

@@ -101,7 +101,7 @@ pub(crate) fn spawn_as(
     run: impl FnOnce() + Send + 'static,
 ) -> JoinHandle<()> {
     let run = move || {
-        priority.adopt();
+        priority.apply();
         run()
     };
     thread::Builder::new().name(name.to_owned()).spawn(run).expect("a thread can be started")

@@ -1,16 +1,14 @@
 //! Puts the parts together, and owns their threads.
 
-use crate::{
-    Log, OpenError, Options, Recovered, Sink, Spool, State, aside,
-    checkpoint::{Backlog, Checkpointer},
-    directory::Directory,
-    erasure::Eraser,
-    log::{EarlierLog, Heading, Stream, Writer},
-    ownership::SPOOL,
-    recovery::recover,
-    signal::{self, Signal},
-    state::cut_torn_end,
-};
+use crate::checkpoint::{Backlog, Checkpointer};
+use crate::directory::Directory;
+use crate::log::{BatchInfo, EarlierLog, Stream, Writer};
+use crate::log_erasure::Eraser;
+use crate::ownership::SPOOL;
+use crate::recovery::recover;
+use crate::signal::Signal;
+use crate::state::truncate_torn_end;
+use crate::{Log, OpenError, Options, Recovered, Sink, Spool, State, set_aside, signal};
 use parking_lot::Mutex;
 use quillmark_telemetry::Telemetry;
 use std::{
@@ -55,13 +53,13 @@ impl Store {
         telemetry: Arc<Telemetry>,
     ) -> Result<(Store, Recovered), OpenError> {
         let directory = Directory::open(directory.as_ref(), &options)?;
-        cut_torn_end(directory.state(), || match directory.is_earlier {
+        truncate_torn_end(directory.state(), || match directory.is_earlier {
             true => EarlierLog::open(&directory)?.flushed(),
             false => Ok(Stream::read(&directory, &mut |_| Ok(()))?.last.flushed),
         })?;
         let state = State::open(&directory, &options)?;
         if directory.is_new {
-            Stream::create(&directory, &options, Heading { index: 1, ..Heading::default() })?;
+            Stream::create(&directory, &options, BatchInfo { index: 1, ..BatchInfo::default() })?;
             directory.complete()?;
         }
         let mut checkpointer = Checkpointer::new(state.clone(), &options);
@@ -77,9 +75,11 @@ impl Store {
         directory.upgrade(options.node)?;
         EarlierLog::remove(&directory)?;
 
-        let (rebuild_bytes, room) = (aside::rebuild_bytes(directory.path())?, state.room());
+        let (rebuild_bytes, room) =
+            (set_aside::rebuild_bytes(directory.path())?, state.disk_space());
         let watched = state.clone();
-        let spool = Spool::open(&directory.path().join(SPOOL), &options, move || watched.room())?;
+        let spool =
+            Spool::open(&directory.path().join(SPOOL), &options, move || watched.disk_space())?;
 
         let backlog = Arc::new(Backlog::new(&options));
         let mut threads = state.start()?;
@@ -87,8 +87,8 @@ impl Store {
         let copies = copies.filter_map(|(&group, it)| Some((group, it.applied.as_ref()?.copy)));
         threads.push(state.warming().start_warming(copies));
         threads.extend(spool.start_threads());
-        let (commits, cut, tended) = (Arc::clone(&backlog), stream.clone(), stream.clone());
-        threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&commits, &cut)));
+        let (batches, truncated, tended) = (Arc::clone(&backlog), stream.clone(), stream.clone());
+        threads.push(signal::repeat("checkpoint", move || checkpointer.turn(&batches, &truncated)));
         threads.push(signal::repeat("log-spares", move || tended.ring.tend()));
 
         state.report_to(&telemetry);
@@ -101,7 +101,7 @@ impl Store {
             spool,
             stream,
             backlog,
-            erasing: Arc::clone(&eraser.has_committed),
+            erasing: Arc::clone(&eraser.has_synced),
             writer: Mutex::new(Some((writer, eraser))),
             close_log: Mutex::default(),
             keeps_set_aside: rebuild_bytes.is_some().into(),
@@ -143,7 +143,8 @@ impl Store {
     /// Whether what was [set aside](crate::set_aside) takes room that is needed, or will be before
     /// the rebuild ends. It never waits.
     pub fn is_crowded_by_set_aside(&self) -> bool {
-        self.keeps_set_aside.load(Relaxed) && (self.will_be_short || self.state.room().is_short())
+        self.keeps_set_aside.load(Relaxed)
+            && (self.will_be_short || self.state.disk_space().is_short())
     }
 
     /// Deletes whatever was [set aside](crate::set_aside), in the background. That is done slowly
@@ -158,7 +159,7 @@ impl Store {
         }
         threads.retain(|thread| !is_deleting(thread));
         threads.push(signal::spawn(DELETING_THREAD, move || {
-            if let Err(error) = aside::delete(&path, is_urgent, &|| deleting.is_closed()) {
+            if let Err(error) = set_aside::delete(&path, is_urgent, &|| deleting.is_closed()) {
                 tracing::warn!(%error, "could not delete the data that was set aside");
             }
         }));

@@ -28,14 +28,14 @@ fn fill_and_empty(around: impl Fn(&Node, &dyn Fn())) {
     let options = || Options { reserve_bytes: 1 << 20, ..small() };
     let node = Node::open_with(&directory, options()).unwrap();
     let mut groups = 0;
-    while !node.state.room().is_full {
+    while !node.state.disk_space().is_full {
         groups += 1;
         node.fill(groups, 500);
         node.flush();
     }
     around(&node, &|| {
         (1..=groups).for_each(|group| node.state.destroy(group));
-        eventually(|| !node.state.room().is_full);
+        eventually(|| !node.state.disk_space().is_full);
         eventually(|| node.state.cleanup().cleanups_pending() == 0);
     });
 }

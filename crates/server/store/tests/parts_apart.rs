@@ -33,13 +33,13 @@ fn a_store_is_full_when_the_disk_of_any_part_is() {
         symlink(&moved, &place).unwrap();
 
         let node = Node::open_with(&home, options()).unwrap();
-        assert!(!node.state.room().is_full);
+        assert!(!node.state.disk_space().is_full);
         let ballast = disk.path().join("other-program");
         fs::write(&ballast, vec![1; 80 << 20]).unwrap();
-        eventually(|| node.state.room().is_full);
-        assert_eq!(node.state.room().total_bytes, 128 << 20);
+        eventually(|| node.state.disk_space().is_full);
+        assert_eq!(node.state.disk_space().total_bytes, 128 << 20);
         fs::remove_file(ballast).unwrap();
-        eventually(|| !node.state.room().is_full);
+        eventually(|| !node.state.disk_space().is_full);
         drop(node);
         let sizes = Options::fitting(1, 1 << 30, home.path());
         assert!(sizes.reserve_bytes < 72 << 20, "its reserve does not fit the disk of {part}");
@@ -49,7 +49,11 @@ fn a_store_is_full_when_the_disk_of_any_part_is() {
         fs::create_dir_all(&point).unwrap();
         mount(Some("tmpfs"), &point, Some("tmpfs"), MsFlags::empty(), Some("size=128m")).unwrap();
         let node = Node::open_with(&fresh, options()).unwrap();
-        assert_eq!(node.state.room().total_bytes, 128 << 20, "{part} was mounted from the start");
+        assert_eq!(
+            node.state.disk_space().total_bytes,
+            128 << 20,
+            "{part} was mounted from the start"
+        );
         drop(node);
         for at in [&home, &disk] {
             umount2(at.path(), MntFlags::MNT_DETACH).unwrap();

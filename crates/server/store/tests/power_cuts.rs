@@ -73,10 +73,10 @@ fn run_store(disk: &Path) {
 fn fill_for_a_while(node: &Node, disk: &Path, directory: &Path) {
     eventually(|| node.overwrite() > 0 && !spares(directory).is_empty());
     let (ballast, figures) = (disk.join("ballast"), rustix::fs::statvfs(disk).unwrap());
-    let bytes = figures.f_bavail * figures.f_frsize - node.state.room().reserve_bytes / 2;
+    let bytes = figures.f_bavail * figures.f_frsize - node.state.disk_space().reserve_bytes / 2;
     let flags = rustix::fs::FallocateFlags::empty();
     rustix::fs::fallocate(File::create(&ballast).unwrap(), flags, 0, bytes).unwrap();
-    eventually(|| node.state.room().is_full && spares(directory).is_empty());
+    eventually(|| node.state.disk_space().is_full && spares(directory).is_empty());
     (0..10).for_each(|_| _ = node.overwrite());
     eventually(|| spares(directory).is_empty());
     node.checked_round();

@@ -42,7 +42,7 @@ fn a_merge_gives_up_its_step_when_the_room_for_that_has_gone() {
     let disk = nix::sys::statvfs::statvfs(directory.path()).unwrap();
     let free_bytes = (disk.blocks_available() * disk.fragment_size()) as usize;
     std::fs::write(&ballast, vec![1; free_bytes - (6 << 20)]).unwrap();
-    eventually(|| node.state.room().free_bytes < 20 << 20);
+    eventually(|| node.state.disk_space().free_bytes < 20 << 20);
     node.state.tables().set_compaction_share(1.0, false);
     eventually(|| written.iter().any(|it| !it.exists()));
     assert!(node.contents(1, CopyId::BOOTSTRAP) == expected);

@@ -17,7 +17,7 @@ fn small_groups_that_come_one_at_a_time_do_not_make_a_store_full() {
         node.fill(group, 3);
         expected.push((group, node.contents(group, CopyId::BOOTSTRAP)));
         node.flush();
-        eventually(|| !node.state.room().is_full);
+        eventually(|| !node.state.disk_space().is_full);
     }
     for (group, contents) in expected {
         assert!(contents.len() == 3 && node.contents(group, CopyId::BOOTSTRAP) == contents);

@@ -29,7 +29,7 @@ static THREAD: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
     let (sender, jobs) = mpsc::channel::<Job>();
     let work = move || {
         // Every new connection waits for it with a timeout, so a crowded machine must not starve it.
-        Priority::Batch.adopt();
+        Priority::Batch.apply();
         jobs.into_iter().for_each(|job| job());
     };
     thread::Builder::new().name("handshake".into()).spawn(work).expect("a thread can be started");

@@ -37,7 +37,7 @@ impl Client {
     /// Sends the load from this thread, and times each write from its intended send.
     pub fn run(self) -> Result<Latencies> {
         if self.is_quiet {
-            quillmark_priority::Priority::Prompt.adopt();
+            quillmark_priority::Priority::Prompt.apply();
         }
         let interval = if self.is_quiet { QUIET_INTERVAL } else { COARSE_INTERVAL };
         let (mut poll, timer) = (Poll::new()?, Timer::new()?);

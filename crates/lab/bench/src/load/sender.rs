@@ -72,7 +72,7 @@ impl Sender {
     async fn open_loop(&self, rate: f64) -> io::Result<()> {
         let is_quiet = self.load.set.is_none() && !self.load.is_flood;
         if is_quiet {
-            quillmark_priority::Priority::Prompt.adopt();
+            quillmark_priority::Priority::Prompt.apply();
         }
         let interval = if is_quiet { QUIET_INTERVAL } else { COARSE_INTERVAL };
         let timer = Timer::new()?.into_async()?;

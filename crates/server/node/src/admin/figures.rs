@@ -58,7 +58,7 @@ fn is_in_own_group(node: &Node, account: &[u8], files: &AccountUsage) -> bool {
 
 pub(crate) fn figures(node: &Node) -> Figures {
     let (room, usage, view) =
-        (node.state.room(), node.state.tables().usage(), node.view.load_full());
+        (node.state.disk_space(), node.state.tables().usage(), node.view.load_full());
     let largest = usage.accounts.iter().filter_map(|it| {
         let name = account_of(&it.key)?;
         let is_account = name != METADATA_ACCOUNT.as_bytes() || is_in_own_group(node, name, it);

@@ -17,7 +17,7 @@ const SLOW_SYNC: Duration = Duration::from_millis(500);
 
 pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
     let view = node.view.load_full();
-    let room = node.state.room();
+    let room = node.state.disk_space();
     NodeStatus {
         disk_bytes: room.total_bytes,
         disk_free_bytes: room.free_bytes,

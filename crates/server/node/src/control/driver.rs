@@ -100,7 +100,7 @@ impl Driver {
         let is_store_strained =
             strain != Strain::None || headroom_bytes < MIN_LEADING_HEADROOM_BYTES;
         let log = &self.node.log;
-        let (health, room) = (log.health(), self.node.state.room());
+        let (health, room) = (log.health(), self.node.state.disk_space());
         let disk = DiskReport {
             oldest_unsynced: health.oldest_unsynced,
             recent_sync: health.recent_sync,

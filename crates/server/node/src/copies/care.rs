@@ -221,5 +221,5 @@ impl Case {
 /// Whether a snapshot would fit beside the copy. The metadata group's always does. May block.
 fn has_room(node: &Node, group: GroupId) -> bool {
     let bytes = || node.state.snapshot(group).map_or(0, |it| it.stored_bytes());
-    group == METADATA_GROUP || bytes() <= node.state.room().second_copy_bytes()
+    group == METADATA_GROUP || bytes() <= node.state.disk_space().second_copy_bytes()
 }

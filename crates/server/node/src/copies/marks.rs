@@ -27,7 +27,7 @@ pub(crate) fn note_damage(node: &Node, group: GroupId, copy: CopyId) {
     if node.state.marks().amend_mark(group, copy, |mark| mark.or(Some(Mark::Damaged))) {
         tracing::error!(group, "this node's copy fails its proof: check the memory and the disk");
         // Or a crash would leave it to the scrubber to find that again.
-        node.state.engine().after_vouching(|| ());
+        node.state.engine().after_logged_flush(|| ());
     }
 }
 
@@ -66,7 +66,7 @@ pub(super) fn resume(node: &Node, group: GroupId, own: &CopyReport, is_damaged: 
 /// Waits until a restart would find all that has been written to the store by now.
 pub(super) async fn await_stored(node: &Node) -> Result<(), Status> {
     let (stored, is_stored) = oneshot::channel();
-    node.state.engine().after_vouching(|| _ = stored.send(()));
+    node.state.engine().after_logged_flush(|| _ = stored.send(()));
     is_stored.await.map_err(|_| Status::unavailable("the node is stopping"))
 }
 

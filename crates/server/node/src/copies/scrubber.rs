@@ -52,7 +52,7 @@ async fn scrub(node: &Node, group: GroupId, pace: Pace) -> Option<()> {
     drop(copy);
     let leads = || node.replicas.inspect(group, |it| it.status().role) == Some(Role::Leader);
     for errand in cold.into_errands().filter(|_| is_sound && group != METADATA_GROUP) {
-        (leads() && !node.state.room().is_short()).then_some(())?;
+        (leads() && !node.state.disk_space().is_short()).then_some(())?;
         matches!(run_errand(node, group, errand, 0).await?, Answer::Done(_)).then_some(())?;
         node.snapshots.pace_scrubbing(PROMOTION_BYTES).await;
     }

@@ -37,7 +37,7 @@ const BEAT: Duration = Duration::from_micros(400);
 
 /// Must be the main future of a runtime that has no other thread.
 pub(crate) async fn run(node: Arc<Node>) -> ! {
-    Priority::Prompt.adopt();
+    Priority::Prompt.apply();
     let (calls, links, mail, events) = Default::default();
     let manager = Manager::new(rand::random(), Thrift::default());
     let mut driver = Driver { node: node.clone(), manager, calls, links, mail, events };

@@ -6,7 +6,7 @@ use quillmark_model::GroupId;
 use quillmark_recorder::Meter;
 use quillmark_replica::{Applier, Task};
 use quillmark_runtime as wiring;
-use quillmark_scheduler::{Duty, Handler, Inbox};
+use quillmark_scheduler::{Handler, Inbox, WorkerRole};
 use quillmark_telemetry::Stage;
 use std::{sync::Arc, time::Instant};
 
@@ -26,8 +26,8 @@ impl Handler for ApplyWorker {
     type State = Applier;
     type Message = Task;
 
-    fn start(&mut self, duty: Duty) {
-        priority_for(duty).adopt();
+    fn start(&mut self, role: WorkerRole) {
+        priority_for(role).apply();
         self.meter = Some(Meter::new(quillmark_recorder::Stage::Apply));
     }
 

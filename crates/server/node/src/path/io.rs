@@ -12,7 +12,7 @@ use quillmark_model::{Body, BootId, CopyId, Data, Envelope, GroupId, Moment, Urg
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_runtime::{Handling, Io, Job, Mail, Payments, Write};
-use quillmark_scheduler::{Haste, Router};
+use quillmark_scheduler::{MailPriority, Router};
 use quillmark_store as store;
 use quillmark_transactions::Event as Managed;
 use quillmark_transport::LaneSet;
@@ -187,18 +187,18 @@ fn deliver<S, M: Send>(router: &Router<S, M>, mail: impl IntoIterator<Item = Mai
         }
         router.prefetch(chunk.iter().map(|mail| mail.group));
         for Mail { group, message, cost, handling, is_sheddable } in chunk.drain(..) {
-            let haste = match handling {
-                Handling::Prompt => Haste::Prompt,
-                Handling::Deferred => Haste::Deferred,
-                Handling::Unhurried => Haste::Unhurried,
-                Handling::Lazy => Haste::Lazy,
-                Handling::Idle => Haste::Idle,
-                Handling::Answer => Haste::Answer,
+            let priority = match handling {
+                Handling::Prompt => MailPriority::Prompt,
+                Handling::Deferred => MailPriority::Deferred,
+                Handling::Unhurried => MailPriority::Unhurried,
+                Handling::Lazy => MailPriority::Lazy,
+                Handling::Idle => MailPriority::Idle,
+                Handling::Answer => MailPriority::Answer,
             };
             if is_sheddable {
-                shed += u64::from(delivery.try_send(group, message, cost, haste).is_err());
+                shed += u64::from(delivery.try_send(group, message, cost, priority).is_err());
             } else {
-                delivery.send(group, message, cost, haste);
+                delivery.send(group, message, cost, priority);
             }
         }
     }

@@ -18,7 +18,7 @@ const WAIT_PER_OVERRUN: u32 = 12;
 
 /// Must be a task of the runtime that its sockets run on, which has no other thread.
 pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
-    Priority::Prompt.adopt();
+    Priority::Prompt.apply();
     // Or each rest would be 50 µs longer than asked for.
     _ = nix::sys::prctl::set_timerslack(1);
     let (node, index) = (&*node, lane.adopt_thread());

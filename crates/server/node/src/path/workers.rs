@@ -5,7 +5,7 @@ use crate::Node;
 use quillmark_model::{GroupId, METADATA_GROUP};
 use quillmark_replica::{Effects, Input, Replica, Role, Visit};
 use quillmark_runtime as wiring;
-use quillmark_scheduler::{Duty, Handler, Inbox};
+use quillmark_scheduler::{Handler, Inbox, WorkerRole};
 use quillmark_telemetry::Stage;
 use std::{
     mem,
@@ -69,8 +69,8 @@ impl Handler for Worker {
     type State = Replica<Waiter>;
     type Message = Input<Waiter>;
 
-    fn start(&mut self, duty: Duty) {
-        priority_for(duty).adopt();
+    fn start(&mut self, role: WorkerRole) {
+        priority_for(role).apply();
     }
 
     fn create(&mut self, group: GroupId) -> Replica<Waiter> {

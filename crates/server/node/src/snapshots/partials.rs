@@ -95,7 +95,7 @@ impl Drop for Claim {
                 && had_room_at.elapsed() < PATIENCE
             {
                 tokio::time::sleep(RESUME_POLL).await;
-                if !node.state.room().is_full {
+                if !node.state.disk_space().is_full {
                     had_room_at = Instant::now();
                 }
             }

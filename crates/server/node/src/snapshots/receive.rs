@@ -58,7 +58,7 @@ async fn receive_snapshot(
     is_resuming: bool,
     stream: &mut Bulk,
 ) -> io::Result<Bytes> {
-    let (shortage, room) = (&node.snapshots.shortage, node.state.room());
+    let (shortage, room) = (&node.snapshots.shortage, node.state.disk_space());
     let is_excluded = !header.is_urgent && shortage.is_excluded(header.group, room.spare_bytes());
     let mut replacement = Replacement::new(node, &header, is_excluded);
     // Otherwise the disk was full without it, and it takes only the little that a replacement may.

@@ -6,7 +6,7 @@
 use crate::Node;
 use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
 use quillmark_runtime::snapshots::Header;
-use quillmark_store::{Mark, Room};
+use quillmark_store::{DiskSpace, Mark};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -38,7 +38,7 @@ pub(super) struct Terms {
 
 impl Terms {
     /// Whether the snapshot may go on without counting against what replacements may take.
-    fn needs_no_share(self, group: GroupId, room: Room) -> bool {
+    fn needs_no_share(self, group: GroupId, room: DiskSpace) -> bool {
         // The metadata group is small, and it is needed to move groups away. A group with no data
         // is refused like any other, since a voter here would keep it from ever taking any.
         !room.is_full && !self.is_excluded
@@ -65,7 +65,7 @@ impl Replacement {
 
     /// Whether the disk has room for `bytes` more of the snapshot. If it is full, they are counted.
     pub(super) fn fits(&mut self, header: &Header, bytes: u64) -> bool {
-        let room = self.node.state.room();
+        let room = self.node.state.disk_space();
         self.terms.needs_no_share(header.group, room)
             || !self.terms.is_too_soon && self.take(header, bytes)
     }
@@ -74,7 +74,7 @@ impl Replacement {
     fn take(&mut self, header: &Header, bytes: u64) -> bool {
         let (state, taken) = (&self.node.state, &self.node.snapshots.replacing_bytes);
         let current = block_in_place(|| state.applied(header.group));
-        let limit = state.room().replacement_bytes();
+        let limit = state.disk_space().replacement_bytes();
         let add = |total: u64| Some(total + bytes).filter(|&total| total <= limit);
         let fits = current.is_some_and(|copy| copy.replica == header.to)
             && taken.fetch_update(Relaxed, Relaxed, add).is_ok();
@@ -106,8 +106,8 @@ mod tests {
 
     #[test]
     fn a_snapshot_that_gave_way_does_not_take_the_room_that_comes_back_after_its_opening() {
-        let full = Room { total_bytes: 320, free_bytes: 79, reserve_bytes: 80, is_full: true };
-        let rooms = [full, Room { free_bytes: 110, is_full: false, ..full }];
+        let full = DiskSpace { total_bytes: 320, free_bytes: 79, reserve_bytes: 80, is_full: true };
+        let rooms = [full, DiskSpace { free_bytes: 110, is_full: false, ..full }];
         let excluded = Terms { is_excluded: true, ..Terms::default() };
         assert_eq!(rooms.map(|room| Terms::default().needs_no_share(7, room)), [false, true]);
         assert_eq!(rooms.map(|room| excluded.needs_no_share(7, room)), [false, false]);

@@ -79,7 +79,7 @@ impl Turn {
     pub(super) fn end(self, node: &Arc<Node>) {
         let node = node.clone();
         tokio::spawn(async move {
-            comes_true(|| !node.state.room().is_full).await;
+            comes_true(|| !node.state.disk_space().is_full).await;
             drop(self.0);
         });
     }

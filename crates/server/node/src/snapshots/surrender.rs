@@ -46,7 +46,7 @@ pub(super) async fn make_room(
     *next = Some(Instant::now() + began.elapsed());
     drop(next);
     // A smaller one was only crowded out by others, and will fit beside the copy in its turn.
-    let is_needed = |bytes| bytes as u64 > node.state.room().replacement_bytes() / 2;
+    let is_needed = |bytes| bytes as u64 > node.state.disk_space().replacement_bytes() / 2;
     let surrender = spare::surrender(node, group, &applied, &header.applied);
     Ok(measured?.is_some_and(is_needed) && has_nowhere_to_go(node, header).await && surrender.await)
 }

@@ -45,7 +45,7 @@ fn apply(state: &State, index: u64) {
 
 fn holds_entries_after_revisit(checkpointer: &mut Checkpointer) -> bool {
     checkpointer.revisit();
-    !is_settled(&checkpointer.groups[&GROUP].record)
+    !is_fully_applied(&checkpointer.groups[&GROUP].record)
 }
 
 #[test]
@@ -76,14 +76,17 @@ fn a_record_that_has_been_applied_leaves_only_its_ballot() {
     apply(&state, 3);
     append(&mut checkpointer, 2, 100);
     let folded = checkpointer.groups.remove(&GROUP).unwrap();
-    assert!(is_settled(&folded.record));
+    assert!(is_fully_applied(&folded.record));
     checkpointer.save_record(GROUP, folded);
     append(&mut checkpointer, 3, 100);
     assert!(checkpointer.groups.is_empty(), "the saved ballot still holds");
 
     let vote = HardState { term: 2, vote: Some(REPLICA), commit: 3 };
     fold(&mut checkpointer, Tail { hard_state: vote, entries: <_>::default(), ..tail(4, 0) });
-    assert!(Ballot::of(&checkpointer.groups[&GROUP].record) == Some(Ballot::new(REPLICA, vote)));
+    assert!(
+        CompactHardState::of(&checkpointer.groups[&GROUP].record)
+            == Some(CompactHardState::new(REPLICA, vote))
+    );
     fold(&mut checkpointer, Tail { hard_state: vote, ..tail(4, 100) });
-    assert!(!is_settled(&checkpointer.groups[&GROUP].record));
+    assert!(!is_fully_applied(&checkpointer.groups[&GROUP].record));
 }

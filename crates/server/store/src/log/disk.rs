@@ -1,7 +1,7 @@
 //! All that the log asks of a file system, so that tests can put one in its place and cut its power.
 
 use crate::{
-    directory::Anchors,
+    directory::DirectoryHandles,
     files::{forget_cached, names, sync_directory},
 };
 use std::{
@@ -41,11 +41,11 @@ pub(super) trait DiskFile: Send + Sync {
     fn sync(&self) -> Result<()>;
     /// Makes reads show only what is durable. A killed process may have left writes that are not
     /// durable yet, and a failed sync leaves pages in the cache that never will be.
-    fn settle(&self) -> Result<()>;
+    fn sync_and_drop_cache(&self) -> Result<()>;
 }
 
 /// The log's directory in a data directory.
-pub(super) struct RealDisk(pub(super) Arc<Anchors>);
+pub(super) struct RealDisk(pub(super) Arc<DirectoryHandles>);
 
 impl Disk for RealDisk {
     fn names(&self) -> Result<Vec<String>> {
@@ -99,7 +99,7 @@ impl DiskFile for File {
         self.sync_data()
     }
 
-    fn settle(&self) -> Result<()> {
+    fn sync_and_drop_cache(&self) -> Result<()> {
         self.sync_data()?;
         forget_cached(self)
     }

@@ -3,9 +3,8 @@
 pub(crate) mod backlog;
 mod batch;
 mod block;
-mod commit;
+mod compat;
 mod disk;
-mod earlier;
 mod job;
 #[cfg(test)]
 mod power_cuts;
@@ -14,11 +13,12 @@ mod reader;
 mod records;
 mod ring;
 mod stream;
-mod tip;
+mod sync_jobs;
+mod synced_marker;
 mod writer;
 
-pub(crate) use commit::Heading;
-pub(crate) use earlier::EarlierLog;
+pub(crate) use batch::BatchInfo;
+pub(crate) use compat::EarlierLog;
 pub use job::{Job, Write};
 pub(crate) use reader::Synced;
 pub(crate) use records::{Outline, Record};

@@ -1,6 +1,8 @@
 //! Which jobs go into the next sync, when it begins, and on which thread.
 
-use super::{Job, batch::Batch, commit::USUAL_BYTES};
+use super::Job;
+use super::batch::USUAL_BYTES;
+use super::sync_jobs::SyncJobs;
 use crate::state::Callback;
 use quillmark_model::Urgency;
 use rustc_hash::FxHashSet;
@@ -29,7 +31,7 @@ pub(super) struct Waiting<T> {
 /// The jobs that are not yet durable.
 pub(super) struct Queue<T> {
     /// The first jobs of the next sync.
-    filling: Batch<T>,
+    filling: SyncJobs<T>,
     /// Those that came later, and are not encoded yet.
     waiting: Vec<Waiting<T>>,
     /// Whether a flush would call for a sync.
@@ -42,7 +44,7 @@ pub(super) struct Queue<T> {
     syncing: VecDeque<Instant>,
     /// When the last sync ended.
     synced_at: Instant,
-    /// The last commit that was begun.
+    /// The last batch that was begun.
     index: u64,
     /// While a sync is under way, no other begins before this. Unless they are evenly spread, they
     /// soon all begin together and are as good as one.
@@ -62,10 +64,10 @@ pub(super) enum Next {
 }
 
 impl<T> Queue<T> {
-    /// For a log that ends at commit `index`.
+    /// For a log that ends at batch `index`.
     pub(super) fn new(index: u64) -> Queue<T> {
         Queue {
-            filling: Batch::default(),
+            filling: SyncJobs::default(),
             waiting: Vec::new(),
             has_eager: false,
             is_urgent: false,
@@ -140,16 +142,16 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Fixes the jobs of the next sync: those that it swaps into the empty `batch`, and then those
-    /// that it returns, with the commit's index.
+    /// Fixes the jobs of the next sync: those that it swaps into the empty `jobs`, and then those
+    /// that it returns, with the batch's index.
     pub(super) fn begin_sync(
         &mut self,
         syncer: Syncer,
-        batch: &mut Batch<T>,
+        jobs: &mut SyncJobs<T>,
         next_not_before: Instant,
     ) -> (u64, Vec<Waiting<T>>) {
-        mem::swap(batch, &mut self.filling);
-        let mut room = HOT_BYTES_PER_SYNC.saturating_sub(batch.hot_bytes);
+        mem::swap(jobs, &mut self.filling);
+        let mut room = HOT_BYTES_PER_SYNC.saturating_sub(jobs.hot_bytes);
         let mut held_back = FxHashSet::default();
         let goes = |Waiting { job, .. }: &mut Waiting<T>| {
             let is_quiet = job.urgency == Urgency::Quiet;
@@ -164,7 +166,7 @@ impl<T> Queue<T> {
         (self.is_urgent, self.has_eager) = (!self.waiting.is_empty(), false);
         (self.lazy_deadline, self.not_before, self.is_called) = (None, next_not_before, false);
         self.idle.retain(|&other| other != syncer);
-        let oldest = batch.oldest().or(taken.first().map(|waiting| waiting.submitted));
+        let oldest = jobs.oldest().or(taken.first().map(|waiting| waiting.submitted));
         self.syncing.push_back(oldest.unwrap_or_else(Instant::now));
         self.index += 1;
         (self.index, taken)

@@ -1,28 +1,28 @@
 //! Reads the log at start-up, and tells a torn end from damage.
 //!
-//! A commit lies where the one before it ends, or else at the start of the next file. Syncs overlap,
-//! and a commit counts only once all before it are synced. So the log ends at its first gap. Nobody was
-//! told of what lies beyond, unless a label there or the tip says that the missing commit had been synced.
+//! A batch lies where the previous batch ends, or else at the start of the next file. Syncs
+//! overlap, and a batch is acknowledged only once all earlier batches are synced. So the log ends
+//! at the first missing batch, and nothing beyond was acknowledged. If a later header or the
+//! last-synced marker says that the missing batch had been synced, the log is damaged.
 //!
-//! A commit that overtook a lost one names that one's tag, and so never follows the commit that takes
-//! its place. The lost one's own label is erased, or the sectors of a later write could make it whole.
+//! Each header names the previous batch's unique tag. So a batch that was synced ahead of a lost
+//! batch is never accepted after the lost batch's replacement. The lost batch's own header is
+//! erased, or the sectors of a later write could make it whole.
 
-use super::{
-    block::{Block, PAGE_BYTES},
-    commit::{Heading, Label, Link},
-    disk::{Access, Disk, DiskFile},
-    ring::{Extent, file_name},
-    tip::Tip,
-};
+use super::batch::{BatchHeader, BatchInfo, Link};
+use super::block::{Block, PAGE_BYTES};
+use super::disk::{Access, Disk, DiskFile};
+use super::ring::{Extent, file_name};
+use super::synced_marker::SyncedMarker;
 use crate::{
     OpenError,
     error::OrFatal,
     files::REQUEST_BYTES,
-    ownership::{COMMITS, StoreId, is_log_file},
+    ownership::{LOG_EXTENSION, StoreId, is_log_file},
 };
 use std::{io, ops::RangeInclusive};
 
-/// A commit that counts.
+/// A batch that counts.
 pub(crate) struct Synced<Records> {
     pub(crate) index: u64,
     /// What it takes of the log's files.
@@ -30,13 +30,13 @@ pub(crate) struct Synced<Records> {
     pub(crate) records: Records,
 }
 
-/// Is shown each commit, in order.
+/// Is shown each batch, in order.
 pub(crate) type Visitor<'a> = &'a mut dyn FnMut(Synced<&[u8]>) -> Result<(), OpenError>;
 
 /// What a log was found to hold.
 pub(crate) struct Contents {
     pub(crate) first: u64,
-    pub(crate) last: Heading,
+    pub(crate) last: BatchInfo,
     pub(super) extent: Extent,
 }
 
@@ -44,53 +44,54 @@ pub(super) fn read(disk: &dyn Disk, store: StoreId, visit: Visitor) -> Result<Co
     // A killed process may have left names that are not durable.
     disk.sync()?;
     let (oldest, newest) = numbers(disk)?.into_inner();
-    let (mut extent, mut last) = (Extent { oldest, newest, ..Extent::default() }, None::<Label>);
-    let mut synced = Tip::open(disk, store)?.read()?;
+    let (mut extent, mut last) =
+        (Extent { oldest, newest, ..Extent::default() }, None::<BatchHeader>);
+    let mut synced = SyncedMarker::open(disk, store)?.read()?;
     let mut torn = Vec::new();
     for number in oldest..=newest {
         let (mut file, mut offset) = (Pages::open(disk, number)?, 0);
         let may_go_on = number == oldest + extent.starts.len() as u64;
         while may_go_on
-            && let Some(label) = Label::decode(file.at(offset, PAGE_BYTES), store)?
-            && last.is_none_or(|last| label.link.previous == last.link.tag)
+            && let Some(header) = BatchHeader::decode(file.at(offset, PAGE_BYTES), store)?
+            && last.is_none_or(|last| header.link.previous == last.link.tag)
         {
-            let Some(records) = label.records(file.at(offset, label.commit_bytes())) else {
+            let Some(records) = header.records(file.at(offset, header.batch_bytes())) else {
                 torn.push((number, offset));
                 break;
             };
-            let (index, used_bytes) = (label.heading.index, label.commit_bytes() as u64);
+            let (index, used_bytes) = (header.info.index, header.batch_bytes() as u64);
             visit(Synced { index, used_bytes, records })?;
             extent.starts.extend((offset == 0).then_some(index));
             offset += used_bytes;
-            (extent.offset, last) = (offset, Some(label));
+            (extent.offset, last) = (offset, Some(header));
         }
         // A file that lies a whole file beyond the end would show at once that it had been used.
         let end = if may_go_on { file.length } else { REQUEST_BYTES as u64 };
         for offset in (offset..end).step_by(PAGE_BYTES) {
-            let label = Label::decode(file.at(offset, PAGE_BYTES), store)?;
-            synced = synced.max(label.map_or(0, |label| label.heading.synced));
+            let header = BatchHeader::decode(file.at(offset, PAGE_BYTES), store)?;
+            synced = synced.max(header.map_or(0, |header| header.info.synced));
         }
     }
-    let Some(last) = last.filter(|last| last.heading.index >= synced) else {
+    let Some(last) = last.filter(|last| last.info.index >= synced) else {
         return Err(OpenError::damaged(format_args!(
             "synced entries of the log are unreadable after byte {} of {}",
             extent.offset,
             file_name(extent.current().max(oldest))
         )));
     };
-    torn.into_iter().try_for_each(|(number, offset)| erase_label(disk, number, offset))?;
+    torn.into_iter().try_for_each(|(number, offset)| erase_header(disk, number, offset))?;
     extent.link = Link { tag: rand::random(), previous: last.link.tag };
-    Ok(Contents { first: extent.starts[0], last: last.heading, extent })
+    Ok(Contents { first: extent.starts[0], last: last.info, extent })
 }
 
-fn erase_label(disk: &dyn Disk, number: u64, offset: u64) -> io::Result<()> {
+fn erase_header(disk: &dyn Disk, number: u64, offset: u64) -> io::Result<()> {
     let file = disk.open(&file_name(number), Access::Direct)?;
     file.write(offset, &Block::zeros(PAGE_BYTES))?;
     file.sync()
 }
 
 fn numbers(disk: &dyn Disk) -> Result<RangeInclusive<u64>, OpenError> {
-    let names = disk.names()?.into_iter().filter(|name| is_log_file(name, COMMITS));
+    let names = disk.names()?.into_iter().filter(|name| is_log_file(name, LOG_EXTENSION));
     let mut numbers = Vec::from_iter(names.flat_map(|name| u64::from_str_radix(&name[..16], 16)));
     numbers.sort_unstable();
     match numbers.first().zip(numbers.last()) {
@@ -112,7 +113,7 @@ struct Pages {
 impl Pages {
     fn open(disk: &dyn Disk, number: u64) -> io::Result<Pages> {
         let file = disk.open(&file_name(number), Access::Direct)?;
-        file.settle()?;
+        file.sync_and_drop_cache()?;
         Ok(Pages { length: file.length()?, file, start: 0, window: Block::default() })
     }
 

@@ -1,4 +1,4 @@
-//! The writes of a commit, laid out so that their entries can be passed over unread.
+//! The writes of a batch, laid out so that their entries can be passed over unread.
 //!
 //! A record is its length in four bytes, and then postcard's encoding of either an [`Outline`] and
 //! its entries, or no outline and any other [`Write`].
@@ -82,7 +82,7 @@ impl Record<'_> {
         Ok(Write::Record(group, LogRecord::Tail(tail)))
     }
 
-    /// `writes`, as a commit holds them.
+    /// `writes`, as a batch holds them.
     #[cfg(test)]
     pub(crate) fn encode_all(writes: &[Write]) -> Vec<u8> {
         let mut block = Block::default();

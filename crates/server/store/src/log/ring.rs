@@ -1,20 +1,18 @@
-//! The log's files: where each commit goes, and how files are made ready and used again.
+//! The log's files: where each batch goes, and how files are made ready and used again.
 //!
 //! Files are numbered without gaps. Those beyond the one that is being written are *spares*.
 //! Syncing an overwrite needs no commit of the file system's journal, and so never waits behind
 //! other files' writes. A spare is therefore written in full, or is the oldest file under a new
-//! number. Its name is durable before it is needed, so going on to it costs a commit nothing.
+//! number. Its name is durable before it is needed, so going on to it costs a batch nothing.
 
-use super::{
-    block::{Block, PAGE_BYTES},
-    commit::Link,
-    disk::{Access, Disk, DiskFile},
-};
+use super::batch::Link;
+use super::block::{Block, PAGE_BYTES};
+use super::disk::{Access, Disk, DiskFile};
 use crate::{
     Options,
     error::OrFatal,
     files::REQUEST_BYTES,
-    ownership::{COMMITS, DISCARDED},
+    ownership::{DISCARDED, LOG_EXTENSION},
     signal::Signal,
 };
 use parking_lot::Mutex;
@@ -29,7 +27,7 @@ const FILL_PAUSE: Duration = Duration::from_millis(4);
 const SHRINK_PAUSE: Duration = Duration::from_millis(1);
 
 pub(super) fn file_name(number: u64) -> String {
-    format!("{number:016x}.{COMMITS}")
+    format!("{number:016x}.{LOG_EXTENSION}")
 }
 
 /// How large the files are, and how many are kept for use again.
@@ -59,17 +57,17 @@ pub(super) struct Extent {
     pub(super) newest: u64,
     /// The first index in each file from the oldest to the one that is being written.
     pub(super) starts: VecDeque<u64>,
-    /// Where the last commit ends in its file.
+    /// Where the last batch ends in its file.
     pub(super) offset: u64,
-    /// For the next commit.
+    /// For the next batch.
     pub(super) link: Link,
-    /// The commits before this one are no longer needed.
-    pub(super) cut: u64,
+    /// The batches before this one are no longer needed.
+    pub(super) truncated: u64,
     /// The files up to this one are *retired*: they are deleted, and not used again.
     pub(super) retired: u64,
 }
 
-/// Where a commit is to be written.
+/// Where a batch is to be written.
 #[derive(Clone, Copy)]
 pub(super) struct Place {
     pub(super) file: u64,
@@ -96,7 +94,7 @@ pub(crate) struct Ring {
 }
 
 impl Extent {
-    /// The file that the last commit is in.
+    /// The file that the last batch is in.
     pub(super) fn current(&self) -> u64 {
         self.oldest + self.starts.len() as u64 - 1
     }
@@ -106,7 +104,7 @@ impl Extent {
     }
 
     fn has_needless_file(&self) -> bool {
-        self.starts.get(1).is_some_and(|&next| next <= self.cut)
+        self.starts.get(1).is_some_and(|&next| next <= self.truncated)
     }
 }
 
@@ -134,7 +132,7 @@ impl Ring {
         Ring { disk, sizes, extent, filling: filling.into(), discarded: discarded.into(), zeros }
     }
 
-    /// Finds the next commit a place. Only one that is larger than a whole file makes a file grow.
+    /// Finds the next batch a place. Only one that is larger than a whole file makes a file grow.
     pub(super) fn place(&self, index: u64, bytes: u64) -> Place {
         let mut extent = self.extent.lock();
         let (had_work, mut used_bytes) = (self.has_work(&extent), bytes);
@@ -165,14 +163,14 @@ impl Ring {
         }
     }
 
-    /// Lets the commits before `index` go.
-    pub(crate) fn cut_before(&self, index: u64) {
+    /// Lets the batches before `index` go.
+    pub(crate) fn truncate_before(&self, index: u64) {
         let mut extent = self.extent.lock();
-        extent.cut = extent.cut.max(index);
+        extent.truncated = extent.truncated.max(index);
         self.extent.notify();
     }
 
-    /// Retires every file, since even a spare holds the commits of its last use.
+    /// Retires every file, since even a spare holds the batches of its last use.
     pub(crate) fn retire_files(&self) {
         let filling = self.filling.lock();
         let mut extent = self.extent.lock();
@@ -180,7 +178,7 @@ impl Ring {
         self.extent.notify();
     }
 
-    /// Whether the log is in a retired file. If so, the next commit goes on to any spare.
+    /// Whether the log is in a retired file. If so, the next batch goes on to any spare.
     pub(crate) fn leave_retired_file(&self) -> bool {
         let mut extent = self.extent.lock();
         let is_retired = extent.current() <= extent.retired;

@@ -1,12 +1,11 @@
-//! One stream of commits in a ring of files, which several threads write and sync at once.
+//! One stream of batches in a ring of files, which several threads write and sync at once.
 
-use super::{
-    commit::{Commit, Heading},
-    disk::{Access, Disk, DiskFile, RealDisk},
-    reader::{self, Contents, Visitor},
-    ring::{Place, Ring, Sizes, file_name},
-    tip::Tip,
-};
+use super::batch::{BatchInfo, LogBatch};
+use super::disk::{Access, Disk, DiskFile, RealDisk};
+use super::reader;
+use super::reader::{Contents, Visitor};
+use super::ring::{Place, Ring, Sizes, file_name};
+use super::synced_marker::SyncedMarker;
 use crate::{
     OpenError, Options,
     directory::Directory,
@@ -25,7 +24,7 @@ use std::{
 
 pub(crate) struct Stream {
     pub(crate) ring: Ring,
-    pub(super) tip: Tip,
+    pub(super) synced_marker: SyncedMarker,
     pub(super) faults: Arc<Faults>,
     store: StoreId,
 }
@@ -45,7 +44,7 @@ pub(super) struct Appender<'a> {
 }
 
 impl Stream {
-    /// Shows `visit` every commit in the directory's log. Only a torn one is changed.
+    /// Shows `visit` every batch in the directory's log. Only a torn one is changed.
     pub(crate) fn read(directory: &Directory, visit: Visitor) -> Result<Contents, OpenError> {
         reader::read(&*disk_of(directory), directory.store, visit)
     }
@@ -62,21 +61,21 @@ impl Stream {
         Ok(stream)
     }
 
-    /// Begins a log with an empty commit.
+    /// Begins a log with an empty batch.
     pub(crate) fn create(
         directory: &Directory,
         options: &Options,
-        first: Heading,
+        first: BatchInfo,
     ) -> io::Result<Stream> {
         let ring = Ring::create(disk_of(directory), Sizes::new(options));
         let stream = Stream::new(ring, directory.store)?;
-        stream.appender().append(first, &mut Commit::default());
+        stream.appender().append(first, &mut LogBatch::default());
         Ok(stream)
     }
 
     pub(super) fn new(ring: Ring, store: StoreId) -> io::Result<Stream> {
-        let tip = Tip::open(&*ring.disk, store)?;
-        Ok(Stream { ring, tip, faults: Arc::default(), store })
+        let synced_marker = SyncedMarker::open(&*ring.disk, store)?;
+        Ok(Stream { ring, synced_marker, faults: Arc::default(), store })
     }
 
     pub(super) fn appender(&self) -> Appender<'_> {
@@ -85,17 +84,17 @@ impl Stream {
 }
 
 fn disk_of(directory: &Directory) -> Arc<dyn Disk> {
-    Arc::new(RealDisk(Arc::clone(&directory.anchors)))
+    Arc::new(RealDisk(Arc::clone(&directory.handles)))
 }
 
 impl Appender<'_> {
-    /// Places, writes and syncs a commit, in a stream that nothing else is writing to.
-    pub(super) fn append(&mut self, heading: Heading, commit: &mut Commit) {
-        self.write(heading, self.stream.ring.place(heading.index, commit.bytes()), commit);
+    /// Places, writes and syncs a batch, in a stream that nothing else is writing to.
+    pub(super) fn append(&mut self, info: BatchInfo, batch: &mut LogBatch) {
+        self.write(info, self.stream.ring.place(info.index, batch.bytes()), batch);
         self.sync();
     }
 
-    pub(super) fn write(&mut self, heading: Heading, place: Place, commit: &mut Commit) {
+    pub(super) fn write(&mut self, info: BatchInfo, place: Place, batch: &mut LogBatch) {
         let Stream { ring, store, .. } = self.stream;
         self.open.take_if(|(number, _)| *number != place.file);
         let (_, file) = self.open.get_or_insert_with(|| {
@@ -103,7 +102,7 @@ impl Appender<'_> {
             (place.file, file.or_fatal("write the log"))
         });
         let write = |pages: &[u8]| file.write(place.offset, pages);
-        commit.seal(*store, (heading, place.link), write).or_fatal("write the log");
+        batch.seal(*store, (info, place.link), write).or_fatal("write the log");
     }
 
     /// Makes durable what this appender last wrote.

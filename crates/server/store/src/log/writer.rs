@@ -1,15 +1,14 @@
-//! The threads that write and sync the log. Quiet writes wait for all that they do.
+//! The threads that write and sync the log: a pipelined group commit.
 //!
-//! With one sync at a time, a job first waits out the sync under way, and so takes up to two.
-//! Here commits take their places in turn and finish in turn, but their syncs overlap.
+//! With one sync at a time, a job first waits out the sync under way, and so takes up to two. Here
+//! batches are placed in order and finish in order, but their syncs overlap. Quiet writes wait for
+//! all that these threads do.
 
-use super::{
-    Log, Shared, Sink, Stream, Synced,
-    backlog::Backlog,
-    batch::Batch,
-    commit::Heading,
-    queue::{Next, Queue, Syncer},
-};
+use super::backlog::Backlog;
+use super::batch::BatchInfo;
+use super::queue::{Next, Queue, Syncer};
+use super::sync_jobs::SyncJobs;
+use super::{Log, Shared, Sink, Stream, Synced};
 use crate::{
     signal::{self, Signal},
     state::State,
@@ -32,12 +31,12 @@ pub(crate) struct Writer {
     backlog: Arc<Backlog>,
     telemetry: Arc<Telemetry>,
     threads: usize,
-    /// The last commit that has been given its place.
+    /// The last batch that has been given its place.
     placed: Signal<u64>,
     finished: Signal<Finished>,
 }
 
-/// The last commit whose jobs have been told that they are durable.
+/// The last batch whose jobs have been told that they are durable.
 #[derive(Default)]
 struct Finished {
     index: u64,
@@ -54,7 +53,7 @@ impl Writer {
         threads: usize,
     ) -> Writer {
         let index = state.engine().synced();
-        stream.tip.note(index);
+        stream.synced_marker.note(index);
         let finished = Signal::new(Finished { index, ..Finished::default() });
         Writer { stream, state, backlog, telemetry, threads, placed: Signal::new(index), finished }
     }
@@ -72,7 +71,7 @@ impl Writer {
             recent_sync_micros: 0.into(),
         });
         let log = Arc::downgrade(&shared);
-        self.state.engine().vouch_with(move |then| {
+        self.state.engine().set_log_sync(move |then| {
             if let Some(log) = log.upgrade() {
                 log.change(|queue| queue.call_after_sync(then));
             }
@@ -92,41 +91,42 @@ impl Writer {
     }
 
     fn run<T>(&self, syncer: Syncer, shared: &Shared<T>, sink: &impl Sink<T>) -> Option<()> {
-        let (mut appender, mut batch) = (self.stream.appender(), Batch::default());
+        let (mut appender, mut jobs) = (self.stream.appender(), SyncJobs::default());
         let mut meter = Meter::new(Stage::Log);
         loop {
-            let index = self.begin(syncer, shared, &mut batch)?;
+            let index = self.begin(syncer, shared, &mut jobs)?;
             let mut placed = self.placed.wait(|placed| placed + 1 == index)?;
-            let place = self.stream.ring.place(index, batch.commit.bytes());
-            // In turn, so that no commit vouches for less than the one before it.
+            let place = self.stream.ring.place(index, jobs.batch.bytes());
+            // In turn, so that no batch records less of the state store than the one before it.
             let (synced, flushed) = (self.state.engine().synced(), self.state.engine().flushed());
             *placed = index;
             drop(placed);
             self.placed.notify();
 
             let started = Instant::now();
-            appender.write(Heading { index, synced, flushed }, place, &mut batch.commit);
+            appender.write(BatchInfo { index, synced, flushed }, place, &mut jobs.batch);
             appender.sync();
             let sync_time = started.elapsed();
 
             let mut finished = self.finished.wait(|finished| finished.index + 1 == index)?;
-            let durable = self.announce(index, &mut batch, shared, sink);
-            let (used_bytes, records) = (place.used_bytes, batch.commit.records().into());
+            let durable = self.announce(index, &mut jobs, shared, sink);
+            let (used_bytes, records) = (place.used_bytes, jobs.batch.records().into());
             let is_open = self.backlog.push(Synced { index, used_bytes, records });
             shared.recent_sync_micros.store(finished.advance(sync_time), Relaxed);
             self.state.tables().note_sync(sync_time, started + sync_time);
             drop(finished);
             self.finished.notify();
 
-            meter.note(&self.telemetry.recorder, batch.oldest_quiet().unwrap_or(started)..durable);
-            batch.report(&self.telemetry, durable, sync_time);
-            batch.clear();
+            meter.note(&self.telemetry.recorder, jobs.oldest_quiet().unwrap_or(started)..durable);
+            jobs.report(&self.telemetry, durable, sync_time);
+            jobs.clear();
             is_open?;
         }
     }
 
-    /// Waits until this thread is to sync, and fills `batch`. Returns its index, or `None` once closed.
-    fn begin<T>(&self, syncer: Syncer, shared: &Shared<T>, batch: &mut Batch<T>) -> Option<u64> {
+    /// Waits until this thread is to sync, and fills `jobs`. Returns its index, or `None` once
+    /// closed.
+    fn begin<T>(&self, syncer: Syncer, shared: &Shared<T>, jobs: &mut SyncJobs<T>) -> Option<u64> {
         let (mut queue, bell) = (shared.queue.lock(), &shared.bells[syncer]);
         queue.rest(syncer);
         let now = loop {
@@ -138,29 +138,29 @@ impl Writer {
             }
         };
         let spacing = shared.recent_sync() / self.threads as u32;
-        let (index, others) = queue.begin_sync(syncer, batch, now + spacing);
+        let (index, others) = queue.begin_sync(syncer, jobs, now + spacing);
         let next = queue.call();
         drop(queue);
         shared.wake(next);
-        others.into_iter().for_each(|waiting| batch.push(waiting.job, waiting.submitted));
+        others.into_iter().for_each(|waiting| jobs.push(waiting.job, waiting.submitted));
         Some(index)
     }
 
-    /// Tells everyone that a commit and all before it are synced. Returns when that was.
+    /// Tells everyone that a batch and all before it are synced. Returns when that was.
     fn announce<T>(
         &self,
         index: u64,
-        batch: &mut Batch<T>,
+        jobs: &mut SyncJobs<T>,
         shared: &Shared<T>,
         sink: &impl Sink<T>,
     ) -> Instant {
-        self.stream.tip.note(index);
+        self.stream.synced_marker.note(index);
         self.state.engine().note_synced(index);
-        shared.queued_bytes.fetch_sub(batch.bytes, Relaxed);
+        shared.queued_bytes.fetch_sub(jobs.bytes, Relaxed);
         shared.queue.lock().end_sync();
         let now = Instant::now();
-        sink.synced(&mut batch.done);
-        batch.callbacks.drain(..).for_each(|then| then());
+        sink.synced(&mut jobs.done);
+        jobs.callbacks.drain(..).for_each(|then| then());
         now
     }
 }

@@ -1,4 +1,4 @@
-//! The one account of disk space. Every writer asks [`Room`] how much it may take.
+//! The one account of disk space. Every writer asks [`DiskSpace`] how much it may take.
 //!
 //! As the disk fills they stop in a fixed order, and those that can empty it stop last:
 //!
@@ -15,11 +15,11 @@
 //! | 1/16 | Entries that end transactions |
 
 pub(crate) mod capacity;
-pub(crate) mod watch;
+pub(crate) mod monitor;
 
 /// The space on the store's disk, or if it has several, on the one with the least free.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
-pub struct Room {
+pub struct DiskSpace {
     /// The size of the file system.
     pub total_bytes: u64,
     /// What the store could still write.
@@ -30,7 +30,7 @@ pub struct Room {
     pub is_full: bool,
 }
 
-impl Room {
+impl DiskSpace {
     /// What entries may still take, deletes included, once `buffered_bytes` have been flushed.
     pub(crate) fn headroom_bytes(&self, buffered_bytes: usize) -> u64 {
         self.free_bytes.saturating_sub(self.reserve_bytes / 8 * 3 + buffered_bytes as u64)
@@ -64,8 +64,8 @@ impl Room {
         self.free_bytes.saturating_sub(promised_bytes) / 3
     }
 
-    /// What small files may take together, if they are joined only to spare descriptors.
-    pub(crate) fn join_bytes(&self) -> u64 {
+    /// What small files may take together, if they are merged only to spare descriptors.
+    pub(crate) fn small_merge_bytes(&self) -> u64 {
         self.free_bytes / 5
     }
 
@@ -90,7 +90,7 @@ impl Room {
     /// That share shrinks by half of what is written, so only two thirds of it can be had.
     pub fn second_copy_bytes(&self) -> u64 {
         let spare_bytes = if self.is_full { 0 } else { self.spare_bytes() };
-        let when_full = Room { free_bytes: self.free_bytes - spare_bytes, ..*self };
+        let when_full = DiskSpace { free_bytes: self.free_bytes - spare_bytes, ..*self };
         spare_bytes + when_full.replacement_bytes() / 3 * 2
     }
 
@@ -110,9 +110,9 @@ impl Room {
     }
 
     /// A full disk stays so until it has a little more than the reserve, so that it does not flap.
-    fn with_free(self, free_bytes: u64) -> Room {
+    fn with_free(self, free_bytes: u64) -> DiskSpace {
         let margin = if self.is_full { self.reserve_bytes / 16 } else { 0 };
-        Room { free_bytes, is_full: free_bytes < self.reserve_bytes + margin, ..self }
+        DiskSpace { free_bytes, is_full: free_bytes < self.reserve_bytes + margin, ..self }
     }
 }
 
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn a_full_disk_needs_a_margin_before_it_has_room_again() {
-        let mut room = Room { reserve_bytes: 1600, ..Room::default() };
+        let mut room = DiskSpace { reserve_bytes: 1600, ..DiskSpace::default() };
         let verdicts = [1650, 1599, 1650, 1700, 1650].map(|free| {
             room = room.with_free(free);
             room.is_full
@@ -132,14 +132,14 @@ mod tests {
 
     #[test]
     fn the_ends_of_transactions_fit_in_what_a_compaction_leaves() {
-        let room = Room { reserve_bytes: 1600, ..Room::default() }.with_free(1100);
+        let room = DiskSpace { reserve_bytes: 1600, ..DiskSpace::default() }.with_free(1100);
         let [.., for_ending] = room.last_room_bytes(100);
         assert_eq!(100 + for_ending, room.compaction_floor_bytes());
     }
 
     #[test]
     fn four_steps_at_once_do_not_fill_a_disk_that_has_its_reserve_to_spare() {
-        let room = Room { reserve_bytes: 1600, ..Room::default() }.with_free(3200);
+        let room = DiskSpace { reserve_bytes: 1600, ..DiskSpace::default() }.with_free(3200);
         let promised = (0..4).fold(0, |promised, _| promised + room.step_bytes(promised));
         assert!(promised < room.spare_bytes() * 3 / 4, "{promised}");
     }
@@ -147,7 +147,7 @@ mod tests {
     #[test]
     fn the_room_for_a_second_copy_is_what_a_snapshot_gets_as_the_disk_fills() {
         for free in [400, 1000, 1600, 5000] {
-            let before = Room { reserve_bytes: 1600, ..Room::default() }.with_free(free);
+            let before = DiskSpace { reserve_bytes: 1600, ..DiskSpace::default() }.with_free(free);
             let (mut room, mut taken) = (before, 0);
             while !room.is_full || taken < room.replacement_bytes() {
                 taken += u64::from(room.is_full);

@@ -10,7 +10,7 @@ mod segments;
 mod tests;
 mod upkeep;
 
-use crate::{Options, Room, signal::Signal};
+use crate::{DiskSpace, Options, signal::Signal};
 use chains::{Chain, Chains, memory_of};
 use parking_lot::{Mutex, MutexGuard};
 use quillmark_model::{Excerpt, GroupId};
@@ -36,7 +36,7 @@ pub struct Spool(Arc<Inner>);
 struct Inner {
     limit_bytes: u64,
     buffer_bytes: usize,
-    room: Box<dyn Fn() -> Room + Send + Sync>,
+    room: Box<dyn Fn() -> DiskSpace + Send + Sync>,
     /// The only lock that a caller who may not block takes.
     intake: Signal<Intake>,
     chains: Mutex<Chains>,
@@ -57,7 +57,7 @@ impl Spool {
     pub(crate) fn open(
         directory: &Path,
         options: &Options,
-        room: impl Fn() -> Room + Send + Sync + 'static,
+        room: impl Fn() -> DiskSpace + Send + Sync + 'static,
     ) -> io::Result<Spool> {
         let segments = Segments::open(directory)?;
         let segments_allowed = crate::Descriptors::now().segments() as u64;

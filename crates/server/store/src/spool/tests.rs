@@ -22,10 +22,10 @@ impl Fixture {
             Options { spool_bytes: LIMIT, spool_buffer_bytes: 16 << 10, ..Options::new(1) };
         let free_bytes = Arc::new(AtomicU64::new(100 * RESERVE));
         let free = Arc::clone(&free_bytes);
-        let room = move || Room {
+        let room = move || DiskSpace {
             free_bytes: free.load(Relaxed),
             reserve_bytes: RESERVE,
-            ..Room::default()
+            ..DiskSpace::default()
         };
         let spool = Spool::open(directory.path(), &options, room).unwrap();
         Fixture { spool, free_bytes, directory }

@@ -1,11 +1,9 @@
 //! The spool's two threads: one writes the buffer out, and one deletes.
 
 use super::{Spool, chains::Chains, segments::Segments};
-use crate::{
-    anchor::with_names,
-    files::{REQUEST_BYTES, remove_slowly},
-    signal,
-};
+use crate::directory_handle::with_names;
+use crate::files::{REQUEST_BYTES, remove_slowly};
+use crate::signal;
 use quillmark_recorder::{Bulk, note_bulk};
 use std::{fs::File, sync::atomic::Ordering::Relaxed, thread::JoinHandle, time::Duration};
 

@@ -204,7 +204,9 @@ impl Data for State {
         self.engine().buffer.wait_for_room();
         let fewer = self.without_lost_change(group, applied.copy, changes);
         let changes = fewer.as_deref().map_or(changes, PackedChanges::new);
-        self.0.gaps.note_puts(keys::number_of(group, applied.copy), changes, |it| Some(it.lock()));
+        self.0
+            .tombstone_ranges
+            .note_puts(keys::number_of(group, applied.copy), changes, |it| Some(it.lock()));
         self.advance(self.engine().buffer.stripe(group), group, applied, changes);
         if self.engine().buffer.needs_flush() {
             self.engine().flusher.wake();
@@ -214,7 +216,11 @@ impl Data for State {
     fn try_write(&self, group: GroupId, applied: &Applied, changes: PackedChanges<'_>) -> bool {
         if !self.engine().buffer.has_room()
             || self.0.faults.is_losing(group)
-            || !self.0.gaps.note_puts(keys::number_of(group, applied.copy), changes, lock_soon)
+            || !self.0.tombstone_ranges.note_puts(
+                keys::number_of(group, applied.copy),
+                changes,
+                lock_soon,
+            )
         {
             return false;
         }

@@ -44,7 +44,7 @@ pub(crate) enum Key<'a> {
     Inherited,
     /// What its last flush knew of the log.
     Generation,
-    /// The last commit that the checkpoint includes.
+    /// The last batch that the checkpoint includes.
     Checkpoint,
     /// One of the node's own values, as of the checkpoint.
     Value(&'a str),

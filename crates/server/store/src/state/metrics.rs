@@ -31,15 +31,15 @@ impl State {
             state.tables().database.property("rocksdb.block-cache-usage")
         });
         gauge("state_filter_bytes", "Memory in the filters of the state store's files.", |state| {
-            state.tables().caches.sieve.bytes() as u64
+            state.tables().caches.filter_index.bytes() as u64
         });
         let help = "Size of the filters that do not fit in memory, so that postings read the disk.";
         gauge("state_missing_filter_bytes", help, |state| {
-            let sieve = &state.tables().caches.sieve;
-            sieve.wanted_bytes().saturating_sub(sieve.bytes()) as u64
+            let filter_index = &state.tables().caches.filter_index;
+            filter_index.wanted_bytes().saturating_sub(filter_index.bytes()) as u64
         });
         gauge("state_index_bytes", "Size of the indexes of the state store's files.", |state| {
-            state.tables().caches.sieve.index_bytes() as u64
+            state.tables().caches.filter_index.index_bytes() as u64
         });
         let help = "Memory that filters and indexes have borrowed, beyond the store's share.";
         gauge("state_borrowed_bytes", help, |state| state.tables().borrowed_memory().unwrap_or(0));

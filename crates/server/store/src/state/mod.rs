@@ -18,7 +18,6 @@ pub(crate) mod disk_reads;
 mod engine;
 mod faults;
 mod file;
-mod gaps;
 mod garbage;
 mod keys;
 mod merge;
@@ -29,17 +28,16 @@ pub(crate) mod record;
 mod scans;
 mod spin;
 mod tables;
+mod tombstone_ranges;
 mod warming;
 
-pub use catalogue::{
-    cleanup::Cleanup,
-    legacy::Legacy,
-    marks::Marks,
-    staging::{Arrivals, Staging},
-};
+pub use catalogue::cleanup::Cleanup;
+pub use catalogue::compat::legacy::Legacy;
+pub use catalogue::marks::Marks;
+pub use catalogue::staging::{Arrivals, Staging};
 pub use chunk::{ChunkBuilder, decode as decode_chunk};
-pub(crate) use database::manifest::cut_torn_end;
-pub(crate) use engine::vouching::Callback;
+pub(crate) use database::manifest::truncate_torn_end;
+pub(crate) use engine::cross_check::Callback;
 pub use engine::{Engine, snapshot::SnapshotReader};
 pub use faults::Fault;
 pub use garbage::{Origin, Shelved};
@@ -52,13 +50,13 @@ pub use tables::{
 };
 pub use warming::Warming;
 
-use crate::{OpenError, Options, Room, directory::Directory};
+use crate::{DiskSpace, OpenError, Options, directory::Directory};
 use catalogue::Catalogue;
 use faults::Faults;
-use gaps::Gaps;
 use quillmark_model::{CopyId, GroupId};
 use record::{decode, encode};
 use std::{sync::Arc, thread::JoinHandle};
+use tombstone_ranges::TombstoneRanges;
 
 const READ: &str = "read the state store";
 
@@ -70,7 +68,7 @@ pub struct State(Arc<Inner>);
 struct Inner {
     catalogue: Catalogue,
     warming: Arc<Warming>,
-    gaps: Gaps,
+    tombstone_ranges: TombstoneRanges,
     faults: Faults,
     engine: Arc<Engine>,
 }
@@ -79,9 +77,9 @@ impl State {
     pub(crate) fn open(directory: &Directory, sizes: &Options) -> Result<State, OpenError> {
         let engine = Arc::new(Engine::open(directory, sizes)?);
         let catalogue = Catalogue::new(engine.clone(), sizes);
-        let (warming, (gaps, faults)) =
+        let (warming, (tombstone_ranges, faults)) =
             (Arc::new(Warming::new(engine.clone())), Default::default());
-        Ok(State(Arc::new(Inner { catalogue, warming, gaps, faults, engine })))
+        Ok(State(Arc::new(Inner { catalogue, warming, tombstone_ranges, faults, engine })))
     }
 
     /// It writes to the disk, so it must come after every check of what was there.
@@ -161,19 +159,19 @@ impl State {
     }
 
     /// The space on the disk at the last look. It never waits.
-    pub fn room(&self) -> Room {
-        self.tables().room()
+    pub fn disk_space(&self) -> DiskSpace {
+        self.tables().disk_space()
     }
 
     /// What entries may still add to the disk, deletes included.
     pub fn headroom_bytes(&self) -> u64 {
         let buffered_bytes = self.engine().buffer.bytes();
-        self.room().headroom_bytes(buffered_bytes)
+        self.disk_space().headroom_bytes(buffered_bytes)
     }
 
     /// What entries that hold their groups up may still add, what expiries may, and what the ends of transactions may.
     pub fn last_room_bytes(&self) -> [u64; 3] {
-        self.room().last_room_bytes(self.engine().buffer.bytes())
+        self.disk_space().last_room_bytes(self.engine().buffer.bytes())
     }
 
     /// Sets records of a copy beneath the ledger, so that its head stays as it is.
@@ -187,6 +185,6 @@ impl State {
             (Key::Data(group, copy, key).encode(), value.map(Vec::from))
         };
         self.engine().set_together(group, records.into_iter().map(encode));
-        self.0.gaps.forget_all();
+        self.0.tombstone_ranges.forget_all();
     }
 }

@@ -128,8 +128,8 @@ class Table : public TableReader {
       });
     }
     if (!opened.ok()) return NewErrorInternalIterator<Slice>(opened, arena);
-    if (quillmark::IsWeeded(number_) && caller == kCompaction && !arena) {
-      return quillmark::Weed(
+    if (quillmark::FiltersTombstones(number_) && caller == kCompaction && !arena) {
+      return quillmark::FilterTombstones(
           reader()->NewIterator(options, prefixes, nullptr, skip_filters, caller, readahead));
     }
     return reader()->NewIterator(options, prefixes, arena, skip_filters, caller, readahead,
@@ -146,7 +146,7 @@ class Table : public TableReader {
 
   std::shared_ptr<const TableProperties> GetTableProperties() const override {
     auto known = reader() ? reader()->GetTableProperties() : std::make_shared<TableProperties>();
-    if (!OwnSalvage() && !quillmark::IsWeeded(number_)) return known;
+    if (!OwnSalvage() && !quillmark::FiltersTombstones(number_)) return known;
     // RocksDB checks that a compaction has read every entry, unless a table is of an early format.
     auto early = std::make_shared<TableProperties>(*known);
     early->format_version = 0;

@@ -25,13 +25,13 @@ class ForwardIterator : public rocksdb::InternalIterator {
 // The table behind the reader of one of the store's files, unless it could not be opened.
 const rocksdb::BlockBasedTable* Unwrap(const rocksdb::TableReader* reader);
 
-// Whether this file may hold the key that this thread is looking up, if the sieve has said.
+// Whether this file may hold the key that this thread is looking up, if the filter index has said.
 std::optional<bool> VerdictOn(uint64_t file);
 
 // Whether this thread is rewriting the file without its needless deletions.
-bool IsWeeded(uint64_t file);
+bool FiltersTombstones(uint64_t file);
 
 // Takes over an iterator of that file, and passes those by.
-rocksdb::InternalIterator* Weed(rocksdb::InternalIterator* all);
+rocksdb::InternalIterator* FilterTombstones(rocksdb::InternalIterator* all);
 
 }  // namespace quillmark

@@ -5,7 +5,7 @@
 //! - A file that cannot be opened counts as open, with no entries. Each read of it tries again, and
 //!   fails if that does. RocksDB would fail every scan that passes by, before asking whether to skip it.
 //! - A scan's filter of tables is also asked about each by its number.
-//! - A lookup goes by what the `sieve` has found, and does not ask the file's filter again.
+//! - A lookup goes by what the `filter_index` has found, and does not ask the file's filter again.
 //! - A rewrite can *salvage* a file: it reads the copies that are wanted, and nothing between them.
 //!   Or it can leave out the deletions that hide nothing.
 

@@ -6,7 +6,7 @@ use super::{
     keys::{COPY_PREFIX_BYTES, Table, number_of},
     merge::{Direction, Visit},
 };
-use crate::anchor::with_names;
+use crate::directory_handle::with_names;
 use quillmark_model::{CopyId, GroupId, section};
 use std::{mem, ops::Range, sync::atomic::Ordering::Relaxed};
 
@@ -18,7 +18,7 @@ const SCAN_PAGE: usize = 128;
 pub(super) enum Trust {
     Files,
     Memory,
-    /// As `Files`, but puts may overlap it, so what it finds empty is no gap.
+    /// As `Files`, but puts may overlap it, so what it finds empty is no tombstone range.
     Aside,
 }
 
@@ -43,7 +43,7 @@ impl State {
             let scan = |part: Range<&[u8]>, visit: Visit| {
                 self.scan_pages(group, part, (direction, trust), visit)
             };
-            if !self.0.gaps.scan((number, range), (direction, may_note), scan, visit) {
+            if !self.0.tombstone_ranges.scan((number, range), (direction, may_note), scan, visit) {
                 return;
             }
         }
@@ -71,7 +71,9 @@ impl State {
                     &changes,
                     visit,
                 ),
-                Trust::Memory => self.engine().walk_sifted(group, page, direction, changes, visit),
+                Trust::Memory => {
+                    self.engine().walk_filtered(group, page, direction, changes, visit)
+                }
             };
             if self.check_read(group, scanned) != Some(true) {
                 return false;

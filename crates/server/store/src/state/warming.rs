@@ -1,6 +1,7 @@
 //! Reads numbers into memory: after a start, and for each copy that arrives.
 //!
-//! Most accounts are written so seldom that use alone would take hours. The `sieve` loads the filters.
+//! Most accounts are written so seldom that use alone would take hours. The `filter_index` loads
+//! the filters.
 
 use super::{
     caches::uncached,
@@ -65,7 +66,7 @@ impl Warming {
 
     /// Whether filters and numbers are still being read in after the start. It never waits.
     pub fn is_warming(&self) -> bool {
-        !self.is_warm.load(Relaxed) || !self.engine.tables.caches.sieve.is_loaded()
+        !self.is_warm.load(Relaxed) || !self.engine.tables.caches.filter_index.is_loaded()
     }
 
     pub(crate) fn start_warming(

@@ -54,9 +54,9 @@ fn no_kind_of_record_gets_a_new_version_unless_the_directory_gets_a_new_format()
     let sources = [
         "core/ledger/src/format.rs",
         "core/control/src/codec.rs",
-        "server/store/src/log/commit.rs",
+        "server/store/src/log/batch.rs",
         "server/store/src/state/record.rs",
-        "server/store/src/state/engine/vouching.rs",
+        "server/store/src/state/engine/cross_check.rs",
     ];
     let rows = [(6, [2, 2, 1, 1, 2]), (9, [3, 2, 1, 1, 2]), (10, [3, 2, 2, 1, 2])];
 

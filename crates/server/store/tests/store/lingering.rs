@@ -66,7 +66,7 @@ fn a_sparse_wave_rewrites_nothing_until_its_time_is_up_however_often_the_store_r
 #[test]
 fn nothing_lingers_on_a_disk_that_is_short_of_room() {
     let (directory, node) = after_a_sparse_wave();
-    let options = Options { reserve_bytes: node.state.room().total_bytes, ..small() };
+    let options = Options { reserve_bytes: node.state.disk_space().total_bytes, ..small() };
     drop(node);
     await_purge(&Node::open_with(&directory, options).unwrap(), |group| group % 10 == 5);
 }

@@ -1,4 +1,4 @@
-//! The state store may lose the end of its history only if the log has vouched for none of that.
+//! The state store may lose the end of its history only if the log has recorded none of that.
 
 use crate::fixture::*;
 use quillmark_model::*;
@@ -148,7 +148,7 @@ fn a_state_store_from_before_a_verdict_is_reported() {
     copy_running_state(&directory, &before);
     let (sender, stored) = mpsc::channel();
     node.state.marks().amend_mark(1, CopyId::BOOTSTRAP, |_| Some(Mark::Stopped));
-    node.state.engine().after_vouching(move || sender.send(()).unwrap());
+    node.state.engine().after_logged_flush(move || sender.send(()).unwrap());
     stored.recv_timeout(TIMEOUT).unwrap();
     drop(node);
     assert!(Node::open(copy_of(&directory).path()).recovered.groups[&1].is_condemned);

@@ -226,7 +226,7 @@ impl DiskFile for Opening {
         self.sync_where(|id| id == self.id)
     }
 
-    fn settle(&self) -> Result<()> {
+    fn sync_and_drop_cache(&self) -> Result<()> {
         self.sync_where(|_| true)
     }
 }

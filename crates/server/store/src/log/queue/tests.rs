@@ -17,10 +17,10 @@ fn submit(queue: &mut Queue<()>, urgency: Urgency, now: Instant) -> Vec<Syncer> 
 
 fn begin(queue: &mut Queue<()>, syncer: Syncer, now: Instant) -> usize {
     assert!(matches!(queue.next(syncer, now), Next::Begin));
-    let mut batch = Batch::default();
-    queue.begin_sync(syncer, &mut batch, now + SPACING);
+    let mut jobs = SyncJobs::default();
+    queue.begin_sync(syncer, &mut jobs, now + SPACING);
     assert_eq!(queue.call(), None);
-    batch.done.len()
+    jobs.done.len()
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Divides the store's cache among the numbers in `balances`, the filters in the `sieve`, and RocksDB's blocks.
+//! Divides the store's cache among the numbers in `balances`, the filters in the `filter_index`,
+//! and RocksDB's blocks.
 //!
 //! Each takes what it needs of what those before it leave. A posting needs its balance, which takes as much as the
 //! filters of ten entries, and most accounts have more. Where the blocks of numbers would not all fit, few
@@ -8,12 +9,12 @@
 //! memory that the rest of the node is not using. Numbers stay within its own share, since they never give any back.
 
 pub(crate) mod balances;
-pub(crate) mod sieve;
+pub(crate) mod filter_index;
 
 use super::keys::Table;
 use balances::Balances;
+use filter_index::FilterIndex;
 use rocksdb::{Cache, ReadOptions};
-use sieve::Sieve;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// Roughly what a number takes in a cached block.
@@ -27,7 +28,7 @@ const REVIEWED_PART: usize = 32;
 
 pub(super) struct Caches {
     pub(super) balances: Balances,
-    pub(super) sieve: Sieve,
+    pub(super) filter_index: FilterIndex,
     pub(super) blocks: BlockCache,
     /// The store's own share, for all three.
     capacity: usize,
@@ -76,8 +77,8 @@ impl Caches {
     pub(super) fn new(capacity: usize) -> Caches {
         // The most that numbers may take.
         let (balances, blocks) = (Balances::within(capacity / 8 * 7), BlockCache::new(capacity));
-        let (sieve, loan, reviewed_loan) = Default::default();
-        Caches { balances, sieve, blocks, capacity, loan, reviewed_loan }
+        let (filter_index, loan, reviewed_loan) = Default::default();
+        Caches { balances, filter_index, blocks, capacity, loan, reviewed_loan }
     }
 
     /// The most that filters may take now.
@@ -87,7 +88,7 @@ impl Caches {
 
     /// Gives the blocks what is left. It must follow any growth of the others.
     pub(super) fn fit_blocks(&self) {
-        let others = self.balances.bytes() + self.sieve.bytes().min(self.share_of_filters());
+        let others = self.balances.bytes() + self.filter_index.bytes().min(self.share_of_filters());
         let most = self.capacity + self.loan.load(Relaxed);
         let bytes =
             (others + self.wanted_by_blocks()).clamp(self.capacity, most).saturating_sub(others);
@@ -97,8 +98,10 @@ impl Caches {
 
     /// What they hold beyond the store's own share. `None` if that share is enough, and nothing is lent.
     pub(super) fn borrowed(&self) -> Option<usize> {
-        let wanted = self.balances.bytes() + self.sieve.wanted_bytes() + self.wanted_by_blocks();
-        let held = || self.balances.bytes() + self.sieve.bytes() + self.blocks.blocks.get_usage();
+        let wanted =
+            self.balances.bytes() + self.filter_index.wanted_bytes() + self.wanted_by_blocks();
+        let held =
+            || self.balances.bytes() + self.filter_index.bytes() + self.blocks.blocks.get_usage();
         (wanted > self.capacity || self.loan.load(Relaxed) > 0)
             .then(|| held().saturating_sub(self.capacity))
     }
@@ -109,15 +112,15 @@ impl Caches {
         self.fit_blocks();
         let reviewed = self.reviewed_loan.fetch_min(bytes, Relaxed);
         let has_grown = bytes > reviewed + self.capacity / REVIEWED_PART;
-        let (held, wanted) = (self.sieve.bytes(), self.sieve.wanted_bytes());
+        let (held, wanted) = (self.filter_index.bytes(), self.filter_index.wanted_bytes());
         if held > self.share_of_filters() || has_grown && held < wanted {
             self.reviewed_loan.store(bytes, Relaxed);
-            self.sieve.call_for_review();
+            self.filter_index.call_for_review();
         }
     }
 
     fn wanted_by_blocks(&self) -> usize {
-        BLOCKS_OVER_INDEXES * self.sieve.index_bytes()
+        BLOCKS_OVER_INDEXES * self.filter_index.index_bytes()
     }
 }
 

@@ -159,7 +159,7 @@ impl Marks {
         // Only now, so that no replacement can come between this look and the mark.
         let is_current = self.engine.applied(group).is_some_and(|it| it.copy == copy);
         match is_current {
-            true if has_changed => self.engine.after_vouching(|| ()),
+            true if has_changed => self.engine.after_logged_flush(|| ()),
             true => {}
             false => self.forget_mark(group, copy),
         }
@@ -192,7 +192,7 @@ impl Marks {
             (self.cleanup.clone(), Garbage { group, copy, reason: Reason::Unused });
         let listing = setting(Key::Garbage(group, copy), &garbage);
         self.engine.commit(group, [record(group, copy, Mark::Surrendered, true), listing]);
-        self.engine.after_vouching(move || {
+        self.engine.after_logged_flush(move || {
             cleanup.push(garbage);
             then();
         });

@@ -1,8 +1,7 @@
 //! Which copy of each group is current, and what becomes of the others.
 
 pub(crate) mod cleanup;
-mod lapsed_repair;
-pub(crate) mod legacy;
+pub(crate) mod compat;
 pub(crate) mod marks;
 pub(crate) mod staging;
 mod unfinished;
@@ -16,7 +15,7 @@ use super::{
 };
 use crate::OpenError;
 use cleanup::Cleanup;
-use legacy::Legacy;
+use compat::legacy::Legacy;
 use marks::Marks;
 use quillmark_model::{Applied, CopyId, GroupId};
 use staging::Arrivals;

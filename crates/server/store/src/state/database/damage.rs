@@ -6,11 +6,10 @@
 //! still wanted. None of this is stored: a restart finds it out again.
 
 use super::{Database, bypass::Bypass};
-use crate::{
-    OpenError,
-    anchor::with_names,
-    state::{file::File, merge::Cursor},
-};
+use crate::OpenError;
+use crate::directory_handle::with_names;
+use crate::state::file::File;
+use crate::state::merge::Cursor;
 use parking_lot::{Mutex, RwLock};
 use quillmark_model::{CopyId, GroupId};
 use std::{collections::BTreeSet, fs, io::ErrorKind, sync::atomic::AtomicU64};
@@ -26,7 +25,7 @@ pub(crate) struct Damage {
     /// Every ingestion shares it, so that none can come in the midst of a look at the copies.
     pub(crate) ingesting: RwLock<()>,
     /// Held while an ingestion works around one.
-    pub(crate) propping: Mutex<()>,
+    pub(crate) placeholders: Mutex<()>,
 }
 
 impl Damage {

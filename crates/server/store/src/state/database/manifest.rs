@@ -1,7 +1,7 @@
 //! Drops the write to RocksDB's manifest that a power cut has torn.
 //!
 //! RocksDB forgives a last record that is short, but not one that fails its checksum. Nor can the
-//! file itself tell a torn write from damage. The log can: if it vouches for nothing beyond the sound
+//! file itself tell a torn write from damage. The log can: if it records nothing beyond the sound
 //! part, then losing the rest is no worse than a crash just before it was written.
 
 use super::sequence::{is_count_of_flushes, reached_at};
@@ -32,11 +32,11 @@ struct SoundPart {
     next: usize,
 }
 
-/// Cuts the manifest in `directory` back to its sound part, if the log has `vouched` for no more.
+/// Cuts the manifest in `directory` back to its sound part, if the log has `logged` no more.
 /// Otherwise nothing is changed, since RocksDB would delete every table that the rest names.
-pub(crate) fn cut_torn_end(
+pub(crate) fn truncate_torn_end(
     directory: &Path,
-    vouched: impl FnOnce() -> Result<u64, OpenError>,
+    logged: impl FnOnce() -> Result<u64, OpenError>,
 ) -> Result<(), OpenError> {
     let read = || {
         let current = fs::read_to_string(directory.join("CURRENT"))?;
@@ -56,13 +56,13 @@ pub(crate) fn cut_torn_end(
     if sound.bytes == contents.len() {
         return Ok(());
     }
-    let vouched = vouched()?;
-    let is_earlier = is_count_of_flushes(vouched);
+    let logged = logged()?;
+    let is_earlier = is_count_of_flushes(logged);
     // The rest may add incoming copies that such a log names, so only a short end is forgiven.
     if is_earlier && is_cut_short(&contents[sound.next..]) {
         return Ok(());
     }
-    if is_earlier || sound.sequence.map(reached_at) < Some(vouched) {
+    if is_earlier || sound.sequence.map(reached_at) < Some(logged) {
         return Err(OpenError::damaged("synced records of the state store's manifest are bad"));
     }
     tracing::warn!(bytes = contents.len() - sound.bytes, "dropping the manifest's torn end");
@@ -158,7 +158,7 @@ mod tests {
         fs::write(directory.path().join("CURRENT"), "MANIFEST-000005\n").unwrap();
         let look = |contents: &[u8]| {
             fs::write(&path, contents).unwrap();
-            let outcome = cut_torn_end(directory.path(), || Ok(3));
+            let outcome = truncate_torn_end(directory.path(), || Ok(3));
             assert_eq!(fs::read(&path).unwrap(), contents);
             outcome
         };

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     OpenError,
-    directory::{Anchors, Directory},
+    directory::{Directory, DirectoryHandles},
     error::OrFatal,
 };
 use bypass::{Bypass, Moment};
@@ -35,7 +35,7 @@ pub(super) struct Database {
     /// See [`Database::flushed`].
     reached: AtomicU64,
     /// Last, so that it outlives the database.
-    _anchors: Arc<Anchors>,
+    _handles: Arc<DirectoryHandles>,
 }
 
 impl Database {
@@ -44,8 +44,8 @@ impl Database {
         options: &rocksdb::Options,
     ) -> Result<Database, OpenError> {
         let db = Arc::new(DB::open(options, directory.state())?);
-        let ((damage, reached), _anchors) = (Default::default(), Arc::clone(&directory.anchors));
-        let database = Database { latest: Latest::new(&db), db, damage, reached, _anchors };
+        let ((damage, reached), _handles) = (Default::default(), Arc::clone(&directory.handles));
+        let database = Database { latest: Latest::new(&db), db, damage, reached, _handles };
         database.check_files_are_whole()?;
         Ok(database)
     }

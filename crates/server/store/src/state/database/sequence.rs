@@ -1,4 +1,4 @@
-//! How the state store and the log vouch for each other.
+//! How the state store and the log are checked against each other.
 //!
 //! Every ingestion, of a flush or of incoming copies, takes a sequence number. RocksDB stores that in
 //! the very record of its manifest that adds the files, so a store that has lost an ingestion has a
@@ -16,8 +16,8 @@ pub(crate) fn reached_at(sequence: u64) -> u64 {
 }
 
 /// Whether the log had this from the earlier release, which did not count incoming copies.
-pub(super) fn is_count_of_flushes(vouched: u64) -> bool {
-    (1..FIRST_NUMBER).contains(&vouched)
+pub(super) fn is_count_of_flushes(logged: u64) -> bool {
+    (1..FIRST_NUMBER).contains(&logged)
 }
 
 impl Database {

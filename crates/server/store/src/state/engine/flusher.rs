@@ -1,6 +1,8 @@
 //! Moves the buffer's writes into RocksDB, as seldom as memory and those who wait allow.
 
-use super::{Engine, progress::Progress, vouching::stamp};
+use super::Engine;
+use super::cross_check::stamp;
+use super::progress::Progress;
 use crate::{
     error::OrFatal,
     signal::{self, Signal},
@@ -151,7 +153,7 @@ impl Engine {
             || waiters.deadline.is_some_and(|deadline| deadline <= Instant::now())
             || (is_idle && bytes_before >= IDLE_FLUSH_BYTES)
             // Deletions free nothing until they are flushed.
-            || (self.tables.room().is_full && buffer.bytes() > 0);
+            || (self.tables.disk_space().is_full && buffer.bytes() > 0);
         if is_due {
             let Waiters { callbacks, .. } = mem::take(&mut *waiters);
             drop(waiters);
@@ -195,7 +197,7 @@ impl Engine {
         ingestion.commit();
         buffer.release(frozen);
         if self.flusher.has_cutoff.swap(false, Relaxed) {
-            self.tables.compaction.thinning.call_for_round();
+            self.tables.compaction.expiry.call_for_round();
             self.flusher.has_expired.store(true, Relaxed);
         }
     }

@@ -1,10 +1,10 @@
 //! An ordered map of encoded keys: the write buffer on top of the tables.
 
+pub(crate) mod cross_check;
 pub(crate) mod flusher;
 mod progress;
 pub(crate) mod reads;
 pub(crate) mod snapshot;
-pub(crate) mod vouching;
 
 use super::{
     READ,
@@ -15,6 +15,7 @@ use super::{
     tables::{Tables, ingest::remove_leftovers},
 };
 use crate::{OpenError, Options, directory::Directory, error::OrFatal};
+use cross_check::AfterLogSync;
 use flusher::Flusher;
 use quillmark_model::{Applied, CopyId, GroupId, ReplicaId};
 use reads::Lookups;
@@ -23,7 +24,6 @@ use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicU64, Ordering},
 };
-use vouching::AfterCommit;
 
 /// Reads, writes and flushes. It knows nothing of what becomes of a copy.
 pub struct Engine {
@@ -32,8 +32,8 @@ pub struct Engine {
     pub(super) lookups: Lookups,
     pub(super) read_ahead: ReadAhead,
     synced: AtomicU64,
-    /// Calls back after a commit of the log that has yet to begin.
-    after_commit: Arc<OnceLock<AfterCommit>>,
+    /// Calls back after a batch of the log that has yet to begin.
+    after_log_sync: Arc<OnceLock<AfterLogSync>>,
     /// Each snapshot that reads ahead holds one, which is how they are counted.
     readers_ahead: Arc<()>,
     pub(super) tables: Arc<Tables>,
@@ -44,14 +44,14 @@ impl Engine {
         let buffer = Buffer::new(sizes.buffer_bytes);
         let tables = Arc::new(Tables::open(directory, sizes, buffer.flush_bytes() as u64)?);
         let flusher = Flusher::new(sizes.deletion_timeout);
-        let (lookups, read_ahead, synced, after_commit, readers_ahead) = Default::default();
+        let (lookups, read_ahead, synced, after_log_sync, readers_ahead) = Default::default();
         let engine = Engine {
             buffer,
             flusher,
             lookups,
             read_ahead,
             synced,
-            after_commit,
+            after_log_sync,
             readers_ahead,
             tables,
         };
@@ -88,14 +88,14 @@ impl Engine {
         self.tables.database.flushed()
     }
 
-    /// The index of the log's last synced commit.
+    /// The index of the log's last synced batch.
     pub(crate) fn synced(&self) -> u64 {
         self.synced.load(Ordering::Acquire)
     }
 
     pub(crate) fn note_synced(&self, index: u64) {
         self.synced.store(index, Ordering::Release);
-        self.tables.spares.note_commit(index);
+        self.tables.spares.note_log_batch(index);
     }
 
     /// Whose the group's current copy is, which, and an index that has been applied to it.

@@ -3,19 +3,15 @@
 //! The buffer is always read first. Data only ever moves from it to the balances and RocksDB, so nothing is missed.
 
 use super::Engine;
-use crate::{
-    OpenError,
-    state::{
-        Key, Records,
-        caches::{sieve::accounts::Account, uncached},
-        changes::{Changes, SortKey},
-        decode,
-        disk_reads::watched,
-        keys::{Table, is_number},
-        merge::{Direction, Visit, merge, with_second_try},
-        read_ahead::noting_waits,
-    },
-};
+use crate::OpenError;
+use crate::state::caches::filter_index::accounts::Account;
+use crate::state::caches::uncached;
+use crate::state::changes::{Changes, SortKey};
+use crate::state::disk_reads::watched;
+use crate::state::keys::{Table, is_number};
+use crate::state::merge::{Direction, Visit, merge, with_second_try};
+use crate::state::read_ahead::noting_waits;
+use crate::state::{Key, Records, decode};
 use quillmark_model::GroupId;
 use quillmark_telemetry::Counter;
 use rocksdb::{Error, ReadOptions};
@@ -111,11 +107,11 @@ impl Engine {
             self.lookups.all.add(1);
             files(out)
         };
-        self.tables.caches.sieve.look_up(key, counted).unwrap_or(Ok(false))
+        self.tables.caches.filter_index.look_up(key, counted).unwrap_or(Ok(false))
     }
 
     /// The same for the latest data. Within one account it trusts the filters, and the cache of numbers.
-    pub(crate) fn walk_sifted(
+    pub(crate) fn walk_filtered(
         &self,
         group: GroupId,
         range: Range<&[u8]>,
@@ -139,7 +135,7 @@ impl Engine {
             changes.insert(key.into(), is_found.then(|| value.into()));
         }
         let [start, end] = [range.start, range.end].map(|key| SortKey::from(key.to_vec()));
-        let cursor = self.tables.caches.sieve.open_sifted(
+        let cursor = self.tables.caches.filter_index.open_filtered(
             &self.tables.database.db,
             account,
             range.clone(),

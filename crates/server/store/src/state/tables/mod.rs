@@ -11,10 +11,9 @@ mod tuning;
 pub(crate) mod usage;
 
 use super::{caches::Caches, database::Database, file::File, keys::Table};
-use crate::{
-    Descriptors, OpenError, Options, Room, directory::Directory, files, signal,
-    space::watch::RoomWatch,
-};
+use crate::directory::Directory;
+use crate::space::monitor::SpaceMonitor;
+use crate::{Descriptors, DiskSpace, OpenError, Options, files, signal};
 use compaction::{Compaction, filter::Filters};
 use spares::Spares;
 use std::{sync::Arc, thread::JoinHandle};
@@ -23,7 +22,7 @@ use std::{sync::Arc, thread::JoinHandle};
 pub struct Tables {
     pub(super) caches: Caches,
     pub(super) compaction: Compaction,
-    pub(super) space: Arc<RoomWatch>,
+    pub(super) space: Arc<SpaceMonitor>,
     pub(super) spares: Arc<Spares>,
     /// For the files of incoming copies, of flushes, and of flushed history.
     pub(super) options: rocksdb::Options,
@@ -44,7 +43,7 @@ impl Tables {
         Descriptors::claim().check_tables(directory.state())?;
         let (filters, caches) = (Filters::default(), Caches::new(sizes.cache_bytes));
         let is_direct = files::allows_direct_io(&directory.state_marker());
-        let space = RoomWatch::new(directory.disks()?, directory.state(), sizes.reserve_bytes)?;
+        let space = SpaceMonitor::new(directory.disks()?, directory.state(), sizes.reserve_bytes)?;
         let (space, pace) = (Arc::new(space), Arc::clone(&filters.pace));
         let spares = Spares::new(directory.state(), space.clone(), pace, sizes.idle_spare_lifetime);
         let spares = Arc::new(spares);
@@ -71,15 +70,16 @@ impl Tables {
 
     pub(super) fn start(self: &Arc<Self>) -> impl Iterator<Item = JoinHandle<()>> {
         let tables = Arc::clone(self);
-        let sieve = signal::repeat("sieve", move || tables.update_sieve());
-        let threads = [self.spares.start_reclaimer(), sieve, Arc::clone(&self.space).start()];
+        let filter_index = signal::repeat("sieve", move || tables.update_filter_index());
+        let threads =
+            [self.spares.start_reclaimer(), filter_index, Arc::clone(&self.space).start()];
         self.start_compaction().chain(threads)
     }
 
     pub(super) fn close(&self) {
         self.compaction.close();
         self.spares.close();
-        self.caches.sieve.close();
+        self.caches.filter_index.close();
         self.space.close();
     }
 
@@ -104,8 +104,8 @@ impl Tables {
         self.caches.set_loan(bytes as usize);
     }
 
-    pub(super) fn room(&self) -> Room {
-        self.space.room()
+    pub(super) fn disk_space(&self) -> DiskSpace {
+        self.space.disk_space()
     }
 
     /// Waits until no spare holds the bytes of a table that has been replaced. `None` once closed.
@@ -116,7 +116,7 @@ impl Tables {
     }
 
     /// `None` once closed.
-    fn update_sieve(&self) -> Option<()> {
+    fn update_filter_index(&self) -> Option<()> {
         let (estimator, has_evicted) = self.caches.follow_files(&self.database.db)?;
         self.compaction.take_in(estimator);
         if has_evicted {

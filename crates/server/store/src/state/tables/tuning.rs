@@ -1,18 +1,12 @@
 //! RocksDB's settings. They serve a posting that reads nothing, and the log's syncs on the same disk.
 
-use super::compaction::{Filters, allow_steering};
-use crate::{
-    files::REQUEST_BYTES,
-    state::{
-        caches::sieve::{
-            accounts::name_accounts,
-            building::{BLOOM_BITS, sample_keys, vary_filters},
-        },
-        file::LEVELS,
-        keys::COPY_PREFIX_BYTES,
-        readers::wrap_tables,
-    },
-};
+use super::compaction::{Filters, allow_cancellation};
+use crate::files::REQUEST_BYTES;
+use crate::state::caches::filter_index::accounts::name_accounts;
+use crate::state::caches::filter_index::building::{BLOOM_BITS, sample_keys, vary_filters};
+use crate::state::file::LEVELS;
+use crate::state::keys::COPY_PREFIX_BYTES;
+use crate::state::readers::wrap_tables;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Error, LogLevel, Options,
     SliceTransform,
@@ -72,7 +66,7 @@ pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Resul
     options.set_level_compaction_dynamic_level_bytes(false);
     options.set_max_bytes_for_level_multiplier(1.0);
     options.set_compaction_filter_factory(filters);
-    allow_steering(&mut options);
+    allow_cancellation(&mut options);
     filter_by_copy(&mut options);
     name_accounts(&mut options);
     sample_keys(&mut options);

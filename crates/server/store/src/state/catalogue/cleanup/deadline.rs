@@ -39,7 +39,7 @@ impl Cleanup {
         *bytes = bytes.min(0.0) + rate * pause.as_secs_f64();
         for (_, table, file) in &due {
             let inputs = bound_to(&tables.compaction.files(*table), file).to_vec();
-            if *bytes <= 0.0 || tables.room().is_short() || tables.has_damaged_file() {
+            if *bytes <= 0.0 || tables.disk_space().is_short() || tables.has_damaged_file() {
                 break;
             } else if !inputs.is_empty() {
                 *bytes -= file.bytes as f64;

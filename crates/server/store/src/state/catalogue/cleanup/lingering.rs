@@ -1,9 +1,11 @@
-//! Leaves removed copies in their files for a while, where those hold mostly other data.
+//! Deferred purges: leaves removed copies in their files for a while, where those files hold mostly
+//! other data.
 //!
-//! A file holds parts of many copies, so purging one in a hundred would rewrite much of the store. Such
-//! copies *linger*: they stay on the list of garbage, and every merge drops their keys for nothing. All are
-//! purged together once that is worth its cost, or room is short, or a file is damaged.
-//! Otherwise their files are rewritten slowly, to meet their `deadline`.
+//! A file holds parts of many copies, so purging one copy in a hundred would rewrite much of the
+//! store. Instead such copies *linger*: they stay on the list of garbage, and every merge drops
+//! their keys at no extra cost. All are purged together once that is worth its cost, or space is
+//! short, or a file is damaged. Otherwise their files are rewritten slowly, to meet their
+//! `deadline`.
 
 use super::{
     Cleanup,
@@ -161,7 +163,7 @@ impl Cleanup {
         // A clock that has gone back must not keep them for longer.
         let is_overdue = |it: &Leftover| now.abs_diff(it.since) >= limit.as_secs();
         let has_overdue = copies.lock().values().any(|it| is_overdue(&it.1));
-        let (room, bytes) = (self.engine.tables.room(), self.engine.tables.usage().bytes);
+        let (room, bytes) = (self.engine.tables.disk_space(), self.engine.tables.usage().bytes);
         let is_filling = bytes > (bytes + room.spare_bytes()) / 100 * MAX_PERCENT_USED;
         has_overdue || is_filling || room.is_short() || self.engine.tables.has_damaged_file()
     }

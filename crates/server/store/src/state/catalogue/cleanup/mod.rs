@@ -173,7 +173,7 @@ impl Cleanup {
         while {
             self.stop.pause(POLL_INTERVAL)?;
             let is_wave = self.unready.load(Relaxed) > 0 && began.elapsed() < WAVE_TIMEOUT;
-            is_wave && !self.engine.tables.room().is_short()
+            is_wave && !self.engine.tables.disk_space().is_short()
         } {}
         let is_free = |garbage: &mut Garbage| {
             !self.engine.tables.compaction.filters.pins.lock().contains(&garbage.number())

@@ -57,8 +57,11 @@ impl Cleanup {
                     .or_fatal("delete a copy");
                 self.engine.tables.list_files();
             }
-            let rate =
-                if self.engine.tables.room().is_short() { MAX_BYTES_PER_SECOND } else { rate };
+            let rate = if self.engine.tables.disk_space().is_short() {
+                MAX_BYTES_PER_SECOND
+            } else {
+                rate
+            };
             let speed =
                 Speed::BytesPerSecond(rate.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
             while let inputs = chain()

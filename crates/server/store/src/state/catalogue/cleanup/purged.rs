@@ -1,4 +1,5 @@
-//! Removed replicas whose copies are purged, and whose entries have yet to be [erased](crate::erasure).
+//! Removed replicas whose copies are purged, and whose entries have yet to be
+//! [erased](crate::log_erasure).
 
 use super::{Cleanup, lingering::unix_seconds};
 use crate::state::{

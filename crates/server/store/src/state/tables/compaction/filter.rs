@@ -1,6 +1,7 @@
 //! What RocksDB calls for each value that it compacts. It drops removed copies and expired history, and keeps the pace.
 
-use super::{pace::Pace, thinning::is_known_to_have_expired};
+use super::expiry::is_known_to_have_expired;
+use super::pace::Pace;
 use crate::state::keys::{COPY_PREFIX_BYTES, Table, number_in};
 use parking_lot::Mutex;
 use quillmark_model::Cutoffs;

@@ -51,7 +51,7 @@ impl Tables {
     /// The levels for the next step of the merge whose `claim` ends at that level. On a full disk it
     /// may be widened, or be given to the merge into the bottom, and then there are none.
     fn renew_claim(&self, table: Table, claim: &mut Option<i32>) -> Option<Levels> {
-        let (compaction, room, end) = (&self.compaction, self.room(), (*claim)?);
+        let (compaction, room, end) = (&self.compaction, self.disk_space(), (*claim)?);
         let mut shared = compaction.shared.lock();
         let files = Arc::clone(&shared.files[table as usize]);
         // Wide steps need more room, and put off the narrow merges that flushes may wait for.
@@ -85,9 +85,9 @@ impl Tables {
                 return Some(());
             }
             let promised_bytes = compaction.shared.lock().running_bytes;
-            let rewrite_bytes = self.room().rewrite_bytes(promised_bytes);
+            let rewrite_bytes = self.disk_space().rewrite_bytes(promised_bytes);
             let max_bytes = (compaction.file_bytes * FILES_PER_STEP)
-                .min(self.room().step_bytes(promised_bytes));
+                .min(self.disk_space().step_bytes(promised_bytes));
             let next = next_step(&files, levels, &done, max_bytes);
             if next.is_none() {
                 compaction.shared.lock().has_skipped[table as usize] = has_skipped;
@@ -114,7 +114,8 @@ impl Tables {
         Some(())
     }
 
-    /// No file is thinned while a merge has claimed it. So where room is short, the merge does that itself.
+    /// No file loses its expired history while a merge has claimed it. So where room is short, the
+    /// merge does that itself.
     fn take_step(
         &self,
         table: Table,
@@ -123,7 +124,7 @@ impl Tables {
         file_bytes: u64,
     ) -> Option<bool> {
         let rewrite = || self.compact(files, level, file_bytes, Speed::Table(table as usize));
-        match table == Table::History && self.room().is_short() {
+        match table == Table::History && self.disk_space().is_short() {
             true => self.with_cutoffs(files, rewrite),
             false => rewrite(),
         }

@@ -1,37 +1,37 @@
 //! Compaction, which RocksDB carries out and this module directs.
 //!
 //! RocksDB's own choices are levels, which rewrite each byte dozens of times, and tiers, which at
-//! times rewrite everything at once. These are tiers, merged in steps of a bounded size.
+//! times rewrite everything at once. Ours is size-tiered compaction, but each merge is done in
+//! steps of a bounded size.
 
+mod cancellation;
+mod expiry;
 mod ffi;
 pub(crate) mod filter;
-mod join;
 mod merge;
 pub(crate) mod pace;
 pub(crate) mod plan;
 mod rewrite;
-mod settle;
-mod steering;
+mod single_file;
+mod small_files;
 pub(crate) mod step;
-mod thinning;
-mod weeding;
+mod tombstones;
 
+pub(super) use cancellation::allow_cancellation;
 pub(super) use filter::Filters;
 pub(super) use pace::Speed;
-pub(super) use steering::allow_steering;
 pub(super) use step::bound_to;
 
-use super::{Tables, ingest::props::is_prop, usage::Usage};
-use crate::{
-    error::fatal,
-    signal::{self, Signal},
-    state::{
-        READ,
-        caches::sieve::estimator::Estimator,
-        file::{BOTTOM, File},
-        keys::{TABLES, Table},
-    },
-};
+use super::Tables;
+use super::ingest::placeholders::is_placeholder;
+use super::usage::Usage;
+use crate::error::fatal;
+use crate::signal;
+use crate::signal::Signal;
+use crate::state::READ;
+use crate::state::caches::filter_index::estimator::Estimator;
+use crate::state::file::{BOTTOM, File};
+use crate::state::keys::{TABLES, Table};
 use parking_lot::Mutex;
 use plan::{Levels, Policy, Stack};
 use std::{
@@ -86,7 +86,7 @@ pub(crate) struct Compaction {
     listing: Mutex<()>,
     pub(super) usage: Mutex<Arc<Usage>>,
     shared: Signal<Shared>,
-    pub(crate) thinning: thinning::Thinning,
+    pub(crate) expiry: expiry::ExpiryCompaction,
 }
 
 #[derive(Default)]
@@ -112,7 +112,7 @@ impl Compaction {
     pub(super) fn new(filters: Filters, sizes: &crate::Options, run_bytes: u64) -> Compaction {
         let most = sizes.reserve_bytes / 2 / FILES_PER_STEP;
         let file_bytes = sizes.state_file_bytes.map_or(most, |bytes| bytes.min(most));
-        let (runs, listing, usage, shared, thinning) = Default::default();
+        let (runs, listing, usage, shared, expiry) = Default::default();
         let merges_per_table = sizes.merges_per_table;
         Compaction {
             filters,
@@ -123,7 +123,7 @@ impl Compaction {
             listing,
             usage,
             shared,
-            thinning,
+            expiry,
         }
     }
 
@@ -234,7 +234,7 @@ impl Tables {
         let _listing = compaction.listing.lock();
         let mut tables = <[Vec<File>; TABLES]>::default();
         let files = self.database.latest.renew(&self.database.db).into_iter();
-        for file in files.filter(|file| !is_prop(file)) {
+        for file in files.filter(|file| !is_placeholder(file)) {
             let table = file.first.first().and_then(|&table| tables.get_mut(usize::from(table)));
             table.unwrap_or_else(|| fatal(READ, "a file is of no known table")).push(file);
         }
@@ -246,11 +246,11 @@ impl Tables {
             runs = runs.max(depth);
         }
         compaction.runs.store(runs, Relaxed);
-        self.caches.sieve.renew(&tables);
+        self.caches.filter_index.renew(&tables);
         let usage = Arc::new(Usage::of(&tables));
         *compaction.usage.lock() = usage;
         self.space.note_tables(tables.iter().map(Vec::len).sum());
-        compaction.filters.pace.is_short.store(self.room().is_short(), Relaxed);
+        compaction.filters.pace.is_short.store(self.disk_space().is_short(), Relaxed);
         self.caches
             .blocks
             .observe(tables[Table::Numbers as usize].iter().map(|it| it.entries).sum());
@@ -265,14 +265,16 @@ impl Tables {
         let has_worked = match table {
             Some(Table::History) => self.merge_next(Table::History)? || self.thin_next()?,
             Some(table) => self.merge_next(table)?,
-            None => self.settle_next(self.room().is_full)? || self.join_next()?,
+            None => {
+                self.compact_next_file(self.disk_space().is_full)? || self.merge_small_files()?
+            }
         };
         shared.wait_for(RECHECK_INTERVAL, |it| has_worked || it.version != seen).map(drop)
     }
 
     /// Does the merge that is due in `table`, and returns whether there was one. `None` once closed.
     fn merge_next(&self, table: Table) -> Option<bool> {
-        let (compaction, room) = (&self.compaction, self.room());
+        let (compaction, room) = (&self.compaction, self.disk_space());
         // A disk stays full for a while after it has something to spare.
         let spare_bytes = if room.is_full { 0 } else { room.spare_bytes() };
         let mut shared = compaction.shared.lock();

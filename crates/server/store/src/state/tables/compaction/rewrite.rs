@@ -1,6 +1,7 @@
 //! Has RocksDB carry out one step, and deals with its failure.
 
-use super::{File, RETRY_INTERVAL, Speed, Table, ffi, pace, steering::Steering, step};
+use super::cancellation::Cancellation;
+use super::{File, RETRY_INTERVAL, Speed, Table, ffi, pace, step};
 use crate::{
     error::{OrFatal, fatal},
     state::tables::{
@@ -32,15 +33,16 @@ impl Tables {
         pace::SPEED.set(speed);
         self.caches.choose_filters(files[0].first[0], files[0].level..=level);
         let names = files.iter().map(|file| &file.name[..]);
-        let steering = Steering {
+        let cancellation = Cancellation {
             room: Arc::clone(&self.space),
-            floor_bytes: self.room().compaction_floor_bytes(),
+            floor_bytes: self.disk_space().compaction_floor_bytes(),
             has_stopped: false,
         };
         let (table, input_bytes) = (files[0].first[0], step::bytes(files));
         let job = Job { writer: Writer::Compaction, table, input_bytes, file_bytes };
         let compact = || ffi::compact_files(&self.database.db, names, level, file_bytes);
-        let (outcome, has_stopped) = steering.run(|| self.spares.forecasts.during(job, compact));
+        let (outcome, has_stopped) =
+            cancellation.run(|| self.spares.forecasts.during(job, compact));
         self.list_files();
         compaction.change(|shared| {
             shared.running.remove(&number);

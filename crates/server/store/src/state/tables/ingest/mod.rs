@@ -1,6 +1,6 @@
 //! The one way into RocksDB: sorted files, taken in all together or not at all.
 
-pub(crate) mod props;
+pub(crate) mod placeholders;
 
 use super::{
     Tables,

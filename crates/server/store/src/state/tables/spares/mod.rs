@@ -15,12 +15,10 @@ pub(crate) use forecast::{Job, Writer};
 pub(super) use pool::Ticket;
 
 use super::{budget::DISCARD_COST, compaction::pace::Pace};
-use crate::{
-    files::{REQUEST_BYTES, names},
-    ownership::SPARE,
-    signal::Signal,
-    space::watch::RoomWatch,
-};
+use crate::files::{REQUEST_BYTES, names};
+use crate::ownership::SPARE;
+use crate::signal::Signal;
+use crate::space::monitor::SpaceMonitor;
 use forecast::Forecasts;
 use pool::Pool;
 use quillmark_recorder::{Bulk, note_bulk};
@@ -45,12 +43,12 @@ pub(crate) struct Spares {
     directory: PathBuf,
     shared: Signal<Shared>,
     pub(crate) forecasts: Forecasts,
-    space: Arc<RoomWatch>,
+    space: Arc<SpaceMonitor>,
     pace: Arc<Pace>,
     /// See [`Options::idle_spare_lifetime`](crate::Options::idle_spare_lifetime).
     idle_lifetime: Duration,
-    /// The index of the log's last commit, which tells whether the log is busy.
-    commit: AtomicU64,
+    /// The index of the log's last batch, which tells whether the log is busy.
+    batch: AtomicU64,
     pub(crate) counts: Counts,
 }
 
@@ -74,12 +72,12 @@ pub(crate) struct Counts {
 impl Spares {
     pub(super) fn new(
         directory: &Path,
-        space: Arc<RoomWatch>,
+        space: Arc<SpaceMonitor>,
         pace: Arc<Pace>,
         idle_lifetime: Duration,
     ) -> Spares {
-        let (directory, (shared, forecasts, commit, counts)) = (directory.into(), <_>::default());
-        Spares { directory, shared, forecasts, space, pace, idle_lifetime, commit, counts }
+        let (directory, (shared, forecasts, batch, counts)) = (directory.into(), <_>::default());
+        Spares { directory, shared, forecasts, space, pace, idle_lifetime, batch, counts }
     }
 
     /// Takes over the spares of the last boot, and begins to keep new ones.
@@ -100,8 +98,8 @@ impl Spares {
         self.shared.lock().pool.bytes()
     }
 
-    pub(crate) fn note_commit(&self, index: u64) {
-        self.commit.store(index, Relaxed);
+    pub(crate) fn note_log_batch(&self, index: u64) {
+        self.batch.store(index, Relaxed);
     }
 
     /// Makes a spare of an obsolete table, and says whether it has. If not, it is to be unlinked.

@@ -20,24 +20,24 @@ use std::{
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// While the log is busy. It bounds how long deleted data stays in a spare.
 const BUSY_LIFETIME: Duration = Duration::from_secs(600);
-/// The log is busy if it makes more commits than this in so long.
-const QUIET_COMMITS: u64 = 100;
+/// The log is busy if it makes more batches than this in so long.
+const QUIET_BATCHES: u64 = 100;
 const QUIET_INTERVAL: Duration = Duration::from_secs(1);
 /// Freeing gets its pace once more for each such amount beyond the limit.
 const HASTENING_BYTES: u64 = 384 << 20;
 
 /// Tells whether the log is busy.
 struct Activity {
-    commit: u64,
+    batch: u64,
     since: Instant,
     is_busy: bool,
 }
 
 impl Activity {
-    fn observe(&mut self, commit: u64, now: Instant) {
-        let is_busy = commit.abs_diff(self.commit) > QUIET_COMMITS;
+    fn observe(&mut self, batch: u64, now: Instant) {
+        let is_busy = batch.abs_diff(self.batch) > QUIET_BATCHES;
         if is_busy || now - self.since >= QUIET_INTERVAL {
-            *self = Activity { commit, since: now, is_busy };
+            *self = Activity { batch, since: now, is_busy };
         }
     }
 }
@@ -45,7 +45,7 @@ impl Activity {
 impl Spares {
     pub(in crate::state::tables) fn start_reclaimer(self: &Arc<Self>) -> JoinHandle<()> {
         let spares = self.clone();
-        let mut log = Activity { commit: 0, since: Instant::now(), is_busy: false };
+        let mut log = Activity { batch: 0, since: Instant::now(), is_busy: false };
         signal::repeat("reclaimer", move || spares.reclaim_next(&mut log))
     }
 
@@ -53,7 +53,7 @@ impl Spares {
     fn reclaim_next(&self, log: &mut Activity) -> Option<()> {
         drop(self.shared.wait(|it| !it.pool.is_empty())?);
         let now = Instant::now();
-        log.observe(self.commit.load(Relaxed), now);
+        log.observe(self.batch.load(Relaxed), now);
         let age = self.idle_lifetime.max(if log.is_busy { BUSY_LIFETIME } else { Duration::ZERO });
         let limits = Limits { bytes: self.space.max_spares_bytes(), age };
         let Some(spare) = self.change(|pool| pool.take_unwanted(limits, now)) else {
@@ -91,7 +91,7 @@ mod tests {
     #[test]
     fn the_log_is_busy_until_a_whole_interval_has_had_few_commits() {
         let began = Instant::now();
-        let mut log = Activity { commit: 0, since: began, is_busy: false };
+        let mut log = Activity { batch: 0, since: began, is_busy: false };
         let seen = [(50, 100), (150, 200), (160, 900), (170, 1200), (400, 1300)].map(|it| {
             log.observe(it.0, began + Duration::from_millis(it.1));
             log.is_busy
