@@ -30,7 +30,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_liveness::{Duty, FrameFilter, HEARTBEAT_INTERVAL, Monitor};
-use quillmark_model::{ClusterId, Disk, Horizon, METADATA_GROUP, Moment, NodeId, World};
+use quillmark_model::{ClusterId, Disk, LatestObserved, METADATA_GROUP, Moment, NodeId, World};
 use quillmark_placement::{Command, CommandClock, HeatGauge, Refused, Swings};
 use quillmark_time::{ClusterClock, WallTime};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -42,7 +42,7 @@ pub struct ControlPlane {
     settings: Settings,
     disk: Disk,
     phase: Phase,
-    ceiling: Option<Horizon>,
+    timestamp_bound: Option<LatestObserved>,
     now: Moment,
     unix_micros: u64,
     clock: ClusterClock,
@@ -78,7 +78,7 @@ enum Phase {
     /// No peer may hear of a new disk until it is sure to remember its identity.
     StoringIdentity,
     /// Until then its clock is behind the ledger time that it begins with.
-    AwaitingCeiling(Moment),
+    AwaitingTimestampBound(Moment),
     Running,
     /// The node is about to stop.
     Over,
@@ -101,8 +101,8 @@ impl ControlPlane {
         let boots = Boots::recover(&recovered, (node, boot))?;
         let mut outbox = Actions::new(node, boots.first_roll(boot));
         outbox.disk = Some(disk.id);
-        let ceiling = crate::ceiling::recover(&recovered)?;
-        outbox.actions.extend(ceiling.map(Action::Hear));
+        let timestamp_bound = crate::timestamp_bound::recover(&recovered)?;
+        outbox.actions.extend(timestamp_bound.map(Action::Observe));
         outbox.header.address = Some(location.peer.clone());
         let addresses = Addresses::new(node, &settings.file, &mut outbox);
         identity::store(disk, &boots, &mut outbox);
@@ -111,7 +111,7 @@ impl ControlPlane {
         Ok(ControlPlane {
             disk,
             phase: Phase::StoringIdentity,
-            ceiling,
+            timestamp_bound,
             now,
             unix_micros: 0,
             clock: ClusterClock::new(node, boot, now),
@@ -156,7 +156,7 @@ impl ControlPlane {
             self.monitor.beat_now();
         }
         self.dispatch(event);
-        if matches!(self.phase, Phase::AwaitingCeiling(until) if until <= self.now) {
+        if matches!(self.phase, Phase::AwaitingTimestampBound(until) if until <= self.now) {
             self.phase = Phase::Running;
             self.follow_map();
         }
@@ -180,7 +180,9 @@ impl ControlPlane {
     pub fn next_wake(&self) -> Moment {
         match self.phase {
             Phase::Running => {}
-            Phase::AwaitingCeiling(until) => return until.min(self.now + HEARTBEAT_INTERVAL),
+            Phase::AwaitingTimestampBound(until) => {
+                return until.min(self.now + HEARTBEAT_INTERVAL);
+            }
             Phase::StoringIdentity | Phase::Over => return self.now + HEARTBEAT_INTERVAL,
         }
         let metadata_client = self.map_store.durable().and(self.metadata_client.next_wake());
@@ -322,9 +324,9 @@ impl ControlPlane {
             Event::Enforced { group, version } => self.publisher.enforced(group, version),
             // Its replicas are gone, and its map is too old to tell a restarted node that.
             Event::Measured { .. } if self.is_retired() => {}
-            Event::Measured { requester, summaries, horizon } => {
+            Event::Measured { requester, summaries, latest_observed } => {
                 self.recovery.note_own_logs(requester, &summaries);
-                self.responder.answer(requester, summaries, horizon, &mut self.outbox);
+                self.responder.answer(requester, summaries, latest_observed, &mut self.outbox);
             }
             Event::Computed(computed) => {
                 let (placement_driver, desk) = self.placement_driver_at_desk();
@@ -344,8 +346,8 @@ impl ControlPlane {
             Some(Storing::Banishment) => self.stop(StopReason::Destroyed),
             _ if self.phase == Phase::Over => {}
             Some(Storing::Identity) => {
-                let wait = crate::ceiling::wait_for(self.ceiling, self.unix_micros);
-                self.phase = Phase::AwaitingCeiling(self.now + wait);
+                let wait = crate::timestamp_bound::wait_for(self.timestamp_bound, self.unix_micros);
+                self.phase = Phase::AwaitingTimestampBound(self.now + wait);
             }
             Some(Storing::Boots) => self.boots_stored(),
             Some(Storing::Map) => {
@@ -410,7 +412,7 @@ impl ControlPlane {
             monitor: &self.monitor,
             outbox: &mut self.outbox,
             now: self.now,
-            unix_micros: self.clock.verdict().for_deadlines(self.now, WallTime(self.unix_micros)).0,
+            unix_micros: self.clock.current().for_deadlines(self.now, WallTime(self.unix_micros)).0,
         };
         (&mut self.placement_driver, desk)
     }

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_liveness::DiskReport;
 use quillmark_model::{
-    BootId, ClusterId, DialFailure, DiskId, Envelope, GroupId, Horizon, LogSummary, MapVersion,
-    NodeId, ReadRound, Stamp, Urgency, Versions,
+    BootId, ClusterId, DialFailure, DiskId, Envelope, GroupId, LatestObserved, LogSummary,
+    MapVersion, NodeId, ReadRound, Stamp, Urgency, Versions,
 };
 use quillmark_placement::{Command, Damage, Location, Space};
 use quillmark_proto::{Reply, Request};
@@ -79,7 +79,11 @@ pub enum Event {
     /// One group of an [`Action::Enforce`] has durably done what that version demands.
     Enforced { group: GroupId, version: MapVersion },
     /// The answer to an [`Action::Measure`], in the same order, less the groups that have no replica.
-    Measured { requester: NodeId, summaries: Vec<(GroupId, LogSummary)>, horizon: Horizon },
+    Measured {
+        requester: NodeId,
+        summaries: Vec<(GroupId, LogSummary)>,
+        latest_observed: LatestObserved,
+    },
     /// The floor of this group's local replica has held up an election.
     Obstructed(GroupId),
     /// The answer to an [`Action::Metadata`].
@@ -149,9 +153,9 @@ pub enum Action {
     /// The answer to an [`Event::Command`].
     Answer { token: u64, result: Result<Committed, CommandError> },
     /// Raise the node's ledger time to that of a vote floor, since its disk may have forgotten that too.
-    Hear(Horizon),
+    Observe(LatestObserved),
     /// The same for the time in a heartbeat of that boot of a neighbour.
-    HearFrom(NodeId, BootId, LedgerTime),
+    ObserveFrom(NodeId, BootId, LedgerTime),
     /// Send a heartbeat [with](crate::with_time) the ledger time, as that is once all earlier actions have been begun.
     SendWithTime { to: NodeId, note: Bytes },
     /// This disk has replaced another, which no group lists any more. Comes at most once in a boot.

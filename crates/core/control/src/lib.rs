@@ -8,7 +8,6 @@
 //! a node and a simulator run the same code.
 
 mod advice;
-mod ceiling;
 mod codec;
 mod coordinator;
 mod error;
@@ -21,12 +20,12 @@ mod outbox;
 mod recovery;
 mod removals;
 mod reviews;
+mod timestamp_bound;
 mod view;
 mod waiting;
 mod warnings;
 
 pub use advice::{Notice, notices, objection_to_destroying};
-pub use ceiling::ceiling_value;
 pub use codec::with_time;
 pub use coordinator::ControlPlane;
 pub use error::{CommandError, StartError, StopReason};
@@ -39,5 +38,6 @@ pub use quillmark_liveness::{
     DiskReport, FrameFilter, Health, LinkQuality, Redials, StoreReport, StrainGauge, Symptom,
 };
 pub use removals::{RemovalAck, RemovalReport, RemovalWatch};
+pub use timestamp_bound::timestamp_bound_value;
 pub use view::View;
 pub use warnings::Warnings;

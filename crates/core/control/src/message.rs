@@ -7,7 +7,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{
-    BootId, ClusterId, Disk, DiskId, GroupId, Horizon, MapVersion, NodeId, Versions,
+    BootId, ClusterId, Disk, DiskId, GroupId, LatestObserved, MapVersion, NodeId, Versions,
 };
 use quillmark_placement::{Command, Delta, Head, Heat, Location, Outcome, Refused, Space, Sum};
 use quillmark_time::ClockReport;
@@ -75,7 +75,7 @@ pub(crate) enum Body {
     /// A restarted node asks how far the groups that it shares with the receiver have got.
     AskVoteFloors(Page),
     /// The answer, where its next page begins if there is one, and the latest that the sender has heard of.
-    VoteFloors(Page, Answer, Option<GroupId>, Horizon),
+    VoteFloors(Page, Answer, Option<GroupId>, LatestObserved),
     /// An operator has declared these disks destroyed, and the receiver may not know it.
     Destroyed(Vec<Disk>),
     /// The receiver's node has had this boot, so the sender will never hear an earlier one.

@@ -2,7 +2,7 @@
 
 use crate::{Poll, Report};
 use quillmark_ledger::News;
-use quillmark_model::{CEILING_LEAD, GroupId, Moment};
+use quillmark_model::{GroupId, Moment, TIMESTAMP_BOUND_LEAD};
 use std::{
     collections::VecDeque,
     sync::{
@@ -16,8 +16,8 @@ use std::{
     time::Duration,
 };
 
-/// The ceiling is raised once half of its lead is left.
-const CEILING_NANOS: u64 = CEILING_LEAD.as_nanos() as u64;
+/// The timestamp bound is raised once half of its lead is left.
+const TIMESTAMP_BOUND_NANOS: u64 = TIMESTAMP_BOUND_LEAD.as_nanos() as u64;
 /// News is gathered for so long after a poll.
 const INTEREST: Duration = Duration::from_secs(30);
 const PAGE_GROUPS: usize = 8 << 10;
@@ -34,7 +34,7 @@ pub struct Bulletin {
     inbox: Sender<(GroupId, News)>,
     inbox_bytes: AtomicUsize,
     /// No later boot on this disk begins below this ledger time.
-    ceiling: AtomicU64,
+    timestamp_bound: AtomicU64,
     sorted: Mutex<Sorted>,
 }
 
@@ -44,7 +44,7 @@ struct Sorted {
     inbox: Receiver<(GroupId, News)>,
     polled_at: Moment,
     /// The highest that has been given to the log.
-    ceiling: u64,
+    timestamp_bound: u64,
     edition: u64,
     /// The last in which each group was touched.
     editions: Vec<u64>,
@@ -59,12 +59,12 @@ struct Sorted {
 impl Default for Bulletin {
     fn default() -> Bulletin {
         let (sender, inbox) = channel();
-        let (polled_at, ceiling, edition, editions, latest, news, news_bytes, news_dropped) =
+        let (polled_at, timestamp_bound, edition, editions, latest, news, news_bytes, news_dropped) =
             Default::default();
         let sorted = Mutex::new(Sorted {
             inbox,
             polled_at,
-            ceiling,
+            timestamp_bound,
             edition,
             editions,
             latest,
@@ -72,8 +72,8 @@ impl Default for Bulletin {
             news_bytes,
             news_dropped,
         });
-        let (touched, wants_news, inbox_bytes, ceiling) = Default::default();
-        Bulletin { touched, wants_news, inbox: sender, inbox_bytes, ceiling, sorted }
+        let (touched, wants_news, inbox_bytes, timestamp_bound) = Default::default();
+        Bulletin { touched, wants_news, inbox: sender, inbox_bytes, timestamp_bound, sorted }
     }
 }
 
@@ -104,19 +104,20 @@ impl Bulletin {
         }
     }
 
-    /// The latest that the node may close, whose ledger time is `time`. A new ceiling is passed to `store`.
+    /// The latest that the node may close, whose ledger time is `time`. A new timestamp bound is
+    /// passed to `store`.
     pub fn close(&self, time: u64, store: impl FnOnce(u64)) -> u64 {
         let mut sorted = self.sorted();
-        if sorted.ceiling < time.saturating_add(CEILING_NANOS / 2) {
-            sorted.ceiling = time.saturating_add(CEILING_NANOS);
-            store(sorted.ceiling);
+        if sorted.timestamp_bound < time.saturating_add(TIMESTAMP_BOUND_NANOS / 2) {
+            sorted.timestamp_bound = time.saturating_add(TIMESTAMP_BOUND_NANOS);
+            store(sorted.timestamp_bound);
         }
-        time.min(self.ceiling.load(SeqCst))
+        time.min(self.timestamp_bound.load(SeqCst))
     }
 
-    /// That ceiling is durable.
-    pub fn note_stored(&self, ceiling: u64) {
-        self.ceiling.fetch_max(ceiling, SeqCst);
+    /// That timestamp bound is durable.
+    pub fn note_stored(&self, timestamp_bound: u64) {
+        self.timestamp_bound.fetch_max(timestamp_bound, SeqCst);
     }
 
     /// Takes in all that has happened to a cluster of so many `groups`.

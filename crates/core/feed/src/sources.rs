@@ -61,7 +61,8 @@ impl Sources {
 
     /// The time that two nodes have both closed, while each took the other's process for its latest.
     ///
-    /// If either later loses its ceiling with its disk, it hears that time again in the other's vote floor.
+    /// If either later loses its timestamp bound with its disk, it hears that time again in the
+    /// other's vote floor.
     pub(crate) fn closed_by(&self, one: NodeId, other: NodeId) -> u64 {
         let closed = |node, peer| {
             let (whole, boot) = (&self.nodes.get(&node)?.whole, self.nodes.get(&peer)?.boot?);

@@ -38,7 +38,7 @@ pub use packed::{ChangeRef, PackedChanges};
 pub use position::Position;
 pub use receipt::{Opinion, Receipt};
 pub use stamp::Stamp;
-pub use time::{CEILING_LEAD, FAR_AHEAD, Horizon, Moment};
+pub use time::{FAR_AHEAD, LatestObserved, Moment, TIMESTAMP_BOUND_LEAD};
 pub use versions::{ClusterVersion, Versions};
 pub use visit::Visit;
 pub use world::{Bootstrap, Presence, Willingness, World};

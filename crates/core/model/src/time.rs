@@ -7,8 +7,9 @@ use std::{
     time::Duration,
 };
 
-/// How far ahead of its ledger time a node stores its ceiling, below which no later boot begins.
-pub const CEILING_LEAD: Duration = Duration::from_secs(1);
+/// How far ahead of its ledger time a node stores its timestamp bound, below which no later boot
+/// begins.
+pub const TIMESTAMP_BOUND_LEAD: Duration = Duration::from_secs(1);
 
 /// If ledger time leads a clock by more than this, one of the two is wrong.
 pub const FAR_AHEAD: Duration = Duration::from_secs(60);
@@ -17,9 +18,9 @@ pub const FAR_AHEAD: Duration = Duration::from_secs(60);
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);
 
-/// The latest that a node has heard of.
+/// The latest ledger time, map version and expired change that a node has observed.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Horizon {
+pub struct LatestObserved {
     /// A ledger time.
     pub time: u64,
     /// A version of the map, which the node need not have. A group's membership can name it.
@@ -28,11 +29,11 @@ pub struct Horizon {
     pub kept_after: u64,
 }
 
-impl Horizon {
+impl LatestObserved {
     /// The nearest that is as far as both.
-    pub fn max(self, other: Horizon) -> Horizon {
+    pub fn max(self, other: LatestObserved) -> LatestObserved {
         let map_version = self.map_version.max(other.map_version);
-        Horizon {
+        LatestObserved {
             time: self.time.max(other.time),
             map_version,
             kept_after: self.kept_after.max(other.kept_after),

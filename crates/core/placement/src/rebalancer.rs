@@ -1,7 +1,8 @@
-//! What the map tells the rebalancer. Its [`Retention`], [`Rewrites`] and [`Marks`] are stored in the same record.
+//! What the map tells the rebalancer. Its [`Retention`], [`Rewrites`] and [`AgeMarks`] are stored
+//! in the same record.
 
 use crate::{Retention, rewrites::Rewrites};
-use quillmark_time::Marks;
+use quillmark_time::AgeMarks;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -16,7 +17,7 @@ pub(crate) struct Rebalancer {
     pub(crate) leader_zones: BTreeSet<String>,
     pub(crate) retention: Retention,
     pub(crate) rewrites: Rewrites,
-    pub(crate) marks: Marks,
+    pub(crate) marks: AgeMarks,
 }
 
 impl Rebalancer {
@@ -63,14 +64,14 @@ enum Encoded {
         leader_zones: BTreeSet<String>,
         retention: Retention,
         rewrites: Rewrites,
-        marks: Marks,
+        marks: AgeMarks,
     },
 }
 
 impl From<Rebalancer> for Encoded {
     fn from(rebalancer: Rebalancer) -> Encoded {
         let Rebalancer { paused, has_work, leader_zones, retention, rewrites, marks } = rebalancer;
-        if marks != Marks::default() {
+        if marks != AgeMarks::default() {
             return Encoded::Marked { paused, has_work, leader_zones, retention, rewrites, marks };
         }
         if rewrites != Rewrites::default() {

@@ -1,7 +1,7 @@
 //! What the map says of history.
 
 use crate::Map;
-use quillmark_time::Marks;
+use quillmark_time::AgeMarks;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -64,7 +64,7 @@ impl Map {
     }
 
     /// How old the history is, at least.
-    pub fn marks(&self) -> &Marks {
+    pub fn marks(&self) -> &AgeMarks {
         &self.rebalancer.marks
     }
 

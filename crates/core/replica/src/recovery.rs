@@ -1,11 +1,9 @@
 //! Works out, from the disk and the bootstrap record, what a group was when this node stopped.
 
-use crate::{
-    Task, Turn,
-    consensus::Consensus,
-    horizons::{hear_head, hear_record},
-    member::Member,
-};
+use crate::consensus::Consensus;
+use crate::member::Member;
+use crate::observed_times::{observe_head, observe_record};
+use crate::{Task, Turn};
 use bytes::Bytes;
 use quillmark_model::{
     Applied, Bootstrap, CopyId, Entries, HardState, LogRecord, Membership, Moment, Position,
@@ -21,8 +19,8 @@ pub(crate) enum Recovered<T> {
 }
 
 pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T> {
-    stored.applied.iter().for_each(|head| hear_head(&turn.budget.clock, head));
-    stored.record.iter().for_each(|record| hear_record(&turn.budget.clock, record));
+    stored.applied.iter().for_each(|head| observe_head(&turn.budget.clock, head));
+    stored.record.iter().for_each(|record| observe_record(&turn.budget.clock, record));
     let mut tail = match stored.record {
         Some(LogRecord::Tombstone(replica)) => {
             if stored.applied.is_some() {

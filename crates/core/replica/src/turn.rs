@@ -213,7 +213,7 @@ pub struct Turn<'a, T> {
     /// The time of day, as most clocks have it, which only deadlines depend on.
     pub unix_micros: u64,
     /// What writes are dated by. A node that lacks the cluster clock has none, and dates no write.
-    pub present: Option<WallTime>,
+    pub write_time: Option<WallTime>,
     /// Must be read after the turn's inputs were taken, or a review could see a stale world.
     pub world: &'a dyn World,
     /// What that says of this group.
@@ -251,17 +251,18 @@ impl<T> Turn<'_, T> {
 
     /// For an entry of `count` writes, which get ledger times that nothing here has had.
     pub(crate) fn heading(&self, count: usize) -> Heading {
-        self.heading_from(self.present.filter(|_| self.group != METADATA_GROUP), count)
+        self.heading_from(self.write_time.filter(|_| self.group != METADATA_GROUP), count)
     }
 
-    /// The same for an entry that no client has asked for. It does not raise ledger time to the present,
-    /// so an idle cluster does not follow a jump of its clocks. The metadata group's entries are all of that kind.
+    /// The same for an entry that no client has asked for. It does not raise ledger time to the
+    /// write time, so an idle cluster does not follow a jump of its clocks. The metadata group's
+    /// entries are all of that kind.
     pub(crate) fn upkeep_heading(&self, count: usize) -> Heading {
         self.heading_from(None, count)
     }
 
-    fn heading_from(&self, present: Option<WallTime>, count: usize) -> Heading {
-        let time = self.budget.clock.take(count as u64, present).0;
+    fn heading_from(&self, write_time: Option<WallTime>, count: usize) -> Heading {
+        let time = self.budget.clock.take(count as u64, write_time).0;
         Heading { time, is_second: true, is_third: true, ..Heading::default() }
     }
 

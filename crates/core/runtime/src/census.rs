@@ -17,7 +17,7 @@ pub fn census(
     };
     let look_at = |group| match condition_of(group).unwrap_or(Condition::Recovering) {
         Condition::Leading(_) | Condition::LeadingShort(_) | Condition::Leaderless(_)
-            if !view.time_of_day().has_present() && group != METADATA_GROUP =>
+            if !view.time_of_day().has_write_time() && group != METADATA_GROUP =>
         {
             (group, Condition::Stalled)
         }

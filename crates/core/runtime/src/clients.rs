@@ -31,7 +31,7 @@ pub fn submit<I: Io>(
                 refused.push((ticket, refusal.into()));
                 return None;
             }
-            io.budget().clock.hear(Load::time_in(&request).unwrap_or(0));
+            io.budget().clock.observe(Load::time_in(&request).unwrap_or(0));
         } else if let (Some(map), Waiter::Client(_)) = (view.as_deref().map(|it| it.map()), &ticket)
             && let Some(refusal) =
                 refuse_if_restored(&request, map.resendable_until_unix_micros(), map.cluster())

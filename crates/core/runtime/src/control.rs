@@ -43,7 +43,7 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
     match action {
         Action::Send { to, bytes } => control.send_note(to, bytes),
         Action::SendWithTime { to, note } => {
-            control.send_note(to, with_time(note, io.budget().clock.horizon().time));
+            control.send_note(to, with_time(note, io.budget().clock.latest_observed().time));
         }
         Action::Addresses(addresses) => control.set_addresses(addresses),
         Action::Store { token, values, urgency } => {
@@ -72,8 +72,8 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::RemovalAck(from, ack) => control.keep_removal_ack(from, ack),
         Action::Compute(job) => control.compute(job),
         Action::Answer { token, result } => control.answer(token, result),
-        Action::Hear(horizon) => io.budget().clock.hear_of(horizon),
-        Action::HearFrom(node, boot, time) => io.budget().clock.hear_from(node, boot, time),
+        Action::Observe(latest_observed) => io.budget().clock.observe_all(latest_observed),
+        Action::ObserveFrom(node, boot, time) => io.budget().clock.observe_from(node, boot, time),
         Action::Rebuilt => control.drop_set_aside(),
         Action::CondemnMetadata => control.condemn_metadata(),
         Action::Stop(reason) => return Some(reason),

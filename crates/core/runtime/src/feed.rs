@@ -5,7 +5,7 @@ use crate::{
     clients::{reply, submit_to_replicas},
     time,
 };
-use quillmark_control::{View, ceiling_value};
+use quillmark_control::{View, timestamp_bound_value};
 use quillmark_feed::{
     Call, Cursor, Lead, Poll, Question, Refused, Report, Seat, Stance, Stream, Surroundings,
 };
@@ -73,7 +73,7 @@ pub fn calls(
         holders,
     });
     // The stream passes on what nodes have reported, and this node must be able to bear that out.
-    calls.iter().for_each(|it| io.budget().clock.hear(it.question.heard()));
+    calls.iter().for_each(|it| io.budget().clock.observe(it.question.heard()));
     Ok((calls, timer))
 }
 
@@ -85,15 +85,19 @@ fn closing(io: &impl Io, heard: u64) -> Option<u64> {
 
 /// Whether no later boot can begin below `time`, if this node accepts that. If not, a sync is under way.
 ///
-/// Unlike a closing for the feed, it does not raise ledger time to the present.
+/// Unlike a closing for the feed, it does not raise ledger time to the write time.
 pub fn has_stored(io: &impl Io, time: u64) -> Option<bool> {
     (io.view().is_some() && time::accept(io, time)).then(|| close(io, time::latest(io)) >= time)
 }
 
 fn close(io: &impl Io, time: u64) -> u64 {
-    io.budget().bulletin.close(time, |ceiling| {
-        let write = Write::Values(vec![ceiling_value(ceiling)]);
-        io.write([Job { write, urgency: Urgency::Hot, then: AfterSync::Ceiling(ceiling) }]);
+    io.budget().bulletin.close(time, |timestamp_bound| {
+        let write = Write::Values(vec![timestamp_bound_value(timestamp_bound)]);
+        io.write([Job {
+            write,
+            urgency: Urgency::Hot,
+            then: AfterSync::TimestampBound(timestamp_bound),
+        }]);
     })
 }
 

@@ -28,5 +28,9 @@ pub fn measure(
 ) {
     let summaries =
         groups.into_iter().filter_map(|group| Some((group, summary_of(group)?))).collect();
-    io.tell(Event::Measured { requester, summaries, horizon: io.budget().clock.horizon() });
+    io.tell(Event::Measured {
+        requester,
+        summaries,
+        latest_observed: io.budget().clock.latest_observed(),
+    });
 }

@@ -26,20 +26,20 @@ pub fn synced(io: &impl Io, done: &mut Vec<AfterSync>) {
         AfterSync::Replica { group, then_send, urgency } => {
             Some(persisted(*group, then_send, *urgency))
         }
-        AfterSync::ControlPlane(_) | AfterSync::Ceiling(_) => None,
+        AfterSync::ControlPlane(_) | AfterSync::TimestampBound(_) => None,
     }));
     for waiting in &*done {
         match *waiting {
             AfterSync::Replica { .. } => {}
             AfterSync::ControlPlane(token) => io.tell(Event::Stored(token)),
-            AfterSync::Ceiling(time) => io.budget().bulletin.note_stored(time),
+            AfterSync::TimestampBound(time) => io.budget().bulletin.note_stored(time),
         }
     }
     let messages = done.drain(..).filter_map(|waiting| match waiting {
         AfterSync::Replica { then_send, urgency, .. } => {
             Some(then_send.into_iter().map(move |envelope| (envelope, urgency)))
         }
-        AfterSync::ControlPlane(_) | AfterSync::Ceiling(_) => None,
+        AfterSync::ControlPlane(_) | AfterSync::TimestampBound(_) => None,
     });
     send(io, messages.flatten());
 }

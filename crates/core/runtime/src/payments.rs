@@ -173,14 +173,14 @@ fn sift(io: &impl Io, terms: Terms, mut groups: Vec<GroupId>) -> Answer {
 fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {
     let view = io.view().expect("no request is taken before there is a map");
     let (now, clock) = (io.now(), &io.budget().clock);
-    let present = time::present(io);
+    let write_time = time::write_time(io);
     call(&Context {
         now,
         unix_micros: io.unix_micros(),
         process: (view.node(), io.boot()),
         groups: view.map().groups(),
         clock,
-        next_time: &|| clock.next(present).0,
+        next_time: &|| clock.next(write_time).0,
         neighbour_after: &|last| neighbour_after(&view, last),
     })
 }

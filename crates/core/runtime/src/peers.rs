@@ -25,7 +25,7 @@ pub(crate) fn send_all(io: &impl Io, messages: &mut Vec<(Envelope, Urgency)>) {
 #[inline]
 fn admit(io: &impl Io, view: &View, envelope: &mut Envelope) -> bool {
     if let Body::Vote { time, .. } = &mut envelope.body {
-        *time = io.budget().clock.horizon().time;
+        *time = io.budget().clock.latest_observed().time;
     }
     !view.is_out_of_bounds(envelope.to)
 }
@@ -52,7 +52,7 @@ pub fn receive(
             return None;
         }
         if let Body::Vote { time, .. } = envelope.body {
-            io.budget().clock.hear(time);
+            io.budget().clock.observe(time);
         }
         let (group, cost) = (envelope.group, envelope.cost() as u32);
         let handling = match envelope.body {

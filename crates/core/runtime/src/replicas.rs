@@ -9,7 +9,7 @@ use crate::{
 use quillmark_control::Event;
 use quillmark_model::{GroupId, Moment};
 use quillmark_replica::{
-    Effects, Input, LogWrite, Placement, Replica, Role, Status, Turn, hear_record,
+    Effects, Input, LogWrite, Placement, Replica, Role, Status, Turn, observe_record,
 };
 use quillmark_time::WallTime;
 use quillmark_transactions::Event as Managed;
@@ -32,7 +32,7 @@ pub fn take_turn<I: Io>(
         group,
         now,
         unix_micros: time_of_day.for_deadlines(now, wall).0,
-        present: time_of_day.present(now, wall),
+        write_time: time_of_day.write_time(now, wall),
         world: &*view,
         placement: Placement::of(group, &*view),
         budget,
@@ -68,7 +68,7 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
         io.post_tasks(effects.tasks.drain(..).map(appliers::mail));
     }
     if !effects.writes.is_empty() {
-        effects.writes.iter().for_each(|write| hear_record(&io.budget().clock, &write.record));
+        effects.writes.iter().for_each(|write| observe_record(&io.budget().clock, &write.record));
         io.write(effects.writes.drain(..).map(job));
     }
     if !effects.messages.is_empty() {

@@ -61,7 +61,7 @@ pub fn survivors(
         disks: known_disks(view),
         is_map_current: view.is_map_current() && !needs_writing_over(view, &log_of),
         is_editing: view.is_editing(),
-        time: io.budget().clock.horizon().time,
+        time: io.budget().clock.latest_observed().time,
     })
 }
 

@@ -15,7 +15,7 @@ pub fn for_deadlines(io: &impl Io) -> WallTime {
 
 /// A ledger time that is later than any that this node has given or heard.
 pub(crate) fn next(io: &impl Io) -> u64 {
-    io.budget().clock.next(present(io)).0
+    io.budget().clock.next(write_time(io)).0
 }
 
 /// Raises ledger time to one that a call names, if it is nearly there, and returns whether it has reached that.
@@ -23,12 +23,12 @@ pub(crate) fn next(io: &impl Io) -> u64 {
 /// Anyone may be calling. So if it has not, the node asks the others for their [`latest`], and tries again.
 #[must_use]
 pub fn accept(io: &impl Io, time: u64) -> bool {
-    io.budget().clock.accept(LedgerTime(time), present(io), io.now())
+    io.budget().clock.accept(LedgerTime(time), write_time(io), io.now())
 }
 
 /// This node's ledger time, for others to rise to. One without a view may be waiting for its clock to pass that.
 pub fn latest(io: &impl Io) -> u64 {
-    io.view().map_or(0, |_| io.budget().clock.horizon().time)
+    io.view().map_or(0, |_| io.budget().clock.latest_observed().time)
 }
 
 /// By how much ledger time leads the cluster clock, if that is far.
@@ -92,9 +92,9 @@ fn may_lack(
 ) -> bool {
     silent.contains(&replica.node())
         && !is_destroyed(view, replica)
-        && io.budget().clock.shown_by(replica.node()) < time
+        && io.budget().clock.reported_by(replica.node()) < time
 }
 
-pub(crate) fn present(io: &impl Io) -> Option<WallTime> {
-    io.view()?.time_of_day().present(io.now(), WallTime(io.unix_micros()))
+pub(crate) fn write_time(io: &impl Io) -> Option<WallTime> {
+    io.view()?.time_of_day().write_time(io.now(), WallTime(io.unix_micros()))
 }

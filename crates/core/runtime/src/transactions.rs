@@ -9,7 +9,7 @@ use crate::{
 };
 use quillmark_control::{Health, View};
 use quillmark_ledger::Attempt;
-use quillmark_model::{Disk, GroupId, Horizon, Moment, NodeId, ReplicaId, World};
+use quillmark_model::{Disk, GroupId, LatestObserved, Moment, NodeId, ReplicaId, World};
 use quillmark_proto::{Request, account_hash, limits::check_time};
 use quillmark_time::{Purpose, WallTime};
 use quillmark_transactions::{
@@ -47,7 +47,7 @@ pub fn take_turn<I: Io>(
     let surroundings = Surroundings {
         now,
         unix_micros: time_of_day.for_deadlines(now, wall).0,
-        present: time_of_day.present(now, wall),
+        write_time: time_of_day.write_time(now, wall),
         groups,
         clock,
         is_stopped: &|group| is_stopped(&view, group),
@@ -123,14 +123,14 @@ fn is_stopped(view: &View, group: GroupId) -> bool {
 /// What this node answers when a cut is asked for. `None` while it may have forgotten a time.
 ///
 /// The [`loading`](crate::loading) must be over. It does not cover a group whose copy has a bad head.
-pub fn horizon(io: &impl Io) -> Option<(Disk, Horizon)> {
+pub fn latest_observed(io: &impl Io) -> Option<(Disk, LatestObserved)> {
     let view = io.view().filter(|view| view.vouches_for_all())?;
-    let own = Horizon {
+    let own = LatestObserved {
         time: 0,
         map_version: view.map().version(),
         kept_after: view.map().retention().expired_through,
     };
-    Some((view.disk(), io.budget().clock.horizon().max(own)))
+    Some((view.disk(), io.budget().clock.latest_observed().max(own)))
 }
 
 /// The voters of those `groups` whose logs here have no change of them under way, and lack nothing that they once had.
@@ -152,7 +152,7 @@ pub fn known_voters(
 /// Fails unless the `answers` are enough for each group in `bad_heads` without those of the nodes that are named with it.
 pub fn check_bad_heads(
     io: &impl Io,
-    answers: &BTreeMap<Disk, Horizon>,
+    answers: &BTreeMap<Disk, LatestObserved>,
     bad_heads: &BTreeSet<(GroupId, NodeId)>,
 ) -> Result<(), TooFew> {
     let view = io.view().ok_or_else(TooFew::default)?;
@@ -174,7 +174,7 @@ pub fn check_bad_heads(
 /// A time that no write exceeds which was answered before the nodes were asked for their `answers`.
 pub fn now(
     io: &impl Io,
-    answers: &BTreeMap<Disk, Horizon>,
+    answers: &BTreeMap<Disk, LatestObserved>,
     voters: &KnownVoters,
     purpose: Purpose,
 ) -> Result<u64, TooFew> {
@@ -183,7 +183,7 @@ pub fn now(
     let answer_of = |replica| answers.get(&map.disk_of(replica)?).copied();
     let spans = map.spans().map(|it| (it.groups.clone(), &it.assignment));
     let is_destroyed = |replica| is_destroyed(&view, replica);
-    io.budget().clock.hear(time_for_cut(map.version(), spans, answer_of, is_destroyed, voters)?);
+    io.budget().clock.observe(time_for_cut(map.version(), spans, answer_of, is_destroyed, voters)?);
     if purpose == Purpose::Mark {
         return Ok(time::latest(io));
     }

@@ -55,6 +55,6 @@ pub enum AfterSync {
         urgency: Urgency,
     },
     ControlPlane(u64),
-    /// The feed, for this ceiling of ledger time.
-    Ceiling(u64),
+    /// The feed, for this timestamp bound of ledger time.
+    TimestampBound(u64),
 }

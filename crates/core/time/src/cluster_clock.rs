@@ -1,8 +1,14 @@
-//! The cluster's one clock: a serial number, and two offsets from each node's monotonic clock.
+//! The cluster clock: one wall time for all nodes, taken from a majority of the metadata group's
+//! clocks.
 //!
-//! The *time of day* judges deadlines, and follows the latest reading of the metadata group's wall clocks.
-//! The *present* dates writes. That cannot be undone, so it moves only once a minute of readings has left it behind.
-//! Any node that hears most of the members takes readings, and raises the serial number. Every node follows the highest that it hears.
+//! As in TigerBeetle, the clock stays within an interval that a quorum of clocks supports. Ours
+//! keeps two times, each as an offset from the node's monotonic clock. The *time of day* is for
+//! deadlines, and follows the latest reading of those clocks. The *write time* is for the
+//! timestamps of writes. A timestamp cannot be taken back, so the write time follows a step of the
+//! clocks only after a hold-down of a minute.
+//!
+//! Any node that hears a majority of the metadata group takes readings, and raises the clock's
+//! serial number. Every node follows the highest serial number that it receives.
 
 use crate::{
     ClockReport, ClockTrouble, TimeOfDay, WallTime,
@@ -15,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-/// How long a step of most clocks must last before the present follows it.
+/// How long a step of most clocks must last before the write time follows it.
 pub const HOLD_DOWN: Duration = Duration::from_secs(READINGS as u64);
 const READINGS: usize = 60;
 const READING_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,7 +38,8 @@ const JITTER_MICROS: u64 = 20_000;
 
 /// One node's share in the cluster clock.
 ///
-/// For each event, call [`advance`](Self::advance), then [`hear`](Self::hear) if it is a report, and then [`judge`](Self::judge).
+/// For each event, call [`advance`](Self::advance), then [`observe`](Self::observe) if it is a
+/// report, and then [`evaluate`](Self::evaluate).
 #[derive(Debug)]
 pub struct ClusterClock {
     node: NodeId,
@@ -47,17 +54,17 @@ pub struct ClusterClock {
     compared: Offset,
     peers: BTreeMap<NodeId, Peer>,
     time_of_day: Option<Offset>,
-    /// The serial number, and the present. A node that has these has a time of day too.
-    present: Option<(u64, Offset)>,
-    /// What the present was before it followed a step ahead, unless it has gone back since.
+    /// The serial number, and the write time. A node that has these has a time of day too.
+    write_time: Option<(u64, Offset)>,
+    /// What the write time was before it followed a step ahead, unless it has gone back since.
     left: Option<Offset>,
     /// When the serial number last rose.
     renewed_at: Option<Moment>,
     /// The latest readings in a row, each with its moment.
     readings: VecDeque<(Moment, Interval)>,
-    /// Since when the clocks have said otherwise than `verdict.trouble`.
+    /// Since when the clocks have said otherwise than `current.trouble`.
     changed_at: Option<Moment>,
-    verdict: TimeOfDay,
+    current: TimeOfDay,
 }
 
 impl ClusterClock {
@@ -73,12 +80,12 @@ impl ClusterClock {
             compared: Offset::default(),
             peers: BTreeMap::new(),
             time_of_day: None,
-            present: None,
+            write_time: None,
             left: None,
             renewed_at: None,
             readings: VecDeque::new(),
             changed_at: None,
-            verdict: TimeOfDay::default(),
+            current: TimeOfDay::default(),
         }
     }
 
@@ -97,34 +104,37 @@ impl ClusterClock {
     /// What to tell the node `to`.
     pub fn report(&self, to: NodeId) -> ClockReport {
         let show = |offset: Offset| offset.at(self.now).0;
-        let cluster = self.present.zip(self.time_of_day);
+        let cluster = self.write_time.zip(self.time_of_day);
         ClockReport {
             sent: (self.boot, self.now.0),
             answers: self.peers.get(&to).and_then(|peer| peer.answer(self.now)),
             wall: show(self.own),
-            cluster: cluster.map(|((serial, present), day)| (serial, show(day), show(present))),
+            cluster: cluster
+                .map(|((serial, write_time), day)| (serial, show(day), show(write_time))),
         }
     }
 
     /// Takes in a report. On a higher serial number, the clock moves just far enough to fit that round trip.
-    pub fn hear(&mut self, from: NodeId, report: &ClockReport) {
+    pub fn observe(&mut self, from: NodeId, report: &ClockReport) {
         let peer = self.peers.entry(from).or_default();
-        let Some(trip) = peer.hear(report, (self.boot, self.stepped_at), self.now) else { return };
-        let Some((serial, time_of_day, present)) = report.cluster else { return };
-        if self.present.is_none_or(|(own, _)| own < serial) {
-            let (day, present) = (trip.measure(time_of_day), trip.measure(present));
+        let Some(trip) = peer.observe(report, (self.boot, self.stepped_at), self.now) else {
+            return;
+        };
+        let Some((serial, time_of_day, write_time)) = report.cluster else { return };
+        if self.write_time.is_none_or(|(own, _)| own < serial) {
+            let (day, write_time) = (trip.measure(time_of_day), trip.measure(write_time));
             // No delay may make a right clock look wrong.
             let kept = self.time_of_day.filter(|_| day.admit(self.own) != self.own);
             self.set_time_of_day(day.admit(kept.unwrap_or(self.own)));
             self.renew(
                 serial,
-                self.present.map_or(present.choose(self.own), |it| present.admit(it.1)),
+                self.write_time.map_or(write_time.choose(self.own), |it| write_time.admit(it.1)),
             );
         }
     }
 
     /// Takes a reading if this node hears most of the `voters`, whose wall clocks decide. Returns what time it is.
-    pub fn judge(&mut self, voters: &[NodeId]) -> TimeOfDay {
+    pub fn evaluate(&mut self, voters: &[NodeId]) -> TimeOfDay {
         let (own, now) = (Interval::exactly(self.own), self.now);
         let wall_of = |node: &NodeId| match *node == self.node {
             true => Some(own),
@@ -141,7 +151,7 @@ impl ClusterClock {
             self.follow_for_deadlines(reading);
         }
         self.conclude(count > 1);
-        self.verdict
+        self.current
     }
 
     /// Whether it has had no new serial number lately, and so should ask a voter.
@@ -149,13 +159,13 @@ impl ClusterClock {
         self.renewed_at.is_none_or(|at| self.now - at >= STALE_AFTER)
     }
 
-    /// What [`judge`](Self::judge) last returned.
-    pub fn verdict(&self) -> TimeOfDay {
-        self.verdict
+    /// What [`evaluate`](Self::evaluate) last returned.
+    pub fn current(&self) -> TimeOfDay {
+        self.current
     }
 
     fn follow(&mut self, reading: Reading) {
-        let Some((serial, present)) = self.present else {
+        let Some((serial, write_time)) = self.write_time else {
             // A cold start. There is no clock to inherit, and nothing is guessed.
             if reading.is_agreed {
                 self.set_time_of_day(reading.interval.admit(self.own));
@@ -173,10 +183,10 @@ impl ClusterClock {
         } else if !has_moved {
             return;
         }
-        let mut next = present;
+        let mut next = write_time;
         if self.readings.len() > READINGS {
             let all = self.readings.iter().map(|it| it.1);
-            next = all.fold(reading.interval, Interval::hull).admit(present);
+            next = all.fold(reading.interval, Interval::hull).admit(write_time);
             self.readings.pop_front();
         }
         // Clocks that are back where they were have undone a jump. Each write until then would take ledger time ahead.
@@ -200,11 +210,11 @@ impl ClusterClock {
         (self.time_of_day, self.compared) = (Some(offset), self.own);
     }
 
-    fn renew(&mut self, serial: u64, present: Offset) {
-        if let Some((_, old)) = self.present.filter(|it| !it.1.agrees_with(present)) {
-            self.left = (old < present).then_some(old);
+    fn renew(&mut self, serial: u64, write_time: Offset) {
+        if let Some((_, old)) = self.write_time.filter(|it| !it.1.agrees_with(write_time)) {
+            self.left = (old < write_time).then_some(old);
         }
-        (self.present, self.renewed_at) = (Some((serial, present)), Some(self.now));
+        (self.write_time, self.renewed_at) = (Some((serial, write_time)), Some(self.now));
     }
 
     fn conclude(&mut self, hears_others: bool) {
@@ -214,17 +224,17 @@ impl ClusterClock {
             Some(_) => Some(ClockTrouble::Behind),
             None => hears_others.then_some(ClockTrouble::Disputed),
         };
-        let (now, verdict) = (self.now, &mut self.verdict);
-        let patience = if trouble.is_some() { WRONG_FOR } else { RIGHT_FOR };
-        self.changed_at = (trouble != verdict.trouble).then(|| self.changed_at.unwrap_or(now));
-        if self.changed_at.take_if(|at| now - *at >= patience).is_some() {
-            verdict.trouble = trouble;
+        let (now, current) = (self.now, &mut self.current);
+        let hold_down = if trouble.is_some() { WRONG_FOR } else { RIGHT_FOR };
+        self.changed_at = (trouble != current.trouble).then(|| self.changed_at.unwrap_or(now));
+        if self.changed_at.take_if(|at| now - *at >= hold_down).is_some() {
+            current.trouble = trouble;
         }
-        verdict.agreed = self.time_of_day.and_then(|it| unless_near(verdict.agreed, it));
-        verdict.present = self.present.and_then(|it| unless_near(verdict.present, it.1));
-        verdict.compared = unless_near(verdict.compared, self.compared);
-        verdict.is_overdue =
-            self.present.is_none() && hears_others && now - self.started_at >= OVERDUE_AFTER;
+        current.agreed = self.time_of_day.and_then(|it| unless_near(current.agreed, it));
+        current.write_time = self.write_time.and_then(|it| unless_near(current.write_time, it.1));
+        current.compared = unless_near(current.compared, self.compared);
+        current.is_overdue =
+            self.write_time.is_none() && hears_others && now - self.started_at >= OVERDUE_AFTER;
     }
 }
 

@@ -22,7 +22,7 @@ pub struct ClockReport {
     pub(crate) answers: Option<((BootId, u64), u64)>,
     /// The sender's own wall clock, right or wrong.
     pub(crate) wall: u64,
-    /// The cluster clock, if it has that: the serial number, the time of day and the present.
+    /// The cluster clock, if it has that: the serial number, the time of day and the write time.
     pub(crate) cluster: Option<(u64, u64, u64)>,
 }
 
@@ -54,7 +54,7 @@ impl RoundTrip {
 
 impl Peer {
     /// Takes in a report. It counts if it answers one that this `boot` has sent `since` then.
-    pub(crate) fn hear(
+    pub(crate) fn observe(
         &mut self,
         report: &ClockReport,
         (boot, since): (BootId, Moment),

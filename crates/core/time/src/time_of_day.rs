@@ -9,7 +9,7 @@ use quillmark_model::Moment;
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct TimeOfDay {
     pub(crate) agreed: Option<Offset>,
-    pub(crate) present: Option<Offset>,
+    pub(crate) write_time: Option<Offset>,
     /// What its own clock was when it was last compared with others.
     pub(crate) compared: Option<Offset>,
     pub(crate) is_overdue: bool,
@@ -40,13 +40,14 @@ impl TimeOfDay {
 
     /// The time by which writes are dated. There is none until the node has the cluster clock.
     #[inline]
-    pub fn present(self, now: Moment, own: WallTime) -> Option<WallTime> {
-        self.present.map(|it| if it.agrees_with(Offset::of(own, now)) { own } else { it.at(now) })
+    pub fn write_time(self, now: Moment, own: WallTime) -> Option<WallTime> {
+        self.write_time
+            .map(|it| if it.agrees_with(Offset::of(own, now)) { own } else { it.at(now) })
     }
 
     /// A time that the cluster clock has reached in both senses, whatever this machine's own shows.
     pub fn reached(self, now: Moment) -> Option<WallTime> {
-        Some(self.agreed?.min(self.present?).at(now))
+        Some(self.agreed?.min(self.write_time?).at(now))
     }
 
     /// Whether no other clock has yet borne this node's out, or overruled it.
@@ -54,13 +55,13 @@ impl TimeOfDay {
         self.agreed.is_none()
     }
 
-    /// Whether there is a [`present`](Self::present).
-    pub fn has_present(self) -> bool {
-        self.present.is_some()
+    /// Whether there is a [`write_time`](Self::write_time).
+    pub fn has_write_time(self) -> bool {
+        self.write_time.is_some()
     }
 
     /// Why this node dates no write, once that has lasted.
-    pub fn want_of_present(self) -> Option<&'static str> {
+    pub fn write_refusal(self) -> Option<&'static str> {
         self.is_overdue.then_some(
             "it refuses writes, since too few of the metadata group's clocks agree to date them; \
              set any wrong ones, or start more of that group's nodes",

@@ -67,9 +67,9 @@ impl Cluster {
             };
             clock.advance(moment, wall);
             for (_, from, report) in mail.extract_if(.., |it| it.0 <= self.now) {
-                clock.hear(from, &report);
+                clock.observe(from, &report);
             }
-            clock.judge(&[0, 1, 2]);
+            clock.evaluate(&[0, 1, 2]);
             let reports = Vec::from_iter((0..count).map(|to| clock.report(to)));
             for (to, report) in reports.into_iter().enumerate().filter(|it| it.0 != id) {
                 self.nodes[to].mail.push((self.now + self.delay, id as NodeId, report));
@@ -77,12 +77,12 @@ impl Cluster {
         }
     }
 
-    /// By how many whole seconds the node's time of day and its present are off.
+    /// By how many whole seconds the node's time of day and its write time are off.
     fn errors(&self, node: usize) -> (i64, Option<i64>) {
-        let verdict = self.nodes[node].clock.as_ref().unwrap().verdict();
+        let verdict = self.nodes[node].clock.as_ref().unwrap().current();
         let ((now, own), truth) = (self.clocks(node), EPOCH + self.now);
         let off = |time: WallTime| (time.0 as i64 - truth + SECOND / 2).div_euclid(SECOND);
-        (off(verdict.for_deadlines(now, own)), verdict.present(now, own).map(off))
+        (off(verdict.for_deadlines(now, own)), verdict.write_time(now, own).map(off))
     }
 
     #[track_caller]
@@ -91,7 +91,7 @@ impl Cluster {
     }
 
     fn trouble(&self, node: usize) -> Option<ClockTrouble> {
-        self.nodes[node].clock.as_ref().unwrap().verdict().trouble()
+        self.nodes[node].clock.as_ref().unwrap().current().trouble()
     }
 }
 

@@ -1,6 +1,6 @@
 //! The age of history.
 
-use quillmark_time::{Aging, LedgerTime, Marks};
+use quillmark_time::{AgeMarks, Aging, LedgerTime};
 use std::time::Duration;
 
 const KEEP: Duration = Duration::from_secs(160);
@@ -11,7 +11,7 @@ fn aging(after: u64, seconds: u64, mark: Option<u64>) -> Aging {
 
 #[test]
 fn a_mark_counts_only_the_time_after_it_and_that_only_once() {
-    let mut marks = Marks::default();
+    let mut marks = AgeMarks::default();
     marks.edit(aging(0, 1_000, Some(5)), KEEP, 1);
     // A deposed leader has counted the same time.
     (2..=3).for_each(|version| marks.edit(aging(1, 159, None), KEEP, version));
@@ -25,10 +25,10 @@ fn a_mark_counts_only_the_time_after_it_and_that_only_once() {
 
 #[test]
 fn a_change_is_let_go_after_its_time_and_within_a_quarter_more() {
-    let (mut marks, mut last_edit) = (Marks::default(), 0);
+    let (mut marks, mut last_edit) = (AgeMarks::default(), 0);
     for second in 1..2_000 {
         let elapsed = Duration::from_secs(second - last_edit);
-        if Marks::is_due(elapsed, KEEP) {
+        if AgeMarks::is_due(elapsed, KEEP) {
             let mark = marks.wants_mark(elapsed, KEEP).then_some(LedgerTime(second));
             marks.edit(Aging { after: marks.edited_in(), elapsed, mark }, KEEP, second);
             last_edit = second;

@@ -82,7 +82,7 @@ pub struct Surroundings<'a, T> {
     /// The time of day, which only deadlines depend on.
     pub unix_micros: u64,
     /// What writes are dated by, if the node has the cluster clock.
-    pub present: Option<WallTime>,
+    pub write_time: Option<WallTime>,
     /// How many the cluster has.
     pub groups: u64,
     pub clock: &'a LedgerClock,
@@ -121,7 +121,7 @@ impl<T> Turn<'_, T> {
     }
 
     pub(crate) fn ledger_time(&self) -> u64 {
-        self.outside.clock.next(self.outside.present).0
+        self.outside.clock.next(self.outside.write_time).0
     }
 
     pub(crate) fn group_of(&self, account: &[u8]) -> GroupId {

@@ -159,7 +159,7 @@ impl<T> Desk<T> {
             }
             Event::Held { group, request, ticket } => self.hold(group, request, ticket, turn),
             Event::Reply { token, reply } => {
-                turn.outside.clock.hear(reply.time);
+                turn.outside.clock.observe(reply.time);
                 match self.gates.take(token) {
                     Some(passage) => self.leave_replica(passage, reply, turn),
                     None if self.readers.awaits(token) => self.readers.hear(token, reply, turn),
@@ -209,7 +209,7 @@ impl<T> Desk<T> {
     fn pass_on(&mut self, group: GroupId, request: Request, ticket: T, turn: &mut Turn<'_, T>) {
         let step = Step::of(&request);
         if let Some(step) = &step {
-            turn.outside.clock.hear(step.time());
+            turn.outside.clock.observe(step.time());
         }
         if let Some(Step::Inquire(attempt)) = step
             && self.is_under_way(group, attempt, turn)

@@ -3,7 +3,7 @@
 //! A majority of a group's voters holds each committed entry, and their nodes have heard its time. So the answers
 //! are enough if, in every group, they include a majority of each set of voters that may have committed anything last.
 
-use quillmark_model::{Assignment, GroupId, Horizon, MapVersion, ReplicaId};
+use quillmark_model::{Assignment, GroupId, LatestObserved, MapVersion, ReplicaId};
 use quillmark_proto::Voters;
 use std::{collections::BTreeMap, ops::Range};
 
@@ -29,11 +29,11 @@ pub struct TooFew {
 pub fn time_for_cut<'a>(
     version: MapVersion,
     spans: impl IntoIterator<Item = (Range<GroupId>, &'a Assignment)>,
-    answer_of: impl Fn(ReplicaId) -> Option<Horizon>,
+    answer_of: impl Fn(ReplicaId) -> Option<LatestObserved>,
     is_destroyed: impl Fn(ReplicaId) -> bool,
     voters: &KnownVoters,
 ) -> Result<u64, TooFew> {
-    let (mut latest, mut moving) = (Horizon::default(), Vec::new());
+    let (mut latest, mut moving) = (LatestObserved::default(), Vec::new());
     for (groups, assignment) in spans {
         let silent = || assignment.replicas().filter(|&it| answer_of(it).is_none());
         let allies = |one| silent().filter(move |&other| may_vote_together(assignment, one, other));
@@ -46,7 +46,7 @@ pub fn time_for_cut<'a>(
             let unknown = groups.filter(|&group| !has_known_majority(group, assignment, voters));
             moving.extend(unknown.take(MAX_ASKED_GROUPS - moving.len()));
         }
-        latest = assignment.replicas().filter_map(&answer_of).fold(latest, Horizon::max);
+        latest = assignment.replicas().filter_map(&answer_of).fold(latest, LatestObserved::max);
     }
     let is_enough = moving.is_empty() && latest.map_version <= version;
     if is_enough { Ok(latest.time) } else { Err(TooFew { moving }) }

@@ -3,7 +3,7 @@ mod large_reads;
 
 use crate::{Action, Event, Manager, Surroundings, Thrift, time_for_cut};
 use quillmark_ledger::{Answer, Step};
-use quillmark_model::{Assignment, Horizon, Moment, ReplicaId};
+use quillmark_model::{Assignment, LatestObserved, Moment, ReplicaId};
 use quillmark_proto::{
     Leg, Op, Refusal, Reply, Request, Transact, op::Kind, refusal::Reason, reply::Outcome,
 };
@@ -38,7 +38,7 @@ fn turn_amid(
     let outside = Surroundings {
         now,
         unix_micros,
-        present: None,
+        write_time: None,
         groups: 1 << 20,
         clock,
         is_stopped,
@@ -185,7 +185,7 @@ fn a_cut_needs_all_but_one_replica_of_every_group_and_the_latest_map() {
     };
     let groups = [on(&[1, 2, 3]), on(&[3, 4, 5, 6])];
     let cut = |version, silent: &[u32]| {
-        let answer = |id: ReplicaId| Horizon {
+        let answer = |id: ReplicaId| LatestObserved {
             time: u64::from(id.node()) * 10,
             map_version: 7,
             kept_after: 0,

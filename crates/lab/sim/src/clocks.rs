@@ -30,7 +30,7 @@ impl Simulation {
     /// Raises a node's ledger time whatever the clocks show, as a restore does.
     pub(crate) fn push_ledger_time(&mut self, node: NodeId, time: u64) {
         self.oracle.ledger_time.note_push(time, EPOCH + self.event_queue.now());
-        self.process(node).budget.clock.hear(time);
+        self.process(node).budget.clock.observe(time);
     }
 
     /// What a node does first with a time that a call names.
@@ -40,7 +40,7 @@ impl Simulation {
                 return;
             } else if self.is_awake(other) && !self.is_ghost(other) && self.reaches(other, node) {
                 let latest = self.wire(other, |io| time::latest(io));
-                self.process(node).budget.clock.hear(latest);
+                self.process(node).budget.clock.observe(latest);
             }
         }
     }
@@ -74,7 +74,7 @@ impl Simulation {
 
     pub(crate) fn check_ledger_time(&self, node: NodeId) {
         if let Some(process) = self.running(node).filter(|it| it.view.is_some()) {
-            let time = process.budget.clock.horizon().time;
+            let time = process.budget.clock.latest_observed().time;
             self.oracle.ledger_time.check(node, time, EPOCH + self.event_queue.now());
         }
     }

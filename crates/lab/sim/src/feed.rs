@@ -195,7 +195,7 @@ impl Simulation {
             return Ok(());
         }
         let processes = || self.nodes().filter_map(|node| self.running(node));
-        let time = |it: &Process| it.budget.clock.horizon().time;
+        let time = |it: &Process| it.budget.clock.latest_observed().time;
         // Only `Now` asks a node that holds no group, and it tells the others what it has heard.
         let holds = |it: &Process, group| {
             it.view.as_ref().is_some_and(|view| view.own_replica(group).is_some())
@@ -203,7 +203,7 @@ impl Simulation {
         for empty in
             processes().filter(|it| !(0..self.scenario.groups).any(|group| holds(it, group)))
         {
-            processes().for_each(|other| other.budget.clock.hear(time(empty)));
+            processes().for_each(|other| other.budget.clock.observe(time(empty)));
         }
         let latest_among = |nodes: &BTreeSet<NodeId>| {
             nodes.iter().filter_map(|&node| self.running(node)).map(time).max().unwrap_or(0)

@@ -73,7 +73,7 @@ impl Simulation {
         let maps = self.views(clique).map(View::map);
         let Some(map) = maps.max_by_key(|it| it.version()) else { return true };
         let voters = &map.metadata().wanted;
-        let has_had = |node| self.running(node).is_some_and(|it| it.has_had_present);
+        let has_had = |node| self.running(node).is_some_and(|it| it.has_had_write_time);
         let can_date = |node: NodeId| {
             let is_reached =
                 |id: &&ReplicaId| self.view_of(**id).is_some() && self.reaches(node, id.node());

@@ -10,7 +10,7 @@ use crate::{
     monitoring::overview::{NAMED_ACCOUNTS, Overview},
     monitoring::process,
     monitoring::surveyor::Surveyor,
-    now::Timekeeper,
+    now::TimestampService,
     shared::Shared,
     shared::pool::Pool,
 };
@@ -58,7 +58,7 @@ pub(crate) struct AdminService<B> {
     pub(crate) backend: Arc<B>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) surveyor: Arc<Surveyor<B>>,
-    pub(crate) timekeeper: Arc<Timekeeper<B>>,
+    pub(crate) timestamp_service: Arc<TimestampService<B>>,
     pub(crate) relays: NodeCalls<B>,
     pub(crate) feed_memory: Arc<Pool>,
     pub(crate) overview: Overview,
@@ -77,7 +77,7 @@ impl<B: Backend> AdminService<B> {
         backend: Arc<B>,
         shared: Arc<Shared>,
         surveyor: Arc<Surveyor<B>>,
-        timekeeper: Arc<Timekeeper<B>>,
+        timestamp_service: Arc<TimestampService<B>>,
         options: &Options,
     ) -> AdminService<B> {
         let [describers, group_describers] = [DESCRIBERS; 2].map(Semaphore::new).map(Arc::new);
@@ -88,7 +88,7 @@ impl<B: Backend> AdminService<B> {
             backend,
             shared,
             surveyor,
-            timekeeper,
+            timestamp_service,
             overview: Overview::default(),
             history: LatencyHistory::default(),
             destinations: Destinations::default(),
@@ -337,9 +337,12 @@ impl<B: Backend> Admin for AdminService<B> {
 
     async fn get_horizon(&self, call: Request<GetHorizonRequest>) -> Outcome<NodeHorizon> {
         let request = call.into_inner();
-        self.timekeeper.pass(request.heard).await?;
-        let horizon = self.describe(move |backend, _| backend.horizon(request)).await?;
-        horizon.map(Response::new).ok_or_else(|| Status::unavailable("this node is not ready"))
+        self.timestamp_service.pass(request.heard).await?;
+        let latest_observed =
+            self.describe(move |backend, _| backend.latest_observed(request)).await?;
+        latest_observed
+            .map(Response::new)
+            .ok_or_else(|| Status::unavailable("this node is not ready"))
     }
 
     async fn ask_feed(&self, call: Request<FeedMessage>) -> Outcome<FeedMessage> {

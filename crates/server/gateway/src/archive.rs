@@ -110,7 +110,9 @@ impl<B: Backend> Archive for AdminService<B> {
             self.group_reads.enter(Caller::of(&call)).ok_or_else(|| self.too_many_reads())?;
         // Its barriers raise the groups' times, so no caller may choose one that is yet to come.
         let time = call.get_ref().cut.as_ref().map_or(0, |cut| cut.time);
-        if time > self.backend.ledger_time() && time > self.timekeeper.time_for_cut().await?.time {
+        if time > self.backend.ledger_time()
+            && time > self.timestamp_service.time_for_cut().await?.time
+        {
             return Err(Status::out_of_range(format!("the time {time} is yet to come")));
         }
         let (caller, mut request) = (Caller::of(&call).clone(), call.into_inner());

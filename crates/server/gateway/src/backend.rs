@@ -159,7 +159,7 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// The latest that the node has heard of, unless it may have forgotten a time. May block.
-    fn horizon(&self, _: GetHorizonRequest) -> Option<NodeHorizon> {
+    fn latest_observed(&self, _: GetHorizonRequest) -> Option<NodeHorizon> {
         None
     }
 

@@ -37,10 +37,10 @@ impl<B: Backend> Changes for AdminService<B> {
             if !Caller::of(&call).may_go_on_with(call.get_ref()) {
                 return Err(Status::permission_denied("a hold needs the admin role"));
             }
-            self.timekeeper.hold(after).await?;
-            return self.timekeeper.time_for_cut().await.map(Response::new);
+            self.timestamp_service.hold(after).await?;
+            return self.timestamp_service.time_for_cut().await.map(Response::new);
         }
-        self.timekeeper.now().await.map(Response::new)
+        self.timestamp_service.now().await.map(Response::new)
     }
 
     async fn follow(
@@ -55,7 +55,7 @@ impl<B: Backend> Changes for AdminService<B> {
             // Only a start that seems to be ahead depends on the other nodes.
             let least = after.saturating_sub(CLOCK_LEEWAY_NANOS);
             if least / 1000 > unix_micros() {
-                let time = self.timekeeper.time_for_cut().await?.time;
+                let time = self.timestamp_service.time_for_cut().await?.time;
                 if least > time {
                     return Err(in_the_future(after, time));
                 }
@@ -75,7 +75,7 @@ impl<B: Backend> Changes for AdminService<B> {
     async fn expire(&self, call: Request<ExpireRequest>) -> Result<Response<NowReply>, Status> {
         let ExpireRequest { through } = self.require_admin(call)?;
         check_time(through).map_err(invalid)?;
-        let NowReply { time, kept_after } = self.timekeeper.time_for_cut().await?;
+        let NowReply { time, kept_after } = self.timestamp_service.time_for_cut().await?;
         if through > time {
             return Err(in_the_future(through, time));
         }

@@ -34,7 +34,7 @@ pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
 pub use connection::seat::{Lanes, run_ready_connections};
 pub use monitoring::{process::resident_bytes, slow::slow_request_json};
 pub use node_calls::{NodeCalls, Question, WithoutRoute};
-pub use now::Timekeeper;
+pub use now::TimestampService;
 pub use options::Options;
 pub use replies::ticket::Ticket;
 
@@ -94,7 +94,7 @@ pub async fn serve<B: Backend>(
     let peers = Arc::new(Peers::new(options.tls.as_ref(), move || node.cluster()));
     let calls = Arc::new(NodeCalls::sharing(backend.clone(), peers.clone()));
     let surveyor = Surveyor::new(backend.clone(), calls.clone(), telemetry.clone());
-    let timekeeper = Timekeeper::new(backend.clone(), calls.clone(), Purpose::Client);
+    let timestamp_service = TimestampService::new(backend.clone(), calls.clone(), Purpose::Client);
     let ledger = LedgerService::new(
         backend.clone(),
         shared.clone(),
@@ -107,7 +107,7 @@ pub async fn serve<B: Backend>(
         backend.clone(),
         shared.clone(),
         surveyor,
-        timekeeper,
+        timestamp_service,
         &options,
     ));
 

@@ -35,7 +35,7 @@ struct Stored {
 }
 
 /// Finds times for cuts.
-pub struct Timekeeper<B> {
+pub struct TimestampService<B> {
     backend: Arc<B>,
     calls: Arc<NodeCalls<B>>,
     purpose: Purpose,
@@ -45,12 +45,16 @@ pub struct Timekeeper<B> {
     past: Coalesced<Result<NowReply, Status>>,
 }
 
-impl<B: Backend> Timekeeper<B> {
+impl<B: Backend> TimestampService<B> {
     /// One that reaches the other nodes by these `calls`.
-    pub fn new(backend: Arc<B>, calls: Arc<NodeCalls<B>>, purpose: Purpose) -> Arc<Timekeeper<B>> {
+    pub fn new(
+        backend: Arc<B>,
+        calls: Arc<NodeCalls<B>>,
+        purpose: Purpose,
+    ) -> Arc<TimestampService<B>> {
         let (round, past) =
             (Coalesced::new(|_| Duration::ZERO), Coalesced::new(|_| Duration::ZERO));
-        Arc::new(Timekeeper { backend, calls, purpose, round, past })
+        Arc::new(TimestampService { backend, calls, purpose, round, past })
     }
 
     /// `Changes.Now`. No write that is sent after it has returned gets that time, or an earlier one.
@@ -205,7 +209,7 @@ impl<B: Backend> Timekeeper<B> {
         tokio::spawn(async move {
             if Some(node) == this.backend.id() {
                 this.pass(request.heard).await.ok()?;
-                return spawn_blocking(move || this.backend.horizon(request)).await.ok()?;
+                return spawn_blocking(move || this.backend.latest_observed(request)).await.ok()?;
             }
             let patience = if request.heard == 0 { TIMEOUT } else { STORING_TIMEOUT };
             this.calls.ask(node, request, patience).await

@@ -151,7 +151,7 @@ impl Backend for Front {
     }
 
     fn ledger_time(&self) -> u64 {
-        self.0.budget.clock.horizon().time
+        self.0.budget.clock.latest_observed().time
     }
 
     async fn reach_time(&self, time: u64) -> Result<(), Status> {
@@ -162,11 +162,11 @@ impl Backend for Front {
         crate::ledger_time::store(&self.0, time, patience).await
     }
 
-    fn horizon(&self, request: GetHorizonRequest) -> Option<NodeHorizon> {
-        let horizon = now::horizon(&self.0, request)?;
+    fn latest_observed(&self, request: GetHorizonRequest) -> Option<NodeHorizon> {
+        let latest_observed = now::latest_observed(&self.0, request)?;
         Some(NodeHorizon {
-            kept_after: horizon.kept_after.max(beginning::time(&self.0)),
-            ..horizon
+            kept_after: latest_observed.kept_after.max(beginning::time(&self.0)),
+            ..latest_observed
         })
     }
 

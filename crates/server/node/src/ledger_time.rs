@@ -23,7 +23,7 @@ pub(crate) async fn reach(node: &Node, named: u64) -> Result<(), Status> {
     let others = members(node).into_iter().filter(|&it| it != node.settings.id);
     let mut answers: FuturesUnordered<_> = others.map(ask).collect();
     while let Some(answer) = answers.next().await {
-        node.budget.clock.hear(answer.map_or(0, |it| it.time));
+        node.budget.clock.observe(answer.map_or(0, |it| it.time));
         if time::accept(node, named) {
             return Ok(());
         }

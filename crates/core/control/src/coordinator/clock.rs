@@ -15,9 +15,9 @@ const STAND_INS: usize = 5;
 impl ControlPlane {
     pub(super) fn judge_clocks(&mut self) {
         let voters = self.map_store.durable().map(|map| self.clock_voters(map)).unwrap_or_default();
-        let before = self.clock.verdict();
-        let verdict = self.clock.judge(&voters);
-        if verdict.has_present() != before.has_present() {
+        let before = self.clock.current();
+        let verdict = self.clock.evaluate(&voters);
+        if verdict.has_write_time() != before.has_write_time() {
             self.monitor.beat_now();
         }
         let is_wrong = verdict.trouble().is_some_and(|it| it != ClockTrouble::Disputed);

@@ -67,7 +67,7 @@ impl ControlPlane {
             return;
         }
         if let Some(time) = time.filter(|_| self.monitor.watches(from)) {
-            self.outbox.push(Action::HearFrom(from, roll.stamp.boot, time.into()));
+            self.outbox.push(Action::ObserveFrom(from, roll.stamp.boot, time.into()));
         }
         self.act_on(Disk { node: from, id: disk }, way, header.version, body);
         if is_member && !had_map && self.map_store.latest().is_some() {
@@ -106,7 +106,7 @@ impl ControlPlane {
             (_, Some(_)) | (Body::Announce | Body::Blank(_) | Body::LastWord, _) => {}
 
             (Body::Heartbeat(heartbeat, sum, report), _) if self.monitor.watches(from) => {
-                self.clock.hear(from, &report);
+                self.clock.observe(from, &report);
                 self.map_check.hear((from, version, sum), &mut self.map_store, now);
                 self.hear(from, heartbeat);
             }
@@ -116,10 +116,10 @@ impl ControlPlane {
             (Body::Superseded(boot), _) => self.hear_of_boot(self.disk.node, boot),
             (Body::Moved(claims), _) => self.addresses.hear(claims, now, outbox),
             (Body::AskClock(report), _) => {
-                self.clock.hear(from, &report);
+                self.clock.observe(from, &report);
                 outbox.send(from, Body::Clock(self.clock.report(from)));
             }
-            (Body::Clock(report), _) => self.clock.hear(from, &report),
+            (Body::Clock(report), _) => self.clock.observe(from, &report),
             (Body::Unreached, _) => self.hear_complaint(from),
             (Body::Urge, _) => self.metadata_client.urge(now),
             (Body::Ping, _) => drop(outbox.send(from, Body::Pong)),
@@ -189,8 +189,10 @@ impl ControlPlane {
                     self.responder.hear((requester, way), page, view, &mut self.outbox);
                 }
             }
-            (Body::VoteFloors(page, answer, next, horizon), _) if answer.disk.node == from => {
-                outbox.push(Action::Hear(horizon));
+            (Body::VoteFloors(page, answer, next, latest_observed), _)
+                if answer.disk.node == from =>
+            {
+                outbox.push(Action::Observe(latest_observed));
                 self.recovery.requester.receive((page, answer, next), (version, way), now, outbox);
             }
             (Body::AskWitness(boots), _) => {

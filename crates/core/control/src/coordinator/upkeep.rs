@@ -181,7 +181,7 @@ impl ControlPlane {
         self.publisher.is_retired = self.is_retired();
         self.publisher.update(
             (map.clone(), liveness_snapshot, verdict, self.has_edit_under_way(), has_met_damage),
-            (current_as_of, self.clock.verdict()),
+            (current_as_of, self.clock.current()),
             self.now,
             &mut self.outbox,
         );

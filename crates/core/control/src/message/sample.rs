@@ -138,7 +138,7 @@ fn every_body() -> Vec<Body> {
             page,
             answer,
             Some(4),
-            quillmark_model::Horizon { time: 5, map_version: 6, kept_after: 4 },
+            quillmark_model::LatestObserved { time: 5, map_version: 6, kept_after: 4 },
         ),
         Body::Destroyed(vec![DISK]),
         Body::Retired(super::Retirement { disk: DISK.id, peer: "n1:2".into(), is_over: true }),

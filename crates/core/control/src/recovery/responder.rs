@@ -3,8 +3,8 @@
 use super::{Answer, Page, answer::Change};
 use crate::{Action, View, message::Body, outbox::Actions};
 use quillmark_model::{
-    Assignment, BootId, Disk, GroupId, Horizon, LogSummary, METADATA_GROUP, Membership, NodeId,
-    ReplicaId, World,
+    Assignment, BootId, Disk, GroupId, LatestObserved, LogSummary, METADATA_GROUP, Membership,
+    NodeId, ReplicaId, World,
 };
 use quillmark_placement::Map;
 use std::{collections::BTreeMap, sync::Arc};
@@ -69,7 +69,7 @@ impl Responder {
         &mut self,
         node: NodeId,
         summaries: Vec<(GroupId, LogSummary)>,
-        horizon: Horizon,
+        latest_observed: LatestObserved,
         outbox: &mut Actions,
     ) {
         let Order { page, next, requester, way, own, map } =
@@ -80,7 +80,7 @@ impl Responder {
             answer.floors.extend((requester != own).then_some((group, summary.floor)));
             answer.changes.extend(change(&map, group, requester, &summary).map(|it| (group, it)));
         }
-        outbox.send_along((node, &way), Body::VoteFloors(page, answer, next, horizon));
+        outbox.send_along((node, &way), Body::VoteFloors(page, answer, next, latest_observed));
     }
 }
 

@@ -358,7 +358,11 @@ impl Cluster {
                     (group, LogSummary { floor, committed, latest, last, is_reviving: false })
                 };
                 let summaries = groups.into_iter().map(summarise).collect();
-                events.push(Event::Measured { requester, summaries, horizon: <_>::default() });
+                events.push(Event::Measured {
+                    requester,
+                    summaries,
+                    latest_observed: <_>::default(),
+                });
             }
             Action::Metadata { token, request } => {
                 events.push(Event::MetadataReply { token, reply: self.execute(node, request) });
@@ -367,7 +371,7 @@ impl Cluster {
             Action::Answer { token, result } => {
                 assert!(self.answers.insert(token, result).is_none())
             }
-            Action::Hear(_) | Action::HearFrom(..) => {}
+            Action::Observe(_) | Action::ObserveFrom(..) => {}
             Action::Rebuilt => assert!(!std::mem::replace(&mut process.rebuilt, true)),
             // A learner's copy can replace none.
             Action::CondemnMetadata if self.learners_metadata.is_some() => {}

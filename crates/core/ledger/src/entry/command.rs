@@ -13,7 +13,7 @@
 use super::{Batch, Writes};
 use crate::{Adoption, format};
 use bytes::Bytes;
-use quillmark_model::{Entry, EntryKind, Horizon, Membership, Position, Receipt};
+use quillmark_model::{Entry, EntryKind, LatestObserved, Membership, Position, Receipt};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MARK: u8 = 0xf3;
@@ -192,13 +192,15 @@ impl Command {
     }
 
     /// How far an intact entry takes its group. Each of its requests may add one to its time.
-    pub fn horizon_of(entry: &Entry) -> Horizon {
+    pub fn observed_in(entry: &Entry) -> LatestObserved {
         let heading = entry.data.first().filter(|&&it| it == MARK).and(split(&entry.data));
         let time = heading.map_or(0, |(it, body)| it.time.saturating_add(body.len() as u64));
         let membership = (entry.kind == EntryKind::Membership).then(|| Command::decode(entry));
         match membership.flatten().map(|it| it.command) {
-            Some(Command::Configure(it)) => Horizon { time, map_version: it.epoch, kept_after: 0 },
-            _ => Horizon { time, ..Horizon::default() },
+            Some(Command::Configure(it)) => {
+                LatestObserved { time, map_version: it.epoch, kept_after: 0 }
+            }
+            _ => LatestObserved { time, ..LatestObserved::default() },
         }
     }
 

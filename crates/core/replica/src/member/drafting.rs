@@ -225,7 +225,7 @@ impl<T> Member<T> {
             let mut drafted = slot.drafted.expect("only a draft that has come back is matched");
             (bytes, receipt) = (bytes + slot.bytes, drafted.findings.receipt);
             self.plan_prune(&drafted.findings, turn);
-            turn.budget.clock.hear_of_loss(drafted.findings.kept_after);
+            turn.budget.clock.observe_expiry(drafted.findings.kept_after);
             if let Some(left) = drafted.findings.unfinished {
                 bytes += self.lasting.retention.reserve(left.room, left.intents > 0, turn);
                 let news = (turn.group, left, drafted.findings.time);

@@ -33,7 +33,7 @@ const ROOM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// It is never ahead of the one that deadlines are judged by.
 fn time_to_forget_by<T>(turn: &Turn<'_, T>) -> u64 {
-    turn.present.unwrap_or_default().0.min(turn.unix_micros)
+    turn.write_time.unwrap_or_default().0.min(turn.unix_micros)
 }
 
 fn prune_for<T>(turn: &Turn<'_, T>) -> Command {
@@ -93,7 +93,7 @@ impl<T> Member<T> {
         if floor > 0
             && self.consensus.term() == floor + 1
             && turn.group != METADATA_GROUP
-            && turn.present.is_some()
+            && turn.write_time.is_some()
         {
             self.consensus.propose_at(&prune_for(turn), turn.upkeep_heading(1));
         }

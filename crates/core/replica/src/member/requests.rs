@@ -186,10 +186,10 @@ impl<T> Requests<T> {
             let why = "this group was revived, and takes writes once it has other copies";
             self.refuse_writes(why, turn);
         }
-        if turn.budget.clock.is_spent() && turn.group != METADATA_GROUP {
+        if turn.budget.clock.is_exhausted() && turn.group != METADATA_GROUP {
             self.refuse_writes("ledger time has run out, so no write can get a time", turn);
         }
-        if turn.present.is_none() && turn.group != METADATA_GROUP {
+        if turn.write_time.is_none() && turn.group != METADATA_GROUP {
             self.refuse_writes("too few clocks agree on the time for a write to be dated", turn);
         }
         let uncommitted = (consensus.last_index() - consensus.handed()) as usize;

@@ -396,7 +396,7 @@ impl Group {
             group: GROUP,
             now,
             unix_micros: now.0 + self.step_micros,
-            present: Some(quillmark_time::WallTime(now.0)),
+            write_time: Some(quillmark_time::WallTime(now.0)),
             world,
             placement: quillmark_replica::Placement::of(GROUP, world),
             budget,

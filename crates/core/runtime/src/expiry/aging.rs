@@ -2,7 +2,7 @@
 
 use crate::Io;
 use quillmark_model::{GroupId, METADATA_GROUP};
-use quillmark_time::{Aging, Marks};
+use quillmark_time::{AgeMarks, Aging};
 
 /// The edit that this node should now propose, if any, and whether it should first be given a mark.
 ///
@@ -12,6 +12,6 @@ pub fn due_aging(io: &impl Io, leads: impl FnOnce(GroupId) -> bool) -> Option<(A
     let (marks, keep) = (view.map().marks(), view.map().retention().keep_for());
     let elapsed = io.now() - view.marks_seen_at();
     let aging = Aging { after: marks.edited_in(), elapsed, mark: None };
-    (Marks::is_due(elapsed, keep) && !view.map().is_expiry_suspended() && leads(METADATA_GROUP))
+    (AgeMarks::is_due(elapsed, keep) && !view.map().is_expiry_suspended() && leads(METADATA_GROUP))
         .then(|| (aging, marks.wants_mark(elapsed, keep)))
 }

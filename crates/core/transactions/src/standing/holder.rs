@@ -123,7 +123,7 @@ impl<T> Holder<T> {
         time: u64,
         clock: &LedgerClock,
     ) -> Output<T> {
-        clock.hear(time);
+        clock.observe(time);
         let (mut output, mut state) = (Output::default(), self.lock());
         let announced = state.announcer.hear(from, serial);
         state.propose(announced, &mut output);
@@ -134,7 +134,7 @@ impl<T> Holder<T> {
     pub fn end(&self, ended: Vec<(Box<Paying<T>>, Reply)>, clock: &LedgerClock) -> Output<T> {
         let (mut output, mut state) = (Output::default(), self.lock());
         for (paying, reply) in &ended {
-            clock.hear(reply.time);
+            clock.observe(reply.time);
             output.needs_upkeep |= state.end(paying, reply);
         }
         drop(state);

@@ -56,14 +56,14 @@ impl Neighbour {
             let last = payers.groups.entry(group).or_default();
             *last = serial.max(*last);
         }
-        clock.horizon().time
+        clock.latest_observed().time
     }
 
     /// The only groups that may have credits which a sealed prepare has yet to deposit. `None` if it cannot tell.
     ///
     /// A payment that is announced afterwards is dated beyond the expiry, and so has no effect.
     pub fn list(&self, holder: Process, terms: Terms, clock: &LedgerClock) -> Option<Vec<GroupId>> {
-        clock.hear(terms.expiry);
+        clock.observe(terms.expiry);
         let all = self.lock();
         let Some(Payers { groups, forgotten }) = all.get(&holder) else { return Some(Vec::new()) };
         (forgotten.through <= terms.through).then(|| groups.keys().copied().collect())

@@ -60,7 +60,7 @@ impl<T> Holder<T> {
         };
         output.refuse(askers);
         if let Some((_, mark)) = mark.filter(|it| Some(it.0) == reported) {
-            context.clock.hear(mark.time);
+            context.clock.observe(mark.time);
             (held.mark, held.due) = (Some(mark), held.due.map(|_| context.now));
         }
         state.propose_kept(&mut output);

@@ -61,7 +61,7 @@ impl<T> Holder<T> {
     ) -> (Output<T>, Option<Moment>) {
         let (mut output, state) = (Output::default(), &mut *self.lock());
         for (token, reply) in replies {
-            context.clock.hear(reply.time);
+            context.clock.observe(reply.time);
             match state.upkeep.questions.remove(&token.owner).expect("each call has one reply") {
                 Question::Open(id) => state.hear_vote(id, &reply, context),
                 Question::Deposit(id) => state.hear_receipt(id, &reply, context, &mut output),

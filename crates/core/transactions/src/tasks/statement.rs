@@ -105,7 +105,7 @@ impl<T> Stating<T> {
                 self.through = 0;
                 return self.await_entry();
             }
-            (_, None) if is_undated && turn.outside.present.is_none() => {
+            (_, None) if is_undated && turn.outside.write_time.is_none() => {
                 let message = "too few clocks agree on the time for a statement to be dated".into();
                 Refusal { message, ..Refusal::busy(100_000) }.into()
             }

@@ -107,9 +107,13 @@ impl Simulation {
         self.note_clocks_that_count(node);
         let now = self.event_queue.now();
         let process = self.process(node);
-        let has_present = process.view.as_ref().is_some_and(|it| it.time_of_day().has_present());
-        assert!(has_present || !process.has_had_present, "node {node} has lost the cluster clock");
-        process.has_had_present = has_present;
+        let has_write_time =
+            process.view.as_ref().is_some_and(|it| it.time_of_day().has_write_time());
+        assert!(
+            has_write_time || !process.has_had_write_time,
+            "node {node} has lost the cluster clock"
+        );
+        process.has_had_write_time = has_write_time;
         let wake = process.time_of(process.coordinator.next_wake()).max(now + MAIL_DELAY);
         if process.tick_at.is_none_or(|at| wake < at) {
             process.tick_at = Some(wake);

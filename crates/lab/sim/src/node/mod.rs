@@ -93,7 +93,7 @@ impl Simulation {
             addresses: BTreeMap::new(),
             removal_acks: BTreeMap::new(),
             view: None,
-            has_had_present: false,
+            has_had_write_time: false,
             budget: Rc::new(budget),
             gauge: <_>::default(),
             data,

@@ -18,7 +18,7 @@ pub(crate) struct LedgerTime {
     pushed: i64,
     /// How far the bytes of entries alone can have taken it. A node that hears one rises by a nanosecond for each.
     by_bytes: u64,
-    /// Each begins at a ceiling, up to a second further on.
+    /// Each begins at a timestamp bound, up to a second further on.
     boots: i64,
     /// The least and the greatest error that most of the clocks which counted have had.
     of_most: (i64, i64),

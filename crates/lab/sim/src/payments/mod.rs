@@ -41,7 +41,7 @@ impl Simulation {
         let node = self.any_node();
         if self.rng.percent(trade.leaps) && self.is_awake(node) {
             let leap = self.rng.duration(SECOND..SECOND * SECOND);
-            let time = self.process(node).budget.clock.horizon().time + leap;
+            let time = self.process(node).budget.clock.latest_observed().time + leap;
             self.push_ledger_time(node, time);
         }
         let spread = self.rng.duration(MILLISECOND..100 * MILLISECOND);

@@ -2,14 +2,14 @@
 
 use crate::simulation::Simulation;
 use quillmark_control::View;
-use quillmark_model::{Disk, GroupId, Horizon, NodeId, ReplicaId, World};
+use quillmark_model::{Disk, GroupId, LatestObserved, NodeId, ReplicaId, World};
 use quillmark_proto::group_of;
-use quillmark_runtime::transactions::{horizon, known_voters, now};
+use quillmark_runtime::transactions::{known_voters, latest_observed, now};
 use quillmark_time::Purpose;
 use quillmark_transactions::{KnownVoters, time_for_cut};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-pub(super) type Answers = BTreeMap<Disk, Horizon>;
+pub(super) type Answers = BTreeMap<Disk, LatestObserved>;
 
 /// Beyond so many replicas, the rest always answer.
 const MOST_VARIED: usize = 7;
@@ -86,7 +86,7 @@ impl Simulation {
     }
 
     pub(super) fn answers_of(&mut self, nodes: &[NodeId]) -> Answers {
-        nodes.iter().filter_map(|&node| self.wire(node, |io| horizon(io))).collect()
+        nodes.iter().filter_map(|&node| self.wire(node, |io| latest_observed(io))).collect()
     }
 
     fn voters_of(&mut self, answers: &Answers, groups: &[GroupId]) -> KnownVoters {

@@ -222,7 +222,7 @@ fn nor_do_the_elections_after_a_restart_of_all_nodes() {
     simulation.nodes().for_each(|node| simulation.start(node));
     simulation.run_for(10 * SECOND);
     for node in simulation.nodes() {
-        let time = simulation.process(node).budget.clock.horizon().time;
+        let time = simulation.process(node).budget.clock.latest_observed().time;
         assert!(simulation.leads_any(node) || node > 1, "there have been no elections");
         assert!(
             time / 1_000 < crate::world::EPOCH + DAY / 4,

@@ -57,7 +57,7 @@ impl Simulation {
 
     #[track_caller]
     pub(super) fn demand_true_time(&mut self, node: NodeId) {
-        let time = self.process(node).budget.clock.horizon().time / 1_000;
+        let time = self.process(node).budget.clock.latest_observed().time / 1_000;
         let truth = EPOCH + self.event_queue.now();
         assert!(time.abs_diff(truth) < SECOND, "node {node} has {time} at {truth}");
     }
@@ -100,7 +100,10 @@ fn two_nodes_that_start_by_themselves_guess_no_time_and_take_that_of_the_third()
         simulation.machine(1).clock_error = error;
         [1, 2].into_iter().for_each(|node| simulation.start(node));
         simulation.poll_for(70);
-        assert!(!(1..=2).any(|node| simulation.time_of_day(node).has_present()), "it has guessed");
+        assert!(
+            !(1..=2).any(|node| simulation.time_of_day(node).has_write_time()),
+            "it has guessed"
+        );
         simulation.end_absence(&Absence::Down(3));
         simulation.poll_for(3);
         (1..=3).for_each(|node| simulation.demand_true_time(node));

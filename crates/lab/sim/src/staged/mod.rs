@@ -25,7 +25,6 @@ mod needs;
 mod obstacles;
 mod partings;
 mod payments;
-mod present;
 mod receipts;
 mod relayed_floors;
 mod reports;
@@ -47,6 +46,7 @@ mod twins;
 mod unadopted;
 mod upgrades;
 mod witnesses;
+mod write_time;
 mod zones;
 
 use crate::{

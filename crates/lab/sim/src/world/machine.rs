@@ -66,8 +66,8 @@ pub(crate) struct Process {
     pub(crate) addresses: BTreeMap<NodeId, String>,
     pub(crate) removal_acks: BTreeMap<NodeId, RemovalAck>,
     pub(crate) view: Option<Arc<View>>,
-    /// Whether any of its views has had the cluster clock's present, which it must then keep.
-    pub(crate) has_had_present: bool,
+    /// Whether any of its views has had the cluster clock's write time, which it must then keep.
+    pub(crate) has_had_write_time: bool,
     pub(crate) budget: Rc<Budget>,
     pub(crate) gauge: StrainGauge,
     pub(crate) data: MemoryData,

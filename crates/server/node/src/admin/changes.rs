@@ -47,7 +47,9 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
             once(Change::BeginRestore(edits, resendable_until_unix_micros.min(latest)))
         }
         Asked::EndRestore(saved) => {
-            if saved.expired_through.max(saved.history_begins) > node.budget.clock.horizon().time {
+            if saved.expired_through.max(saved.history_begins)
+                > node.budget.clock.latest_observed().time
+            {
                 return Err(Status::unavailable("that expiry is ahead of this node's ledger time"));
             }
             let kept_for = Duration::from_secs(saved.keep_history_seconds);

@@ -34,7 +34,7 @@ pub(crate) fn inject(node: &Node, request: InjectFaultRequest) -> Result<(), Sta
     if let Some(group) = request.garble_map_at {
         node.control.tell(Event::DamageMap(Damage::Replica(group, node.settings.id)));
     }
-    node.budget.clock.hear(request.ledger_time);
+    node.budget.clock.observe(request.ledger_time);
     if request.fail_next_sync {
         node.log.fail_next_sync();
     }

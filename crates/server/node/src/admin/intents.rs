@@ -137,7 +137,7 @@ fn step_for(node: &Node, order: EndIntentRequest) -> Result<Step, Status> {
     if time.is_some() && votes.len() != intent.others.len() {
         return Err(Status::invalid_argument("it takes one vote for each other group"));
     }
-    if time > Some(node.budget.clock.horizon().time) {
+    if time > Some(node.budget.clock.latest_observed().time) {
         return Err(Status::out_of_range("that time is yet to come"));
     }
     let (attempt, vote) = (attempt_of(&intent), intent.vote);

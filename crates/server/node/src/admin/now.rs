@@ -2,7 +2,7 @@
 
 use crate::Node;
 use quillmark_ledger::Head;
-use quillmark_model::{Data, Disk, DiskId, Horizon, ReplicaId};
+use quillmark_model::{Data, Disk, DiskId, LatestObserved, ReplicaId};
 use quillmark_proto::{DiskName, GetHorizonRequest, NodeHorizon, NowReply, ReplicaVoters};
 use quillmark_runtime::{
     Io,
@@ -15,7 +15,7 @@ use quillmark_time::Purpose;
 use quillmark_transactions::MAX_ASKED_GROUPS;
 use std::sync::atomic::Ordering::SeqCst;
 
-pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHorizon> {
+pub(crate) fn latest_observed(node: &Node, request: GetHorizonRequest) -> Option<NodeHorizon> {
     if request.only_time {
         return Some(NodeHorizon { time: time::latest(node), ..<_>::default() });
     }
@@ -24,7 +24,8 @@ pub(crate) fn horizon(node: &Node, request: GetHorizonRequest) -> Option<NodeHor
     let is_loaded = node.loaded.load(SeqCst);
     let mut bad_heads = Vec::from_iter(node.state.marks().troubled_groups());
     bad_heads.retain(|&group| is_bad(group));
-    let (disk, Horizon { time, map_version, kept_after }) = transactions::horizon(node)?;
+    let (disk, LatestObserved { time, map_version, kept_after }) =
+        transactions::latest_observed(node)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
     let Held { after: held_after, is_incomplete } = node.budget.holds.held(node.now());
     let leadership_of =
@@ -59,10 +60,10 @@ pub(crate) fn conclude(
     purpose: Purpose,
 ) -> Result<NowReply, Vec<u64>> {
     let kept_after = answers.iter().map(|it| it.kept_after).max().unwrap_or(0);
-    let horizon = |&NodeHorizon { disk, time, map_version, kept_after, .. }| {
+    let latest_observed = |&NodeHorizon { disk, time, map_version, kept_after, .. }| {
         Some((
             Disk { node: disk?.node, id: DiskId(disk?.id) },
-            Horizon { time, map_version, kept_after },
+            LatestObserved { time, map_version, kept_after },
         ))
     };
     let voters = answers.iter().flat_map(|it| &it.voters);
@@ -71,9 +72,10 @@ pub(crate) fn conclude(
     let bad_heads = answers
         .iter()
         .flat_map(|it| it.bad_heads.iter().filter_map(|&group| Some((group, it.disk?.node))));
-    let (horizons, voters) = (answers.iter().filter_map(horizon).collect(), voters.collect());
-    let time = transactions::check_bad_heads(node, &horizons, &bad_heads.collect())
-        .and_then(|()| transactions::now(node, &horizons, &voters, purpose));
+    let (observations, voters) =
+        (answers.iter().filter_map(latest_observed).collect(), voters.collect());
+    let time = transactions::check_bad_heads(node, &observations, &bad_heads.collect())
+        .and_then(|()| transactions::now(node, &observations, &voters, purpose));
     Ok(NowReply { time: time.map_err(|it| it.moving)?, kept_after })
 }
 

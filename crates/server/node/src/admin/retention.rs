@@ -53,7 +53,7 @@ async fn stamp(node: Arc<Node>, mut piece: Piece) -> Result<Piece, Status> {
 /// How often a restore has begun or ended, and the latest deadline of a write that came with one.
 async fn restores_if_whole(node: &Node) -> Result<(u32, u64), Status> {
     // A restore's entries may get here before the map that allows them, but they name its version.
-    let heard_of = node.budget.clock.horizon().map_version;
+    let heard_of = node.budget.clock.latest_observed().map_version;
     let view = match node.view.load_full() {
         Some(view) if view.map().version() >= heard_of && !view.map().is_restoring() => view,
         _ => node.current_view().await?,

@@ -42,8 +42,7 @@ pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
 fn complaints(node: &Node) -> Vec<String> {
     let of_store = node.budget.strain().complaint().map(String::from);
     let of_clock = node.time_of_day().trouble().map(|it| it.complaint());
-    let of_clock =
-        of_clock.into_iter().chain(node.time_of_day().want_of_present()).map(String::from);
+    let of_clock = of_clock.into_iter().chain(node.time_of_day().write_refusal()).map(String::from);
     of_store.into_iter().chain(of_clock).chain(node.control.report().waiting).collect()
 }
 

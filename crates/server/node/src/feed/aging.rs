@@ -1,7 +1,7 @@
 //! Counts the age of history, on the node that leads the metadata group.
 
 use crate::{Node, backend::Front};
-use quillmark_gateway::Timekeeper;
+use quillmark_gateway::TimestampService;
 use quillmark_placement::Command;
 use quillmark_replica::Role;
 use quillmark_runtime::expiry::due_aging;
@@ -12,15 +12,15 @@ use tokio::time::sleep;
 const TICK: Duration = Duration::from_millis(250);
 
 pub(super) async fn run(node: Arc<Node>) {
-    let timekeeper =
-        Timekeeper::new(Arc::new(Front(node.clone())), node.calls().clone(), Purpose::Mark);
+    let timestamp_service =
+        TimestampService::new(Arc::new(Front(node.clone())), node.calls().clone(), Purpose::Mark);
     let leads = |group| node.replicas.inspect(group, |it| it.status().role) == Some(Role::Leader);
     loop {
         sleep(TICK).await;
         let Some((mut aging, wants_mark)) = due_aging(&*node, leads) else { continue };
         if wants_mark {
             // The marks that there are go on aging without it.
-            aging.mark = timekeeper.now().await.ok().map(|it| it.time.into());
+            aging.mark = timestamp_service.now().await.ok().map(|it| it.time.into());
         }
         // If it is lost, the next edit counts the same time.
         _ = node.control.command(Command::Age(aging)).await;

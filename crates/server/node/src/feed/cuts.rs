@@ -62,7 +62,7 @@ async fn ask(node: &Node, holder: ReplicaId, groups: Vec<GroupId>, heard: u64) -
     if let Answer::Report(report) = answer { Some(report) } else { None }
 }
 
-/// Waits for a while until the node's stored ceiling is past `time`.
+/// Waits for a while until the node's stored timestamp bound is past `time`.
 pub(super) async fn await_closing(node: &Node, time: u64) {
     crate::ledger_time::store(node, time, PATIENCE).await;
 }

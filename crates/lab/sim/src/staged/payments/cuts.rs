@@ -31,7 +31,7 @@ impl Simulation {
 
     /// Sends a write whose time only those who get its entry hear of.
     fn write_ahead(&mut self, group: GroupId, leader: NodeId) -> usize {
-        let time = self.process(leader).budget.clock.horizon().time + 3_600_000 * SECOND;
+        let time = self.process(leader).budget.clock.latest_observed().time + 3_600_000 * SECOND;
         self.push_ledger_time(leader, time);
         self.ask(on(group, Op::put("note", "1")))
     }

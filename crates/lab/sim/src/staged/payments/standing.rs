@@ -242,7 +242,7 @@ fn a_statement_covers_an_answered_payment_whose_time_its_group_has_not_heard_of(
     let heartbeats = simulation.capture(|it| matches!(it, Packet::ControlMessage(_)));
     let leader = simulation.nodes_of(0)[0];
     simulation.starve(payer, leader);
-    let ahead = simulation.process(holder).budget.clock.horizon().time + 800_000_000;
+    let ahead = simulation.process(holder).budget.clock.latest_observed().time + 800_000_000;
     simulation.push_ledger_time(holder, ahead);
     simulation.pay_under_prepare(payer, 7);
     let statement = Statement { limit: 5, ..Statement::default() };

@@ -85,10 +85,10 @@ fn after_a_power_cut_a_sweep_collects_only_from_the_groups_that_have_changed() {
         false
     }));
     // As the first write of any client would.
-    let present = (crate::world::EPOCH + simulation.event_queue.now()) * 1_000;
+    let write_time = (crate::world::EPOCH + simulation.event_queue.now()) * 1_000;
     for node in simulation.nodes() {
         simulation.start(node);
-        simulation.process(node).budget.clock.hear(present);
+        simulation.process(node).budget.clock.observe(write_time);
     }
     assert_eq!(simulation.shops_balance_within(10 * SECOND), 9);
     assert_eq!(BTreeSet::from_iter(collected.try_iter()), [payer].into());

@@ -62,4 +62,6 @@ extern "C" void quillmark_set_tombstone_filter(const TombstoneFilter* next) { fi
 
 bool quillmark::FiltersTombstones(uint64_t file) { return filter && filter->file == file; }
 
-InternalIterator* quillmark::FilterTombstones(InternalIterator* all) { return new TombstoneFilterIterator(all); }
+InternalIterator* quillmark::FilterTombstones(InternalIterator* all) {
+  return new TombstoneFilterIterator(all);
+}

@@ -13,16 +13,17 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(600);
 
 /// A few ledger times, each with an age that every change up to that time has at least. The map keeps them.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks {
+pub struct AgeMarks {
     edited_in: MapVersion,
     /// The oldest first.
     marks: Vec<(LedgerTime, Duration)>,
 }
 
-/// One edit of the [`Marks`].
+/// One edit of the [`AgeMarks`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Aging {
-    /// The [previous edit](Marks::edited_in). This one applies only if that is still the latest, so no time counts twice.
+    /// The [previous edit](AgeMarks::edited_in). This one applies only if that is still the latest,
+    /// so no time counts twice.
     pub after: MapVersion,
     /// The time since its sender first saw that edit, by its monotonic clock.
     pub elapsed: Duration,
@@ -33,13 +34,13 @@ pub struct Aging {
 /// What `Now` is called for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    /// A client, whose time moves on with the present though nothing is written.
+    /// A client, whose time moves on with the write time though nothing is written.
     Client,
     /// A mark, which need only cover the changes that exist. So it takes ledger time along with no jump of the clocks.
     Mark,
 }
 
-impl Marks {
+impl AgeMarks {
     /// The version of the map that has the latest edit.
     pub fn edited_in(&self) -> MapVersion {
         self.edited_in

@@ -79,7 +79,8 @@ fn with_most_of_a_neighbourhood() -> (Simulation, Vec<NodeId>) {
 fn clocks_that_are_most_of_one_neighbourhood_but_few_in_the_cluster_leave_ledger_time_alone() {
     let (mut simulation, wrong) = with_most_of_a_neighbourhood();
     let node = *wrong.last().unwrap();
-    let time = |it: &Simulation| it.running(node).unwrap().budget.clock.horizon().time / 1_000;
+    let time =
+        |it: &Simulation| it.running(node).unwrap().budget.clock.latest_observed().time / 1_000;
     simulation.poll_for(1);
     let before = time(&simulation);
     wrong.into_iter().for_each(|it| simulation.machine(it).clock_error = YEAR);
@@ -113,8 +114,8 @@ fn three_nodes_that_start_with_three_times_go_by_the_middle_one() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 3, 6);
         simulation.start_all_after_an_hour(&[-600 * SECOND as i64, 0, YEAR]);
-        let has_present = |node| simulation.time_of_day(node).has_present();
-        assert!((1..=3).all(has_present), "a node dates no write");
+        let has_write_time = |node| simulation.time_of_day(node).has_write_time();
+        assert!((1..=3).all(has_write_time), "a node dates no write");
         simulation.demand_writes(0);
         simulation.poll_for(1);
         (1..=3).for_each(|node| simulation.demand_true_time(node));
@@ -133,14 +134,14 @@ fn two_nodes_that_start_far_apart_are_not_said_to_serve_and_say_why() {
     simulation.run_for(10 * SECOND);
     assert!(!(0..6).any(|group| simulation.survey().serves(group)), "one is said to serve");
     for time_of_day in [1, 2].map(|node| simulation.time_of_day(node)) {
-        assert!(time_of_day.want_of_present().is_some());
+        assert!(time_of_day.write_refusal().is_some());
         assert_eq!(time_of_day.trouble(), Some(ClockTrouble::Disputed));
     }
     simulation.machine(2).clock_error = 0;
     simulation.run_for(6 * SECOND);
     simulation.demand_writes(0);
     assert!((0..6).all(|group| simulation.survey().serves(group)));
-    assert!((1..=2).all(|node| simulation.time_of_day(node).want_of_present().is_none()));
+    assert!((1..=2).all(|node| simulation.time_of_day(node).write_refusal().is_none()));
 }
 
 #[test]
@@ -150,7 +151,7 @@ fn a_cut_between_two_halves_that_start_far_apart_gives_only_the_right_one_a_pres
     simulation.separate(&[3, 4], simulation.event_queue.now() + 3_700 * SECOND);
     simulation.start_all_after_an_hour(&[0, 0, YEAR, YEAR]);
     simulation.poll_for(70);
-    let have_one = [1, 2, 3, 4].map(|node| simulation.time_of_day(node).has_present());
+    let have_one = [1, 2, 3, 4].map(|node| simulation.time_of_day(node).has_write_time());
     assert_eq!(have_one, [true, true, false, false]);
 }
 
@@ -175,7 +176,7 @@ fn the_clock_outlasts_every_member_of_the_metadata_group_and_then_follows_the_ne
     simulation.run_for(66 * SECOND);
     simulation.demand_writes(0);
     assert!(
-        simulation.process(new[0]).budget.clock.horizon().time / 1_000
+        simulation.process(new[0]).budget.clock.latest_observed().time / 1_000
             > simulation.clocks(new[0]).1 - SECOND
     );
 }
