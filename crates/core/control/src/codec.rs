@@ -1,4 +1,4 @@
-//! The encoding of notes and of stored values.
+//! The encoding of control messages and of stored values.
 
 use crate::StartError;
 use bytes::Bytes;
@@ -6,12 +6,12 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The first byte of a note, and of a value that has no checksum.
+/// The first byte of a control message, and of a value that has no checksum.
 const FORMAT: u8 = 1;
 /// The first byte of a value that ends with a checksum of itself and its key.
 const CHECKED_FORMAT: u8 = 2;
 
-/// The values that earlier boots stored.
+/// The values that earlier incarnations stored.
 pub(crate) type Recovered = BTreeMap<String, Bytes>;
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
@@ -24,9 +24,9 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     rest.is_empty().then_some(value)
 }
 
-/// The `note` of an [`Action::SendWithTime`](crate::Action::SendWithTime), as it is sent.
-pub fn with_time(note: Bytes, time: u64) -> Bytes {
-    [&note[..], &time.to_le_bytes()].concat().into()
+/// The `message` of an [`Action::SendWithTime`](crate::Action::SendWithTime), as it is sent.
+pub fn with_time(message: Bytes, time: u64) -> Bytes {
+    [&message[..], &time.to_le_bytes()].concat().into()
 }
 
 /// As [`decode`], but the value may have a ledger time after it.

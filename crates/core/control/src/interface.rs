@@ -1,19 +1,19 @@
-//! What goes into a coordinator, and what comes out.
+//! What goes into a control plane, and what comes out.
 
 use crate::{CommandError, Committed, Computed, Job, StartError, StopReason, View};
 use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_liveness::DiskReport;
 use quillmark_model::{
-    BootId, ClusterId, DialFailure, DiskId, Envelope, GroupId, LatestObserved, LogSummary,
-    MapVersion, NodeId, ReadRound, Stamp, Urgency, Versions,
+    ClusterId, DialFailure, DiskId, Envelope, GroupId, IncarnationId, IncarnationStamp,
+    LatestObserved, LogSummary, MapVersion, NodeId, ReadRound, Urgency, Versions,
 };
 use quillmark_placement::{Command, Damage, Location, Space};
 use quillmark_proto::{Reply, Request};
 use quillmark_time::LedgerTime;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// What a coordinator is started with.
+/// What a control plane is started with.
 #[derive(Debug, Clone)]
 pub struct Settings {
     /// This node.
@@ -22,8 +22,8 @@ pub struct Settings {
     pub file: ClusterFile,
     /// How long a neighbour may be down before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
-    /// This boot, from [`next_boot`](crate::next_boot).
-    pub boot: BootId,
+    /// This incarnation, from [`next_incarnation`](crate::next_incarnation).
+    pub incarnation: IncarnationId,
     /// Used if the disk is empty. It must be freshly drawn.
     pub disk: DiskId,
     /// The cluster versions that this node can run.
@@ -49,7 +49,7 @@ impl Settings {
 pub enum Event {
     /// The time named by `next_wake` has come.
     Tick,
-    /// Another node's coordinator sent these bytes. They are not trusted to be well formed.
+    /// Another node's control plane sent these bytes. They are not trusted to be well formed.
     ControlMessage { from: NodeId, bytes: Bytes },
     /// The connection with this node closed, or was refused.
     LinkReset(NodeId),
@@ -70,7 +70,7 @@ pub enum Event {
     Stored(u64),
     /// A local leader has completed the move of `epoch`.
     Sealed { group: GroupId, epoch: MapVersion },
-    /// A sole voter has reads to answer, if this boot is still its node's latest. An
+    /// A sole voter has reads to answer, if this incarnation is still its node's latest. An
     /// [`Action::Vouched`] may follow.
     Unvouched { group: GroupId, round: ReadRound },
     /// Something here must not act on a stale map. If the metadata group answers, a view follows whose
@@ -84,7 +84,7 @@ pub enum Event {
         summaries: Vec<(GroupId, LogSummary)>,
         latest_observed: LatestObserved,
     },
-    /// The floor of this group's local replica has held up an election.
+    /// The peer log position of this group's local replica has held up an election.
     Obstructed(GroupId),
     /// The answer to an [`Action::Metadata`].
     MetadataReply { token: u64, reply: Reply },
@@ -105,11 +105,12 @@ pub enum Event {
         /// Whether the group has no copy to be revived from, so that no edit will follow.
         is_last: bool,
     },
-    /// An operator has asked every disk that is left, during this boot, and none has a later map.
-    /// That stands in for the word of the metadata group.
+    /// An operator has asked every disk that is left, during this incarnation, and none has a later
+    /// map. That stands in for the word of the metadata group.
     Newest(MapVersion),
-    /// An operator says that the disk of this boot has not gone back in time. It takes a view.
-    Trust(BootId),
+    /// An operator says that the disk of this incarnation has not gone back in time. It takes a
+    /// view.
+    Trust(IncarnationId),
     /// The node wants this among the values that its next start recovers. It means nothing here.
     Remember(&'static str, Bytes),
     /// For tests: this happens to the map in memory.
@@ -133,8 +134,9 @@ pub enum Action {
     /// From now on replicas see this.
     Publish(Arc<View>),
     /// The frame filter had held these messages. Receive them again.
-    Receive { from: NodeId, stamp: Stamp, messages: Vec<Envelope> },
-    /// The metadata group has answered since these rounds began, and has named no later boot of this node.
+    Receive { from: NodeId, stamp: IncarnationStamp, messages: Vec<Envelope> },
+    /// The metadata group has answered since these rounds began, and has named no later incarnation
+    /// of this node.
     Vouched(BTreeMap<GroupId, ReadRound>),
     /// These groups should look at the view again.
     Review(Vec<GroupId>),
@@ -152,13 +154,15 @@ pub enum Action {
     Compute(Job),
     /// The answer to an [`Event::Command`].
     Answer { token: u64, result: Result<Committed, CommandError> },
-    /// Raise the node's ledger time to that of a vote floor, since its disk may have forgotten that too.
+    /// Raise the node's ledger time to that of a peer log position, since its disk may have
+    /// forgotten that too.
     Observe(LatestObserved),
-    /// The same for the time in a heartbeat of that boot of a neighbour.
-    ObserveFrom(NodeId, BootId, LedgerTime),
+    /// The same for the time in a heartbeat of that incarnation of a neighbour.
+    ObserveFrom(NodeId, IncarnationId, LedgerTime),
     /// Send a heartbeat [with](crate::with_time) the ledger time, as that is once all earlier actions have been begun.
-    SendWithTime { to: NodeId, note: Bytes },
-    /// This disk has replaced another, which no group lists any more. Comes at most once in a boot.
+    SendWithTime { to: NodeId, message: Bytes },
+    /// This disk has replaced another, which no group lists any more. Comes at most once in an
+    /// incarnation.
     Rebuilt,
     /// This node's copy of the metadata group holds a damaged record. Have it replaced, unless it is
     /// the last. Comes again for as long as that record is needed.
@@ -170,11 +174,11 @@ pub enum Action {
 /// Totals since the start, for metrics.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Counts {
-    /// Notes sent to other nodes, heartbeats included.
+    /// Control messages sent to other nodes, heartbeats included.
     pub notes_sent: u64,
     /// Their size.
     pub note_bytes_sent: u64,
-    /// Notes that were malformed, or came from another cluster.
+    /// Control messages that were malformed, or came from another cluster.
     pub notes_ignored: u64,
     /// Requests that tried to edit the map.
     pub metadata_writes: u64,

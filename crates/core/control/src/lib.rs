@@ -9,7 +9,7 @@
 
 mod advice;
 mod codec;
-mod coordinator;
+mod control_plane;
 mod error;
 mod interface;
 mod joining;
@@ -17,7 +17,7 @@ mod map;
 mod message;
 mod metadata;
 mod outbox;
-mod recovery;
+mod rejoin;
 mod removals;
 mod reviews;
 mod timestamp_bound;
@@ -27,15 +27,16 @@ mod warnings;
 
 pub use advice::{Notice, notices, objection_to_destroying};
 pub use codec::with_time;
-pub use coordinator::ControlPlane;
+pub use control_plane::ControlPlane;
 pub use error::{CommandError, StartError, StopReason};
 pub use interface::{Action, Counts, Event, Settings};
-pub use joining::boots::next_boot;
+pub use joining::incarnations::next_incarnation;
 pub use message::Committed;
 pub use metadata::job::{Computed, Job};
 pub use metadata::layout::{METADATA_ACCOUNT, holds_map};
 pub use quillmark_liveness::{
-    DiskReport, FrameFilter, Health, LinkQuality, Redials, StoreReport, StrainGauge, Symptom,
+    BackpressureGauge, DiskReport, FrameFilter, GrayFailureReason, Health, LinkQuality, Redials,
+    StoreReport,
 };
 pub use removals::{RemovalAck, RemovalReport, RemovalWatch};
 pub use timestamp_bound::timestamp_bound_value;

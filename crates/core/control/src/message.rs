@@ -1,13 +1,12 @@
-//! What coordinators say to each other. Any note may be lost, delayed, repeated or reordered.
+//! The messages between the control planes of nodes. Any may be lost, delayed, repeated or
+//! reordered.
 
-use crate::{
-    joining::rolls::Roll,
-    recovery::{Answer, Page},
-};
+use crate::joining::incarnation_tables::IncarnationTable;
+use crate::rejoin::{Answer, Page};
 use bytes::Bytes;
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{
-    BootId, ClusterId, Disk, DiskId, GroupId, LatestObserved, MapVersion, NodeId, Versions,
+    ClusterId, Disk, DiskId, GroupId, IncarnationId, LatestObserved, MapVersion, NodeId, Versions,
 };
 use quillmark_placement::{Command, Delta, Head, Heat, Location, Outcome, Refused, Space, Sum};
 use quillmark_time::ClockReport;
@@ -23,10 +22,10 @@ pub struct Committed {
     pub version: MapVersion,
 }
 
-/// A note, with the boots that its sender knows of, and the disk that it runs on.
-pub(crate) type Note = (Header, Body, Roll, Option<DiskId>);
+/// A control message, with the incarnations that its sender knows of, and the disk that it runs on.
+pub(crate) type ControlMessage = (Header, Body, IncarnationTable, Option<DiskId>);
 
-/// What every note says about its sender.
+/// What every control message says about its sender.
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
     /// `None` until it has a durable map.
@@ -58,8 +57,9 @@ pub(crate) enum Body {
     },
     /// The deltas since that version, and then pages, unless there are more deltas to come.
     Pages(Vec<Arc<Delta>>, Vec<quillmark_placement::Page>, Sum),
-    /// The node that would bootstrap the cluster, in this boot, asks whether the receiver has a cluster.
-    Survey(BootId, Terms),
+    /// The node that would bootstrap the cluster, in this incarnation, asks whether the receiver
+    /// has a cluster.
+    Survey(IncarnationId, Terms),
     /// It has none.
     Blank(Blank),
     /// The new peer addresses of members, which the sender's map does not show yet.
@@ -73,22 +73,23 @@ pub(crate) enum Body {
     /// The metadata request should be sent again: to this node, or to any other member if it is 0.
     Redirect(PendingId, NodeId),
     /// A restarted node asks how far the groups that it shares with the receiver have got.
-    AskVoteFloors(Page),
+    AskPeerLogPositions(Page),
     /// The answer, where its next page begins if there is one, and the latest that the sender has heard of.
-    VoteFloors(Page, Answer, Option<GroupId>, LatestObserved),
+    PeerLogPositions(Page, Answer, Option<GroupId>, LatestObserved),
     /// An operator has declared these disks destroyed, and the receiver may not know it.
     Destroyed(Vec<Disk>),
-    /// The receiver's node has had this boot, so the sender will never hear an earlier one.
-    Superseded(BootId),
+    /// The receiver's node has had this incarnation, so the sender will never hear an earlier one.
+    Superseded(IncarnationId),
     /// The sender is stopping, and needs a fence first. So missing neighbours should be reported early.
-    Urge,
+    RequestEarlyFence,
     /// A node that was given up on asks whether the receiver can be reached.
     Ping,
     Pong,
-    /// Asks whether the receiver has met these two boots of the sender, and none between them.
-    AskWitness([BootId; 2]),
+    /// Asks whether the receiver has met these two incarnations of the sender, and none between
+    /// them.
+    AskConfirmation([IncarnationId; 2]),
     /// It has, on this disk.
-    Witness(Disk, [BootId; 2]),
+    Confirmation(Disk, [IncarnationId; 2]),
     /// That node's report, which a member of the metadata group passes to its leader. It gets no answer.
     RelayedReport(NodeId, PendingId, MetadataRequest),
     /// The sender had a request for the receiver, whose client port did not answer.
@@ -114,7 +115,7 @@ pub(crate) enum Body {
 /// What a retired node is told in place of the map.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Retirement {
-    /// The disk whose note this answers.
+    /// The disk whose control message this answers.
     pub(crate) disk: DiskId,
     /// The peer address that the node had.
     pub(crate) peer: String,
@@ -122,21 +123,22 @@ pub(crate) struct Retirement {
     pub(crate) is_over: bool,
 }
 
-/// A metadata request, a question for vote floors, or the answer to either, on its way through other nodes.
+/// A metadata request, a question for peer log positions, or the answer to either, on its way
+/// through other nodes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Relayed {
     /// The nodes before the sender, from the author on.
     pub(crate) passed: Vec<NodeId>,
     /// The nodes after the receiver. A metadata request goes on beyond them, until it finds the leader.
     pub(crate) ahead: Vec<NodeId>,
-    /// The [`Note`], as its author would have sent it directly.
-    pub(crate) note: Bytes,
+    /// The [`ControlMessage`], as its author would have sent it directly.
+    pub(crate) message: Bytes,
 }
 
 /// Ties an answer to its question, across restarts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PendingId {
-    pub(crate) boot: BootId,
+    pub(crate) incarnation: IncarnationId,
     pub(crate) number: u64,
 }
 
@@ -151,11 +153,11 @@ pub(crate) struct Terms {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Blank {
-    /// The boot that asked.
-    pub(crate) asked_by: BootId,
+    /// The incarnation that asked.
+    pub(crate) asked_by: IncarnationId,
     pub(crate) location: Location,
     pub(crate) disk: DiskId,
-    pub(crate) boot: BootId,
+    pub(crate) incarnation: IncarnationId,
     pub(crate) versions: Versions,
 }
 
@@ -191,7 +193,7 @@ pub(crate) struct Needs {
     /// The disks that it has working links to, though its map has them as fenced.
     pub(crate) heard: Vec<Disk>,
     /// The absent disks whose answers its silent replicas wait for, and the absent or fenced ones
-    /// whose floors hold up an election.
+    /// whose peer log positions hold up an election.
     pub(crate) awaited: Vec<Disk>,
 }
 

@@ -1,24 +1,22 @@
-//! Where the parts of a coordinator put what they want done.
+//! Where the parts of a control plane put what they want done.
 
-use crate::{
-    Action, Counts, codec,
-    joining::rolls::{Roll, Rolls},
-    message::{Body, Header, Relayed},
-};
+use crate::joining::incarnation_tables::{IncarnationTable, IncarnationTables};
+use crate::message::{Body, Header, Relayed};
+use crate::{Action, Counts, codec};
 use bytes::Bytes;
 use quillmark_model::{DiskId, NodeId, Urgency};
 use std::collections::{BTreeMap, VecDeque};
 
-/// What a store is for. At most one of each kind is in flight, but for `Boots` and `Memo`.
+/// What a store is for. At most one of each kind is in flight, but for `Incarnations` and `Memo`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) enum Storing {
     Identity,
-    Boots,
-    /// The boot that has superseded this one.
+    Incarnations,
+    /// The incarnation that has superseded this one.
     Successor,
     Map,
-    FenceMarks,
-    Parting,
+    FenceRecords,
+    ShutdownFence,
     Destroyed,
     /// That this very disk was declared destroyed.
     Banishment,
@@ -33,22 +31,22 @@ pub(crate) enum Storing {
 #[derive(Debug)]
 pub(crate) struct Actions {
     node: NodeId,
-    /// Every note ends with it.
+    /// Every control message ends with it.
     pub(crate) disk: Option<DiskId>,
     pub(crate) header: Header,
-    pub(crate) rolls: Rolls,
+    pub(crate) tables: IncarnationTables,
     pub(crate) counts: Counts,
     pub(crate) actions: VecDeque<Action>,
-    /// Notes from this node to itself.
+    /// Control messages from this node to itself.
     pub(crate) loopback: VecDeque<Body>,
     stores: BTreeMap<u64, Storing>,
     last_token: u64,
 }
 
 impl Actions {
-    pub(crate) fn new(node: NodeId, rolls: Rolls) -> Actions {
+    pub(crate) fn new(node: NodeId, tables: IncarnationTables) -> Actions {
         let (disk, header, counts, actions, loopback, stores) = Default::default();
-        Actions { node, disk, header, rolls, counts, actions, loopback, stores, last_token: 0 }
+        Actions { node, disk, header, tables, counts, actions, loopback, stores, last_token: 0 }
     }
 
     pub(crate) fn push(&mut self, action: Action) {
@@ -61,34 +59,35 @@ impl Actions {
             self.loopback.push_back(body);
             return 0;
         }
-        let bytes = self.counted_note(to, body);
+        let bytes = self.counted_message(to, body);
         let length = bytes.len();
         self.push(Action::Send { to, bytes });
         length
     }
 
     pub(crate) fn send_with_time(&mut self, to: NodeId, body: Body) {
-        let note = self.counted_note(to, body);
+        let message = self.counted_message(to, body);
         self.counts.note_bytes_sent += size_of::<u64>() as u64;
-        self.push(Action::SendWithTime { to, note });
+        self.push(Action::SendWithTime { to, message });
     }
 
-    fn counted_note(&mut self, to: NodeId, body: Body) -> Bytes {
-        let bytes = self.note(body, self.rolls.unread_by(to));
+    fn counted_message(&mut self, to: NodeId, body: Body) -> Bytes {
+        let bytes = self.message(body, self.tables.unread_by(to));
         self.counts.notes_sent += 1;
         self.counts.note_bytes_sent += bytes.len() as u64;
         bytes
     }
 
-    /// Sends a note through the nodes of `way`, if there are any.
+    /// Sends a control message through the nodes of `way`, if there are any.
     pub(crate) fn send_by(&mut self, way: &[NodeId], body: Body) {
         if let Some((&first, ahead)) = way.split_first() {
-            let (ahead, note) = (ahead.to_vec(), self.note(body, self.rolls.whole()));
-            self.send(first, Body::Relayed(Relayed { passed: Vec::new(), ahead, note }));
+            let (ahead, message) = (ahead.to_vec(), self.message(body, self.tables.whole()));
+            self.send(first, Body::Relayed(Relayed { passed: Vec::new(), ahead, message }));
         }
     }
 
-    /// Sends a note through the nodes of `way`, which ends at `to`, or directly if there are none.
+    /// Sends a control message through the nodes of `way`, which ends at `to`, or directly if there
+    /// are none.
     pub(crate) fn send_along(&mut self, (to, way): (NodeId, &[NodeId]), body: Body) {
         match way {
             [] => drop(self.send(to, body)),
@@ -96,14 +95,14 @@ impl Actions {
         }
     }
 
-    fn note(&self, body: Body, roll: Roll) -> Bytes {
-        codec::encode(&(&self.header, body, roll, self.disk))
+    fn message(&self, body: Body, table: IncarnationTable) -> Bytes {
+        codec::encode(&(&self.header, body, table, self.disk))
     }
 
     pub(crate) fn store(&mut self, purpose: Storing, values: Vec<(String, Option<Bytes>)>) {
         let token = self.token();
         // These vouch for everything that is ahead of them in the log's queue.
-        let vouches = matches!(purpose, Storing::FenceMarks | Storing::Parting);
+        let vouches = matches!(purpose, Storing::FenceRecords | Storing::ShutdownFence);
         let urgency = if vouches { Urgency::Hot } else { Urgency::Quiet };
         self.stores.insert(token, purpose);
         self.push(Action::Store { token, values, urgency });
@@ -117,7 +116,7 @@ impl Actions {
         self.stores.remove(&token)
     }
 
-    /// A number not used before in this boot.
+    /// A number not used before in this incarnation.
     pub(crate) fn token(&mut self) -> u64 {
         self.last_token += 1;
         self.last_token

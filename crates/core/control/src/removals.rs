@@ -77,7 +77,7 @@ impl RemovalWatch {
     }
 
     /// The replicas that wait for their node's ack. While there are any, keep giving the local
-    /// coordinator [`Event::AskRemovalAck`](crate::Event::AskRemovalAck).
+    /// control plane [`Event::AskRemovalAck`](crate::Event::AskRemovalAck).
     pub fn awaited(&self) -> impl ExactSizeIterator<Item = Removal> {
         self.voted_out.iter().map(|&(removal, _)| removal)
     }

@@ -24,8 +24,8 @@ pub(crate) fn recover(recovered: &Recovered) -> Result<Option<LatestObserved>, S
         .map(|time| LatestObserved { time, ..LatestObserved::default() }))
 }
 
-/// How long a boot keeps silent, so that its clock passes the `timestamp_bound` first. Or the
-/// groups that hear of that would be ahead of the rest, and a later write there could get an
+/// How long an incarnation keeps silent, so that its clock passes the `timestamp_bound` first. Or
+/// the groups that hear of that would be ahead of the rest, and a later write there could get an
 /// earlier time.
 ///
 /// A timestamp bound that is further off than its lead shows that ledger time was ahead already.

@@ -1,10 +1,12 @@
 //! What the rest of the node may know about the cluster.
 
-use crate::recovery::Verdict;
-use quillmark_liveness::{FrameFilter, Health, LinkQuality, LivenessSnapshot, Sighting, Symptom};
+use crate::rejoin::Verdict;
+use quillmark_liveness::{
+    FrameFilter, GrayFailureReason, Health, LinkQuality, LivenessSnapshot, PeerStatus,
+};
 use quillmark_model::{
-    Assignment, BootId, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, MapVersion, Moment,
-    NodeId, Presence, ReplicaId, VoteFloor, Willingness, World,
+    Assignment, Bootstrap, ClusterVersion, Disk, DiskId, GroupId, IncarnationId, LeaderEligibility,
+    MapVersion, Moment, NodeId, PeerLogPosition, Presence, ReplicaId, World,
 };
 use quillmark_placement::{Map, NodeState};
 use quillmark_time::TimeOfDay;
@@ -55,8 +57,9 @@ impl Facts {
         let nodes = self.map.nodes().iter();
         let drained =
             nodes.filter(|it| matches!(it.1.standing, NodeState::Drained | NodeState::Retiring));
-        let says_so =
-            |it: &&Sighting| it.presence.is_some_and(|it| it.willingness == Willingness::Unwilling);
+        let says_so = |it: &&PeerStatus| {
+            it.presence.is_some_and(|it| it.leader_eligibility == LeaderEligibility::Unwilling)
+        };
         let neighbours = self.liveness_snapshot.iter().filter(says_so).map(|it| it.node);
         drained.map(|(&node, _)| node).chain(neighbours).collect()
     }
@@ -104,7 +107,7 @@ impl View {
             presences: FxHashMap::default(),
         };
         let presences =
-            view.facts.liveness_snapshot.iter().filter_map(|&Sighting { node, .. }| {
+            view.facts.liveness_snapshot.iter().filter_map(|&PeerStatus { node, .. }| {
                 let record = view.map().node(node)?;
                 Some((node, (record.since(), view.presence_on(Disk { node, id: record.disk() }))))
             });
@@ -118,9 +121,9 @@ impl View {
     }
 
     fn presence_on(&self, disk: Disk) -> Option<Presence> {
-        let sighting = self.facts.liveness_snapshot.get(disk.node)?;
+        let peer_status = self.facts.liveness_snapshot.get(disk.node)?;
         let is_admitted = !self.shut_out.contains(&disk) && !self.is_fenced();
-        sighting.presence.filter(|_| sighting.disk == Some(disk.id) && is_admitted)
+        peer_status.presence.filter(|_| peer_status.disk == Some(disk.id) && is_admitted)
     }
 
     /// The disk that this node runs on.
@@ -157,12 +160,18 @@ impl View {
 
     /// The state of any node, as far as it is known here.
     pub fn health(&self, node: NodeId) -> Health {
-        self.facts.liveness_snapshot.get(node).map_or(Health::Unknown, |sighting| sighting.health)
+        self.facts
+            .liveness_snapshot
+            .get(node)
+            .map_or(Health::Unknown, |peer_status| peer_status.health)
     }
 
     /// How the link to `node` compares with the others.
     pub fn link_to(&self, node: NodeId) -> LinkQuality {
-        self.facts.liveness_snapshot.get(node).map_or(LinkQuality::Near, |sighting| sighting.link)
+        self.facts
+            .liveness_snapshot
+            .get(node)
+            .map_or(LinkQuality::Near, |peer_status| peer_status.link)
     }
 
     /// The neighbours that this node takes to be down.
@@ -172,7 +181,7 @@ impl View {
 
     /// The nodes that are present here, and say that `node` is present to them.
     pub fn observers(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
-        let sees_it = move |it: &&Sighting| it.sees.iter().any(|&(seen, _)| seen == node);
+        let sees_it = move |it: &&PeerStatus| it.sees.iter().any(|&(seen, _)| seen == node);
         self.facts.liveness_snapshot.iter().filter(sees_it).map(|it| it.node)
     }
 
@@ -187,7 +196,7 @@ impl View {
     }
 
     /// Why this node limps, if it does.
-    pub fn symptom(&self) -> Option<Symptom> {
+    pub fn symptom(&self) -> Option<GrayFailureReason> {
         self.facts.liveness_snapshot.symptom()
     }
 
@@ -211,7 +220,7 @@ impl View {
         self.facts.time_of_day
     }
 
-    /// When this boot first saw the latest edit of the map's [marks](Map::marks).
+    /// When this incarnation first saw the latest edit of the map's [marks](Map::marks).
     pub fn marks_seen_at(&self) -> Moment {
         self.facts.marks_seen_at
     }
@@ -227,9 +236,11 @@ impl View {
                 && !self.is_fenced()
     }
 
-    /// The nodes that are present on their current disks, with their boots.
-    pub fn present_nodes(&self) -> impl Iterator<Item = (NodeId, BootId)> {
-        self.presences.iter().filter_map(|(&node, (_, presence))| Some((node, (*presence)?.boot)))
+    /// The nodes that are present on their current disks, with their incarnations.
+    pub fn present_nodes(&self) -> impl Iterator<Item = (NodeId, IncarnationId)> {
+        self.presences
+            .iter()
+            .filter_map(|(&node, (_, presence))| Some((node, (*presence)?.incarnation)))
     }
 
     /// Whether `node`, which is present, is in this node's zone.
@@ -237,7 +248,7 @@ impl View {
         self.zone_mates.contains(&node)
     }
 
-    /// Whether every replica that the current map has here has its vote floor.
+    /// Whether every replica that the current map has here has its peer log position.
     pub fn vouches_for_all(&self) -> bool {
         self.verdict().silent == 0 && self.is_map_current()
     }
@@ -263,7 +274,7 @@ impl View {
         self.verdict().is_destroyed(disk)
     }
 
-    /// Whether the map is known to have been the newest at some time in this boot.
+    /// Whether the map is known to have been the newest at some time in this incarnation.
     pub fn is_map_current(&self) -> bool {
         self.verdict().is_map_current()
     }
@@ -351,8 +362,8 @@ impl World for View {
         self.verdict().vouches_for(group)
     }
 
-    fn floor(&self, group: GroupId) -> VoteFloor {
-        self.verdict().floor(group)
+    fn peer_position(&self, group: GroupId) -> PeerLogPosition {
+        self.verdict().peer_position(group)
     }
 
     #[inline]
@@ -368,8 +379,8 @@ impl World for View {
     }
 
     fn refuses_account(&self, replica: ReplicaId, hash: u64) -> bool {
-        let sighting = self.facts.liveness_snapshot.get(replica.node());
-        sighting.is_some_and(|it| it.refused_accounts.contains(&hash))
+        let peer_status = self.facts.liveness_snapshot.get(replica.node());
+        peer_status.is_some_and(|it| it.refused_accounts.contains(&hash))
             && self.presence(replica).is_some()
     }
 
@@ -388,19 +399,19 @@ impl World for View {
                 && !self.assignment(group).is_some_and(is_listed)
     }
 
-    fn is_superseded(&self, node: NodeId, boot: BootId) -> bool {
-        !self.frame_filter.admits(node, boot)
+    fn is_superseded(&self, node: NodeId, incarnation: IncarnationId) -> bool {
+        !self.frame_filter.admits(node, incarnation)
     }
 
-    fn sees_any_boot(&self, observer: NodeId, subject: NodeId) -> bool {
-        let sighting = self.facts.liveness_snapshot.get(observer);
-        sighting.is_some_and(|it| it.sees.iter().any(|&(node, _)| node == subject))
+    fn sees_any_incarnation(&self, observer: NodeId, subject: NodeId) -> bool {
+        let peer_status = self.facts.liveness_snapshot.get(observer);
+        peer_status.is_some_and(|it| it.sees.iter().any(|&(node, _)| node == subject))
     }
 
-    fn sees(&self, observer: NodeId, subject: NodeId, boot: BootId) -> bool {
+    fn sees(&self, observer: NodeId, subject: NodeId, incarnation: IncarnationId) -> bool {
         self.facts
             .liveness_snapshot
             .get(observer)
-            .is_some_and(|it| it.sees.contains(&(subject, boot)))
+            .is_some_and(|it| it.sees.contains(&(subject, incarnation)))
     }
 }

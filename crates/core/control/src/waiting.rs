@@ -1,6 +1,7 @@
 //! Why a node or some of its groups cannot serve, in words that say what to do about it.
 //!
-//! The coordinator's own thread asks, so whatever takes a look at the spans is left to the [notices](crate::notices()).
+//! The control plane's own thread asks, so whatever takes a look at the spans is left to the
+//! [notices](crate::notices()).
 
 use crate::View;
 use quillmark_liveness::Health;
@@ -10,7 +11,8 @@ use std::collections::BTreeSet;
 /// The most disks that are named one by one.
 pub(crate) const MAX_NAMED: usize = 8;
 
-/// `obstructing` are the absent or fenced disks whose floors have lately held up an election.
+/// `obstructing` are the absent or fenced disks whose peer log positions have lately held up an
+/// election.
 pub(crate) fn reasons(view: &View, obstructing: BTreeSet<Disk>) -> Vec<String> {
     let mut reasons = Vec::new();
     let (verdict, mut awaited) = (view.verdict(), view.verdict().awaited.clone());

@@ -33,7 +33,7 @@ pub struct Bulletin {
     wants_news: AtomicBool,
     inbox: Sender<(GroupId, News)>,
     inbox_bytes: AtomicUsize,
-    /// No later boot on this disk begins below this ledger time.
+    /// No later incarnation on this disk begins below this ledger time.
     timestamp_bound: AtomicU64,
     sorted: Mutex<Sorted>,
 }
@@ -150,7 +150,7 @@ impl Bulletin {
         report: &mut Report,
     ) -> Vec<GroupId> {
         let (sorted, end) = (self.sorted(), poll.groups.end);
-        let (from, edition) = match poll.boot == Some(report.boot) {
+        let (from, edition) = match poll.incarnation == Some(report.incarnation) {
             true => (poll.from, poll.edition),
             false => (poll.groups.start, 0),
         };
@@ -170,7 +170,7 @@ impl Bulletin {
     pub fn add_news(&self, poll: &Poll, max_bytes: usize, report: &mut Report) {
         let sorted = &mut *self.sorted();
         self.keep_news(sorted, max_bytes);
-        let had = if poll.boot == Some(report.boot) { poll.news } else { 0 };
+        let had = if poll.incarnation == Some(report.incarnation) { poll.news } else { 0 };
         report.news_through = had.max(sorted.news_dropped);
         let mut bytes = 0;
         for (group, news) in

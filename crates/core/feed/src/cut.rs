@@ -25,7 +25,7 @@ pub fn is_closed(
         };
         let followers: SmallVec<[_; 4]> = lead.followers.iter().map(follower).collect();
         let knows = |(_, one): (NodeId, &Report), (node, other): (NodeId, &Report)| {
-            one.peers.contains(&(node, other.boot))
+            one.peers.contains(&(node, other.incarnation))
         };
         let know_each_other =
             |one, other| Option::zip(one, other).is_some_and(|(a, b)| knows(a, b) && knows(b, a));

@@ -10,7 +10,8 @@
 //! Suppose that a leader has applied its whole log, that another voter is still in its term, and that both their
 //! nodes have closed a time. The two are a majority, so any later leader has a vote from one of them. Votes carry
 //! ledger time, and so do changes of membership. So no write will ever get that time or an earlier one.
-//! Among five voters it takes two others, and each of the three must know the others' latest boots.
+//! Among five voters it takes two others, and each of the three must know the others' latest
+//! incarnations.
 //!
 //! Changes that the news lacks are read from two copies of the group's history, many groups at a time. Where those
 //! differ, the leader is asked by an ordinary read. A group that no closing covers

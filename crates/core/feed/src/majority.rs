@@ -2,8 +2,9 @@
 
 /// The latest time that `leader` has closed with half of its `followers`, who are two or four.
 ///
-/// `closed_by` gives what two members have closed while each knew the other's latest boot. That must hold for
-/// every two of the majority, or one may have forgotten the time before another could tell it.
+/// `closed_by` gives what two members have closed while each knew the other's latest incarnation.
+/// That must hold for every two of the majority, or one may have forgotten the time before another
+/// could tell it.
 pub(crate) fn closed_by_majority<M: Copy, T: Ord + Default>(
     leader: M,
     followers: &[M],

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quillmark_ledger::{Errand, Excerpt, News, Stretch};
-use quillmark_model::{BootId, GroupId, NodeId, ReplicaId};
+use quillmark_model::{GroupId, IncarnationId, NodeId, ReplicaId};
 use quillmark_proto::{Reply, refusal::Reason, reply::Outcome};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::ops::Range;
@@ -56,7 +56,7 @@ pub struct Poll {
     /// The asker's ledger time.
     pub heard: u64,
     /// The process that the next two refer to. Any other tells all that it has.
-    pub boot: Option<BootId>,
+    pub incarnation: Option<IncarnationId>,
     /// The asker has the stances of this edition, or of none if it is 0.
     pub edition: u64,
     /// It has had the news up to this number.
@@ -67,11 +67,11 @@ pub struct Poll {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// The node's.
-    pub boot: BootId,
+    pub incarnation: IncarnationId,
     /// It had passed this time, and stored that, before it looked at anything below.
     pub closing: u64,
     /// The processes that it deals with as their nodes' latest.
-    pub peers: Vec<(NodeId, BootId)>,
+    pub peers: Vec<(NodeId, IncarnationId)>,
     /// Of the stances.
     pub edition: u64,
     /// Those that may have changed, ascending.

@@ -1,7 +1,7 @@
 //! The nodes that a stream polls, and how far each has closed.
 
 use crate::{Poll, Report};
-use quillmark_model::{BootId, GroupId, Moment, NodeId};
+use quillmark_model::{GroupId, IncarnationId, Moment, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -29,7 +29,7 @@ pub(crate) struct Sources {
 
 #[derive(Default)]
 struct Source {
-    boot: Option<BootId>,
+    incarnation: Option<IncarnationId>,
     /// Its stances, as the stream has them, are no older than this.
     whole: Closing,
     /// That of the first page of a report that goes on, and where it does.
@@ -47,7 +47,7 @@ struct Source {
 struct Closing {
     time: u64,
     edition: u64,
-    peers: Vec<(NodeId, BootId)>,
+    peers: Vec<(NodeId, IncarnationId)>,
 }
 
 impl Sources {
@@ -62,11 +62,12 @@ impl Sources {
     /// The time that two nodes have both closed, while each took the other's process for its latest.
     ///
     /// If either later loses its timestamp bound with its disk, it hears that time again in the
-    /// other's vote floor.
+    /// other's peer log position.
     pub(crate) fn closed_by(&self, one: NodeId, other: NodeId) -> u64 {
         let closed = |node, peer| {
-            let (whole, boot) = (&self.nodes.get(&node)?.whole, self.nodes.get(&peer)?.boot?);
-            whole.peers.binary_search(&(peer, boot)).ok().map(|_| whole.time)
+            let (whole, incarnation) =
+                (&self.nodes.get(&node)?.whole, self.nodes.get(&peer)?.incarnation?);
+            whole.peers.binary_search(&(peer, incarnation)).ok().map(|_| whole.time)
         };
         closed(one, other).min(closed(other, one)).unwrap_or(0)
     }
@@ -111,10 +112,10 @@ impl Sources {
     ) -> Option<(NodeId, Poll)> {
         self.next_due().filter(|&at| at <= now)?;
         let (_, node) = self.due.pop_first()?;
-        let &Source { boot, ref whole, ref begun, news, .. } = &self.nodes[&node];
+        let &Source { incarnation, ref whole, ref begun, news, .. } = &self.nodes[&node];
         let from = begun.as_ref().map_or(groups.start, |it| it.1);
         self.in_flight += 1;
-        Some((node, Poll { groups, from, heard, boot, edition: whole.edition, news }))
+        Some((node, Poll { groups, from, heard, incarnation, edition: whole.edition, news }))
     }
 
     /// Ends a poll that has failed. Returns whether the node has been given up.
@@ -130,9 +131,10 @@ impl Sources {
     }
 
     /// Returns whether the node has restarted, which voids all that it has told.
-    pub(crate) fn note_boot(&mut self, node: NodeId, boot: BootId) -> bool {
+    pub(crate) fn note_incarnation(&mut self, node: NodeId, incarnation: IncarnationId) -> bool {
         let source = self.source(node);
-        let has_restarted = source.boot.replace(boot).is_some_and(|it| it != boot);
+        let has_restarted =
+            source.incarnation.replace(incarnation).is_some_and(|it| it != incarnation);
         if has_restarted {
             (source.whole, source.begun) = Default::default();
         }

@@ -239,7 +239,7 @@ impl Stream {
 
     fn take_report(&mut self, node: NodeId, mut report: Report, now: Moment) {
         self.ledger_time = self.ledger_time.max(report.closing);
-        if self.sources.note_boot(node, report.boot) {
+        if self.sources.note_incarnation(node, report.incarnation) {
             self.coverage.forget(node, &self.sources);
         }
         for (group, news) in mem::take(&mut report.news) {

@@ -4,7 +4,9 @@ use crate::{
     Answer, Lead, Question, Refused, Report, Seat, Stance, Stream, Surroundings, is_closed,
     strides::Strides,
 };
-use quillmark_model::{Applied, BootId, CopyId, Membership, Moment, NodeId, Position, ReplicaId};
+use quillmark_model::{
+    Applied, CopyId, IncarnationId, Membership, Moment, NodeId, Position, ReplicaId,
+};
 use quillmark_proto::Change;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,9 +19,9 @@ fn seat(node: NodeId, term: u64) -> Seat {
 /// Node 1 leads group 0 in term 5, and node 2 follows it. Node 3 is silent.
 fn reports() -> BTreeMap<NodeId, Report> {
     let report = |stance| Report {
-        boot: BootId(7),
+        incarnation: IncarnationId(7),
         closing: CLOSING,
-        peers: vec![(1, BootId(7)), (2, BootId(7))],
+        peers: vec![(1, IncarnationId(7)), (2, IncarnationId(7))],
         edition: 1,
         stances: vec![(0, stance)],
         rest: None,
@@ -59,8 +61,8 @@ fn a_closing_needs_a_follower_in_the_leaders_term_and_each_others_boots() {
         (2, |it| it.stances[0].1 = Stance::Absent),
         (1, |it| it.closing -= 1),
         (2, |it| it.closing -= 1),
-        (1, |it| it.boot = BootId(6)),
-        (2, |it| it.boot = BootId(6)),
+        (1, |it| it.incarnation = IncarnationId(6)),
+        (2, |it| it.incarnation = IncarnationId(6)),
     ];
     for (place, (node, flaw)) in flaws.into_iter().enumerate() {
         let mut reports = reports();

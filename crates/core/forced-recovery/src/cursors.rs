@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
 pub(crate) struct Cursors {
-    /// The destroyed disks, and the boots of the others. If either changes, more may have been lost.
+    /// The destroyed disks, and the incarnations of the others. If either changes, more may have
+    /// been lost.
     loss: (BTreeSet<Disk>, Vec<u64>),
     ended_in: Option<MapVersion>,
     /// The disks that were destroyed when a leap was last ordered.

@@ -35,8 +35,8 @@ pub struct Recovery {
     may_give_up_metadata: bool,
     /// Whether it has been found so.
     gives_up_metadata: bool,
-    /// The boots that answered in the last round.
-    boots: BTreeSet<(Disk, u64)>,
+    /// The incarnations that answered in the last round.
+    incarnations: BTreeSet<(Disk, u64)>,
     /// The survivors of each group that seemed lost in the last round.
     lost: BTreeMap<GroupId, Vec<Survivor>>,
     cursors: Cursors,
@@ -86,13 +86,14 @@ impl Recovery {
     }
 
     fn decide(&mut self, survey: &Survey) -> Result<Step, Obstacle> {
-        let boots = survey.answers.iter().map(|(&disk, answer)| (disk, answer.boot)).collect();
-        let earlier_boots = mem::replace(&mut self.boots, boots);
+        let incarnations =
+            survey.answers.iter().map(|(&disk, answer)| (disk, answer.boot)).collect();
+        let earlier_incarnations = mem::replace(&mut self.incarnations, incarnations);
         let newest = survey.newest.map_version;
         let given_up = self.copy_to_give_up(survey);
         let has_leapt = self.leap_from.is_some_and(|from| newest >= from + LEAP);
         // A node that was away may bring a later map, and another run of this command may make a leap.
-        if !self.boots.is_subset(&earlier_boots) || newest >= self.barrier + LEAP {
+        if !self.incarnations.is_subset(&earlier_incarnations) || newest >= self.barrier + LEAP {
             self.barrier = newest;
         }
         survey.require(|disk| disk.listed)?;
@@ -182,8 +183,9 @@ impl Recovery {
             return Ok(Step::Order(vec![order(leaper, leap)], left));
         }
 
-        // Only a boot that had begun before this round knows that it has missed nothing since.
-        let lasting = earlier_boots.intersection(&self.boots).map(|&(disk, _)| disk);
+        // Only an incarnation that had begun before this round knows that it has missed nothing
+        // since.
+        let lasting = earlier_incarnations.intersection(&self.incarnations).map(|&(disk, _)| disk);
         let unconfirmed =
             lasting.filter(|disk| must_confirm && !survey.answers[disk].is_map_current);
         let mut orders: Vec<_> = unconfirmed

@@ -1,4 +1,5 @@
-//! For how long a node stays out: twice as long each time that it is put out.
+//! Exponential backoff for a node that keeps failing: each exclusion lasts twice as long as the
+//! last.
 
 use quillmark_model::Moment;
 use std::time::Duration;

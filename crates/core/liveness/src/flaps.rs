@@ -1,4 +1,5 @@
-//! Whether a neighbour keeps going away. Its peers remember that, since it may be crashing.
+//! Flap damping. Peers remember that a neighbour keeps going away, since a node that crashes
+//! cannot.
 
 use crate::{SETTLING, SUSPICION, backoff::Backoff};
 use quillmark_model::Moment;

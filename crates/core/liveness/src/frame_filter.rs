@@ -1,7 +1,7 @@
 //! The check that every frame from a peer must pass.
 
 use parking_lot::{Mutex, RwLock};
-use quillmark_model::{BootId, Envelope, NodeId, Stamp};
+use quillmark_model::{Envelope, IncarnationId, IncarnationStamp, NodeId};
 use std::{
     collections::BTreeMap,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
@@ -10,45 +10,47 @@ use std::{
 /// How much of one peer's messages may wait for a sync. Any more are lost.
 const HELD_BYTES: usize = 1 << 20;
 
-/// Admits frames only from each neighbour's latest boot. What an earlier one still has in flight
-/// may rest on syncs that its disk has since forgotten.
+/// Admits frames only from each neighbour's latest incarnation. What an earlier one still has in
+/// flight may rest on syncs that its disk has since forgotten.
 ///
-/// Nor does it admit a frame before this node has stored every boot that the sender knew of.
+/// Nor does it admit a frame before this node has stored every incarnation that the sender knew of.
 #[derive(Debug, Default)]
 pub struct FrameFilter {
     entries: RwLock<BTreeMap<NodeId, Entry>>,
-    edition: AtomicU64,
+    table_version: AtomicU64,
 }
 
 #[derive(Debug, Default)]
 struct Entry {
-    admitted: Option<BootId>,
+    admitted: Option<IncarnationId>,
     /// This node has stored all that the peer knew at this stamp.
-    level: Option<Stamp>,
+    level: Option<IncarnationStamp>,
     held: Mutex<Held>,
 }
 
 #[derive(Debug, Default)]
 struct Held {
-    frames: Vec<(Stamp, Vec<Envelope>)>,
+    frames: Vec<(IncarnationStamp, Vec<Envelope>)>,
     bytes: usize,
 }
 
 impl Entry {
-    fn admits(&self, stamp: Stamp) -> bool {
-        self.admitted == Some(stamp.boot)
-            && self.level.is_some_and(|it| it.boot == stamp.boot && it.edition >= stamp.edition)
+    fn admits(&self, stamp: IncarnationStamp) -> bool {
+        self.admitted == Some(stamp.incarnation)
+            && self.level.is_some_and(|it| {
+                it.incarnation == stamp.incarnation && it.table_version >= stamp.table_version
+            })
     }
 }
 
 impl FrameFilter {
-    /// Whether this is the boot of `node` that may be heard.
-    pub fn admits(&self, node: NodeId, boot: BootId) -> bool {
-        self.entries.read().get(&node).is_some_and(|entry| entry.admitted == Some(boot))
+    /// Whether this is the incarnation of `node` that may be heard.
+    pub fn admits(&self, node: NodeId, incarnation: IncarnationId) -> bool {
+        self.entries.read().get(&node).is_some_and(|entry| entry.admitted == Some(incarnation))
     }
 
     /// Whether a frame or snapshot of `node` with this stamp may be acted on.
-    pub fn admits_stamp(&self, node: NodeId, stamp: Stamp) -> bool {
+    pub fn admits_stamp(&self, node: NodeId, stamp: IncarnationStamp) -> bool {
         self.entries.read().get(&node).is_some_and(|entry| entry.admits(stamp))
     }
 
@@ -57,11 +59,11 @@ impl FrameFilter {
     pub fn screen<M: IntoIterator<Item = Envelope>>(
         &self,
         node: NodeId,
-        stamp: Stamp,
+        stamp: IncarnationStamp,
         messages: M,
     ) -> Option<M> {
         let entries = self.entries.read();
-        let entry = entries.get(&node).filter(|entry| entry.admitted == Some(stamp.boot))?;
+        let entry = entries.get(&node).filter(|entry| entry.admitted == Some(stamp.incarnation))?;
         if entry.admits(stamp) {
             return Some(messages);
         }
@@ -76,7 +78,11 @@ impl FrameFilter {
 
     /// Takes note that this node has stored all that `node` knew at `stamp`. Returns the frames that
     /// were waiting for that.
-    pub fn level(&self, node: NodeId, stamp: Stamp) -> Vec<(Stamp, Vec<Envelope>)> {
+    pub fn level(
+        &self,
+        node: NodeId,
+        stamp: IncarnationStamp,
+    ) -> Vec<(IncarnationStamp, Vec<Envelope>)> {
         if self.entries.read().get(&node).is_some_and(|entry| entry.level >= Some(stamp)) {
             return Vec::new();
         }
@@ -89,18 +95,18 @@ impl FrameFilter {
         ripe
     }
 
-    /// The edition for this node's own stamps.
-    pub fn edition(&self) -> u64 {
-        self.edition.load(SeqCst)
+    /// The table version for this node's own stamps.
+    pub fn table_version(&self) -> u64 {
+        self.table_version.load(SeqCst)
     }
 
-    /// Sets that edition, which must be done before anything acts on what is new in it.
-    pub fn set_edition(&self, edition: u64) {
-        self.edition.store(edition, SeqCst);
+    /// Sets that table version, which must be done before anything acts on what is new in it.
+    pub fn set_table_version(&self, table_version: u64) {
+        self.table_version.store(table_version, SeqCst);
     }
 
-    pub(crate) fn open(&self, node: NodeId, boot: BootId) {
-        self.entries.write().entry(node).or_default().admitted = Some(boot);
+    pub(crate) fn open(&self, node: NodeId, incarnation: IncarnationId) {
+        self.entries.write().entry(node).or_default().admitted = Some(incarnation);
     }
 
     pub(crate) fn close(&self, node: NodeId) {

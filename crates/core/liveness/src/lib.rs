@@ -1,31 +1,31 @@
 //! Which peers are alive, and on which disks.
 //!
 //! Liveness is judged once per pair of nodes, so that no group needs a tick. The same heartbeats
-//! carry the handshake that tells a peer's present boot from its earlier ones, and show which
-//! node limps. Nothing here reads a clock or does I/O.
+//! carry the handshake that tells a peer's present incarnation from its earlier ones, and show
+//! which node limps. Nothing here reads a clock or does I/O.
 
 mod backoff;
+mod backpressure;
 mod client_port;
-mod fitness;
+mod eligibility;
 mod flaps;
 mod frame_filter;
+mod gray_failure;
 mod heartbeat;
-mod limp;
 mod liveness_snapshot;
 mod monitor;
 mod peer;
 mod redials;
 mod round_trips;
-mod strain;
 
-pub use fitness::{DiskReport, Duty, Fitness};
+pub use backpressure::{BackpressureGauge, ReadTimes, StoreReport};
+pub use eligibility::{DiskReport, Duty, ReportedEligibility};
 pub use frame_filter::FrameFilter;
+pub use gray_failure::GrayFailureReason;
 pub use heartbeat::Heartbeat;
-pub use limp::Symptom;
-pub use liveness_snapshot::{Health, LinkQuality, LivenessSnapshot, Sighting};
+pub use liveness_snapshot::{Health, LinkQuality, LivenessSnapshot, PeerStatus};
 pub use monitor::Monitor;
 pub use redials::Redials;
-pub use strain::{ReadTimes, StoreReport, StrainGauge};
 
 use std::time::Duration;
 

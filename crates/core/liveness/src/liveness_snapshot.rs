@@ -1,7 +1,7 @@
-//! The verdicts of liveness at one moment.
+//! The failure detector's output at one moment.
 
-use crate::{Fitness, Symptom};
-use quillmark_model::{BootId, DiskId, NodeId, Presence};
+use crate::{GrayFailureReason, ReportedEligibility};
+use quillmark_model::{DiskId, IncarnationId, NodeId, Presence};
 use smallvec::SmallVec;
 use std::sync::Arc;
 
@@ -9,15 +9,15 @@ use std::sync::Arc;
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
 pub struct LivenessSnapshot {
     /// Ascending by node.
-    pub(crate) sightings: Vec<Sighting>,
+    pub(crate) peer_statuses: Vec<PeerStatus>,
     pub(crate) is_slow_to_read: bool,
-    pub(crate) symptom: Option<Symptom>,
+    pub(crate) symptom: Option<GrayFailureReason>,
 }
 
 /// What is held true of one node.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs)]
-pub struct Sighting {
+pub struct PeerStatus {
     pub node: NodeId,
     /// The disk that it runs on, if it has been heard lately.
     pub disk: Option<DiskId>,
@@ -27,10 +27,11 @@ pub struct Sighting {
     pub is_waiting: bool,
     /// The hashes of the accounts that its disk has no more room for. Empty unless it is present.
     ///
-    /// Sightings are compared after every event, and `memcmp` is slow on an empty `Vec`'s dangling pointer.
+    /// Statuses are compared after every event, and `memcmp` is slow on an empty `Vec`'s dangling
+    /// pointer.
     pub refused_accounts: SmallVec<[u64; 2]>,
     /// Whom it reports as present. Empty unless it is present itself.
-    pub sees: Arc<[(NodeId, BootId)]>,
+    pub sees: Arc<[(NodeId, IncarnationId)]>,
     /// How the link to it compares with this node's others.
     pub link: LinkQuality,
 }
@@ -63,13 +64,14 @@ pub enum Health {
 
 impl LivenessSnapshot {
     /// What is held true of `node`, if it is this node or a neighbour.
-    pub fn get(&self, node: NodeId) -> Option<&Sighting> {
-        let index = self.sightings.binary_search_by_key(&node, |sighting| sighting.node).ok()?;
-        Some(&self.sightings[index])
+    pub fn get(&self, node: NodeId) -> Option<&PeerStatus> {
+        let index =
+            self.peer_statuses.binary_search_by_key(&node, |peer_status| peer_status.node).ok()?;
+        Some(&self.peer_statuses[index])
     }
 
     /// Why this node limps, if it does.
-    pub fn symptom(&self) -> Option<Symptom> {
+    pub fn symptom(&self) -> Option<GrayFailureReason> {
         self.symptom
     }
 
@@ -79,8 +81,8 @@ impl LivenessSnapshot {
     }
 
     /// This node and its neighbours, ascending.
-    pub fn iter(&self) -> impl Iterator<Item = &Sighting> {
-        self.sightings.iter()
+    pub fn iter(&self) -> impl Iterator<Item = &PeerStatus> {
+        self.peer_statuses.iter()
     }
 }
 
@@ -100,15 +102,17 @@ impl Health {
     }
 }
 
-impl From<Fitness> for Health {
-    fn from(fitness: Fitness) -> Health {
-        match fitness {
-            Fitness::Fit | Fitness::Settling | Fitness::Drained => Health::Healthy,
-            Fitness::Slow => Health::Slow,
-            Fitness::Limping => Health::Limping,
-            Fitness::WrongClock => Health::WrongClock,
-            Fitness::Leaving => Health::Leaving,
-            Fitness::Stalled => Health::Stalled,
+impl From<ReportedEligibility> for Health {
+    fn from(eligibility: ReportedEligibility) -> Health {
+        match eligibility {
+            ReportedEligibility::Fit
+            | ReportedEligibility::Settling
+            | ReportedEligibility::Drained => Health::Healthy,
+            ReportedEligibility::Slow => Health::Slow,
+            ReportedEligibility::Limping => Health::Limping,
+            ReportedEligibility::WrongClock => Health::WrongClock,
+            ReportedEligibility::Leaving => Health::Leaving,
+            ReportedEligibility::Stalled => Health::Stalled,
         }
     }
 }

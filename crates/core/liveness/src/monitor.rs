@@ -2,15 +2,17 @@
 
 mod symptoms;
 
+use crate::eligibility::{Condition, LONGEST_STALL, ReportedEligibility, lags};
+use crate::heartbeat::Report;
+use crate::peer::Peer;
+use crate::round_trips::Times;
 use crate::{
     DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LinkQuality, LivenessSnapshot,
-    SUSPICION, Sighting,
-    fitness::{Condition, Fitness, LONGEST_STALL, lags},
-    heartbeat::Report,
-    peer::Peer,
-    round_trips::Times,
+    PeerStatus, SUSPICION,
 };
-use quillmark_model::{BootId, Disk, MapVersion, Moment, NodeId, Presence, Willingness};
+use quillmark_model::{
+    Disk, IncarnationId, LeaderEligibility, MapVersion, Moment, NodeId, Presence,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -27,7 +29,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 pub struct Monitor {
     disk: Disk,
-    boot: BootId,
+    incarnation: IncarnationId,
     frame_filter: Arc<FrameFilter>,
     condition: Condition,
     peers: BTreeMap<NodeId, Peer>,
@@ -51,10 +53,10 @@ pub struct Monitor {
 
 impl Monitor {
     /// A monitor with no neighbours yet. A node is `returning` unless its disk is new.
-    pub fn new(disk: Disk, boot: BootId, returning: bool, now: Moment) -> Monitor {
+    pub fn new(disk: Disk, incarnation: IncarnationId, returning: bool, now: Moment) -> Monitor {
         Monitor {
             disk,
-            boot,
+            incarnation,
             returning,
             is_waiting: false,
             refused_accounts: Vec::new(),
@@ -84,9 +86,11 @@ impl Monitor {
         Some(Disk { node, id: self.peers.get(&node)?.linked()?.disk })
     }
 
-    /// The disk that `node` runs on, if every boot of it but `boot` has been shut out.
-    pub fn disk_in(&self, node: NodeId, boot: BootId) -> Option<Disk> {
-        let latest = self.peers.get(&node)?.latest().filter(|latest| latest.boot == boot)?;
+    /// The disk that `node` runs on, if every incarnation of it but `incarnation` has been shut
+    /// out.
+    pub fn disk_in(&self, node: NodeId, incarnation: IncarnationId) -> Option<Disk> {
+        let latest =
+            self.peers.get(&node)?.latest().filter(|latest| latest.incarnation == incarnation)?;
         Some(Disk { node, id: latest.disk })
     }
 
@@ -225,7 +229,9 @@ impl Monitor {
 
     /// The delays that stand in the apply pools of the neighbours that are fit. Nobody waits for the others.
     pub fn backlogs(&self) -> BTreeMap<NodeId, Duration> {
-        let counts = |it: &Heartbeat| it.report.fitness == Fitness::Fit && !it.backlog.is_zero();
+        let counts = |it: &Heartbeat| {
+            it.report.eligibility == ReportedEligibility::Fit && !it.backlog.is_zero()
+        };
         self.present().filter(|(_, it)| counts(it)).map(|(node, it)| (node, it.backlog)).collect()
     }
 
@@ -241,7 +247,7 @@ impl Monitor {
 
     /// Takes in a heartbeat.
     pub fn receive(&mut self, from: NodeId, mut heartbeat: Heartbeat) {
-        heartbeat.echo.take_if(|echo| echo.boot != self.boot);
+        heartbeat.echo.take_if(|echo| echo.incarnation != self.incarnation);
         if let Some(peer) = self.peers.get_mut(&from).filter(|peer| !peer.is_stale(&heartbeat)) {
             self.counter += 1;
             peer.meet(&heartbeat, self.counter, &self.frame_filter);
@@ -249,10 +255,10 @@ impl Monitor {
         }
     }
 
-    /// Stops admitting `node`, if the boot that it was heard in is earlier than this one.
-    pub fn shut_out_before(&mut self, node: NodeId, boot: BootId) {
+    /// Stops admitting `node`, if the incarnation that it was heard in is earlier than this one.
+    pub fn shut_out_before(&mut self, node: NodeId, incarnation: IncarnationId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.shut_out_before(boot, &self.frame_filter);
+            peer.shut_out_before(incarnation, &self.frame_filter);
         }
     }
 
@@ -286,7 +292,7 @@ impl Monitor {
             if peer.told.replace(echo) != Some(echo) || to_all {
                 let heartbeat = Heartbeat {
                     disk: self.disk.id,
-                    boot: self.boot,
+                    incarnation: self.incarnation,
                     sequence: self.counter,
                     acknowledged: peer.acknowledged(),
                     recent_sync: self.condition.disk.latency(),
@@ -294,7 +300,7 @@ impl Monitor {
                     report: report.clone(),
                     echo,
                     sent_at: self.now.0,
-                    transit: peer.take_transit(),
+                    one_way_delay: peer.take_one_way_delay(),
                 };
                 heartbeats.push((node, heartbeat));
             }
@@ -328,46 +334,47 @@ impl Monitor {
 
     /// The neighbours that are present, and want to hand everything over.
     pub fn unwilling(&self) -> BTreeSet<NodeId> {
-        let is_unwilling = |it: Presence| it.willingness == Willingness::Unwilling;
-        let sightings = self.peers.values().map(|peer| peer.sighting(&self.condition, self.now));
-        sightings.filter(|it| it.presence.is_some_and(is_unwilling)).map(|it| it.node).collect()
+        let is_unwilling = |it: Presence| it.leader_eligibility == LeaderEligibility::Unwilling;
+        let peer_statuses =
+            self.peers.values().map(|peer| peer.peer_status(&self.condition, self.now));
+        peer_statuses.filter(|it| it.presence.is_some_and(is_unwilling)).map(|it| it.node).collect()
     }
 
     /// The verdicts as of the last call to [`heartbeats`](Self::heartbeats).
     pub fn liveness_snapshot(&self) -> LivenessSnapshot {
-        let Report { fitness, is_disk_full, refused_accounts, is_waiting, sees, .. } =
+        let Report { eligibility, is_disk_full, refused_accounts, is_waiting, sees, .. } =
             self.report();
-        let (Disk { node, id }, boot) = (self.disk, self.boot);
-        let own = Sighting {
+        let (Disk { node, id }, incarnation) = (self.disk, self.incarnation);
+        let own = PeerStatus {
             node,
             disk: Some(id),
-            presence: fitness.willingness().map(|willingness| Presence {
-                boot,
-                willingness,
-                is_limping: fitness == Fitness::Limping,
+            presence: eligibility.leader_eligibility().map(|leader_eligibility| Presence {
+                incarnation,
+                leader_eligibility,
+                is_limping: eligibility == ReportedEligibility::Limping,
                 is_disk_full,
                 is_better_reached: false,
                 is_unreachable: self.is_unreachable(),
                 is_store_stalled: self.condition.disk.is_store_stalled,
             }),
             link: LinkQuality::Near,
-            health: fitness.into(),
+            health: eligibility.into(),
             is_waiting,
             refused_accounts: refused_accounts.into(),
             sees,
         };
-        let mut sightings: Vec<_> =
-            self.peers.values().map(|peer| peer.sighting(&self.condition, self.now)).collect();
-        sightings.insert(sightings.partition_point(|peer| peer.node < node), own);
-        let symptom = self.condition.limp.verdict;
+        let mut peer_statuses: Vec<_> =
+            self.peers.values().map(|peer| peer.peer_status(&self.condition, self.now)).collect();
+        peer_statuses.insert(peer_statuses.partition_point(|peer| peer.node < node), own);
+        let symptom = self.condition.gray_failure.verdict;
         let is_slow_to_read = self.condition.is_slow_to_read(self.now);
-        LivenessSnapshot { sightings, is_slow_to_read, symptom }
+        LivenessSnapshot { peer_statuses, is_slow_to_read, symptom }
     }
 
     fn judge(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.judge(self.now));
         self.excuse_shared_failures();
-        self.judge_own_limp();
+        self.detect_own_gray_failure();
         if self.returning {
             self.condition.unsettle(self.now);
             self.returning = self.peers.values().all(|peer| peer.present().is_none());
@@ -385,18 +392,19 @@ impl Monitor {
     /// Such a peer is judged by this node's last syncs, which on an idle node may be long past.
     fn outpaces_a_slow_peer(&self) -> bool {
         let own = self.condition.disk.recent_sync;
-        self.present()
-            .any(|(_, it)| it.report.fitness == Fitness::Slow && lags(it.recent_sync, own))
+        self.present().any(|(_, it)| {
+            it.report.eligibility == ReportedEligibility::Slow && lags(it.recent_sync, own)
+        })
     }
 
     fn report(&self) -> Report {
         Report {
             map_version: self.map_version,
-            fitness: self.condition.fitness(self.now),
+            eligibility: self.condition.eligibility(self.now),
             is_disk_full: self.condition.disk.is_full,
             refused_accounts: self.refused_accounts.clone(),
             is_waiting: self.is_waiting,
-            sees: self.present().map(|(node, latest)| (node, latest.boot)).collect(),
+            sees: self.present().map(|(node, latest)| (node, latest.incarnation)).collect(),
         }
     }
 }

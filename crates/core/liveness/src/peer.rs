@@ -1,14 +1,16 @@
-//! One neighbour: the handshake that admits its boot, and the judgement of whether it is alive.
+//! One neighbour: the handshake that admits its incarnation, and the judgement of whether it is
+//! alive.
 
+use crate::eligibility::Condition;
+use crate::flaps::Flaps;
+use crate::gray_failure::{Link, PeerReport};
+use crate::heartbeat::HeartbeatReply;
+use crate::round_trips::{OneWayDelay, RoundTrips};
 use crate::{
-    Fitness, FrameFilter, Health, Heartbeat, LinkQuality, SETTLING, SUSPICION, Sighting, Symptom,
-    fitness::Condition,
-    flaps::Flaps,
-    heartbeat::Echo,
-    limp::{Link, Testimony},
-    round_trips::{RoundTrips, Transit},
+    FrameFilter, GrayFailureReason, Health, Heartbeat, LinkQuality, PeerStatus,
+    ReportedEligibility, SETTLING, SUSPICION,
 };
-use quillmark_model::{BootId, Moment, NodeId, Presence, Willingness};
+use quillmark_model::{IncarnationId, LeaderEligibility, Moment, NodeId, Presence};
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -26,10 +28,10 @@ pub(crate) struct Peer {
     pub(crate) flaps: Flaps,
     pub(crate) quality: LinkQuality,
     /// What it was last told.
-    pub(crate) told: Option<Option<Echo>>,
+    pub(crate) told: Option<Option<HeartbeatReply>>,
 }
 
-/// Dealings with one boot of the peer.
+/// Dealings with one incarnation of the peer.
 #[derive(Debug)]
 struct Session {
     number: u64,
@@ -61,22 +63,27 @@ impl Peer {
         }
     }
 
-    /// Whether `heartbeat` has been overtaken by another, of the same boot or of a later one.
+    /// Whether `heartbeat` has been overtaken by another, of the same incarnation or of a later
+    /// one.
     pub(crate) fn is_stale(&self, heartbeat: &Heartbeat) -> bool {
-        let place = |it: &Heartbeat| (it.boot, it.sequence);
+        let place = |it: &Heartbeat| (it.incarnation, it.sequence);
         self.session.as_ref().is_some_and(|session| place(heartbeat) <= place(&session.latest))
     }
 
-    /// Ends the session, if it is with an earlier boot than this.
-    pub(crate) fn shut_out_before(&mut self, boot: BootId, frame_filter: &FrameFilter) {
-        if self.session.take_if(|session| session.boot() < boot).is_some() {
+    /// Ends the session, if it is with an earlier incarnation than this.
+    pub(crate) fn shut_out_before(
+        &mut self,
+        incarnation: IncarnationId,
+        frame_filter: &FrameFilter,
+    ) {
+        if self.session.take_if(|session| session.incarnation() < incarnation).is_some() {
             frame_filter.close(self.node);
         }
     }
 
     /// Begins session `number`, unless the sender of `heartbeat` has one already.
     pub(crate) fn meet(&mut self, heartbeat: &Heartbeat, number: u64, frame_filter: &FrameFilter) {
-        self.shut_out_before(heartbeat.boot, frame_filter);
+        self.shut_out_before(heartbeat.incarnation, frame_filter);
         self.session.get_or_insert_with(|| Session {
             number,
             is_admitted: false,
@@ -88,8 +95,8 @@ impl Peer {
         });
     }
 
-    /// Takes in a heartbeat of the present session. Its echo, if any, is meant for this boot.
-    /// A `drowsy` node was just paused, and expects to have been given up on.
+    /// Takes in a heartbeat of the present session. Its echo, if any, is meant for this
+    /// incarnation. A `drowsy` node was just paused, and expects to have been given up on.
     pub(crate) fn hear(
         &mut self,
         heartbeat: Heartbeat,
@@ -103,7 +110,7 @@ impl Peer {
             session.theirs = Some(echo.session);
             if echo.answers == Some(session.number) && !session.is_admitted {
                 session.is_admitted = true;
-                frame_filter.open(self.node, heartbeat.boot);
+                frame_filter.open(self.node, heartbeat.incarnation);
             }
         }
         let listening = heartbeat.echo.is_some_and(|echo| echo.listening);
@@ -112,8 +119,8 @@ impl Peer {
         } else if !drowsy {
             session.confirmed_at = None;
         }
-        let transit = heartbeat.echo.and(heartbeat.transit);
-        session.round_trips.hear(Moment(heartbeat.sent_at), transit, now);
+        let one_way_delay = heartbeat.echo.and(heartbeat.one_way_delay);
+        session.round_trips.hear(Moment(heartbeat.sent_at), one_way_delay, now);
         session.latest = heartbeat;
     }
 
@@ -148,7 +155,7 @@ impl Peer {
             self.absent_since.get_or_insert(now);
             return;
         };
-        self.was_leaving = latest.report.fitness == Fitness::Leaving;
+        self.was_leaving = latest.report.eligibility == ReportedEligibility::Leaving;
         if self.absent_since.take().is_some() {
             self.flaps.note_return(now);
             if self.was_ever_present {
@@ -163,7 +170,7 @@ impl Peer {
         Some(self.session.as_ref()?.confirmed_at? + SUSPICION)
     }
 
-    /// The latest heartbeat of the boot that was last admitted, however long ago that came.
+    /// The latest heartbeat of the incarnation that was last admitted, however long ago that came.
     pub(crate) fn latest(&self) -> Option<&Heartbeat> {
         self.session.as_ref().filter(|session| session.is_admitted).map(|session| &session.latest)
     }
@@ -176,7 +183,7 @@ impl Peer {
 
     /// Its latest heartbeat, if it is linked and its log makes progress.
     pub(crate) fn present(&self) -> Option<&Heartbeat> {
-        self.linked().filter(|latest| latest.report.fitness.willingness().is_some())
+        self.linked().filter(|latest| latest.report.eligibility.leader_eligibility().is_some())
     }
 
     /// Whether it has only just become a neighbour, and has had no time to be heard.
@@ -188,18 +195,19 @@ impl Peer {
         self.absent_since
     }
 
-    pub(crate) fn echo(&self, now: Moment) -> Option<Echo> {
-        let flapping = self.flaps.is_flapping(now).then_some(Symptom::Flapping);
-        self.session.as_ref().map(|session| Echo {
-            boot: session.boot(),
+    pub(crate) fn echo(&self, now: Moment) -> Option<HeartbeatReply> {
+        let flapping = self.flaps.is_flapping(now).then_some(GrayFailureReason::Flapping);
+        self.session.as_ref().map(|session| HeartbeatReply {
+            incarnation: session.incarnation(),
             session: session.number,
             answers: session.theirs,
             listening: session.is_listening(),
-            symptom: flapping.or((self.quality == LinkQuality::Late).then_some(Symptom::Late)),
+            symptom: flapping
+                .or((self.quality == LinkQuality::Late).then_some(GrayFailureReason::Late)),
         })
     }
 
-    pub(crate) fn take_transit(&mut self) -> Option<Transit> {
+    pub(crate) fn take_one_way_delay(&mut self) -> Option<OneWayDelay> {
         self.session.as_mut()?.round_trips.take_inbound()
     }
 
@@ -214,39 +222,41 @@ impl Peer {
         Some(self.present().and(self.session.as_ref())?.round_trips.times.worst_of_late())
     }
 
-    pub(crate) fn testimony(&self) -> Option<Testimony> {
+    pub(crate) fn peer_report(&self) -> Option<PeerReport> {
         let latest = self.present()?;
-        let is_limping = latest.report.fitness == Fitness::Limping;
-        Some(Testimony { node: self.node, symptom: latest.echo?.symptom, is_limping })
+        let is_limping = latest.report.eligibility == ReportedEligibility::Limping;
+        Some(PeerReport { node: self.node, symptom: latest.echo?.symptom, is_limping })
     }
 
     pub(crate) fn acknowledged(&self) -> u64 {
         self.session.as_ref().map_or(0, |session| session.latest.sequence)
     }
 
-    pub(crate) fn sighting(&self, own: &Condition, now: Moment) -> Sighting {
+    pub(crate) fn peer_status(&self, own: &Condition, now: Moment) -> PeerStatus {
         let presence = self.present().and_then(|latest| {
-            let willingness = match latest.report.fitness.willingness()? {
-                Willingness::Willing if now < self.settling_until => Willingness::Settling,
+            let leader_eligibility = match latest.report.eligibility.leader_eligibility()? {
+                LeaderEligibility::Eligible if now < self.settling_until => {
+                    LeaderEligibility::Settling
+                }
                 stated => stated,
             };
             Some(Presence {
-                boot: latest.boot,
-                willingness,
-                is_limping: latest.report.fitness == Fitness::Limping,
+                incarnation: latest.incarnation,
+                leader_eligibility,
+                is_limping: latest.report.eligibility == ReportedEligibility::Limping,
                 is_disk_full: latest.report.is_disk_full,
                 is_better_reached: own.client_port.is_worse_than_that_of(self.node)
-                    && latest.report.fitness != Fitness::Leaving,
+                    && latest.report.eligibility != ReportedEligibility::Leaving,
                 is_unreachable: false,
                 is_store_stalled: false,
             })
         });
-        Sighting {
+        PeerStatus {
             node: self.node,
             disk: self.session.as_ref().and_then(|it| it.heard_at.and(Some(it.latest.disk))),
             presence,
             link: self.quality,
-            health: self.linked().map_or(Health::Down, |latest| latest.report.fitness.into()),
+            health: self.linked().map_or(Health::Down, |latest| latest.report.eligibility.into()),
             is_waiting: self.present().is_some_and(|latest| latest.report.is_waiting),
             refused_accounts: self
                 .present()
@@ -258,8 +268,8 @@ impl Peer {
 }
 
 impl Session {
-    fn boot(&self) -> BootId {
-        self.latest.boot
+    fn incarnation(&self) -> IncarnationId {
+        self.latest.incarnation
     }
 
     fn is_listening(&self) -> bool {

@@ -1,4 +1,4 @@
-//! How long heartbeats take to one boot of a neighbour, and back.
+//! How long heartbeats take to one incarnation of a neighbour, and back.
 //!
 //! Each end notes when a heartbeat was heard by its own clock, less when it was sent by the other's.
 //! The clocks' difference cancels in the sum of both directions. Every heartbeat is timed, so a node
@@ -19,7 +19,7 @@ const OFTEN: usize = 7;
 
 /// The least and the greatest time of some heartbeats, in microseconds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Transit {
+pub(crate) struct OneWayDelay {
     least: i64,
     most: i64,
 }
@@ -42,7 +42,7 @@ pub(crate) struct Timing {
 #[derive(Debug, Default)]
 pub(crate) struct RoundTrips {
     /// The way here, of the heartbeats that the neighbour has yet to be told of.
-    inbound: Option<Transit>,
+    inbound: Option<OneWayDelay>,
     /// There and back.
     pub(crate) times: Times,
 }
@@ -50,29 +50,29 @@ pub(crate) struct RoundTrips {
 /// The least and the greatest of some times, in each of the last seconds that had any.
 #[derive(Debug, Default)]
 pub(crate) struct Times {
-    seconds: VecDeque<(u64, Transit)>,
+    seconds: VecDeque<(u64, OneWayDelay)>,
     latest: VecDeque<i64>,
 }
 
-impl Transit {
-    fn with(self, other: Transit) -> Transit {
-        Transit { least: self.least.min(other.least), most: self.most.max(other.most) }
+impl OneWayDelay {
+    fn with(self, other: OneWayDelay) -> OneWayDelay {
+        OneWayDelay { least: self.least.min(other.least), most: self.most.max(other.most) }
     }
 }
 
 impl RoundTrips {
     /// Times a heartbeat that was `sent` by the neighbour's clock, and tells of the `outbound` ones.
-    pub(crate) fn hear(&mut self, sent: Moment, outbound: Option<Transit>, now: Moment) {
+    pub(crate) fn hear(&mut self, sent: Moment, outbound: Option<OneWayDelay>, now: Moment) {
         let back = now.0.wrapping_sub(sent.0) as i64;
-        let inbound = Transit { least: back, most: back };
+        let inbound = OneWayDelay { least: back, most: back };
         self.inbound = Some(self.inbound.map_or(inbound, |it| it.with(inbound)));
-        let Some(Transit { least, most }) = outbound else { return };
-        let both = Transit { least: least.wrapping_add(back), most: most.wrapping_add(back) };
+        let Some(OneWayDelay { least, most }) = outbound else { return };
+        let both = OneWayDelay { least: least.wrapping_add(back), most: most.wrapping_add(back) };
         self.times.add(both, now);
     }
 
     /// What the next heartbeat should tell the neighbour.
-    pub(crate) fn take_inbound(&mut self) -> Option<Transit> {
+    pub(crate) fn take_inbound(&mut self) -> Option<OneWayDelay> {
         self.inbound.take()
     }
 }
@@ -80,13 +80,15 @@ impl RoundTrips {
 impl Times {
     /// Notes that this node itself may not have run for so long.
     pub(crate) fn add_stall(&mut self, stall: Duration, now: Moment) {
-        self.add(Transit { least: 0, most: stall.as_micros() as i64 }, now);
+        self.add(OneWayDelay { least: 0, most: stall.as_micros() as i64 }, now);
     }
 
-    fn add(&mut self, new: Transit, now: Moment) {
+    fn add(&mut self, new: OneWayDelay, now: Moment) {
         let second = now.0 / 1_000_000;
         match self.seconds.back_mut() {
-            Some((last, transit)) if *last == second => *transit = transit.with(new),
+            Some((last, one_way_delay)) if *last == second => {
+                *one_way_delay = one_way_delay.with(new)
+            }
             _ => self.seconds.push_back((second, new)),
         }
         if self.seconds.len() > SECONDS {
@@ -109,7 +111,7 @@ impl Times {
 
     /// `None` until enough seconds have been timed.
     pub(crate) fn timing(&self) -> Option<Timing> {
-        let worst = |rank: usize, among: usize, of: fn(&Transit) -> i64| {
+        let worst = |rank: usize, among: usize, of: fn(&OneWayDelay) -> i64| {
             let mut all: Vec<_> =
                 self.seconds.iter().rev().take(among).map(|(_, it)| of(it)).collect();
             all.sort_unstable();

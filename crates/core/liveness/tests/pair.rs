@@ -1,7 +1,7 @@
 //! Two monitors, joined by a link that the test controls.
 
 use quillmark_liveness::{DiskReport, Heartbeat, Monitor};
-use quillmark_model::{BootId, Disk, DiskId, Moment, NodeId, Willingness};
+use quillmark_model::{Disk, DiskId, IncarnationId, LeaderEligibility, Moment, NodeId};
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -16,8 +16,13 @@ struct Pair {
     recording: Vec<Heartbeat>,
 }
 
-fn start(node: NodeId, disk: u64, boot: u64, now: Moment) -> Monitor {
-    let mut monitor = Monitor::new(Disk { node, id: DiskId(disk) }, BootId(boot), boot > 1, now);
+fn start(node: NodeId, disk: u64, incarnation: u64, now: Moment) -> Monitor {
+    let mut monitor = Monitor::new(
+        Disk { node, id: DiskId(disk) },
+        IncarnationId(incarnation),
+        incarnation > 1,
+        now,
+    );
     monitor.follow_map(1, &[3 - node].into());
     monitor
 }
@@ -59,25 +64,25 @@ impl Pair {
         }
     }
 
-    fn restart_second(&mut self, boot: u64) {
-        self.monitors[1] = start(2, 2, boot, self.now);
+    fn restart_second(&mut self, incarnation: u64) {
+        self.monitors[1] = start(2, 2, incarnation, self.now);
     }
 
     /// What `observer` thinks of the other node.
-    fn opinion(&self, observer: NodeId) -> Option<Willingness> {
+    fn opinion(&self, observer: NodeId) -> Option<LeaderEligibility> {
         let liveness_snapshot = self.monitors[observer as usize - 1].liveness_snapshot();
-        Some(liveness_snapshot.get(3 - observer)?.presence?.willingness)
+        Some(liveness_snapshot.get(3 - observer)?.presence?.leader_eligibility)
     }
 
-    fn admits(&self, boot: u64) -> bool {
-        self.monitors[0].frame_filter().admits(2, BootId(boot))
+    fn admits(&self, incarnation: u64) -> bool {
+        self.monitors[0].frame_filter().admits(2, IncarnationId(incarnation))
     }
 }
 
 #[test]
 fn a_one_way_cut_is_noticed_on_both_sides() {
     let mut pair = Pair::connected();
-    assert_eq!([pair.opinion(1), pair.opinion(2)], [Some(Willingness::Willing); 2]);
+    assert_eq!([pair.opinion(1), pair.opinion(2)], [Some(LeaderEligibility::Eligible); 2]);
     pair.muted[1] = true;
     pair.run(4);
     assert!(pair.opinion(1).is_some());
@@ -85,9 +90,9 @@ fn a_one_way_cut_is_noticed_on_both_sides() {
     assert_eq!([pair.opinion(1), pair.opinion(2)], [None; 2]);
     pair.muted[1] = false;
     pair.run(1);
-    assert_eq!(pair.opinion(1), Some(Willingness::Settling));
+    assert_eq!(pair.opinion(1), Some(LeaderEligibility::Settling));
     pair.run(30);
-    assert_eq!(pair.opinion(1), Some(Willingness::Willing));
+    assert_eq!(pair.opinion(1), Some(LeaderEligibility::Eligible));
 }
 
 #[test]
@@ -135,24 +140,24 @@ fn an_earlier_boot_is_shut_out_before_a_later_one_is_answered() {
     pair.muted[0] = true;
     pair.exchange();
     assert!(!pair.admits(1) && !pair.admits(2));
-    assert_eq!(pair.monitors[0].disk_in(2, BootId(2)), None);
+    assert_eq!(pair.monitors[0].disk_in(2, IncarnationId(2)), None);
     pair.muted[0] = false;
     pair.run(1);
     assert!(!pair.admits(1) && pair.admits(2));
-    assert!(pair.monitors[0].disk_in(2, BootId(2)).is_some());
+    assert!(pair.monitors[0].disk_in(2, IncarnationId(2)).is_some());
 }
 
 #[test]
 fn heartbeats_of_a_dead_boot_neither_admit_it_nor_wedge_the_live_one() {
     let mut pair = Pair::connected();
-    for boot in 2..12 {
-        pair.restart_second(boot);
+    for incarnation in 2..12 {
+        pair.restart_second(incarnation);
         pair.exchange();
     }
     for old in pair.recording.clone() {
         pair.monitors[0].receive(2, old);
         pair.exchange();
-        assert!((1..11).all(|boot| !pair.admits(boot)));
+        assert!((1..11).all(|incarnation| !pair.admits(incarnation)));
         pair.run(1);
         assert!(pair.admits(11) && pair.opinion(1).is_some());
     }
@@ -175,7 +180,7 @@ fn a_disk_is_not_slow_beside_one_that_has_yet_to_be_timed() {
         pair.monitors[0].observe_disk(slow);
         pair.run(1);
     }
-    assert_eq!(pair.opinion(2), Some(Willingness::Willing));
+    assert_eq!(pair.opinion(2), Some(LeaderEligibility::Eligible));
 }
 
 #[test]
@@ -197,8 +202,8 @@ fn a_disk_does_not_stay_slow_beside_an_idle_one_that_has_become_as_slow() {
         probes
     };
     run(&mut pair, 300, 1);
-    assert_eq!(pair.opinion(2), Some(Willingness::Unwilling));
+    assert_eq!(pair.opinion(2), Some(LeaderEligibility::Unwilling));
     run(&mut pair, 300, 50);
-    assert_eq!(pair.opinion(2), Some(Willingness::Willing));
+    assert_eq!(pair.opinion(2), Some(LeaderEligibility::Eligible));
     assert_eq!(run(&mut pair, 100, 50), 0, "an idle node stays idle");
 }

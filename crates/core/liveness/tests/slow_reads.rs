@@ -1,16 +1,16 @@
 //! Three monitors, some of whose disks take half a second over each read.
 
-use quillmark_liveness::{DiskReport, Monitor, StoreReport, StrainGauge};
-use quillmark_model::{BootId, Disk, DiskId, Moment, NodeId};
+use quillmark_liveness::{BackpressureGauge, DiskReport, Monitor, StoreReport};
+use quillmark_model::{Disk, DiskId, IncarnationId, Moment, NodeId};
 use std::time::Duration;
 
 /// Which nodes call themselves slow to read after half a minute.
 fn verdicts(slow: &[NodeId]) -> [bool; 3] {
     let mut nodes = [1, 2, 3].map(|node: NodeId| {
         let disk = Disk { node, id: DiskId(node.into()) };
-        let mut monitor = Monitor::new(disk, BootId(1), false, Moment(0));
+        let mut monitor = Monitor::new(disk, IncarnationId(1), false, Moment(0));
         monitor.follow_map(1, &(1..=3).filter(|&it| it != node).collect());
-        (monitor, StrainGauge::default())
+        (monitor, BackpressureGauge::default())
     });
     for tenth in 1..300 {
         let now = Moment(tenth * 100_000);

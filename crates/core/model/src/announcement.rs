@@ -1,14 +1,14 @@
 //! What a node tells its neighbour before it pays under standing prepares.
 
-use crate::{BootId, GroupId};
+use crate::{GroupId, IncarnationId};
 use serde::{Deserialize, Serialize};
 
 /// Payments are about to be proposed in some groups.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Announcement {
-    /// No other boot of the receiver may answer.
-    pub neighbour: BootId,
+    /// No other incarnation of the receiver may answer.
+    pub neighbour: IncarnationId,
     /// The ledger time at which the last of them was born.
     pub serial: u64,
     pub groups: Vec<GroupId>,

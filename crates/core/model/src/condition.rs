@@ -26,9 +26,10 @@ pub enum Condition {
     Stalled,
 }
 
-/// How far a node's state store is from keeping up. With any strain, the node hands its groups over.
+/// How far a node's state store is from keeping up. With any backpressure, the node hands its
+/// groups over.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Strain {
+pub enum Backpressure {
     /// It keeps up.
     None,
     /// Large writes have long been waiting for a flush.
@@ -41,19 +42,24 @@ pub enum Strain {
     Stalled,
 }
 
-impl Strain {
-    /// Every strain, in the order of its number.
-    pub const ALL: [Strain; 5] =
-        [Strain::None, Strain::Late, Strain::Overrun, Strain::SlowToRead, Strain::Stalled];
+impl Backpressure {
+    /// Every kind of backpressure, in the order of its number.
+    pub const ALL: [Backpressure; 5] = [
+        Backpressure::None,
+        Backpressure::Late,
+        Backpressure::Overrun,
+        Backpressure::SlowToRead,
+        Backpressure::Stalled,
+    ];
 
     /// What an operator is told.
     pub fn complaint(self) -> Option<&'static str> {
         match self {
-            Strain::None => None,
-            Strain::Late => Some("its state store is slow to flush"),
-            Strain::Overrun => Some("its state store is too far behind with compaction"),
-            Strain::SlowToRead => Some("its state store is slow to read"),
-            Strain::Stalled => Some("its state store has stalled"),
+            Backpressure::None => None,
+            Backpressure::Late => Some("its state store is slow to flush"),
+            Backpressure::Overrun => Some("its state store is too far behind with compaction"),
+            Backpressure::SlowToRead => Some("its state store is slow to read"),
+            Backpressure::Stalled => Some("its state store has stalled"),
         }
     }
 }

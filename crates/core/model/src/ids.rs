@@ -66,7 +66,7 @@ opaque_id! {
     /// Drawn at random when a node starts on an empty directory.
     DiskId,
     /// One life of a node's process. It supersedes every lower one of that node.
-    BootId,
+    IncarnationId,
     /// One copy of a group's data on a node. Never reused, so late cleanup cannot hit a successor.
     CopyId
 }

@@ -7,12 +7,12 @@ mod applied;
 mod condition;
 mod cutoffs;
 mod excerpt;
-mod floor;
 mod ids;
 mod log;
 mod membership;
 mod message;
 mod packed;
+mod peer_log_position;
 mod position;
 mod receipt;
 mod stamp;
@@ -23,22 +23,22 @@ mod world;
 
 pub use announcement::{Announcement, Checkpoint};
 pub use applied::{Applied, Change, Data, section};
-pub use condition::{Condition, Strain};
+pub use condition::{Backpressure, Condition};
 pub use cutoffs::Cutoffs;
 pub use excerpt::Excerpt;
-pub use floor::{LogSummary, VoteFloor};
 pub use ids::{
-    BootId, ClusterId, CopyId, Disk, DiskId, GroupId, LEAP, METADATA_GROUP, MapVersion, NodeId,
-    ReadRound, ReplicaId,
+    ClusterId, CopyId, Disk, DiskId, GroupId, IncarnationId, LEAP, METADATA_GROUP, MapVersion,
+    NodeId, ReadRound, ReplicaId,
 };
 pub use log::{Entries, Entry, EntryKind, HardState, LogRecord, Stored, Tail};
 pub use membership::{Assignment, Membership, Replicas};
 pub use message::{Body, DialFailure, Ending, Envelope, Urgency};
 pub use packed::{ChangeRef, PackedChanges};
+pub use peer_log_position::{LogSummary, PeerLogPosition};
 pub use position::Position;
 pub use receipt::{Opinion, Receipt};
-pub use stamp::Stamp;
+pub use stamp::IncarnationStamp;
 pub use time::{FAR_AHEAD, LatestObserved, Moment, TIMESTAMP_BOUND_LEAD};
 pub use versions::{ClusterVersion, Versions};
 pub use visit::Visit;
-pub use world::{Bootstrap, Presence, Willingness, World};
+pub use world::{Bootstrap, LeaderEligibility, Presence, World};

@@ -2,7 +2,7 @@
 //!
 //! This is an allow-list: a peer cannot express a Raft message that is not meant for the wire.
 
-use crate::{Announcement, BootId, Entries, GroupId, Opinion, Position, ReplicaId};
+use crate::{Announcement, Entries, GroupId, IncarnationId, Opinion, Position, ReplicaId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +64,7 @@ pub enum Body {
     /// This and the next are for a node, and reach no replica. They go this way because a client waits for them.
     Announce(Box<Announcement>),
     /// The sender has noted that `holder`'s announcement, and had this ledger time then.
-    Announced { holder: BootId, serial: u64, time: u64 },
+    Announced { holder: IncarnationId, serial: u64, time: u64 },
 }
 
 /// How an attempt to send a snapshot has ended.

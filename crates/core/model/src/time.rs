@@ -7,8 +7,8 @@ use std::{
     time::Duration,
 };
 
-/// How far ahead of its ledger time a node stores its timestamp bound, below which no later boot
-/// begins.
+/// How far ahead of its ledger time a node stores its timestamp bound, below which no later
+/// incarnation begins.
 pub const TIMESTAMP_BOUND_LEAD: Duration = Duration::from_secs(1);
 
 /// If ledger time leads a clock by more than this, one of the two is wrong.

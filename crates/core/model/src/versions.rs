@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// What nodes may send one another and store: messages, notes, entries, snapshots and records.
+/// What nodes may send one another and store: Raft and control messages, entries, snapshots and
+/// records.
 ///
 /// The map holds one for the whole cluster, which only rises. Whatever a version adds is used only
 /// once the cluster has reached it, so until then a node can go back to its earlier build.

@@ -1,7 +1,8 @@
 //! What a replica may know about the cluster.
 
 use crate::{
-    Assignment, BootId, ClusterVersion, GroupId, NodeId, ReplicaId, Replicas, Versions, VoteFloor,
+    Assignment, ClusterVersion, GroupId, IncarnationId, NodeId, PeerLogPosition, ReplicaId,
+    Replicas, Versions,
 };
 
 /// One node's view of the map and of its peers, fixed for the length of a turn.
@@ -38,12 +39,14 @@ pub trait World {
     /// How `group` was bootstrapped, if this very disk was one of its first members.
     fn bootstrap(&self, group: GroupId) -> Option<Bootstrap>;
 
-    /// Whether this node's replica of `group` has forgotten nothing that its floor does not cover.
+    /// Whether this node's replica of `group` has forgotten nothing that its peer log position does
+    /// not cover.
     fn vouched(&self, group: GroupId) -> bool;
 
-    /// The highest floor that the other members have set for that replica, once it is vouched for.
-    /// A change brings no review: a replica that its floor holds up keeps trying.
-    fn floor(&self, group: GroupId) -> VoteFloor;
+    /// The highest peer log position that the other members have set for that replica, once it is
+    /// vouched for. A change brings no review: a replica that its peer log position holds up keeps
+    /// trying.
+    fn peer_position(&self, group: GroupId) -> PeerLogPosition;
 
     /// The state of the node that hosts `replica`, which may be this one. `None` unless it is heard
     /// both ways, its log makes progress, and it runs on the disk that `replica` was made on, with no
@@ -73,36 +76,37 @@ pub trait World {
     /// One that is both listed and present never is.
     fn shuts_out(&self, group: GroupId, replica: ReplicaId) -> bool;
 
-    /// Whether this `boot` of `node` is no longer heard, as happens once a later one is known of. Unlike
-    /// the other answers it is not fixed for a turn: it reflects all that any message so far has told.
-    fn is_superseded(&self, _node: NodeId, _boot: BootId) -> bool {
+    /// Whether this `incarnation` of `node` is no longer heard, as happens once a later one is
+    /// known of. Unlike the other answers it is not fixed for a turn: it reflects all that any
+    /// message so far has told.
+    fn is_superseded(&self, _node: NodeId, _incarnation: IncarnationId) -> bool {
         false
     }
 
-    /// Whether `observer`, a live peer, last reported `subject` as present in `boot`.
-    fn sees(&self, observer: NodeId, subject: NodeId, boot: BootId) -> bool;
+    /// Whether `observer`, a live peer, last reported `subject` as present in `incarnation`.
+    fn sees(&self, observer: NodeId, subject: NodeId, incarnation: IncarnationId) -> bool;
 
-    /// The same in whichever boot.
-    fn sees_any_boot(&self, _observer: NodeId, _subject: NodeId) -> bool {
+    /// The same in whichever incarnation.
+    fn sees_any_incarnation(&self, _observer: NodeId, _subject: NodeId) -> bool {
         false
     }
 }
 
 /// A group's first members. The first of them leads term 1 without an election, but only within
-/// the boot in which it took part in the bootstrap.
+/// the incarnation in which it took part in the bootstrap.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct Bootstrap {
     pub voters: Replicas,
-    pub leader_boot: BootId,
+    pub leader_incarnation: IncarnationId,
 }
 
 /// A live node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct Presence {
-    pub boot: BootId,
-    pub willingness: Willingness,
+    pub incarnation: IncarnationId,
+    pub leader_eligibility: LeaderEligibility,
     /// Whether it is unwilling because its neighbours find it late, or keep losing it. It then gives up its
     /// leaderships at once, and is sent only what it can keep up with.
     pub is_limping: bool,
@@ -119,9 +123,9 @@ pub struct Presence {
 
 /// How fit a live node is to lead.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Willingness {
+pub enum LeaderEligibility {
     /// It should lead the groups that prefer it.
-    Willing,
+    Eligible,
     /// It came back moments ago. It keeps what it leads, but is handed nothing yet.
     Settling,
     /// Its disk is slow, it is drained, or it is shutting down. It should hand everything over.

@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p quillmark-placement --example scale [NODES [GROUPS]]
 
-use quillmark_model::{BootId, ClusterId, DiskId, METADATA_GROUP, NodeId};
+use quillmark_model::{ClusterId, DiskId, IncarnationId, METADATA_GROUP, NodeId};
 use quillmark_placement::{
     Change, Command, Conditions, Delta, InitialNode, Load, Location, MAX_GROUPS_PER_COMMAND, Map,
     plan, rebalance,
@@ -17,8 +17,12 @@ fn main() {
     let mut arguments = std::env::args().skip(1).map(|text| text.parse().expect("a number"));
     let nodes = arguments.next().unwrap_or(1000) as NodeId;
     let groups = arguments.next().unwrap_or(u64::from(nodes) * 80_000);
-    let initial_node =
-        |node| InitialNode { node, location: location(node), disk: DiskId(1), boot: BootId(1) };
+    let initial_node = |node| InitialNode {
+        node,
+        location: location(node),
+        disk: DiskId(1),
+        incarnation: IncarnationId(1),
+    };
     let initial_nodes: Vec<InitialNode> = (1..=nodes).map(initial_node).collect();
     let (mut map, time) =
         timed(|| Map::initial(ClusterId(1), groups, &initial_nodes).expect("a valid cluster"));

@@ -1,9 +1,10 @@
 //! Ages a map by a wave of scattered moves each hour, and times what a node's control thread does
-//! for each edit. With a file's name it saves the result, for the coordinator's test of transfers.
+//! for each edit. With a file's name it saves the result, for the control plane's test of
+//! transfers.
 //!
 //!     cargo run --release -p quillmark-placement --example year [DAYS [FILE]]
 
-use quillmark_model::{BootId, ClusterId, DiskId, NodeId};
+use quillmark_model::{ClusterId, DiskId, IncarnationId, NodeId};
 use quillmark_placement::{Command, Conditions, InitialNode, Location, Map, plan};
 use std::{
     collections::BTreeMap,
@@ -48,7 +49,7 @@ fn initial_node(node: NodeId) -> InitialNode {
         zone: None,
         witness: false,
     };
-    InitialNode { node, location, disk: DiskId(node.into()), boot: BootId(1) }
+    InitialNode { node, location, disk: DiskId(node.into()), incarnation: IncarnationId(1) }
 }
 
 /// Moves one replica each of groups drawn at random, to wherever the planner chooses.

@@ -11,8 +11,8 @@ use crate::{
     zones::Zones,
 };
 use quillmark_model::{
-    Assignment, BootId, Bootstrap, ClusterId, DiskId, GroupId, METADATA_GROUP, NodeId, ReplicaId,
-    Replicas, Versions,
+    Assignment, Bootstrap, ClusterId, DiskId, GroupId, IncarnationId, METADATA_GROUP, NodeId,
+    ReplicaId, Replicas, Versions,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -27,7 +27,7 @@ pub struct InitialNode {
     pub node: NodeId,
     pub location: Location,
     pub disk: DiskId,
-    pub boot: BootId,
+    pub incarnation: IncarnationId,
 }
 
 impl Map {
@@ -95,7 +95,7 @@ impl Map {
             peers,
             initial_nodes: initial_nodes
                 .iter()
-                .map(|each| (each.node, (each.disk, each.boot)))
+                .map(|each| (each.node, (each.disk, each.incarnation)))
                 .collect(),
             partitioning: Partitioning::Even,
             spans: spans.clone(),
@@ -121,12 +121,12 @@ impl Map {
             METADATA_GROUP => &self.bootstrap.metadata,
             _ => &self.bootstrap.spans.get(group)?.assignment.wanted,
         };
-        let (_, leader_boot) = self.initial_node(voters[0].node())?;
-        Some(Bootstrap { voters: voters.clone(), leader_boot })
+        let (_, leader_incarnation) = self.initial_node(voters[0].node())?;
+        Some(Bootstrap { voters: voters.clone(), leader_incarnation })
     }
 
-    /// The disk and the boot with which `node` took part in the bootstrap, if it did.
-    pub fn initial_node(&self, node: NodeId) -> Option<(DiskId, BootId)> {
+    /// The disk and the incarnation with which `node` took part in the bootstrap, if it did.
+    pub fn initial_node(&self, node: NodeId) -> Option<(DiskId, IncarnationId)> {
         self.bootstrap.initial_nodes.get(&node).copied()
     }
 

@@ -1,7 +1,7 @@
 //! What every map keeps of the first one.
 
 use crate::{Invalid, MIN_VOTERS, invalid::require, spans::Spans};
-use quillmark_model::{BootId, ClusterId, DiskId, NodeId, Replicas};
+use quillmark_model::{ClusterId, DiskId, IncarnationId, NodeId, Replicas};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ pub(crate) enum Partitioning {
 pub(crate) struct BootstrapRecord {
     pub(crate) cluster: ClusterId,
     pub(crate) peers: usize,
-    pub(crate) initial_nodes: BTreeMap<NodeId, (DiskId, BootId)>,
+    pub(crate) initial_nodes: BTreeMap<NodeId, (DiskId, IncarnationId)>,
     pub(crate) partitioning: Partitioning,
     pub(crate) spans: Spans,
     pub(crate) metadata: Replicas,

@@ -24,7 +24,7 @@ impl Draft<'_> {
 
     /// `assignment` with the voters from before its move, if the one on `node` is all that it replaces,
     /// and every other member is there to see that through. That includes those that are leaving, whose
-    /// vote floors it may have to wait for.
+    /// peer log positions it may have to wait for.
     fn restoring(&self, assignment: &Assignment, node: NodeId) -> Option<Assignment> {
         let leaver =
             self.leaving_on(assignment, node).filter(|&id| !is_arriving(assignment, id))?;

@@ -14,7 +14,7 @@ const ROOM_FOR_REFUSALS: usize = MAX_RECENT_COMMANDS / 2;
 /// One node's attempt to have a command obeyed. All of its copies share it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Attempt {
-    /// A hash of the node, its boot and the command.
+    /// A hash of the node, its incarnation and the command.
     pub series: u64,
     /// A later attempt of the series has a greater one.
     pub number: u64,

@@ -8,7 +8,7 @@ use crate::{
     permits::{Permit, Permits, Purpose},
 };
 use crossbeam_utils::CachePadded;
-use quillmark_model::{GroupId, Moment, Strain};
+use quillmark_model::{Backpressure, GroupId, Moment};
 use quillmark_proto::limits::VALUE_BYTES;
 use quillmark_time::LedgerClock;
 use quillmark_transactions::{Holds, LedGroups};
@@ -189,7 +189,7 @@ pub struct Budget {
     background_tasks: [RateLimiter; 3],
     is_hurried: AtomicBool,
     permits: Permits,
-    strain: AtomicUsize,
+    backpressure: AtomicUsize,
     recent_sync_micros: AtomicUsize,
     pub(crate) disk: Headroom,
     pub(crate) line: Line,
@@ -364,14 +364,14 @@ impl Budget {
     }
 
     /// Says how the state store is doing.
-    pub fn set_strain(&self, strain: Strain) {
-        self.strain.store(strain as usize, Relaxed);
+    pub fn set_backpressure(&self, backpressure: Backpressure) {
+        self.backpressure.store(backpressure as usize, Relaxed);
     }
 
     /// What was last said of that.
     #[inline]
-    pub fn strain(&self) -> Strain {
-        Strain::ALL[self.strain.load(Relaxed)]
+    pub fn backpressure(&self) -> Backpressure {
+        Backpressure::ALL[self.backpressure.load(Relaxed)]
     }
 
     /// Says how long the log's recent syncs took.

@@ -1,6 +1,6 @@
 //! What the view says of one group, looked up once for a turn.
 
-use quillmark_model::{BootId, GroupId, ReplicaId, Willingness, World};
+use quillmark_model::{GroupId, IncarnationId, LeaderEligibility, ReplicaId, World};
 
 /// A turn would otherwise search the map and the neighbours' states dozens of times.
 #[derive(Debug, Clone, Copy)]
@@ -9,7 +9,7 @@ pub struct Placement {
     pub(crate) own: Option<ReplicaId>,
     /// The map's three replicas, the preferred leader first, if the group is *stable*: it is not being moved,
     /// and all three are present and willing to lead.
-    stable: Option<[(ReplicaId, BootId); 3]>,
+    stable: Option<[(ReplicaId, IncarnationId); 3]>,
 }
 
 impl Placement {
@@ -21,7 +21,8 @@ impl Placement {
         };
         let willing = |id| {
             let presence = world.presence(id)?;
-            (presence.willingness == Willingness::Willing).then_some((id, presence.boot))
+            (presence.leader_eligibility == LeaderEligibility::Eligible)
+                .then_some((id, presence.incarnation))
         };
         let stable = || match assignment.wanted[..] {
             [first, second, third] if assignment.moving.is_none() => {
@@ -32,9 +33,10 @@ impl Placement {
         Placement { own: world.own_in(assignment), stable: stable() }
     }
 
-    /// The boot in which `replica` is present, if it belongs to a stable group. Otherwise the view must be asked.
+    /// The incarnation in which `replica` is present, if it belongs to a stable group. Otherwise
+    /// the view must be asked.
     #[inline]
-    pub(crate) fn boot_of(&self, replica: ReplicaId) -> Option<BootId> {
+    pub(crate) fn incarnation_of(&self, replica: ReplicaId) -> Option<IncarnationId> {
         self.stable.as_ref()?.iter().find(|it| it.0 == replica).map(|it| it.1)
     }
 

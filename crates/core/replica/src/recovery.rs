@@ -88,13 +88,15 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
     let mut consensus = Consensus::new(applied, hard_state, entries);
 
     // Nobody can campaign for the bootstrap term, so its leader is known. It may lead only in the
-    // boot that bootstrapped: after a crash it could have forgotten entries that it had already sent.
+    // incarnation that bootstrapped: after a crash it could have forgotten entries that it had
+    // already sent.
     let bootstrap = bootstrap.filter(|_| hard_state.term == Position::BOOTSTRAP.term);
-    let first_leader = bootstrap.map(|bootstrap| (bootstrap.voters[0], bootstrap.leader_boot));
-    let own_boot = turn.world.presence(consensus.id()).map(|presence| presence.boot);
+    let first_leader =
+        bootstrap.map(|bootstrap| (bootstrap.voters[0], bootstrap.leader_incarnation));
+    let own_incarnation = turn.world.presence(consensus.id()).map(|presence| presence.incarnation);
     if untouched
         && first_leader.is_some()
-        && first_leader == own_boot.map(|boot| (consensus.id(), boot))
+        && first_leader == own_incarnation.map(|incarnation| (consensus.id(), incarnation))
     {
         consensus.lead_bootstrap_term();
     }

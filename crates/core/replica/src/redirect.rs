@@ -1,6 +1,6 @@
 //! What a client is told when it has come to the wrong node.
 
-use quillmark_model::{Assignment, GroupId, NodeId, ReplicaId, Willingness, World};
+use quillmark_model::{Assignment, GroupId, LeaderEligibility, NodeId, ReplicaId, World};
 use quillmark_proto::Refusal;
 
 /// Sends a client elsewhere, by the best guess that the map alone gives. `guess` breaks ties.
@@ -16,13 +16,14 @@ pub fn redirect(world: &dyn World, group: GroupId, guess: usize) -> Refusal {
 /// Also says whether either node is best tried last, so that the client need not learn that group by
 /// group. One that is settling takes on no group, but keeps what it leads.
 pub(crate) fn redirect_to(world: &dyn World, group: GroupId, leader: NodeId) -> Refusal {
-    let willingness = |node| {
+    let leader_eligibility = |node| {
         let mut there = replicas(world, group).filter(|replica| replica.node() == node);
-        there.find_map(|replica| Some(world.presence(replica)?.willingness))
+        there.find_map(|replica| Some(world.presence(replica)?.leader_eligibility))
     };
     Refusal {
-        unwilling: willingness(world.node()).is_some_and(|it| it != Willingness::Willing),
-        leader_unwilling: willingness(leader) == Some(Willingness::Unwilling),
+        unwilling: leader_eligibility(world.node())
+            .is_some_and(|it| it != LeaderEligibility::Eligible),
+        leader_unwilling: leader_eligibility(leader) == Some(LeaderEligibility::Unwilling),
         ..Refusal::not_leader(leader)
     }
 }

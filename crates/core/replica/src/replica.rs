@@ -22,7 +22,8 @@ pub struct Replica<T> {
     writes: Writes,
     /// The last replica removed from here. No replica up to it may ever occupy this place again.
     tombstone: Option<ReplicaId>,
-    /// Once the occupant is known to have forgotten nothing, that holds for the rest of the boot.
+    /// Once the occupant is known to have forgotten nothing, that holds for the rest of the
+    /// incarnation.
     vouched: bool,
 }
 
@@ -52,7 +53,7 @@ impl<T> Occupant<T> {
 }
 
 impl<T> Replica<T> {
-    /// The group as this node's disk has it. Must be called at most once per group and boot.
+    /// The group as this node's disk has it. Must be called at most once per group and incarnation.
     pub fn new(stored: Stored) -> Replica<T> {
         let occupant = Occupant::Unread(Box::new(stored));
         Replica { occupant, writes: Writes::default(), tombstone: None, vouched: false }
@@ -227,7 +228,7 @@ impl<T> Replica<T> {
     fn wake(&mut self, turn: &mut Turn<'_, T>) {
         let Occupant::Member(parked) = &mut self.occupant else { return };
         if !self.vouched && turn.world.vouched(turn.group) {
-            parked.abstain_through(turn.world.floor(turn.group).term);
+            parked.abstain_through(turn.world.peer_position(turn.group).term);
             self.vouched = true;
         }
         if self.vouched {
@@ -275,9 +276,9 @@ impl<T> Replica<T> {
                 turn.budget.finish_arriving(bytes as usize);
                 self.handle(Input::Message(envelope), turn);
             }
-            (Input::Promise(envelope, boot), member) => {
+            (Input::Promise(envelope, incarnation), member) => {
                 let member = member.filter(|it| it.id() == envelope.to);
-                if member.is_none_or(|it| it.admit_promise(&envelope, boot, turn.world)) {
+                if member.is_none_or(|it| it.admit_promise(&envelope, incarnation, turn.world)) {
                     self.handle(Input::Message(envelope), turn);
                 }
             }
@@ -357,13 +358,13 @@ impl<T> Replica<T> {
             return None;
         }
         let own = turn.placement.own?;
-        (self.awaits(own, turn) && turn.world.floor(turn.group).term > 0).then_some(own)
+        (self.awaits(own, turn) && turn.world.peer_position(turn.group).term > 0).then_some(own)
     }
 
     /// In an idle group nothing else would tell the leader of that. It is repeated until a copy comes.
     fn report_empty(&self, turn: &mut Turn<'_, T>) {
         let Some(own) = self.lost_replica(turn) else { return };
-        let (world, term) = (turn.world, turn.world.floor(turn.group).term);
+        let (world, term) = (turn.world, turn.world.peer_position(turn.group).term);
         let members = world.assignment(turn.group).into_iter().flat_map(Assignment::replicas);
         for other in members.filter(|other| other.node() != own.node()) {
             turn.send(own, other, term, Body::Behind { last: 0 }, Urgency::Hot);
@@ -395,7 +396,7 @@ impl<T> Replica<T> {
         let consensus = Consensus::new(snapshot.applied.clone(), hard_state, []);
         let mut member = Member::new(consensus, None);
         // The disk may have forgotten that it had this replica before.
-        member.abstain_through(turn.world.floor(turn.group).term);
+        member.abstain_through(turn.world.peer_position(turn.group).term);
         member.wake(&mut turn.effects.spares);
         member.adopt(snapshot, &mut self.writes, turn);
         (self.occupant, self.vouched) = (Occupant::Member(member), true);

@@ -6,7 +6,7 @@ use crate::{
 };
 use quillmark_ledger::{Adoption, Heading, Lease, Unfinished};
 use quillmark_model::{
-    Body, BootId, CopyId, Data, Ending, Entry, Envelope, GroupId, LogRecord, METADATA_GROUP,
+    Body, CopyId, Data, Ending, Entry, Envelope, GroupId, IncarnationId, LogRecord, METADATA_GROUP,
     MapVersion, Moment, NodeId, Position, ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
@@ -24,8 +24,9 @@ pub enum Input<T> {
     Adopt(Box<Adoption>),
     /// A message from another replica.
     Message(Envelope),
-    /// A vote or an acknowledgement in a group that may have five voters, and the boot that gave it.
-    Promise(Envelope, BootId),
+    /// A vote or an acknowledgement in a group that may have five voters, and the incarnation that
+    /// gave it.
+    Promise(Envelope, IncarnationId),
     /// A message that came from its spool, and the bytes given to [`Budget::begin_arriving`] for it.
     Spooled(Envelope, u32),
     /// The oldest outstanding [`LogWrite`] is durable.
@@ -42,7 +43,8 @@ pub enum Input<T> {
     SnapshotEnded(ReplicaId, Ending),
     /// The same for an [`EntriesOrder`](crate::EntriesOrder).
     EntriesEnded(ReplicaId, Delivery),
-    /// The metadata group has answered this boot since it was asked about this round of reads.
+    /// The metadata group has answered this incarnation since it was asked about this round of
+    /// reads.
     Vouched(ReadRound),
     /// This replica's copy is damaged, and must be replaced by a sound one.
     Condemn(ReplicaId),
@@ -97,7 +99,7 @@ pub struct Effects<T> {
     pub sealed: Vec<(GroupId, MapVersion)>,
     /// A sole voter's rounds of reads, which wait for [`Input::Vouched`].
     pub unvouched: Vec<(GroupId, ReadRound)>,
-    /// Groups in which this node's floor has held up an election.
+    /// Groups in which this node's peer log position has held up an election.
     pub obstructed: Vec<GroupId>,
     /// Groups in which two copies have differed, so that this one is to be proved.
     pub contradicted: Vec<GroupId>,
@@ -229,12 +231,12 @@ pub struct Turn<'a, T> {
 
 impl<T> Turn<'_, T> {
     pub(crate) fn is_present(&self, replica: ReplicaId) -> bool {
-        self.placement.boot_of(replica).is_some() || self.world.presence(replica).is_some()
+        self.placement.incarnation_of(replica).is_some() || self.world.presence(replica).is_some()
     }
 
     /// Whether `replica` is present, and its node limps.
     pub(crate) fn limps(&self, replica: ReplicaId) -> bool {
-        self.placement.boot_of(replica).is_none()
+        self.placement.incarnation_of(replica).is_none()
             && self.world.presence(replica).is_some_and(|it| it.is_limping)
     }
 
@@ -246,7 +248,8 @@ impl<T> Turn<'_, T> {
 
     /// See [`World::shuts_out`].
     pub(crate) fn shuts_out(&self, replica: ReplicaId) -> bool {
-        self.placement.boot_of(replica).is_none() && self.world.shuts_out(self.group, replica)
+        self.placement.incarnation_of(replica).is_none()
+            && self.world.shuts_out(self.group, replica)
     }
 
     /// For an entry of `count` writes, which get ledger times that nothing here has had.

@@ -1,4 +1,4 @@
-//! Carries out what the coordinator decides.
+//! Carries out what the control plane decides.
 
 use crate::{AfterSync, Io, Job, Mail, Waiter, Write, receive, submit};
 use bytes::Bytes;
@@ -7,10 +7,10 @@ use quillmark_model::{GroupId, METADATA_GROUP, NodeId};
 use quillmark_replica::Input;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// What only the coordinator needs from its process. No method may block.
+/// What only the control plane needs from its process. No method may block.
 pub trait ControlIo {
-    /// Sends bytes to another node's coordinator, ahead of other traffic. They may be lost.
-    fn send_note(&mut self, to: NodeId, bytes: Bytes);
+    /// Sends bytes to another node's control plane, ahead of other traffic. They may be lost.
+    fn send_control_message(&mut self, to: NodeId, bytes: Bytes);
 
     /// Replaces the table of peers' addresses.
     fn set_addresses(&mut self, addresses: BTreeMap<NodeId, String>);
@@ -24,7 +24,7 @@ pub trait ControlIo {
     /// Keeps a node's latest word for whatever follows removals from it.
     fn keep_removal_ack(&mut self, from: NodeId, ack: RemovalAck);
 
-    /// Runs `job` on another thread, and tells the coordinator the event that it returns.
+    /// Runs `job` on another thread, and tells the control plane the event that it returns.
     fn compute(&mut self, job: quillmark_control::Job);
 
     /// Answers an operator's command.
@@ -37,13 +37,16 @@ pub trait ControlIo {
     fn condemn_metadata(&mut self);
 }
 
-/// Begins an action. Actions must be given in the order that the coordinator made them. Returns why
-/// the process must end, if it must.
+/// Begins an action. Actions must be given in the order that the control plane made them. Returns
+/// why the process must end, if it must.
 pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> Option<StopReason> {
     match action {
-        Action::Send { to, bytes } => control.send_note(to, bytes),
-        Action::SendWithTime { to, note } => {
-            control.send_note(to, with_time(note, io.budget().clock.latest_observed().time));
+        Action::Send { to, bytes } => control.send_control_message(to, bytes),
+        Action::SendWithTime { to, message } => {
+            control.send_control_message(
+                to,
+                with_time(message, io.budget().clock.latest_observed().time),
+            );
         }
         Action::Addresses(addresses) => control.set_addresses(addresses),
         Action::Store { token, values, urgency } => {
@@ -73,7 +76,9 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
         Action::Compute(job) => control.compute(job),
         Action::Answer { token, result } => control.answer(token, result),
         Action::Observe(latest_observed) => io.budget().clock.observe_all(latest_observed),
-        Action::ObserveFrom(node, boot, time) => io.budget().clock.observe_from(node, boot, time),
+        Action::ObserveFrom(node, incarnation, time) => {
+            io.budget().clock.observe_from(node, incarnation, time)
+        }
         Action::Rebuilt => control.drop_set_aside(),
         Action::CondemnMetadata => control.condemn_metadata(),
         Action::Stop(reason) => return Some(reason),

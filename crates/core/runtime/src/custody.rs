@@ -15,7 +15,7 @@ pub enum Recipient {
     Member,
     /// Anyone else, who has only this node's word.
     Caller {
-        /// Whether the replica has been vouched for in this boot.
+        /// Whether the replica has been vouched for in this incarnation.
         is_vouched: bool,
     },
 }

@@ -83,7 +83,8 @@ fn closing(io: &impl Io, heard: u64) -> Option<u64> {
     (io.view().is_some() && time::accept(io, heard)).then(|| close(io, time::next(io)))
 }
 
-/// Whether no later boot can begin below `time`, if this node accepts that. If not, a sync is under way.
+/// Whether no later incarnation can begin below `time`, if this node accepts that. If not, a sync
+/// is under way.
 ///
 /// Unlike a closing for the feed, it does not raise ledger time to the write time.
 pub fn has_stored(io: &impl Io, time: u64) -> Option<bool> {
@@ -117,15 +118,26 @@ pub fn report(
     let (closing, bulletin) = (closing(io, heard)?, &io.budget().bulletin);
     // All that follows is at least as recent as the closing.
     let view = &*io.view().filter(|view| view.vouches_for_all())?;
-    let peers =
-        view.present_nodes().filter(|&(node, boot)| io.frame_filter().admits(node, boot)).collect();
-    let (boot, (edition, stances, rest, news, news_through, has_more_news)) =
-        (io.boot(), Default::default());
-    let mut report =
-        Report { boot, closing, peers, edition, stances, rest, news, news_through, has_more_news };
+    let peers = view
+        .present_nodes()
+        .filter(|&(node, incarnation)| io.frame_filter().admits(node, incarnation))
+        .collect();
+    let (incarnation, (edition, stances, rest, news, news_through, has_more_news)) =
+        (io.incarnation(), Default::default());
+    let mut report = Report {
+        incarnation,
+        closing,
+        peers,
+        edition,
+        stances,
+        rest,
+        news,
+        news_through,
+        has_more_news,
+    };
     let look = |group| {
         let (stance, is_lasting) = glimpse(group).map_or((Stance::Absent, true), |it| {
-            stance(it, view.floor(group).term, || head_of(group))
+            stance(it, view.peer_position(group).term, || head_of(group))
         });
         if !is_lasting {
             bulletin.touch(group);
@@ -147,12 +159,12 @@ pub fn report(
 /// Also whether that can change only in a turn. A head may be stored after the last.
 fn stance(
     Glimpse { id, term, log }: Glimpse,
-    floor: u64,
+    peer_position: u64,
     head: impl FnOnce() -> Option<Applied>,
 ) -> (Stance, bool) {
-    // One that has restarted takes up the term of its floor only as it wakes.
-    let Some(LogSummary { last, latest, .. }) = log.filter(|_| floor <= term) else {
-        return (Stance::Following(Seat::of(id, term.max(floor))), true);
+    // One that has restarted takes up the term of its peer log position only as it wakes.
+    let Some(LogSummary { last, latest, .. }) = log.filter(|_| peer_position <= term) else {
+        return (Stance::Following(Seat::of(id, term.max(peer_position))), true);
     };
     let (mut lead, mut is_stored, mut is_settled) =
         (Lead { term, index: last.index, ..Lead::default() }, true, true);

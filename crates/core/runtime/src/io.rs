@@ -2,7 +2,9 @@
 
 use crate::{Job, Payments, Waiter};
 use quillmark_control::{Event, FrameFilter, View};
-use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, Stamp, Urgency};
+use quillmark_model::{
+    CopyId, Data, Envelope, GroupId, IncarnationId, IncarnationStamp, Moment, Urgency,
+};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
 use std::ops::Deref;
@@ -57,7 +59,7 @@ pub trait Io {
     /// Calls `run` with the group's applier and the state store, unless the applier has tasks or is in use.
     fn with_idle_applier(&self, group: GroupId, run: impl FnOnce(&mut Applier, &dyn Data));
 
-    /// Queues an event for the coordinator.
+    /// Queues an event for the control plane.
     fn tell(&self, event: Event);
 
     /// Queues an event for [the manager of transactions](crate::transactions). A process without one
@@ -88,15 +90,18 @@ pub trait Io {
     /// Sends messages to other nodes, where they reach [`receive`](crate::receive) or are lost.
     fn send(&self, messages: impl IntoIterator<Item = (Envelope, Urgency)>);
 
-    /// This boot.
-    fn boot(&self) -> BootId;
+    /// This incarnation.
+    fn incarnation(&self) -> IncarnationId;
 
-    /// The coordinator's frame filter.
+    /// The control plane's frame filter.
     fn frame_filter(&self) -> &FrameFilter;
 
     /// What must go with any message or copy that has been handed over for sending by now.
-    fn stamp(&self) -> Stamp {
-        Stamp { boot: self.boot(), edition: self.frame_filter().edition() }
+    fn stamp(&self) -> IncarnationStamp {
+        IncarnationStamp {
+            incarnation: self.incarnation(),
+            table_version: self.frame_filter().table_version(),
+        }
     }
 
     /// Starts a transfer, by the steps in [`snapshots`](crate::snapshots).

@@ -1,4 +1,4 @@
-//! What connects a node's replicas, log, appliers, peers and coordinator.
+//! What connects a node's replicas, log, appliers, peers and control plane.
 //!
 //! These are plain functions over the trait [`Io`], which the server and the simulator each
 //! implement, so the simulator runs the wiring that ships. They hold no state and start no threads.
@@ -13,7 +13,7 @@
 //!
 //! Beside the sync, each entry is drafted in [`apply`], and comes back as mail. So does a read that needs the disk.
 //!
-//! Off to the side are the coordinator's [`control`], the [`loading`] of replicas at start-up,
+//! Off to the side are the control plane's [`control`], the [`loading`] of replicas at start-up,
 //! ledger [`time`], [`transactions`], [`cuts`], the [`feed`], [`snapshots`], and the [`custody`] of copies.
 
 mod appliers;

@@ -1,7 +1,7 @@
 //! Once the first view is published, every group on the disk or in the map gets a first turn.
 //!
-//! That finishes removals that a crash interrupted, and makes the node's counts true. Floors are
-//! measured only afterwards, since a replica has none until it is loaded.
+//! That finishes removals that a crash interrupted, and makes the node's counts true. Peer log
+//! positions are measured only afterwards, since a replica has none until it is loaded.
 
 use crate::Io;
 use quillmark_control::Event;
@@ -19,7 +19,8 @@ pub fn groups(io: &impl Io, node: NodeId, on_disk: impl Iterator<Item = GroupId>
     groups
 }
 
-/// Tells the coordinator about the logs of `groups`, which `summary_of` reads between replicas' turns.
+/// Tells the control plane about the logs of `groups`, which `summary_of` reads between replicas'
+/// turns.
 pub fn measure(
     io: &impl Io,
     requester: NodeId,

@@ -96,12 +96,12 @@ pub(crate) fn tend<I: Io>(
 pub(crate) fn receive(io: &impl Io, from: Process, body: Body) {
     let (Some(payments), clock) = (io.payments(), &io.budget().clock) else { return };
     match body {
-        Body::Announce(announcement) if announcement.neighbour == io.boot() => {
+        Body::Announce(announcement) if announcement.neighbour == io.incarnation() => {
             let serial = announcement.serial;
             let time = payments.neighbour.note(from, *announcement, clock);
             send_to_node(io, from.0, Body::Announced { holder: from.1, serial, time });
         }
-        Body::Announced { holder, serial, time } if holder == io.boot() => {
+        Body::Announced { holder, serial, time } if holder == io.incarnation() => {
             carry_out(io, payments.holder.hear_neighbour(from, serial, time, clock));
         }
         _ => {}
@@ -129,12 +129,14 @@ pub(crate) fn take_addressed<I: Io>(
     let is_here = io.view().is_some_and(|it| address_of(it.node()) == address);
     let answer = match (Step::of(step), io.payments().filter(|_| is_here)) {
         (Some(Step::ListPayers { holder, neighbour, terms }), Some(payments))
-            if neighbour == io.boot() =>
+            if neighbour == io.incarnation() =>
         {
             let payers = payments.neighbour.list(holder, terms, &io.budget().clock);
             payers.map_or(Answer::Absent, Answer::Payers)
         }
-        (Some(Step::AskHolder { holder, id, pause }), Some(payments)) if holder == io.boot() => {
+        (Some(Step::AskHolder { holder, id, pause }), Some(payments))
+            if holder == io.incarnation() =>
+        {
             let mut askers = payments.askers();
             askers.last += 1;
             let asker = askers.last;
@@ -177,7 +179,7 @@ fn with_context<R>(io: &impl Io, call: impl FnOnce(&Context<'_>) -> R) -> R {
     call(&Context {
         now,
         unix_micros: io.unix_micros(),
-        process: (view.node(), io.boot()),
+        process: (view.node(), io.incarnation()),
         groups: view.map().groups(),
         clock,
         next_time: &|| clock.next(write_time).0,

@@ -2,7 +2,9 @@
 
 use crate::{Handling, Io, Mail, payments};
 use quillmark_control::View;
-use quillmark_model::{Body, EntryKind, Envelope, METADATA_GROUP, NodeId, Stamp, Urgency, World};
+use quillmark_model::{
+    Body, EntryKind, Envelope, IncarnationStamp, METADATA_GROUP, NodeId, Urgency, World,
+};
 use quillmark_replica::Input;
 
 /// Sends messages, except to disks that are fenced. The log must already have been given whatever
@@ -34,7 +36,7 @@ fn admit(io: &impl Io, view: &View, envelope: &mut Envelope) -> bool {
 pub fn receive(
     io: &impl Io,
     from: NodeId,
-    stamp: Stamp,
+    stamp: IncarnationStamp,
     messages: impl IntoIterator<Item = Envelope>,
 ) -> u64 {
     let Some(view) = io.view() else { return 0 };
@@ -65,12 +67,12 @@ pub fn receive(
         };
         let may_have_five = assignment.wanted.len() > 3 || group == METADATA_GROUP;
         let message = match may_have_five && is_promise(&envelope.body) {
-            true => Input::Promise(envelope, stamp.boot),
+            true => Input::Promise(envelope, stamp.incarnation),
             false => Input::Message(envelope),
         };
         Some(Mail { group, message, cost, handling, is_sheddable: true })
     }));
-    for_node.into_iter().for_each(|body| payments::receive(io, (from, stamp.boot), body));
+    for_node.into_iter().for_each(|body| payments::receive(io, (from, stamp.incarnation), body));
     shed_for_log + shed_at_mailbox
 }
 

@@ -57,7 +57,7 @@ pub fn survivors(
         groups_destroyed: gone.sum::<u64>() + u64::from(is_gone(map.metadata())),
         metadata_destroyed: is_gone(map.metadata()),
         disk: Some(name(view.disk())),
-        boot: io.boot().0,
+        boot: io.incarnation().0,
         disks: known_disks(view),
         is_map_current: view.is_map_current() && !needs_writing_over(view, &log_of),
         is_editing: view.is_editing(),
@@ -68,7 +68,7 @@ pub fn survivors(
 /// Carries out as much of `order` as this node's own map and logs bear out, whatever the caller believes.
 pub fn revive(io: &impl Io, order: ReviveRequest, log_of: impl Fn(GroupId) -> Option<Log>) {
     let is_meant =
-        |view: &View| order.boot == io.boot().0 && view.map().version() >= order.map_version;
+        |view: &View| order.boot == io.incarnation().0 && view.map().version() >= order.map_version;
     let Some(view) = io.view().filter(|view| is_meant(view)) else { return };
     let (view, version) = (&*view, view.map().version());
     if !crate::time::accept(io, order.time) {
@@ -134,7 +134,8 @@ fn is_stuck(
     exists: impl Fn(ReplicaId) -> bool,
 ) -> bool {
     let known = &log.committed;
-    let has_forgotten = known.has_sole_voter() && log.last.is_behind(view.floor(group).last);
+    let has_forgotten =
+        known.has_sole_voter() && log.last.is_behind(view.peer_position(group).last);
     has_forgotten || !(known.has_quorum(exists) && (known.votes(own) || known.sealed))
 }
 
@@ -173,12 +174,12 @@ fn describe(view: &View, group: GroupId, own: ReplicaId, log: Option<LogSummary>
     let listed = view.assignment(group).into_iter().flat_map(Assignment::replicas);
     let members = listed.filter(|&id| !is_destroyed(view, id)).map(|id| id.0).collect();
     let empty = Survivor { group, replica: own.0, members, ..Survivor::default() };
-    let Some(LogSummary { floor, committed, latest, last, is_reviving }) = log else {
+    let Some(LogSummary { peer_position, committed, latest, last, is_reviving }) = log else {
         return empty;
     };
     let exists = |id: ReplicaId| id.version() > view.map().version() || is_living(view, group, id);
     Survivor {
-        term: floor.term,
+        term: peer_position.term,
         last_term: last.term,
         last_index: last.index,
         has_majority: committed.has_quorum(exists),
@@ -187,7 +188,7 @@ fn describe(view: &View, group: GroupId, own: ReplicaId, log: Option<LogSummary>
         committed_epoch: Some(committed.epoch),
         latest_epoch: Some(latest.epoch),
         is_pending: is_reviving || !view.vouched(group),
-        is_below_floor: last.is_behind(view.floor(group).last),
+        is_below_floor: last.is_behind(view.peer_position(group).last),
         ..empty
     }
 }

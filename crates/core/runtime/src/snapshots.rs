@@ -10,7 +10,9 @@ use crate::{
 };
 use quillmark_integrity::adoption::is_adopted;
 use quillmark_ledger::{Adoption, Sums};
-use quillmark_model::{Applied, CopyId, Data, Ending, GroupId, NodeId, ReplicaId, Stamp, World};
+use quillmark_model::{
+    Applied, CopyId, Data, Ending, GroupId, IncarnationStamp, NodeId, ReplicaId, World,
+};
 use quillmark_replica::{Input, Snapshot, SnapshotOrder};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -22,7 +24,7 @@ pub const INSTALL_ALLOWANCE: Duration = Duration::from_secs(5);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Header {
-    pub stamp: Stamp,
+    pub stamp: IncarnationStamp,
     pub group: GroupId,
     pub to: ReplicaId,
     pub leader: ReplicaId,

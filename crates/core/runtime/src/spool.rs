@@ -5,7 +5,9 @@
 
 use crate::{Handling, Io, Mail};
 use quillmark_ledger::Command;
-use quillmark_model::{Body, Envelope, Excerpt, GroupId, NodeId, ReplicaId, Stamp, World};
+use quillmark_model::{
+    Body, Envelope, Excerpt, GroupId, IncarnationStamp, NodeId, ReplicaId, World,
+};
 use quillmark_replica::{Delivery, EntriesOrder, Input, memory_of};
 use std::iter;
 
@@ -59,7 +61,7 @@ pub fn ended(io: &impl Io, group: GroupId, to: ReplicaId, delivery: Delivery) {
 }
 
 /// Hands one of [`appends`] to its replica, unless `peer` may not be heard.
-pub fn deliver(io: &impl Io, peer: NodeId, stamp: Stamp, append: Envelope) -> bool {
+pub fn deliver(io: &impl Io, peer: NodeId, stamp: IncarnationStamp, append: Envelope) -> bool {
     let (group, cost) = (append.group, append.cost() as u32);
     let is_expected = io.view().is_some_and(|view| view.own_replica(group) == Some(append.to))
         && append.from.node() == peer

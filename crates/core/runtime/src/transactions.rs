@@ -142,7 +142,7 @@ pub fn known_voters(
     let Some(view) = io.view() else { return KnownVoters::new() };
     let known = groups.iter().take(MAX_ASKED_GROUPS).filter_map(|&group| {
         let (own, Some(log)) = own_log(&view, group, &log_of)? else { return None };
-        let is_whole = view.vouched(group) && !log.last.is_behind(view.floor(group).last);
+        let is_whole = view.vouched(group) && !log.last.is_behind(view.peer_position(group).last);
         let committed = voters(&log.committed);
         (is_whole && committed == voters(&log.latest)).then_some(((group, own), committed))
     });

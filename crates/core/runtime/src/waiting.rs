@@ -9,7 +9,7 @@ use quillmark_transactions::{Caller, Token, standing::Paying};
 pub enum Waiter<T> {
     /// A client, by its ticket.
     Client(T),
-    /// The coordinator, using the metadata group.
+    /// The control plane, using the metadata group.
     ControlPlane(u64),
     /// The manager of transactions, and whoever may yet cancel the request.
     Manager(Token, Caller<Waiter<T>>),

@@ -15,7 +15,7 @@ use crate::{
     offset::{Interval, Offset, Reading},
     peer::Peer,
 };
-use quillmark_model::{BootId, Moment, NodeId};
+use quillmark_model::{IncarnationId, Moment, NodeId};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -43,7 +43,7 @@ const JITTER_MICROS: u64 = 20_000;
 #[derive(Debug)]
 pub struct ClusterClock {
     node: NodeId,
-    boot: BootId,
+    incarnation: IncarnationId,
     started_at: Moment,
     now: Moment,
     /// This machine's wall clock.
@@ -68,11 +68,11 @@ pub struct ClusterClock {
 }
 
 impl ClusterClock {
-    /// That of a `boot` which begins `now`, and has no clock yet.
-    pub fn new(node: NodeId, boot: BootId, now: Moment) -> ClusterClock {
+    /// That of a `incarnation` which begins `now`, and has no clock yet.
+    pub fn new(node: NodeId, incarnation: IncarnationId, now: Moment) -> ClusterClock {
         ClusterClock {
             node,
-            boot,
+            incarnation,
             started_at: now,
             now,
             own: Offset::default(),
@@ -106,7 +106,7 @@ impl ClusterClock {
         let show = |offset: Offset| offset.at(self.now).0;
         let cluster = self.write_time.zip(self.time_of_day);
         ClockReport {
-            sent: (self.boot, self.now.0),
+            sent: (self.incarnation, self.now.0),
             answers: self.peers.get(&to).and_then(|peer| peer.answer(self.now)),
             wall: show(self.own),
             cluster: cluster
@@ -117,7 +117,7 @@ impl ClusterClock {
     /// Takes in a report. On a higher serial number, the clock moves just far enough to fit that round trip.
     pub fn observe(&mut self, from: NodeId, report: &ClockReport) {
         let peer = self.peers.entry(from).or_default();
-        let Some(trip) = peer.observe(report, (self.boot, self.stepped_at), self.now) else {
+        let Some(trip) = peer.observe(report, (self.incarnation, self.stepped_at), self.now) else {
             return;
         };
         let Some((serial, time_of_day, write_time)) = report.cluster else { return };

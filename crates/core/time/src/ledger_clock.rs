@@ -1,7 +1,7 @@
 //! A node's ledger time: a hybrid logical clock, kept as one counter of nanoseconds.
 
 use crate::{LedgerTime, WallTime};
-use quillmark_model::{BootId, LatestObserved, Moment, NodeId};
+use quillmark_model::{IncarnationId, LatestObserved, Moment, NodeId};
 use std::{
     collections::BTreeMap,
     sync::{
@@ -21,7 +21,7 @@ const END: u64 = u64::MAX - (1 << 40);
 /// observes.
 ///
 /// It is not stored. A node that starts observes the times of its logs and copies, those of its
-/// vote floors, and the timestamp bound that it has stored.
+/// peer log positions, and the timestamp bound that it has stored.
 #[derive(Debug, Default)]
 pub struct LedgerClock {
     time: AtomicU64,
@@ -30,8 +30,8 @@ pub struct LedgerClock {
     /// What callers may push it to, and the second of the monotonic clock from which that is worked out again.
     creep_limit: AtomicU64,
     creep_due: AtomicU64,
-    /// The greatest time in the heartbeats of each neighbour's latest boot.
-    reported: Mutex<BTreeMap<NodeId, (BootId, LedgerTime)>>,
+    /// The greatest time in the heartbeats of each neighbour's latest incarnation.
+    reported: Mutex<BTreeMap<NodeId, (IncarnationId, LedgerTime)>>,
 }
 
 impl LedgerClock {
@@ -78,19 +78,19 @@ impl LedgerClock {
     }
 
     /// The same for the time in a neighbour's heartbeat.
-    pub fn observe_from(&self, node: NodeId, boot: BootId, time: LedgerTime) {
+    pub fn observe_from(&self, node: NodeId, incarnation: IncarnationId, time: LedgerTime) {
         self.observe(time);
         let mut reported = self.reported();
-        let latest = reported.entry(node).or_insert((boot, time));
-        *latest = (boot, time).max(*latest);
+        let latest = reported.entry(node).or_insert((incarnation, time));
+        *latest = (incarnation, time).max(*latest);
     }
 
-    /// A time that the latest boot of `node` is known to have reached.
+    /// A time that the latest incarnation of `node` is known to have reached.
     pub fn reported_by(&self, node: NodeId) -> LedgerTime {
         self.reported().get(&node).map(|&(_, time)| time).unwrap_or_default()
     }
 
-    fn reported(&self) -> MutexGuard<'_, BTreeMap<NodeId, (BootId, LedgerTime)>> {
+    fn reported(&self) -> MutexGuard<'_, BTreeMap<NodeId, (IncarnationId, LedgerTime)>> {
         self.reported.lock().expect("nothing panics")
     }
 

@@ -4,7 +4,7 @@ use crate::{
     WallTime,
     offset::{Interval, Offset},
 };
-use quillmark_model::{BootId, Moment};
+use quillmark_model::{IncarnationId, Moment};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -16,10 +16,10 @@ const LIFETIME: Duration = Duration::from_secs(1);
 /// What one node tells another of the time. It may be lost, delayed, repeated or reordered.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReport {
-    /// The sender's boot, and its monotonic clock.
-    pub(crate) sent: (BootId, u64),
+    /// The sender's incarnation, and its monotonic clock.
+    pub(crate) sent: (IncarnationId, u64),
     /// The `sent` of the receiver's latest report, and for how many microseconds the sender has had that.
-    pub(crate) answers: Option<((BootId, u64), u64)>,
+    pub(crate) answers: Option<((IncarnationId, u64), u64)>,
     /// The sender's own wall clock, right or wrong.
     pub(crate) wall: u64,
     /// The cluster clock, if it has that: the serial number, the time of day and the write time.
@@ -37,7 +37,7 @@ pub(crate) struct RoundTrip {
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
     /// The `sent` of its latest report, and when that came.
-    heard: Option<((BootId, u64), Moment)>,
+    heard: Option<((IncarnationId, u64), Moment)>,
     /// Since when every round trip has been slow.
     slow_since: Option<Moment>,
     /// Its wall clock, and when that was measured.
@@ -53,11 +53,12 @@ impl RoundTrip {
 }
 
 impl Peer {
-    /// Takes in a report. It counts if it answers one that this `boot` has sent `since` then.
+    /// Takes in a report. It counts if it answers one that this `incarnation` has sent `since`
+    /// then.
     pub(crate) fn observe(
         &mut self,
         report: &ClockReport,
-        (boot, since): (BootId, Moment),
+        (incarnation, since): (IncarnationId, Moment),
         now: Moment,
     ) -> Option<RoundTrip> {
         if self.heard.is_some_and(|(latest, _)| report.sent < latest) {
@@ -65,7 +66,7 @@ impl Peer {
         }
         self.heard = Some((report.sent, now));
         let ((asker, asked), held) = report.answers?;
-        if asker != boot || Moment(asked) < since {
+        if asker != incarnation || Moment(asked) < since {
             return None;
         }
         let trip = RoundTrip { earliest: Moment(asked.saturating_add(held)).min(now), latest: now };
@@ -80,7 +81,7 @@ impl Peer {
     }
 
     /// What the next report to it [answers](ClockReport::answers).
-    pub(crate) fn answer(&self, now: Moment) -> Option<((BootId, u64), u64)> {
+    pub(crate) fn answer(&self, now: Moment) -> Option<((IncarnationId, u64), u64)> {
         self.heard.map(|(sent, at)| (sent, now.0 - at.0))
     }
 

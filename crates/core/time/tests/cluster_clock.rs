@@ -1,6 +1,6 @@
 //! The cluster clock, among nodes that all exchange reports ten times a second. The first three are the voters.
 
-use quillmark_model::{BootId, Moment, NodeId};
+use quillmark_model::{IncarnationId, Moment, NodeId};
 use quillmark_time::{ClockReport, ClockTrouble, ClusterClock, WallTime};
 
 const SECOND: i64 = 1_000_000;
@@ -40,7 +40,7 @@ impl Cluster {
     }
 
     fn start(&mut self, node: usize) {
-        let clock = ClusterClock::new(node as NodeId, BootId(self.now as u64), Moment(0));
+        let clock = ClusterClock::new(node as NodeId, IncarnationId(self.now as u64), Moment(0));
         (self.nodes[node].clock, self.nodes[node].origin) = (Some(clock), self.now);
     }
 

@@ -1,6 +1,6 @@
 //! The counter that orders writes.
 
-use quillmark_model::{BootId, Moment};
+use quillmark_model::{IncarnationId, Moment};
 use quillmark_time::{LedgerClock, LedgerTime, WallTime};
 
 #[test]
@@ -31,8 +31,8 @@ fn no_number_of_calls_pushes_ledger_time_far_ahead() {
 #[test]
 fn what_an_earlier_boot_has_shown_says_nothing_of_a_later_one() {
     let clock = LedgerClock::default();
-    for (boot, time) in [(1, 900), (2, 500), (1, 950), (2, 400)] {
-        clock.observe_from(7, BootId(boot), LedgerTime(time));
+    for (incarnation, time) in [(1, 900), (2, 500), (1, 950), (2, 400)] {
+        clock.observe_from(7, IncarnationId(incarnation), LedgerTime(time));
     }
     assert_eq!([clock.reported_by(7), clock.reported_by(8)], [500, 0].map(LedgerTime));
     assert_eq!(clock.latest_observed().time, 950);

@@ -1,7 +1,7 @@
 //! What is to happen, and when, in virtual time.
 
 use crate::manager::Ticket;
-use quillmark_model::{Envelope, GroupId, NodeId, Stamp};
+use quillmark_model::{Envelope, GroupId, IncarnationStamp, NodeId};
 use quillmark_proto::{Reply, Request};
 use quillmark_transactions::Token;
 use std::{
@@ -23,7 +23,7 @@ pub(crate) enum Step {
     /// A step of a transaction arrives at its group's leader.
     Call(GroupId, Box<Request>, Ticket),
     Answer(Token, Box<Reply>),
-    Receive(NodeId, Stamp, Vec<Envelope>),
+    Receive(NodeId, IncarnationStamp, Vec<Envelope>),
 }
 
 #[derive(Default)]

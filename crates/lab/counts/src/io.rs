@@ -6,7 +6,7 @@ use crate::{
     node::{Node, Waiter, wait_for},
 };
 use quillmark_control::{Event, FrameFilter, View};
-use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
+use quillmark_model::{CopyId, Data, Envelope, GroupId, IncarnationId, Moment, NodeId, Urgency};
 use quillmark_proto::{Reply, reply::Outcome};
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_runtime::{Io, Job, Mail, Payments};
@@ -124,8 +124,8 @@ impl Io for Node {
         }
     }
 
-    fn boot(&self) -> BootId {
-        self.founder.boot
+    fn incarnation(&self) -> IncarnationId {
+        self.founder.incarnation
     }
 
     fn frame_filter(&self) -> &FrameFilter {

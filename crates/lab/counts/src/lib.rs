@@ -2,7 +2,7 @@
 //!
 //! Three nodes run the wiring that ships, on one thread and in virtual time, one write at a time.
 //! What stands in for the scheduler, the log, the links and the store is left out of the counts of
-//! allocations and instructions. So are the gateway and the coordinator.
+//! allocations and instructions. So are the gateway and the control plane.
 
 mod agenda;
 mod io;

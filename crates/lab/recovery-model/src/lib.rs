@@ -3,20 +3,21 @@
 //! # The rule
 //!
 //! A member that has restarted cannot tell whether its disk went back in time. It stays silent until
-//! every other member that may be a voter has *answered* this boot, with its term and the end of its
-//! log, a *floor*. It then votes in none of those terms, and helps elect no log below a floor. An
-//! answer is dispensed with only if the map has dropped that member, or an operator has declared its
-//! disk destroyed, or it is behind a *fence* that the restarted member had *marked*, or that is older than it.
-//! A member that was stopped before the fence may have *parted* from that disk, which counts if another
-//! member has met no boot of it since.
-//! A boot that an operator has *trusted* needs no answers but those of such witnesses.
+//! every other member that may be a voter has *answered* this incarnation, with its term and the
+//! end of its log, a *floor*. It then votes in none of those terms, and helps elect no log below a
+//! floor. An answer is dispensed with only if the map has dropped that member, or an operator has
+//! declared its disk destroyed, or it is behind a *fence* that the restarted member had *marked*,
+//! or that is older than it. A member that was stopped before the fence may have *parted* from that
+//! disk, which counts if another member has met no incarnation of it since. An incarnation that an
+//! operator has *trusted* needs no answers but those of such confirming peers.
 //!
-//! A disk may also have two processes. Each node stores the latest boot that it knows of, and deals
-//! with no earlier one. Whatever it sends, the map included, brings that knowledge along.
-//! An answer may be *relayed* by other nodes. The responder stores and meets the boot that asks all the same.
+//! A disk may also have two processes. Each node stores the latest incarnation that it knows of,
+//! and deals with no earlier one. Whatever it sends, the map included, brings that knowledge along.
+//! An answer may be *relayed* by other nodes. The responder stores and meets the incarnation that
+//! asks all the same.
 //!
 //! Among five voters two disks may be at fault. A leader or a candidate then counts no acknowledgement
-//! or vote beside a new one if it has heard of a later boot of the member that gave it.
+//! or vote beside a new one if it has heard of a later incarnation of the member that gave it.
 //!
 //! The real rule is in `control/src/recovery/`. This crate shares no code with it, so a change
 //! to either must be made in both.

@@ -21,7 +21,7 @@ pub(crate) struct Map {
     /// The disks that everyone is to shut out.
     pub(crate) fenced: Set,
     /// What the metadata group knew when it made this version. Whoever passes it on tells that too.
-    pub(crate) latest_boot: u8,
+    pub(crate) latest_incarnation: u8,
 }
 
 impl Map {
@@ -34,8 +34,8 @@ impl Map {
 #[repr(C)]
 pub(crate) struct Metadata {
     pub(crate) version: u8,
-    /// The latest boot that a reader has told it, of the disk that has two processes.
-    pub(crate) latest_boot: u8,
+    /// The latest incarnation that a reader has told it, of the disk that has two processes.
+    pub(crate) latest_incarnation: u8,
     maps: [Map; MAX_VERSIONS],
 }
 
@@ -56,7 +56,8 @@ impl Metadata {
 
     pub(crate) fn edit(&mut self, map: Map) {
         self.version += 1;
-        self.maps[self.version as usize] = Map { latest_boot: self.latest_boot, ..map };
+        self.maps[self.version as usize] =
+            Map { latest_incarnation: self.latest_incarnation, ..map };
     }
 
     /// The version that first listed `disk`, which is the version of its replica.

@@ -81,15 +81,16 @@ pub(crate) enum Variant {
     AllButOne,
     /// Only the three oldest members are taken for settled voters, though there are five.
     ThreeOldest,
-    /// Acknowledgements and votes outlive the boot that gave them.
-    OldBootsCount,
+    /// Acknowledgements and votes outlive the incarnation that gave them.
+    OldIncarnationsCount,
     /// Only votes do.
     OldVotesCount,
-    /// A later boot is heard of only from itself, and not through the roll in another member's frame.
+    /// A later incarnation is heard of only from itself, and not through the roll in another
+    /// member's frame.
     NoRollsInFrames,
     /// A mark has no exceptions once one other member has stored the fence, though two disks may go back.
     MarkTellsOne,
-    /// Answers to an earlier boot still count.
+    /// Answers to an earlier incarnation still count.
     OldAnswers,
     NoTermFloor,
     NoLogFloor,
@@ -141,40 +142,45 @@ pub(crate) enum Variant {
     NewcomerSkipsAnyFence,
     /// A fenced disk is let back in by contact, without an edit of the metadata group.
     LiftByContact,
-    /// A parting counts though the other members may have met a later boot.
-    NoWitness,
-    /// A newcomer can be the witness of a parting.
-    NewcomerWitnesses,
+    /// A shutdown fence counts though the other members may have met a later incarnation.
+    NoConfirmingPeer,
+    /// A newcomer can be the confirming peer of a shutdown fence.
+    NewcomerConfirms,
     /// So can a disk that was fenced at the time.
-    FencedWitnesses,
+    FencedPeerConfirms,
     /// A member may part while it is still silent.
     PartWhileSilent,
-    /// A parting does not carry the absent disk's answer.
-    PartingWithoutAnswer,
-    /// A parting may reach the disk before entries that were queued earlier.
-    PartingOvertakes,
-    /// A member that has parted may still mark the fence of its witness.
-    MarkAfterParting,
-    /// The answer in a standing mark is taken for the parting's, though that mark has an exception.
-    MarkOutranksParting,
-    /// A disk is trusted though it is at fault, as by a timeout, or by a word that was given to an earlier boot.
+    /// A shutdown fence does not carry the absent disk's answer.
+    ShutdownFenceWithoutAnswer,
+    /// A shutdown fence may reach the disk before entries that were queued earlier.
+    ShutdownFenceOvertakes,
+    /// A member that has parted may still mark the fence of its confirming peer.
+    MarkAfterShutdownFence,
+    /// The answer in a standing mark is taken for the shutdown fence's, though that mark has an
+    /// exception.
+    MarkOutranksShutdownFence,
+    /// A disk is trusted though it is at fault, as by a timeout, or by a word that was given to an
+    /// earlier incarnation.
     TrustOldCopy,
-    /// A trusted disk does without the answer of a member that could witness its parting.
-    TrustSkipsWitness,
-    /// A parting is deleted before its witnesses have met a later boot.
-    DropPartingWhileSilent,
-    /// A member may learn that a change is committed, and not of the boots that its leader knew of.
-    CommitsTellNoBoots,
-    /// A map does not bring the boots that the metadata group knew of.
-    MapsTellNoBoots,
-    /// The heartbeats that a mark waits for do not bring the boots that their senders knew of.
-    HeartbeatsTellNoBoots,
-    /// Raft's messages and snapshots do not bring the boots that their sender knew of.
-    MessagesTellNoBoots,
-    /// A relayed question is answered before its boot is stored.
-    RelayedBootUnstored,
-    /// A witness does not count a boot that it has answered only through other nodes.
-    RelayedBootUnmet,
+    /// A trusted disk does without the answer of a member that could confirm its shutdown fence.
+    TrustSkipsConfirmation,
+    /// A shutdown fence is deleted before its confirming peers have met a later incarnation.
+    DropShutdownFenceWhileSilent,
+    /// A member may learn that a change is committed, and not of the incarnations that its leader
+    /// knew of.
+    CommitsTellNoIncarnations,
+    /// A map does not bring the incarnations that the metadata group knew of.
+    MapsTellNoIncarnations,
+    /// The heartbeats that a mark waits for do not bring the incarnations that their senders knew
+    /// of.
+    HeartbeatsTellNoIncarnations,
+    /// Raft's messages and snapshots do not bring the incarnations that their sender knew of.
+    MessagesTellNoIncarnations,
+    /// A relayed question is answered before its incarnation is stored.
+    RelayedIncarnationUnstored,
+    /// A confirming peer does not count an incarnation that it has answered only through other
+    /// nodes.
+    RelayedIncarnationUnmet,
     /// A member without a vote reports its whole log, and not only what it knows to be committed.
     WholeLogFromAll,
     /// A member without a vote reports no floor.
@@ -206,7 +212,7 @@ impl Model {
         self.variants >> variant as u32 & 1 == 1
     }
 
-    /// How many of the oldest members every boot must ask.
+    /// How many of the oldest members every incarnation must ask.
     pub(crate) fn oldest(&self) -> usize {
         if self.is(Variant::ThreeOldest) { 3 } else { self.initial.count_ones() as usize }
     }
@@ -223,7 +229,8 @@ impl Model {
             && !has(s.members[other].parted_from, one)
     }
 
-    /// Whether neither ignores the other, as dropped, as an earlier boot, or as fenced unless `crosses_fences`.
+    /// Whether neither ignores the other, as dropped, as an earlier incarnation, or as fenced
+    /// unless `crosses_fences`.
     pub(crate) fn can_meet(
         &self,
         s: &State,

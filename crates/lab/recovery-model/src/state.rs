@@ -37,11 +37,12 @@ pub(crate) struct Mark {
     pub(crate) exceptions: Set,
 }
 
-/// A record that the disk it is on holds every promise that one boot ever made to an absent disk.
+/// A record that the disk it is on holds every promise that one incarnation ever made to an absent
+/// disk.
 #[derive(Clone, Copy, Default, PartialEq, Eq, IntoBytes, Immutable)]
 #[repr(C)]
-pub(crate) struct Parting {
-    /// Stands for that boot, or is 0 if there is no parting.
+pub(crate) struct ShutdownFence {
+    /// Stands for that incarnation, or is 0 if there is no shutdown fence.
     pub(crate) number: u8,
     pub(crate) absent: Set,
     /// What the absent disk last answered.
@@ -56,10 +57,10 @@ pub(crate) struct Parting {
 pub(crate) struct Disk {
     /// The version of the map that is stored here.
     pub(crate) map: u8,
-    /// The latest boot that it knows of the disk that has two processes.
-    pub(crate) latest_boot: u8,
+    /// The latest incarnation that it knows of the disk that has two processes.
+    pub(crate) latest_incarnation: u8,
     /// What that was when it stored each fence. No heartbeat that shows the fence knows less.
-    pub(crate) boots_at_fences: [u8; 2],
+    pub(crate) incarnations_at_fences: [u8; 2],
     /// False for a newcomer until its snapshot, and again once the stored map has dropped it.
     pub(crate) has_replica: bool,
     pub(crate) term: u8,
@@ -70,8 +71,9 @@ pub(crate) struct Disk {
     pub(crate) last_commit: Position,
     /// One for each disk that may be fenced.
     pub(crate) marks: [Mark; 2],
-    pub(crate) parting: Parting,
-    /// The latest boot that it knows of each disk. Only a model that allows two faults counts boots.
+    pub(crate) shutdown_fence: ShutdownFence,
+    /// The latest incarnation that it knows of each disk. Only a model that allows two faults
+    /// counts incarnations.
     pub(crate) roll: [u8; DISKS],
 }
 
@@ -97,25 +99,27 @@ pub(crate) struct Member {
     pub(crate) votes: Set,
     pub(crate) leads: bool,
     pub(crate) matched: [u8; DISKS],
-    /// Those whose votes or acknowledgements it holds, and of whom it has since heard a later boot.
+    /// Those whose votes or acknowledgements it holds, and of whom it has since heard a later
+    /// incarnation.
     pub(crate) superseded: Set,
     /// Restarted, and still short of answers. It takes no part in Raft, but does answer others.
     pub(crate) silent: bool,
-    /// Those who have answered this boot, or have been excused.
+    /// Those who have answered this incarnation, or have been excused.
     pub(crate) heard: Set,
     /// Those of them who were excused, by a mark or as destroyed.
     pub(crate) excused: Set,
     pub(crate) answers: [Answer; DISKS],
-    /// Whether it has read the metadata group in this boot, and stored the map that it read.
+    /// Whether it has read the metadata group in this incarnation, and stored the map that it read.
     pub(crate) confirmed: bool,
     /// Those whom that map had yet to list, and who so have no past.
     pub(crate) unborn: Set,
-    /// Those whom it shuts out, since it has parted in this boot.
+    /// Those whom it shuts out, since it has parted in this incarnation.
     pub(crate) parted_from: Set,
-    /// The number of a parting, if the boot that made it is the last of its disk that this process has met.
+    /// The number of a shutdown fence, if the incarnation that made it is the last of its disk that
+    /// this process has met.
     pub(crate) met: u8,
-    /// Those who met no boot between this one and that of its disk's parting.
-    pub(crate) witnesses: Set,
+    /// Those who met no incarnation between this one and that of its disk's shutdown fence.
+    pub(crate) confirming_peers: Set,
 }
 
 impl Member {
@@ -169,8 +173,9 @@ pub(crate) struct State {
     /// One for each rollback to come.
     pub(crate) backups: [Backup; 3],
     pub(crate) committed: Log,
-    /// For each change in that, the latest boot that every leader knew of when it found it committed.
-    pub(crate) boots_at_commits: [u8; MAX_ENTRIES],
+    /// For each change in that, the latest incarnation that every leader knew of when it found it
+    /// committed.
+    pub(crate) incarnations_at_commits: [u8; MAX_ENTRIES],
     /// A bit for each term that has had a leader.
     pub(crate) elected_terms: u8,
     pub(crate) at_fault: Set,

@@ -179,12 +179,13 @@ impl Simulation {
         self.accidents = accidents;
     }
 
-    /// Whether `member` runs, knows who the members are, and has stored all that its floor calls for.
+    /// Whether `member` runs, knows who the members are, and has stored all that its peer log
+    /// position calls for.
     fn has_recovered(&self, group: GroupId, member: ReplicaId) -> bool {
         let Some(view) = self.view_of(member) else { return false };
         let latest = self.oracle.maps.latest().and_then(|map| map.assignment(group));
         view.assignment(group) == latest
             && view.vouched(group)
-            && self.oracle.has_stored(group, member, view.floor(group))
+            && self.oracle.has_stored(group, member, view.peer_position(group))
     }
 }

@@ -3,17 +3,18 @@
 use bytes::Bytes;
 use quillmark_ledger::MemoryData;
 use quillmark_model::{
-    self as model, BootId, Data, DiskId, GroupId, LogRecord, MapVersion, Stored, VoteFloor,
+    self as model, Data, DiskId, GroupId, IncarnationId, LogRecord, MapVersion, PeerLogPosition,
+    Stored,
 };
 use quillmark_runtime::Write;
 use std::collections::{BTreeMap, btree_map::Entry};
 
 const MARK_PREFIX: &str = "mark/";
-const PARTING_KEY: &str = "parting";
+const SHUTDOWN_FENCE_KEY: &str = "parting";
 
 #[derive(Default, Clone)]
 pub(crate) struct Disk {
-    /// The identity that the coordinator keeps among the values.
+    /// The identity that the control plane keeps among the values.
     pub(crate) id: Option<DiskId>,
     pub(crate) values: BTreeMap<String, Bytes>,
     /// The state store as it was last flushed.
@@ -44,13 +45,15 @@ impl Disk {
         self.values.iter().filter_map(mark).collect()
     }
 
-    /// The boot that has parted, if any, and the disks that it has parted from.
-    pub(crate) fn parting(&self) -> Option<(BootId, Vec<model::Disk>)> {
+    /// The incarnation that has parted, if any, and the disks that it has parted from.
+    pub(crate) fn shutdown_fence(&self) -> Option<(IncarnationId, Vec<model::Disk>)> {
         type Change = (MapVersion, bool);
-        type Answer = (model::Disk, MapVersion, Vec<(GroupId, VoteFloor)>, Vec<(GroupId, Change)>);
-        let ((_format, boot, answers), _): ((u8, _, Vec<Answer>), _) =
-            postcard::take_from_bytes(self.values.get(PARTING_KEY)?).expect("a parting decodes");
-        Some((boot, answers.into_iter().map(|it| it.0).collect()))
+        type Answer =
+            (model::Disk, MapVersion, Vec<(GroupId, PeerLogPosition)>, Vec<(GroupId, Change)>);
+        let ((_format, incarnation, answers), _): ((u8, _, Vec<Answer>), _) =
+            postcard::take_from_bytes(self.values.get(SHUTDOWN_FENCE_KEY)?)
+                .expect("a parting decodes");
+        Some((incarnation, answers.into_iter().map(|it| it.0).collect()))
     }
 
     /// Loses up to `count` of the last records of `group`. The store reports the loss of a record
@@ -135,10 +138,10 @@ impl Disk {
     }
 }
 
-/// A parting counts as one.
+/// A shutdown fence counts as one.
 pub(crate) fn is_mark(write: &Write) -> bool {
     let sets_mark = |(name, value): &(String, Option<Bytes>)| {
-        (name.starts_with(MARK_PREFIX) || name == PARTING_KEY) && value.is_some()
+        (name.starts_with(MARK_PREFIX) || name == SHUTDOWN_FENCE_KEY) && value.is_some()
     };
     matches!(write, Write::Values(values) if values.iter().any(sets_mark))
 }

@@ -111,8 +111,9 @@ impl Simulation {
 
     fn consume(&mut self, number: usize, answer: Option<(CallId, Answer)>) {
         let (now, old) = (self.event_queue.now(), self.consumers[number].stream.take());
-        let is_alive =
-            |it: &Running| self.running(it.node).is_some_and(|process| process.boot == it.boot);
+        let is_alive = |it: &Running| {
+            self.running(it.node).is_some_and(|process| process.incarnation == it.incarnation)
+        };
         let old =
             old.filter(|it| is_alive(it) && self.is_awake(it.node) && !self.is_ghost(it.node));
         let outcome = old.map_or_else(|| self.connect(number), Ok).and_then(|mut running| {
@@ -151,7 +152,7 @@ impl Simulation {
         let number = self.oracle.books.begin_feed(cursor.hashes.clone(), cursor.watermark);
         Ok(Running {
             node,
-            boot: self.process(node).boot,
+            incarnation: self.process(node).incarnation,
             stream,
             cursor,
             calls: <_>::default(),

@@ -2,15 +2,15 @@
 
 use crate::{event_queue::SECOND, simulation::Simulation};
 use quillmark_control::{FrameFilter, View};
-use quillmark_model::{BootId, Moment, NodeId};
+use quillmark_model::{IncarnationId, Moment, NodeId};
 use std::sync::Arc;
 
-/// What a node's coordinator has given the rest of that node, and the time at which it stopped.
+/// What a node's control plane has given the rest of that node, and the time at which it stopped.
 #[allow(missing_docs)]
 pub struct Founder {
     pub view: Arc<View>,
     pub frame_filter: Arc<FrameFilter>,
-    pub boot: BootId,
+    pub incarnation: IncarnationId,
     pub now: Moment,
     pub unix_micros: u64,
 }
@@ -33,7 +33,7 @@ pub fn found(nodes: NodeId, groups: u64) -> Vec<Founder> {
         Founder {
             view,
             frame_filter: process.frame_filter.clone(),
-            boot: process.boot,
+            incarnation: process.incarnation,
             now,
             unix_micros,
         }

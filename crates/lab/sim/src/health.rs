@@ -74,17 +74,19 @@ impl Simulation {
                     }
                     None => self.replica(node, group)?,
                 };
-                Some(replica.summary()?.floor)
+                Some(replica.summary()?.peer_position)
             };
-            let floors = || self.nodes().filter_map(floor_on);
+            let positions = || self.nodes().filter_map(floor_on);
             let staying = self.nodes().filter(|node| !stopping.contains(node)).filter_map(floor_on);
-            let left = staying.filter(|floor| floor.last.index >= index).count();
+            let left = staying.filter(|position| position.last.index >= index).count();
             assert!(
                 !before_stop.is_replicated(group) || left > voters / 2,
                 "group {group} is said to do without {stopping:?}, with entry {index} on {left} others"
             );
-            let (copies, holders) =
-                (floors().count(), floors().filter(|floor| floor.last.index >= index).count());
+            let (copies, holders) = (
+                positions().count(),
+                positions().filter(|position| position.last.index >= index).count(),
+            );
             assert!(
                 !survey.serves(group) || (copies > voters / 2 && holders > 0),
                 "group {group} is said to serve, with {copies} copies, and entry {index} on {holders}"

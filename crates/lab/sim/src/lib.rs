@@ -1,8 +1,8 @@
 //! A whole cluster, its faults and its clients, run from a seed in virtual time.
 //!
-//! Everything that decides is the production code: replicas, appliers, the ledger, the coordinator
-//! with its liveness and placement, the rules for copies, and the wiring between them. Threads,
-//! disks and the network are models.
+//! Everything that decides is the production code: replicas, appliers, the ledger, the control
+//! plane with its liveness and placement, the rules for copies, and the wiring between them.
+//! Threads, disks and the network are models.
 //!
 //! A seed is a few *storms* of faults, during which an oracle checks every promise. In the
 //! *lull* after each, only the long absences are left, and every connected majority must serve. At

@@ -5,7 +5,7 @@ use crate::{
     oracle::{Deposit, OperationId},
     simulation::Simulation,
 };
-use quillmark_control::Symptom;
+use quillmark_control::GrayFailureReason;
 use quillmark_model::{GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_placement::{Change, MIN_VOTERS, NodeState};
 use std::collections::BTreeMap;
@@ -37,8 +37,10 @@ impl Simulation {
         trace!(self, "a lull begins, with {:?}", self.absences);
         for node in self.nodes() {
             match self.running(node).and_then(|it| it.view.as_ref()?.symptom()) {
-                Some(Symptom::Late) => self.counts.note("storms: ended with a node late"),
-                Some(Symptom::Flapping) => self.counts.note("storms: ended with a node flapping"),
+                Some(GrayFailureReason::Late) => self.counts.note("storms: ended with a node late"),
+                Some(GrayFailureReason::Flapping) => {
+                    self.counts.note("storms: ended with a node flapping")
+                }
                 None => {}
             }
         }
@@ -113,13 +115,15 @@ impl Simulation {
             self,
             "node {node} is restarted ({stop:?}), and must do without those that are away"
         );
-        let boot = self.process(node).boot;
+        let incarnation = self.process(node).incarnation;
         match stop {
             Stop::Clean => self.terminate(node),
             Stop::Kill => self.crash(node),
         }
         let is_ready = |simulation: &Simulation| match simulation.running(node) {
-            Some(it) => it.boot != boot && it.view.as_ref().is_some_and(|view| view.ready()),
+            Some(it) => {
+                it.incarnation != incarnation && it.view.as_ref().is_some_and(|view| view.ready())
+            }
             None => simulation.machines[node as usize - 1].retired,
         };
         assert!(self.run_until(SERVICE_TIMEOUT, is_ready), "node {node} does not get ready");

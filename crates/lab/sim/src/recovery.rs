@@ -175,11 +175,12 @@ impl Simulation {
             let process = machine.process.as_ref().filter(|process| !process.leaving);
             let view = process.and_then(|process| process.view.as_ref());
             let Some(view) = view else {
-                let waiting = process.map(|process| process.coordinator.waiting());
+                let waiting = process.map(|process| process.control_plane.waiting());
                 return Err(format!("node {node} has no view: {waiting:?}"));
             };
             require!(view.enforced_map_version() == map.version(), "node {node} has an old map");
-            let waiting = process.map(|process| process.coordinator.waiting()).unwrap_or_default();
+            let waiting =
+                process.map(|process| process.control_plane.waiting()).unwrap_or_default();
             require!(waiting.is_empty(), "node {node} waits: {waiting:?}");
         }
         Ok(())

@@ -22,9 +22,11 @@ impl Simulation {
 
     fn place_call(&mut self, command: Command, from: NodeId) {
         let node = self.any_node();
-        let Some(boot) = self.running(node).map(|process| process.boot) else { return };
+        let Some(incarnation) = self.running(node).map(|process| process.incarnation) else {
+            return;
+        };
         let token = self.command_at(node, command.clone());
-        self.calls.push(Call { command, from, node, boot, token, watch: None });
+        self.calls.push(Call { command, from, node, incarnation, token, watch: None });
         self.event_queue.after(POLL, Event::FollowMove(token));
     }
 
@@ -43,7 +45,8 @@ impl Simulation {
     pub(crate) fn follow_move(&mut self, token: u64) {
         let Some(index) = self.calls.iter().position(|call| call.token == token) else { return };
         let mut call = self.calls.swap_remove(index);
-        let Some(process) = self.running(call.node).filter(|it| it.boot == call.boot) else {
+        let Some(process) = self.running(call.node).filter(|it| it.incarnation == call.incarnation)
+        else {
             return self.repeat(call);
         };
         let is_awake = process.paused_until <= self.event_queue.now() && !self.is_frozen(call.node);

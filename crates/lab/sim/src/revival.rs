@@ -178,7 +178,7 @@ impl Simulation {
             let now = self.event_queue.now();
             assert!(now < deadline, "groups {:?} are not repaired", self.accidents);
             let waiting =
-                self.nodes().filter_map(|it| Some(self.running(it)?.coordinator.waiting()));
+                self.nodes().filter_map(|it| Some(self.running(it)?.control_plane.waiting()));
             if !waiting.flatten().any(|reason| reason.contains("cluster recover")) {
                 content_at = now;
             } else if now - content_at > REACTION_TIME {

@@ -286,8 +286,8 @@ impl Simulation {
     }
 
     fn dispatch(&mut self, event: Event) {
-        if let (Event::Step(_, boot, _), Some(twin)) = (&event, &mut self.twin)
-            && twin.runs(*boot)
+        if let (Event::Step(_, incarnation, _), Some(twin)) = (&event, &mut self.twin)
+            && twin.runs(*incarnation)
         {
             return twin.held.push(event);
         }
@@ -307,8 +307,8 @@ impl Simulation {
             }
         }
         match event {
-            Event::Step(node, boot, step) => {
-                if self.running(node).is_some_and(|process| process.boot == boot) {
+            Event::Step(node, incarnation, step) => {
+                if self.running(node).is_some_and(|process| process.incarnation == incarnation) {
                     self.step(node, step);
                 }
             }

@@ -4,7 +4,7 @@
 
 use crate::{scenario::VICTIM, simulation::Simulation};
 use quillmark_integrity::spare::may_surrender;
-use quillmark_model::{Applied, Data, GroupId, NodeId, ReplicaId, VoteFloor};
+use quillmark_model::{Applied, Data, GroupId, NodeId, PeerLogPosition, ReplicaId};
 use quillmark_replica::SnapshotOrder;
 use quillmark_runtime::snapshots::{Header, condemn};
 
@@ -46,7 +46,8 @@ impl Simulation {
         let entrusted = self.process(VICTIM).replicas[&group].entrusted;
         let last = if own.position.is_behind(entrusted) { entrusted } else { own.position };
         let holds = |&id: &ReplicaId| {
-            id != own.replica && self.oracle.has_stored(group, id, VoteFloor { term: 0, last })
+            id != own.replica
+                && self.oracle.has_stored(group, id, PeerLogPosition { term: 0, last })
         };
         assert!(
             self.accidents.of(group).next().is_some()

@@ -6,7 +6,7 @@ use crate::{
     world::{Event, Fault},
 };
 use quillmark_control::Event as Control;
-use quillmark_model::{BootId, Disk, NodeId};
+use quillmark_model::{Disk, IncarnationId, NodeId};
 
 impl Simulation {
     /// Every node loses its power, and `late` may stay away. The word reaches the others at any moment.
@@ -27,10 +27,11 @@ impl Simulation {
         self.nodes().for_each(|node| self.trust_disk(node));
     }
 
-    /// Gives `node` the word, if it is true. An old copy gets one that was meant for an earlier boot.
+    /// Gives `node` the word, if it is true. An old copy gets one that was meant for an earlier
+    /// incarnation.
     pub(crate) fn trust_disk(&mut self, node: NodeId) {
         let Some(disk) = self.mounted(node).filter(|_| self.is_awake(node)) else { return };
-        let mut boot = self.process(node).boot;
+        let mut incarnation = self.process(node).incarnation;
         self.review_accidents();
         // With an older map it may still have a replica that was dropped before it had caught up.
         let version = self.process(node).view.as_ref().map(|view| view.map().version());
@@ -43,19 +44,20 @@ impl Simulation {
         }
         if self.rescue.gone_back.contains(&disk) {
             self.counts.note("trust: a stale word for an old copy");
-            boot.0 -= 1;
+            incarnation.0 -= 1;
         } else {
             trace!(self, "node {node} is trusted");
             let is_waiting = !self.speaks_everywhere(node);
             self.counts.add("trust: a waiting node trusted", u64::from(is_waiting));
         }
-        self.tell(node, Control::Trust(boot));
+        self.tell(node, Control::Trust(incarnation));
     }
 
-    /// The word for `boot` reaches the coordinator. It covers the disks that are not heard just then.
-    pub(crate) fn note_trust(&mut self, node: NodeId, boot: BootId) {
+    /// The word for `incarnation` reaches the control plane. It covers the disks that are not heard
+    /// just then.
+    pub(crate) fn note_trust(&mut self, node: NodeId, incarnation: IncarnationId) {
         let process = self.process(node);
-        if let Some(view) = process.view.as_ref().filter(|_| process.boot == boot) {
+        if let Some(view) = process.view.as_ref().filter(|_| process.incarnation == incarnation) {
             let running = |&node| Some(Disk { node, id: view.running_disk(node)? });
             let heard = view.map().nodes().keys().filter_map(running).collect();
             self.oracle.restarts.trust(node, heard);

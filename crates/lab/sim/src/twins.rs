@@ -69,7 +69,7 @@ impl Simulation {
         self.start(node);
     }
 
-    /// Deletes the paused machine. If it had the later boot, the other is restarted.
+    /// Deletes the paused machine. If it had the later incarnation, the other is restarted.
     pub(crate) fn delete_twin(&mut self) {
         let Some(Twin { identity, .. }) = self.twin.take() else { return };
         trace!(self, "a twin of node {} is deleted", identity.node);
@@ -80,9 +80,9 @@ impl Simulation {
         }
     }
 
-    /// Whether `node` runs, and has had a later boot than this.
+    /// Whether `node` runs, and has had a later incarnation than this.
     pub(crate) fn is_superseded(&self, node: NodeId) -> bool {
-        let latest = self.machines[node as usize - 1].latest_boot;
-        self.running(node).is_some_and(|process| Some(process.boot) != latest)
+        let latest = self.machines[node as usize - 1].latest_incarnation;
+        self.running(node).is_some_and(|process| Some(process.incarnation) != latest)
     }
 }

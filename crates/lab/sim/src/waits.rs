@@ -18,7 +18,7 @@
 use crate::simulation::Simulation;
 use quillmark_control::View;
 use quillmark_model::{
-    Disk, GroupId, METADATA_GROUP, Membership, NodeId, ReplicaId, VoteFloor, World,
+    Disk, GroupId, METADATA_GROUP, Membership, NodeId, PeerLogPosition, ReplicaId, World,
 };
 use std::collections::BTreeSet;
 
@@ -150,13 +150,16 @@ impl Simulation {
                 && self.view_of(id).is_some()
                 && !self.awaits_absent_member(group, id, clique)
                 && !self.stays_shut_out(group, id, clique);
-            Some((id, replica.summary().filter(|_| may_speak)?.floor))
+            Some((id, replica.summary().filter(|_| may_speak)?.peer_position))
         };
         let present: Vec<_> = members.iter().copied().filter_map(log_of).collect();
         let electable: Vec<_> =
             present.iter().filter(|(id, _)| memberships.iter().all(|it| it.votes(*id))).collect();
-        let best =
-            electable.iter().map(|(_, log)| *log).fold(VoteFloor::default(), VoteFloor::max).last;
+        let best = electable
+            .iter()
+            .map(|(_, log)| *log)
+            .fold(PeerLogPosition::default(), PeerLogPosition::max)
+            .last;
         let counts = |id: ReplicaId| {
             let is_out_of_reach = |&other: &ReplicaId| {
                 !electable.iter().any(|(present, _)| *present == other)

@@ -6,8 +6,8 @@ use quillmark_model::{Applied, GroupId, Moment, World};
 use quillmark_runtime::custody::{self, Recipient, Withheld};
 use std::time::Duration;
 
-/// A longer gap between two of the coordinator's ticks is a pause. It is also ample time, after one,
-/// to find out which peers are still there.
+/// A longer gap between two of the control plane's ticks is a pause. It is also ample time, after
+/// one, to find out which peers are still there.
 const PAUSE: Duration = Duration::from_secs(1);
 
 /// Notices that the process has been paused, after which its view still shows the peers of before.

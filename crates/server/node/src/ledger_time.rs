@@ -31,7 +31,8 @@ pub(crate) async fn reach(node: &Node, named: u64) -> Result<(), Status> {
     Err(Status::out_of_range(format!("the time {named} is yet to come")))
 }
 
-/// Waits until no later boot can begin below a time that has been reached. Returns whether that is so.
+/// Waits until no later incarnation can begin below a time that has been reached. Returns whether
+/// that is so.
 pub(crate) async fn store(node: &Node, time: u64, patience: Duration) -> bool {
     let stored = async {
         while !has_stored(node, time)? {

@@ -1,7 +1,8 @@
 //! A running node: the threads, sockets and files that the wiring runs on.
 //!
 //! A write comes in by `backend`, and `path` is the rest of its way. Off to the side are `control`,
-//! which runs the coordinator, `snapshots`, `copies`, `feed` and `admin`. `start` puts them together.
+//! which runs the control plane, `snapshots`, `copies`, `feed` and `admin`. `start` puts them
+//! together.
 
 mod admin;
 mod archive;
@@ -47,7 +48,7 @@ use arc_swap::ArcSwapOption;
 use clock::Clock;
 use dashmap::DashMap;
 use quillmark_control::{FrameFilter, View};
-use quillmark_model::{BootId, DiskId, GroupId, ReplicaId, Stored, World};
+use quillmark_model::{DiskId, GroupId, IncarnationId, ReplicaId, Stored, World};
 use quillmark_replica::Budget;
 use quillmark_store::{Log, Spool, State};
 use quillmark_tls::Identity;
@@ -60,7 +61,7 @@ struct Node {
     this: Weak<Node>,
     settings: Settings,
     identity: Option<Identity>,
-    boot: BootId,
+    incarnation: IncarnationId,
     disk: DiskId,
     clock: Clock,
     metrics: metrics::Metrics,

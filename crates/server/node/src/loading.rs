@@ -1,4 +1,5 @@
-//! The thread that gives every group its first turn, and afterwards measures floors for peers.
+//! The thread that gives every group its first turn, and afterwards measures peer log positions for
+//! peers.
 
 use crate::Node;
 use crossbeam_channel::Sender;
@@ -12,7 +13,8 @@ use std::{thread, time::Duration};
 const SLICE: usize = 512;
 const POLL: Duration = Duration::from_micros(200);
 
-/// Takes the groups to be measured for a peer. The coordinator has one order for each peer at most.
+/// Takes the groups to be measured for a peer. The control plane has one order for each peer at
+/// most.
 pub(crate) type Orders = Sender<(NodeId, Vec<GroupId>)>;
 
 pub(crate) fn start(node: Arc<Node>) -> Orders {

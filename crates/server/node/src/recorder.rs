@@ -45,7 +45,7 @@ impl Surroundings for Own<'_> {
         // Only to nodes that it hears, so that it never dials one which the rest of the node leaves alone.
         let view = self.0.view.load();
         if view.as_ref().is_some_and(|view| view.health(to) != quillmark_control::Health::Down) {
-            self.0.transport.bulky_note(to, note);
+            self.0.transport.send_bulk_control(to, note);
         }
     }
 }

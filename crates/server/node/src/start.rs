@@ -15,7 +15,7 @@ use crate::{
     stop,
 };
 use quillmark_config::is_loopback;
-use quillmark_control::{ControlPlane, StartError, next_boot};
+use quillmark_control::{ControlPlane, StartError, next_incarnation};
 use quillmark_model::DiskId;
 use quillmark_priority::Priority;
 use quillmark_replica::{Budget, Limits};
@@ -84,7 +84,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let links = (0..lanes_among(settings.workers))
         .map(|_| single_threaded("links"))
         .collect::<io::Result<Vec<_>>>()?;
-    let (node, coordinator, mailbox) =
+    let (node, control_plane, mailbox) =
         assemble(settings, identity, telemetry, &store, recovered, &links)?;
     let workers = start_workers(&node, links)?;
     // One may wait for the disk while the others work.
@@ -103,7 +103,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     let _running = ManuallyDrop::new((workers, appliers, store.clone()));
 
     let (end, stopped) = oneshot::channel();
-    let driver = Driver::new(node.clone(), store, coordinator);
+    let driver = Driver::new(node.clone(), store, control_plane);
     thread::Builder::new()
         .name("control".into())
         .spawn(move || end.send(driver.run(&mailbox)).is_ok())?;
@@ -148,19 +148,20 @@ fn assemble(
 ) -> Result<(Arc<Node>, ControlPlane, Mailbox), Error> {
     let Recovered { groups, values, unproved } = recovered;
     let clock = Clock::start();
-    let boot = next_boot(settings.id, &values, quillmark_proto::unix_micros(), rand::random());
-    let coordinator_settings = quillmark_control::Settings {
+    let incarnation =
+        next_incarnation(settings.id, &values, quillmark_proto::unix_micros(), rand::random());
+    let control_settings = quillmark_control::Settings {
         node: settings.id,
         file: settings.cluster.clone(),
         repair_after: settings.repair_after,
-        boot,
+        incarnation,
         disk: DiskId(rand::random()),
         versions: settings.versions,
     };
     let last_backup = crate::admin::figures::LastBackup::recover(&values);
     let beginning = crate::beginning::recover(&values);
-    let coordinator = ControlPlane::start(coordinator_settings, values, clock.now())?;
-    let frame_filter = coordinator.frame_filter();
+    let control_plane = ControlPlane::start(control_settings, values, clock.now())?;
+    let frame_filter = control_plane.frame_filter();
 
     let lanes = Vec::from_iter(links.iter().map(|it| it.handle().clone()));
     let usual = quillmark_transport::Options::default();
@@ -177,7 +178,7 @@ fn assemble(
         Transport::new(settings.id, transport_options, telemetry.clone(), lanes[0].clone());
     transport.set_versions(settings.versions);
     let lanes = Lanes::new(&lanes, settings.min_lanes, &telemetry);
-    let (control, mailbox) = Control::new(Report::of(&coordinator));
+    let (control, mailbox) = Control::new(Report::of(&control_plane));
     let bulk_runtime = start_runtime("snapshot", threads(2), Some(Priority::Bulk))?;
     // Its priority is the usual one, since a poll holds replicas' locks for a moment.
     let feed_runtime = start_runtime("feed", threads(2), None)?;
@@ -226,8 +227,8 @@ fn assemble(
         archive: quillmark_backup::Server::new(bulk_runtime),
         settings,
         identity,
-        boot,
-        disk: coordinator.disk().id,
+        incarnation,
+        disk: control_plane.disk().id,
         clock,
         frame_filter,
         transport,
@@ -243,7 +244,7 @@ fn assemble(
     }
     snapshots::await_resumption(&node);
     crate::beginning::start(&node, material, beginning);
-    Ok((node, coordinator, mailbox))
+    Ok((node, control_plane, mailbox))
 }
 
 /// How many threads run consensus, unless an operator says. A CPU limit lowers that.

@@ -2,7 +2,7 @@
 
 use crate::{Error, Node};
 use quillmark_control::{Event, StopReason};
-use quillmark_model::{ReplicaId, Willingness, World};
+use quillmark_model::{LeaderEligibility, ReplicaId, World};
 use quillmark_store::exit_at_once;
 use std::{
     io,
@@ -56,7 +56,7 @@ impl Watchdog {
     }
 }
 
-/// Returns once a signal or the coordinator ends the node.
+/// Returns once a signal or the control plane ends the node.
 pub(crate) async fn await_end(
     node: &Node,
     watchdog: &Watchdog,
@@ -118,6 +118,6 @@ fn has_successor(node: &Node) -> bool {
     let mut peers = view.map().nodes().iter().filter(|(id, _)| **id != node.settings.id);
     peers.any(|(&id, record)| {
         let presence = view.presence(ReplicaId::new(id, record.since()));
-        presence.is_some_and(|presence| presence.willingness != Willingness::Unwilling)
+        presence.is_some_and(|presence| presence.leader_eligibility != LeaderEligibility::Unwilling)
     })
 }

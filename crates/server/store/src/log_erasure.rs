@@ -60,7 +60,7 @@ impl Eraser {
             log_file_bytes,
             has_synced,
             spooled,
-            // The last boot may have left that undone.
+            // The last incarnation may have left that undone.
             expiry_due: Some(Instant::now() + EXPIRY_INTERVAL),
             expiry_rested: Instant::now(),
         }

@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quillmark_model::{
-    Body, BootId, Entry, EntryKind, Envelope, NodeId, Position, ReplicaId, Stamp, Urgency,
+    Body, Entry, EntryKind, Envelope, IncarnationId, IncarnationStamp, NodeId, Position, ReplicaId,
+    Urgency,
 };
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
@@ -44,11 +45,11 @@ struct Case {
 struct Delays(Mutex<Vec<u64>>);
 
 impl Inbound for Delays {
-    fn stamp(&self) -> Stamp {
-        Stamp { boot: BootId(1), edition: 0 }
+    fn stamp(&self) -> IncarnationStamp {
+        IncarnationStamp { incarnation: IncarnationId(1), table_version: 0 }
     }
 
-    fn messages(&self, _: NodeId, _: Stamp, messages: Drain<'_, Envelope>) {
+    fn messages(&self, _: NodeId, _: IncarnationStamp, messages: Drain<'_, Envelope>) {
         let now = micros();
         let quiet = messages.filter(|message| message.term > 0);
         self.0.lock().extend(quiet.map(|message| now - message.term));

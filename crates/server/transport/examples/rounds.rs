@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use quillmark_model::{
-    Body, BootId, Entry, EntryKind, Envelope, NodeId, Opinion, Position, Receipt, ReplicaId, Stamp,
-    Urgency,
+    Body, Entry, EntryKind, Envelope, IncarnationId, IncarnationStamp, NodeId, Opinion, Position,
+    Receipt, ReplicaId, Urgency,
 };
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
@@ -30,11 +30,11 @@ const ROUNDS: usize = 10_000;
 struct Arrivals(AtomicUsize);
 
 impl Inbound for Arrivals {
-    fn stamp(&self) -> Stamp {
-        Stamp { boot: BootId(1), edition: 0 }
+    fn stamp(&self) -> IncarnationStamp {
+        IncarnationStamp { incarnation: IncarnationId(1), table_version: 0 }
     }
 
-    fn messages(&self, _: NodeId, _: Stamp, messages: Drain<'_, Envelope>) {
+    fn messages(&self, _: NodeId, _: IncarnationStamp, messages: Drain<'_, Envelope>) {
         self.0.fetch_add(messages.len(), Relaxed);
     }
 

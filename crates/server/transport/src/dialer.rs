@@ -107,12 +107,12 @@ async fn recover(link: &Arc<Link>, error: &io::Error, is_reset: bool, shared: &S
 /// Uses a connection that this node dialed, and perhaps then the peer's, until it fails or falls idle.
 async fn carry(link: &Link, stream: Stream, shared: &Shared) -> io::Result<()> {
     let (incoming, outgoing) = tokio::io::split(stream);
-    let (writer, boot) = (Writer::new(outgoing), OnceLock::new());
+    let (writer, incarnation) = (Writer::new(outgoing), OnceLock::new());
     let return_path = || {
-        let path = shared.return_paths.get((link.peer, *boot.get()?, link.purpose));
+        let path = shared.return_paths.get((link.peer, *incarnation.get()?, link.purpose));
         path.filter(|path| path.is_in_use(shared.options.idle_timeout))
     };
-    let heard = |heard| _ = boot.set(heard);
+    let heard = |heard| _ = incarnation.set(heard);
     let found = tokio::select! {
         biased;
         found = write_frames(link, &writer, shared, return_path) => found?,

@@ -2,16 +2,16 @@
 
 use crate::Bulk;
 use bytes::Bytes;
-use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
+use quillmark_model::{DialFailure, Envelope, IncarnationStamp, NodeId};
 use std::vec::Drain;
 
 /// The node, as its links see it. No method may block.
 pub trait Inbound: Send + Sync + 'static {
     /// This process's stamp. Each frame takes it once its messages have been chosen.
-    fn stamp(&self) -> Stamp;
+    fn stamp(&self) -> IncarnationStamp;
 
     /// The messages that one frame completed. All are from a replica on `from` to one on this node.
-    fn messages(&self, from: NodeId, stamp: Stamp, messages: Drain<'_, Envelope>);
+    fn messages(&self, from: NodeId, stamp: IncarnationStamp, messages: Drain<'_, Envelope>);
 
     /// What `from` passed to [`Transport::note`](crate::Transport::note).
     fn note(&self, from: NodeId, note: Bytes);

@@ -136,9 +136,9 @@ impl Acceptor {
             return read_frames(incoming, from, silence, shared, |_| ()).await;
         }
         let path = Arc::new(ReturnPath::new(writer));
-        let reading = read_frames(incoming, from, silence, shared, |boot| {
+        let reading = read_frames(incoming, from, silence, shared, |incarnation| {
             if path.note_frame() {
-                shared.return_paths.insert((from, boot, purpose), path.clone());
+                shared.return_paths.insert((from, incarnation, purpose), path.clone());
             }
         });
         let _ended_with_this_task = shared.return_paths.ending(&path);

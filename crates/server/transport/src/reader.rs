@@ -10,20 +10,21 @@ use crate::{
         reassembly::{Delivery, Reassembly},
     },
 };
-use quillmark_model::{BootId, NodeId};
+use quillmark_model::{IncarnationId, NodeId};
 use std::{convert::Infallible, io, pin::pin, time::Duration};
 use tokio::{
     io::ReadHalf,
     time::{Instant, sleep},
 };
 
-/// Reads until the connection ends, or is silent for `timeout`. Tells `heard` each frame's boot.
+/// Reads until the connection ends, or is silent for `timeout`. Tells `heard` each frame's
+/// incarnation.
 pub(crate) async fn read_frames(
     mut stream: ReadHalf<Stream>,
     from: NodeId,
     timeout: Duration,
     shared: &Shared,
-    heard: impl Fn(BootId),
+    heard: impl Fn(IncarnationId),
 ) -> io::Result<Infallible> {
     let mut deframer = Deframer::new(Class::payload_limit());
     let mut reassembly = Reassembly::new(shared.reassembly_budget.clone());
@@ -44,7 +45,7 @@ pub(crate) async fn read_frames(
         shared.metrics.bytes_received.add(count as u64);
         while let Some(payload) = deframer.pop()? {
             let mut delivery = reassembly.accept(&payload)?;
-            heard(delivery.stamp.boot);
+            heard(delivery.stamp.incarnation);
             deliver(from, &mut delivery, shared);
             reassembly.reuse(delivery.messages);
         }

@@ -191,20 +191,21 @@ impl Transport {
         }
     }
 
-    /// Sends an opaque control message. Never blocks. Notes of up to 16 KiB go before everything
-    /// else, larger notes included.
+    /// Sends an opaque control message. Never blocks. Control messages of up to 16 KiB go before
+    /// everything else, larger control messages included.
     pub fn note(&self, to: NodeId, note: Bytes) {
-        self.post_note(to, |outbox| outbox.push_note(&note, Instant::now()));
+        self.post_control(to, |outbox| outbox.push_control(&note, Instant::now()));
     }
 
-    /// The same, but it goes with the large notes whatever its size, so that no number of them delays a heartbeat.
-    pub fn bulky_note(&self, to: NodeId, note: Bytes) {
-        self.post_note(to, |outbox| {
-            outbox.push_note_into(Class::LargeNotes, &note, Instant::now())
+    /// The same, but it goes with the large control messages whatever its size, so that no number
+    /// of them delays a heartbeat.
+    pub fn send_bulk_control(&self, to: NodeId, note: Bytes) {
+        self.post_control(to, |outbox| {
+            outbox.push_control_into(Class::LargeControl, &note, Instant::now())
         });
     }
 
-    fn post_note(&self, to: NodeId, push: impl FnOnce(&mut Outbox) -> bool) {
+    fn post_control(&self, to: NodeId, push: impl FnOnce(&mut Outbox) -> bool) {
         if let Some(link) = self.started(self.0.links.load().get(&to)) {
             _ = link.post(push, &self.0.metrics);
             // The task writes it, so a node whose runtime is stuck sends no heartbeats.

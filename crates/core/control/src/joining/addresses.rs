@@ -7,7 +7,7 @@
 use super::stale::StaleEntries;
 use crate::{Action, message::Body, outbox::Actions};
 use quillmark_config::ClusterFile;
-use quillmark_model::{BootId, DialFailure, Moment, NodeId};
+use quillmark_model::{DialFailure, IncarnationId, Moment, NodeId};
 use quillmark_placement::Map;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,7 +20,8 @@ const MAX_CLAIMS: usize = 1024;
 /// How many nodes that have just moved are introduced to each other at a time.
 const MAX_INTRODUCED: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 300;
-/// A claim must be renewed, since it may have been a late note from an address that is now empty.
+/// A claim must be renewed, since it may have been a late control message from an address that is
+/// now empty.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often claims are expired, and how long a node that has just moved tries its file or its map.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,7 +41,7 @@ pub(crate) struct Addresses {
     hearsay: BTreeMap<NodeId, (String, Moment)>,
     /// Whether it is the file's turn even for nodes that have moved.
     tries_file: bool,
-    /// The nodes that have been heard in this boot, and so since the file was written.
+    /// The nodes that have been heard in this incarnation, and so since the file was written.
     heard: BTreeSet<NodeId>,
     /// The one node for which it is the file's turn in any case.
     calling: Option<NodeId>,
@@ -86,14 +87,14 @@ impl Addresses {
     /// Notes the address that `node` gives for itself, and whether it says that it has moved.
     pub(crate) fn welcome(
         &mut self,
-        (node, boot): (NodeId, BootId),
+        (node, incarnation): (NodeId, IncarnationId),
         (address, moved): (String, bool),
         now: Moment,
         outbox: &mut Actions,
     ) {
         if let Some(listed) = self.listed.get(&node) {
             self.heard.insert(node);
-            (*listed != address).then(|| self.stale.hear(node, boot));
+            (*listed != address).then(|| self.stale.hear(node, incarnation));
         }
         if self.calling.take_if(|called| *called == node).is_some() {
             self.update(outbox);
@@ -200,7 +201,7 @@ impl Addresses {
     }
 
     /// A member may have moved unrecorded, and all that it knew may have moved since. Then only the
-    /// others' newer files say where it is. Any note tells it where its sender is.
+    /// others' newer files say where it is. Any control message tells it where its sender is.
     fn call_stray(&mut self, outbox: &mut Actions) {
         self.reviews += 1;
         let may_be_stray = |(node, listed): &(&NodeId, &String)| {

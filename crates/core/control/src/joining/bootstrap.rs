@@ -1,9 +1,9 @@
 //! How a cluster comes to exist: only at an operator's word, and then only once.
 //!
 //! Empty disks prove nothing, since every mount may have failed. So the lowest id in the file bootstraps
-//! the cluster only when told to, and when every other node has told this very boot that it has no
-//! cluster. A node that says so also promises to ignore all maps that it had asked for until then,
-//! since those may come from an initial node whose disk has since been wiped.
+//! the cluster only when told to, and when every other node has told this very incarnation that it
+//! has no cluster. A node that says so also promises to ignore all maps that it had asked for until
+//! then, since those may come from an initial node whose disk has since been wiped.
 
 use crate::{
     Settings,
@@ -12,7 +12,7 @@ use crate::{
     outbox::Actions,
 };
 use quillmark_config::ClusterFile;
-use quillmark_model::{BootId, ClusterId, ClusterVersion, DiskId, Moment, NodeId, Versions};
+use quillmark_model::{ClusterId, ClusterVersion, DiskId, IncarnationId, Moment, NodeId, Versions};
 use quillmark_placement::{Head, InitialNode, Invalid, Location, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,9 +24,10 @@ const INIT_TIMEOUT: Duration = Duration::from_secs(5);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// Dialing thousands at once makes every dial time out.
 const MAX_SURVEYED_AT_ONCE: usize = 32;
-/// For how long a note shows that a cluster exists.
+/// For how long a control message shows that a cluster exists.
 const MEMORY: Duration = Duration::from_secs(2);
-/// How long a node whose id is in use keeps quiet, since its notes draw the holder's traffic to it.
+/// How long a node whose id is in use keeps quiet, since its control messages draw the holder's
+/// traffic to it.
 const RETREAT: Duration = Duration::from_secs(2);
 
 /// The state of a node that has no map.
@@ -38,8 +39,8 @@ pub(crate) struct Unbootstrapped {
     roster: BTreeSet<NodeId>,
     /// Only a map that answers this pending request may be adopted.
     pending_id: PendingId,
-    /// The boot that last asked whether this node has a cluster.
-    surveyed_by: Option<BootId>,
+    /// The incarnation that last asked whether this node has a cluster.
+    surveyed_by: Option<IncarnationId>,
     heard_of_cluster: Option<Moment>,
     offers: Offers,
     /// Who last offered a map, if that did not seem to be the right cluster's.
@@ -82,7 +83,12 @@ impl Unbootstrapped {
             .flat_map(|node| node.to_be_bytes())
             .collect();
         Unbootstrapped {
-            own: InitialNode { node: settings.node, location, disk, boot: settings.boot },
+            own: InitialNode {
+                node: settings.node,
+                location,
+                disk,
+                incarnation: settings.incarnation,
+            },
             versions: settings.versions,
             terms: Terms {
                 groups: settings.file.groups,
@@ -90,7 +96,7 @@ impl Unbootstrapped {
                 roster: xxhash_rust::xxh3::xxh3_64(&ids),
             },
             roster,
-            pending_id: PendingId { boot: settings.boot, number: 0 },
+            pending_id: PendingId { incarnation: settings.incarnation, number: 0 },
             surveyed_by: None,
             heard_of_cluster: None,
             offers: Offers::default(),
@@ -159,7 +165,7 @@ impl Unbootstrapped {
     pub(crate) fn answer(
         &mut self,
         from: NodeId,
-        (asked_by, terms): (BootId, Terms),
+        (asked_by, terms): (IncarnationId, Terms),
         now: Moment,
         outbox: &mut Actions,
     ) {
@@ -169,19 +175,19 @@ impl Unbootstrapped {
         if self.surveyed_by.replace(asked_by) != Some(asked_by) {
             self.pending_id.number += 1;
         }
-        let InitialNode { location, disk, boot, .. } = self.own.clone();
-        let blank = Blank { asked_by, location, disk, boot, versions: self.versions };
+        let InitialNode { location, disk, incarnation, .. } = self.own.clone();
+        let blank = Blank { asked_by, location, disk, incarnation, versions: self.versions };
         outbox.send(from, Body::Blank(blank));
     }
 
     pub(crate) fn count(&mut self, node: NodeId, blank: Blank, outbox: &mut Actions) {
-        let Blank { asked_by, location, disk, boot, versions } = blank;
+        let Blank { asked_by, location, disk, incarnation, versions } = blank;
         if let Some(survey) = &mut self.survey
-            && asked_by == self.own.boot
+            && asked_by == self.own.incarnation
             && self.roster.contains(&node)
         {
             survey.version = survey.version.min(versions.newest);
-            survey.present.insert(node, InitialNode { node, location, disk, boot });
+            survey.present.insert(node, InitialNode { node, location, disk, incarnation });
             if survey.missing.remove(&node) {
                 survey.ask_more(1, &Body::Survey(asked_by, self.terms), outbox);
             }
@@ -207,7 +213,11 @@ impl Unbootstrapped {
             if survey.asked >= last {
                 survey.asked = 0;
             }
-            survey.ask_more(MAX_SURVEYED_AT_ONCE, &Body::Survey(self.own.boot, self.terms), outbox);
+            survey.ask_more(
+                MAX_SURVEYED_AT_ONCE,
+                &Body::Survey(self.own.incarnation, self.terms),
+                outbox,
+            );
         }
         None
     }

@@ -1,18 +1,16 @@
 //! Whose disk this is, and whether it may still be used.
 
-use crate::{
-    Settings, StartError, StopReason,
-    codec::{self, Recovered},
-    joining::boots::Boots,
-    outbox::{Actions, Storing},
-    recovery::PARTING_KEY,
-};
+use crate::codec::Recovered;
+use crate::joining::incarnations::Incarnations;
+use crate::outbox::{Actions, Storing};
+use crate::rejoin::SHUTDOWN_FENCE_KEY;
+use crate::{Settings, StartError, StopReason, codec};
 use quillmark_model::Disk;
 use quillmark_placement::{DiskState, Map, NodeState};
 
 const IDENTITY_KEY: &str = "identity";
 
-/// The identity that an earlier boot gave this disk, if there was one.
+/// The identity that an earlier incarnation gave this disk, if there was one.
 pub(crate) fn recover(
     settings: &Settings,
     recovered: &Recovered,
@@ -23,10 +21,14 @@ pub(crate) fn recover(
     }
 }
 
-/// Stores the identity, and with it this boot. A parting is of no use to any later one.
-pub(crate) fn store(disk: Disk, boots: &Boots, outbox: &mut Actions) {
+/// Stores the identity, and with it this incarnation. A shutdown fence is of no use to any later
+/// one.
+pub(crate) fn store(disk: Disk, incarnations: &Incarnations, outbox: &mut Actions) {
     let identity = (IDENTITY_KEY.into(), Some(codec::encode(&disk)));
-    outbox.store(Storing::Identity, vec![identity, boots.value(), (PARTING_KEY.into(), None)]);
+    outbox.store(
+        Storing::Identity,
+        vec![identity, incarnations.value(), (SHUTDOWN_FENCE_KEY.into(), None)],
+    );
 }
 
 /// Whether `disk` may be part of the cluster that `map` describes.

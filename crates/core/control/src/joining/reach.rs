@@ -1,7 +1,8 @@
-//! Whether a node that was given up on may ask for replicas again.
+//! Whether a node that was declared dead may ask for replicas again.
 //!
-//! Once it has been emptied, no neighbour is left to miss it, and any node may become its next. So it
-//! first shows that it reaches them all. Otherwise a lasting cut would empty and refill it for ever.
+//! Once it has been emptied, it has no neighbour left to report it missing, and any node may become
+//! its next neighbour. So it first shows that it reaches every node. Otherwise a lasting network
+//! partition would empty and refill it for ever.
 
 use crate::{joining::bootstrap::name_nodes, message::Body, outbox::Actions};
 use quillmark_model::{Moment, NodeId};

@@ -4,11 +4,11 @@
 //! before it had joined. Only dialing tells them apart. A proxy takes the connection, and is obeyed
 //! even if it then holds everything back.
 
-use quillmark_model::{BootId, DialFailure, NodeId};
+use quillmark_model::{DialFailure, IncarnationId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A proxy hangs up while its node is down. So that counts only if one boot of the node was heard
-/// meanwhile, in this many reviews running. Its start and its end can explain two.
+/// A proxy hangs up while its node is down. So that counts only if one incarnation of the node was
+/// heard meanwhile, in this many reviews running. Its start and its end can explain two.
 const HANG_UPS: u8 = 3;
 
 #[derive(Debug, Default)]
@@ -16,8 +16,8 @@ pub(super) struct StaleEntries {
     stale: BTreeSet<NodeId>,
     /// Since the last review: how each node's last dial failed, and whether that was at the file's address.
     failed: BTreeMap<NodeId, (DialFailure, bool)>,
-    heard: BTreeMap<NodeId, BootId>,
-    hang_ups: BTreeMap<NodeId, (BootId, u8)>,
+    heard: BTreeMap<NodeId, IncarnationId>,
+    hang_ups: BTreeMap<NodeId, (IncarnationId, u8)>,
 }
 
 impl StaleEntries {
@@ -25,8 +25,8 @@ impl StaleEntries {
         self.stale.contains(&node)
     }
 
-    pub(super) fn hear(&mut self, node: NodeId, boot: BootId) {
-        self.heard.insert(node, boot);
+    pub(super) fn hear(&mut self, node: NodeId, incarnation: IncarnationId) {
+        self.heard.insert(node, incarnation);
     }
 
     pub(super) fn note_failure(&mut self, node: NodeId, failure: DialFailure, is_listed: bool) {
@@ -35,11 +35,11 @@ impl StaleEntries {
 
     /// Returns whether anything has changed. Where neither address answers, the two take turns.
     pub(super) fn review(&mut self) -> bool {
-        for (node, boot) in std::mem::take(&mut self.heard) {
+        for (node, incarnation) in std::mem::take(&mut self.heard) {
             let earlier =
-                self.hang_ups.remove(&node).filter(|it| it.0 == boot).map_or(0, |it| it.1);
+                self.hang_ups.remove(&node).filter(|it| it.0 == incarnation).map_or(0, |it| it.1);
             if self.failed.get(&node) == Some(&(DialFailure::HungUp, true)) {
-                self.hang_ups.insert(node, (boot, HANG_UPS.min(earlier + 1)));
+                self.hang_ups.insert(node, (incarnation, HANG_UPS.min(earlier + 1)));
             }
         }
         let mut has_changed = false;
@@ -66,7 +66,7 @@ mod tests {
         let is_stale_after = |reviews: &[(bool, bool)]| {
             let mut entries = StaleEntries::default();
             for &(is_heard, has_hung_up) in reviews {
-                is_heard.then(|| entries.hear(4, BootId(1)));
+                is_heard.then(|| entries.hear(4, IncarnationId(1)));
                 has_hung_up.then(|| entries.note_failure(4, DialFailure::HungUp, true));
                 entries.review();
             }
@@ -81,7 +81,7 @@ mod tests {
     fn nor_is_it_passed_by_for_a_node_that_keeps_restarting() {
         let mut entries = StaleEntries::default();
         for review in 0..10 {
-            entries.hear(4, BootId(review / 2));
+            entries.hear(4, IncarnationId(review / 2));
             entries.note_failure(4, DialFailure::HungUp, true);
             assert!(!entries.review());
         }

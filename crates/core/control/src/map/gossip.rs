@@ -1,7 +1,7 @@
 //! How the map spreads.
 //!
-//! Every note states its sender's version, and whoever is behind asks for the rest. Heartbeats
-//! thus carry each edit from neighbour to neighbour, at no cost to the metadata group.
+//! Every control message states its sender's version, and whoever is behind asks for the rest.
+//! Heartbeats thus carry each edit from neighbour to neighbour, at no cost to the metadata group.
 
 use crate::{
     joining::addresses::Addresses,
@@ -11,7 +11,7 @@ use crate::{
     message::{Body, PendingId},
     outbox::Actions,
 };
-use quillmark_model::{BootId, MapVersion, Moment, NodeId};
+use quillmark_model::{IncarnationId, MapVersion, Moment, NodeId};
 use quillmark_placement::{Assembly, Delta, Head, Map, Page, Sum};
 use std::{sync::Arc, time::Duration};
 
@@ -24,7 +24,7 @@ const ROUTINE_POLL: Duration = Duration::from_secs(10);
 /// In a large cluster each node asks less often, so that all together ask once in this time. Each
 /// question costs a connection.
 const POLL_SPACING: Duration = Duration::from_millis(8);
-const DELTAS_PER_NOTE: usize = 32;
+const DELTAS_PER_MESSAGE: usize = 32;
 /// No transfer begins while others take about 10 MB a second, so a crowd of requesters turns to each other.
 const WHOLE_MAP_BYTES_PER_MICROSECOND: u64 = 10;
 const WHOLE_MAP_BURST: Duration = Duration::from_millis(100);
@@ -48,9 +48,14 @@ pub(crate) struct Gossip {
 }
 
 impl Gossip {
-    pub(crate) fn new(node: NodeId, boot: BootId, nodes: usize, now: Moment) -> Gossip {
+    pub(crate) fn new(
+        node: NodeId,
+        incarnation: IncarnationId,
+        nodes: usize,
+        now: Moment,
+    ) -> Gossip {
         let eager_poll = EAGER_POLL.max(POLL_SPACING * nodes as u32);
-        let stagger = (eager_poll - EAGER_POLL) * (boot.0 % 1024) as u32 / 1024;
+        let stagger = (eager_poll - EAGER_POLL) * (incarnation.0 % 1024) as u32 / 1024;
         Gossip {
             node,
             lead: None,
@@ -58,14 +63,14 @@ impl Gossip {
             polled_at: None,
             first_poll: now + stagger,
             eager_poll,
-            poll_cursor: boot.0,
+            poll_cursor: incarnation.0,
             sending_until: Moment(0),
             transfer: None,
             stuck_at: 0,
         }
     }
 
-    /// Notes that `node` has a `version` newer than any known here.
+    /// Records that `node` has a `version` newer than any known here.
     pub(crate) fn hear_of(&mut self, node: NodeId, version: MapVersion) {
         self.lead = Some((node, version));
     }
@@ -237,5 +242,5 @@ fn deltas_after(version: MapVersion, map_store: &MapStore, map: &Map) -> Option<
         return Some(Vec::new());
     }
     let durable = map_store.since(version)?.take_while(|delta| delta.version() <= map.version());
-    Some(batch_of(durable.take(DELTAS_PER_NOTE).cloned()).collect())
+    Some(batch_of(durable.take(DELTAS_PER_MESSAGE).cloned()).collect())
 }

@@ -30,11 +30,12 @@ pub(crate) struct MapStore {
     side: Side,
     /// A map that is being written whole to the other side, and its first page not yet written.
     rewrite: Option<(Arc<Map>, u64)>,
-    /// The keys of pages that an earlier boot stored of a first map, before it came to the head.
+    /// The keys of pages that an earlier incarnation stored of a first map, before it came to the
+    /// head.
     strays: Vec<String>,
     /// The deltas that lead up to `latest`, without a gap.
     recent: VecDeque<Arc<Delta>>,
-    /// The version that retired each node, if this boot has applied that delta.
+    /// The version that retired each node, if this incarnation has applied that delta.
     retired_at: BTreeMap<NodeId, MapVersion>,
     standing: Standing,
     /// What `latest` must add up to, by the edit that made it or the node that sent it. Version 0.2 stated none.

@@ -1,22 +1,22 @@
-//! The bytes of each kind of note. A change to them needs a new cluster version, once this one is
-//! released. `scripts/record-wire-samples` records them.
+//! The bytes of each kind of control message. A change to them needs a new cluster version, once
+//! this one is released. `scripts/record-wire-samples` records them.
 
 use super::*;
-use crate::joining::rolls::Rolls;
+use crate::joining::incarnation_tables::IncarnationTables;
 use crate::{
     RemovalAck,
     codec::{decode, encode},
 };
 use expect_test::expect_file;
 use quillmark_liveness::Monitor;
-use quillmark_model::{Moment, Position, VoteFloor};
+use quillmark_model::{Moment, PeerLogPosition, Position};
 use quillmark_placement::{
     AccountSize, Change, Conditions, HotGroup, InitialNode, Map, Retention, plan,
 };
 
 const DISK: Disk = Disk { node: 1, id: DiskId(7) };
-const BOOT: BootId = BootId(1_000);
-const PENDING: PendingId = PendingId { boot: BOOT, number: 5 };
+const INCARNATION: IncarnationId = IncarnationId(1_000);
+const PENDING: PendingId = PendingId { incarnation: INCARNATION, number: 5 };
 
 fn location(node: NodeId) -> Location {
     Location {
@@ -84,7 +84,12 @@ fn every_request() -> Vec<MetadataRequest> {
 }
 
 fn first_map() -> Map {
-    let initial = |node| InitialNode { node, location: location(node), disk: DISK.id, boot: BOOT };
+    let initial = |node| InitialNode {
+        node,
+        location: location(node),
+        disk: DISK.id,
+        incarnation: INCARNATION,
+    };
     Map::initial(ClusterId(6), 1, &[1, 2, 3, 4].map(initial)).unwrap().founded_at(Versions::BASE)
 }
 
@@ -107,25 +112,26 @@ fn notes_on_the_map() -> Vec<Body> {
 }
 
 fn clock_report() -> quillmark_time::ClockReport {
-    let fields = ((BOOT, 1_u64), Some(((BOOT, 2_u64), 3_u64)), 4_u64, Some([5_u64, 6, 7]));
+    let fields =
+        ((INCARNATION, 1_u64), Some(((INCARNATION, 2_u64), 3_u64)), 4_u64, Some([5_u64, 6, 7]));
     decode(&encode(&fields)).unwrap()
 }
 
 fn every_body() -> Vec<Body> {
-    let mut monitor = Monitor::new(DISK, BOOT, false, Moment(0));
+    let mut monitor = Monitor::new(DISK, INCARNATION, false, Moment(0));
     monitor.follow_map(2, &[2].into());
-    let page = Page { boot: BOOT, question: 2, first: 3 };
-    let floor = VoteFloor { term: 4, last: Position { index: 300, term: 2 } };
-    let answer = Answer { floors: vec![(3, floor)], ..Answer::empty(DISK, 2) };
+    let page = Page { incarnation: INCARNATION, question: 2, first: 3 };
+    let peer_position = PeerLogPosition { term: 4, last: Position { index: 300, term: 2 } };
+    let answer = Answer { peer_positions: vec![(3, peer_position)], ..Answer::empty(DISK, 2) };
     let others = [
         Body::Heartbeat(monitor.heartbeats().remove(0).1, Sum::default(), clock_report()),
         Body::Announce,
-        Body::Survey(BOOT, Terms { groups: 1, replicas: 3, roster: 2 }),
+        Body::Survey(INCARNATION, Terms { groups: 1, replicas: 3, roster: 2 }),
         Body::Blank(Blank {
-            asked_by: BOOT,
+            asked_by: INCARNATION,
             location: location(1),
             disk: DISK.id,
-            boot: BOOT,
+            incarnation: INCARNATION,
             versions: Versions::only(Versions::BASE),
         }),
         Body::Moved(vec![(2, "n2:3".into())]),
@@ -133,8 +139,8 @@ fn every_body() -> Vec<Body> {
         Body::RemovalAck(RemovalAck { disk: DISK.id, enforced: 2 }),
         Body::Verdict(PENDING, Err(Refused::IdTaken(5))),
         Body::Redirect(PENDING, 2),
-        Body::AskVoteFloors(page),
-        Body::VoteFloors(
+        Body::AskPeerLogPositions(page),
+        Body::PeerLogPositions(
             page,
             answer,
             Some(4),
@@ -143,19 +149,19 @@ fn every_body() -> Vec<Body> {
         Body::Destroyed(vec![DISK]),
         Body::Retired(super::Retirement { disk: DISK.id, peer: "n1:2".into(), is_over: true }),
         Body::LastWord,
-        Body::Superseded(BOOT),
-        Body::Urge,
+        Body::Superseded(INCARNATION),
+        Body::RequestEarlyFence,
         Body::Ping,
         Body::Pong,
-        Body::AskWitness([BOOT; 2]),
-        Body::Witness(DISK, [BOOT; 2]),
+        Body::AskConfirmation([INCARNATION; 2]),
+        Body::Confirmation(DISK, [INCARNATION; 2]),
         Body::RelayedReport(2, PENDING, MetadataRequest::Confirm(Versions::only(Versions::BASE))),
         Body::Unreached,
         Body::AskSpace,
         Body::Space(space()),
         Body::AskHeat,
         Body::Heat(heat()),
-        Body::Relayed(Relayed { passed: vec![2], ahead: vec![3], note: "note".into() }),
+        Body::Relayed(Relayed { passed: vec![2], ahead: vec![3], message: "note".into() }),
     ];
     let requests = every_request().into_iter().map(|it| Body::MetadataRequest(PENDING, it));
     others.into_iter().chain(notes_on_the_map()).chain(requests).collect()
@@ -165,8 +171,9 @@ fn every_body() -> Vec<Body> {
 fn the_wire_sample_of_every_note_is_current() {
     let header = Header { version: 2, address: Some("n1:2".into()), ..Header::default() };
     let line = |body| {
-        let bytes = encode(&(&header, body, Rolls::new(BOOT).whole(), Some(DISK.id)));
-        assert_eq!(encode(&decode::<Note>(&bytes).unwrap()), bytes);
+        let bytes =
+            encode(&(&header, body, IncarnationTables::new(INCARNATION).whole(), Some(DISK.id)));
+        assert_eq!(encode(&decode::<ControlMessage>(&bytes).unwrap()), bytes);
         format!("{bytes:x}\n")
     };
     let lines: String = every_body().into_iter().map(line).collect();

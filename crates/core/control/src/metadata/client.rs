@@ -1,16 +1,12 @@
 //! All that a node asks of the metadata group. A node that has joined, has room, and leads no hot group, asks nothing.
 
-use crate::{
-    Action, CommandError, Committed,
-    joining::reach::Reach,
-    message::{Absent, MetadataRequest, Needs, PendingId},
-    metadata::{
-        currency::Currency,
-        pending_requests::{PendingRequests, Purpose},
-        vouchers::Vouchers,
-    },
-    outbox::Actions,
-};
+use crate::joining::reach::Reach;
+use crate::message::{Absent, MetadataRequest, Needs, PendingId};
+use crate::metadata::map_freshness::MapFreshness;
+use crate::metadata::pending_requests::{PendingRequests, Purpose};
+use crate::metadata::read_confirmations::ReadConfirmations;
+use crate::outbox::Actions;
+use crate::{Action, CommandError, Committed};
 use quillmark_liveness::{Monitor, SUSPICION};
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId, Versions};
 use quillmark_placement::{Command, DiskState, Heat, Location, Map, Refused, Space};
@@ -44,12 +40,12 @@ pub(crate) struct MetadataClient {
     repair_after: Duration,
     versions: Versions,
     pub(crate) pending_requests: PendingRequests,
-    /// A version that the metadata group called current during this boot.
+    /// A version that the metadata group called current during this incarnation.
     pub(crate) confirmed: Option<MapVersion>,
     /// The disks that replicas here wait for: see [`Needs::awaited`].
     pub(crate) awaited: BTreeSet<Disk>,
-    pub(crate) vouchers: Vouchers,
-    pub(crate) currency: Currency,
+    pub(crate) read_confirmations: ReadConfirmations,
+    pub(crate) map_freshness: MapFreshness,
     pub(crate) reach: Reach,
     /// The disk, once it has been measured.
     pub(crate) space: Option<Space>,
@@ -68,7 +64,7 @@ pub(crate) struct MetadataClient {
     next_destroy: Moment,
     next_needs: Moment,
     next_versions: Moment,
-    urged_until: Moment,
+    reports_early_until: Moment,
     /// The last report on missing neighbours.
     reported: Absent,
     /// Whether the metadata group's leader has yet to answer that.
@@ -92,8 +88,8 @@ impl MetadataClient {
             pending_requests,
             confirmed: None,
             awaited: BTreeSet::new(),
-            vouchers: Vouchers::default(),
-            currency: Currency::default(),
+            read_confirmations: ReadConfirmations::default(),
+            map_freshness: MapFreshness::default(),
             reach: Reach::default(),
             refusal: None,
             sealed: BTreeMap::new(),
@@ -108,7 +104,7 @@ impl MetadataClient {
             next_destroy: Moment(0),
             next_needs: Moment(0),
             next_versions: Moment(0),
-            urged_until: Moment(0),
+            reports_early_until: Moment(0),
             reported: Absent::default(),
             is_unanswered: false,
         }
@@ -127,7 +123,7 @@ impl MetadataClient {
         let pending_id = self.pending_requests.pending_id(outbox);
         if let Command::Move { move_id: id, .. } | Command::Change { id, .. } = &mut command {
             // Forwarding may repeat the command, and only one with an id can be repeated safely.
-            let unique = u128::from(pending_id.boot.0) << 64 | u128::from(pending_id.number);
+            let unique = u128::from(pending_id.incarnation.0) << 64 | u128::from(pending_id.number);
             id.get_or_insert(unique.to_be_bytes());
         }
         let metadata_request = MetadataRequest::Command(command);
@@ -141,7 +137,7 @@ impl MetadataClient {
 
     /// Has the neighbours that are lost by now reported early, for as long as they stay lost.
     pub(crate) fn urge(&mut self, now: Moment) {
-        self.urged_until = now + SUSPECT_AFTER;
+        self.reports_early_until = now + SUSPECT_AFTER;
     }
 
     pub(crate) fn seal(&mut self, group: GroupId, epoch: MapVersion, now: Moment) {
@@ -161,8 +157,12 @@ impl MetadataClient {
             Some(Purpose::Operator(token)) => {
                 outbox.push(Action::Answer { token, result: verdict.map_err(Into::into) });
             }
-            Some(Purpose::Voucher) => outbox.push(Action::Vouched(self.vouchers.take_answered())),
-            Some(Purpose::Currency) => self.currency.hear(verdict.ok().map(|it| it.version)),
+            Some(Purpose::Voucher) => {
+                outbox.push(Action::Vouched(self.read_confirmations.take_answered()))
+            }
+            Some(Purpose::MapFreshness) => {
+                self.map_freshness.hear(verdict.ok().map(|it| it.version))
+            }
             Some(Purpose::Absent) => self.is_unanswered = false,
             Some(Purpose::Join) => self.refusal = verdict.err(),
             Some(Purpose::Confirm) => self.confirmed = verdict.ok().map(|it| it.version),
@@ -205,18 +205,18 @@ impl MetadataClient {
         let join = if unconfirmed { None } else { self.join(map, now) };
         let absent = self.absent(map, monitor, now);
         let is_asking = self.pending_requests.is_running(Purpose::Voucher);
-        let mut voucher = !is_asking && self.vouchers.ask();
-        if voucher && Vouchers::are_gone(map) {
+        let mut voucher = !is_asking && self.read_confirmations.ask();
+        if voucher && ReadConfirmations::are_gone(map) {
             voucher = false;
-            outbox.push(Action::Vouched(self.vouchers.take_answered()));
+            outbox.push(Action::Vouched(self.read_confirmations.take_answered()));
         }
-        let currency =
-            !self.pending_requests.is_running(Purpose::Currency) && self.currency.ask(now);
+        let map_freshness =
+            !self.pending_requests.is_running(Purpose::MapFreshness) && self.map_freshness.ask(now);
         let question = MetadataRequest::Confirm(self.versions);
         let metadata_requests = [
             (Purpose::Confirm, confirm.then(|| question.clone()), TIMEOUT),
             (Purpose::Voucher, voucher.then(|| question.clone()), TIMEOUT),
-            (Purpose::Currency, currency.then(|| question.clone()), TIMEOUT),
+            (Purpose::MapFreshness, map_freshness.then(|| question.clone()), TIMEOUT),
             (Purpose::Versions, self.offers_upgrade(map, now).then_some(question), REPEAT),
             (Purpose::Needs, self.needs(map, monitor, now), REPEAT),
             (Purpose::Join, join.map(MetadataRequest::Command), TIMEOUT),
@@ -352,7 +352,7 @@ impl MetadataClient {
     /// as it names anyone.
     fn absent(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Absent> {
         let mut down: Vec<_> = monitor.absent_for(SUSPECT_AFTER.min(self.repair_after)).collect();
-        let lost = monitor.lost_for(SUSPICION).filter(|_| now < self.urged_until);
+        let lost = monitor.lost_for(SUSPICION).filter(|_| now < self.reports_early_until);
         let early: Vec<_> = lost.filter(|node| !down.contains(node)).collect();
         down.extend(&early);
         down.sort_unstable();

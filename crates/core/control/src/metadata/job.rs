@@ -37,7 +37,7 @@ pub(super) fn round_size<'a>(requests: impl Iterator<Item = Option<&'a Command>>
 pub(super) fn attempt_at(command: &Command, from: NodeId, id: PendingId) -> Option<Attempt> {
     matches!(command, Command::Move { .. } | Command::Change { .. } | Command::Reserve(..)).then(
         || Attempt {
-            series: xxh3_64(&codec::encode(&(from, id.boot, command))),
+            series: xxh3_64(&codec::encode(&(from, id.incarnation, command))),
             number: id.number,
         },
     )
@@ -86,7 +86,7 @@ pub(crate) enum Output {
 }
 
 impl Job {
-    /// Does the work, which can take seconds. Give the coordinator the result, as
+    /// Does the work, which can take seconds. Give the control plane the result, as
     /// [`Event::Computed`](crate::Event::Computed).
     pub fn run(self) -> Computed {
         let output = match self.work {

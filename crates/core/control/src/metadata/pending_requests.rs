@@ -1,12 +1,10 @@
 //! Carries metadata requests to whichever node leads the metadata group.
 
-use crate::{
-    message::{Body, MetadataRequest, PendingId},
-    metadata::detours::Detours,
-    outbox::Actions,
-};
+use crate::message::{Body, MetadataRequest, PendingId};
+use crate::metadata::relay_routes::RelayRoutes;
+use crate::outbox::Actions;
 use quillmark_liveness::Monitor;
-use quillmark_model::{BootId, Moment, NodeId};
+use quillmark_model::{IncarnationId, Moment, NodeId};
 use quillmark_placement::{Change, Command, DiskState, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,7 +28,7 @@ pub(crate) enum Purpose {
     Depart,
     Confirm,
     Voucher,
-    Currency,
+    MapFreshness,
     Versions,
     Done,
     Absent,
@@ -42,7 +40,7 @@ pub(crate) enum Purpose {
 
 #[derive(Debug)]
 pub(crate) struct PendingRequests {
-    boot: BootId,
+    incarnation: IncarnationId,
     open: BTreeMap<PendingId, PendingRequest>,
     /// The member thought to lead, or 0.
     leader: NodeId,
@@ -50,7 +48,7 @@ pub(crate) struct PendingRequests {
     turn: usize,
     /// Whether the next report of missing neighbours goes to every member.
     tells_all: bool,
-    pub(crate) detours: Detours,
+    pub(crate) relay_routes: RelayRoutes,
 }
 
 #[derive(Debug)]
@@ -69,7 +67,7 @@ struct PendingRequest {
 impl PendingRequest {
     /// An operator's command may not, since a late copy could outlive its refusal. Its caller can ask
     /// another node. But an expiry is never refused, and a late copy of it changes nothing.
-    fn may_take_detour(&self) -> bool {
+    fn may_be_relayed(&self) -> bool {
         !matches!(self.purpose, Purpose::Operator(_))
             || matches!(
                 self.metadata_request,
@@ -79,9 +77,9 @@ impl PendingRequest {
 }
 
 impl PendingRequests {
-    pub(crate) fn new(node: NodeId, boot: BootId) -> PendingRequests {
-        let (open, detours) = (BTreeMap::new(), Detours::new(node, boot));
-        PendingRequests { boot, open, leader: 0, turn: 0, tells_all: false, detours }
+    pub(crate) fn new(node: NodeId, incarnation: IncarnationId) -> PendingRequests {
+        let (open, relay_routes) = (BTreeMap::new(), RelayRoutes::new(node, incarnation));
+        PendingRequests { incarnation, open, leader: 0, turn: 0, tells_all: false, relay_routes }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -93,7 +91,7 @@ impl PendingRequests {
     }
 
     pub(crate) fn pending_id(&self, outbox: &mut Actions) -> PendingId {
-        PendingId { boot: self.boot, number: outbox.token() }
+        PendingId { incarnation: self.incarnation, number: outbox.token() }
     }
 
     pub(crate) fn start(
@@ -136,15 +134,15 @@ impl PendingRequests {
     ) -> Option<Purpose> {
         // A direct answer ends the detour, even if it comes second.
         if way.is_empty() || self.open.contains_key(&pending_id) {
-            self.detours.remember(way);
+            self.relay_routes.remember(way);
         }
         let pending_request = self.open.remove(&pending_id)?;
         self.leader = leader;
         // A relayed copy is answered directly too, perhaps over a link that works only that way.
         if !way.is_empty() {
-            self.detours.prove(way, now);
+            self.relay_routes.prove(way, now);
         } else if !pending_request.is_relayed {
-            self.detours.prove(&[leader], now);
+            self.relay_routes.prove(&[leader], now);
         }
         Some(pending_request.purpose)
     }
@@ -187,12 +185,12 @@ impl PendingRequests {
         {
             let request =
                 || Body::MetadataRequest(pending_id, pending_request.metadata_request.clone());
-            if pending_request.may_take_detour() {
+            if pending_request.may_be_relayed() {
                 if pending_request.asked.is_some() || pending_request.redirections == 0 {
-                    pending_request.is_relayed |= self.detours.follow(request, outbox);
+                    pending_request.is_relayed |= self.relay_routes.follow(request, outbox);
                 }
                 if let Some(silent) = pending_request.asked {
-                    self.detours.search((request, silent), (map, monitor), now, outbox);
+                    self.relay_routes.search((request, silent), (map, monitor), now, outbox);
                     pending_request.is_relayed = true;
                 }
             }

@@ -4,18 +4,17 @@
 //! the newest map known here, and counts only if the metadata group is still at that version. Even a
 //! round that changes nothing checks this, so no verdict ever rests on a stale map.
 
-use crate::{
-    Action, Committed, Computed, Job,
-    map::store::MapStore,
-    message::{Body, MetadataRequest, PendingId},
-    metadata::absences::{Absences, Findings, GATHER, REPORT_LIFE},
-    metadata::arrivals::Arrivals,
-    metadata::heats::Heats,
-    metadata::job::{Output, Work, attempt_at, round_size},
-    metadata::layout::{self, Damaged, Found, Reading, Rewrite},
-    metadata::spaces::Spaces,
-    outbox::Actions,
-};
+use crate::map::store::MapStore;
+use crate::message::{Body, MetadataRequest, PendingId};
+use crate::metadata::absences::{Absences, Findings, GATHER, REPORT_LIFE};
+use crate::metadata::job::{Output, Work, attempt_at, round_size};
+use crate::metadata::layout;
+use crate::metadata::layout::{Damaged, Found, Reading, Rewrite};
+use crate::metadata::load_reports::LoadReports;
+use crate::metadata::move_progress::MoveProgress;
+use crate::metadata::space_reports::SpaceReports;
+use crate::outbox::Actions;
+use crate::{Action, Committed, Computed, Job};
 use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, MapVersion, Moment, NodeId, Versions};
 use quillmark_placement::{Answer, Command, Conditions, Delta, Map, Outcome, Refused};
@@ -34,11 +33,12 @@ const MAX_WAITING: usize = 4096;
 pub(crate) struct PlacementDriver {
     /// Whether the last request found this node leading.
     leads: bool,
-    /// The version of a leap that this boot has made, until the metadata group is found to have it.
+    /// The version of a leap that this incarnation has made, until the metadata group is found to
+    /// have it.
     leap: Option<MapVersion>,
     /// Whether a record was found damaged, with no leap and no successful round since.
     has_met_damage: bool,
-    /// Whether this boot has read the metadata group's records whole.
+    /// Whether this incarnation has read the metadata group's records whole.
     has_read_map: bool,
     /// The member that it found leading instead, or 0.
     other_leader: NodeId,
@@ -48,9 +48,9 @@ pub(crate) struct PlacementDriver {
     is_computing: bool,
     absences: Absences,
     findings: Findings,
-    arrivals: Arrivals,
-    pub(crate) spaces: Spaces,
-    pub(crate) heats: Heats,
+    move_progress: MoveProgress,
+    pub(crate) spaces: SpaceReports,
+    pub(crate) load_reports: LoadReports,
     /// What each node last said that it can run, and when.
     versions: BTreeMap<NodeId, (Versions, Moment)>,
     next_round: Moment,
@@ -97,7 +97,7 @@ enum Step {
 }
 
 /// What a placement driver works with.
-pub(crate) struct Desk<'a> {
+pub(crate) struct PlannerContext<'a> {
     pub(crate) node: NodeId,
     pub(crate) map_store: &'a mut MapStore,
     pub(crate) monitor: &'a Monitor,
@@ -107,7 +107,7 @@ pub(crate) struct Desk<'a> {
     pub(crate) command_time: Option<Duration>,
 }
 
-impl Desk<'_> {
+impl PlannerContext<'_> {
     fn map(&self) -> Arc<Map> {
         self.map_store.latest().expect("a member of the metadata group has a map").clone()
     }
@@ -136,10 +136,10 @@ impl PlacementDriver {
         (from, way): (NodeId, &[NodeId]),
         pending_id: PendingId,
         metadata_request: MetadataRequest,
-        mut desk: Desk,
+        mut context: PlannerContext,
     ) {
         // Even by a member that has yet to find out that it leads.
-        self.take_report((from, pending_id), &metadata_request, &desk);
+        self.take_report((from, pending_id), &metadata_request, &context);
         let mut report = None;
         let command = match metadata_request {
             MetadataRequest::Absent(_)
@@ -148,9 +148,9 @@ impl PlacementDriver {
             | MetadataRequest::Hot(_)
                 if self.leads =>
             {
-                let version = desk.map_store.version();
+                let version = context.map_store.version();
                 let noted = Committed { outcome: Outcome::Recorded, version };
-                return desk.answer((from, way), pending_id, Ok(noted));
+                return context.answer((from, way), pending_id, Ok(noted));
             }
             // It is answered like a confirmation, so that the reporter finds the leader.
             MetadataRequest::Absent(_)
@@ -161,11 +161,11 @@ impl PlacementDriver {
                 None
             }
             MetadataRequest::Confirm(versions) => {
-                self.versions.insert(from, (versions, desk.now));
+                self.versions.insert(from, (versions, context.now));
                 None
             }
-            MetadataRequest::Command(command) if self.is_still_missing(&command, &desk) => {
-                return desk.answer((from, way), pending_id, Err(Refused::StillMissing(from)));
+            MetadataRequest::Command(command) if self.is_still_missing(&command, &context) => {
+                return context.answer((from, way), pending_id, Err(Refused::StillMissing(from)));
             }
             MetadataRequest::Command(command) => Some(command),
         };
@@ -185,21 +185,23 @@ impl PlacementDriver {
         &mut self,
         (reporter, pending_id): (NodeId, PendingId),
         report: &MetadataRequest,
-        desk: &Desk,
+        context: &PlannerContext,
     ) {
         match report {
             MetadataRequest::Absent(absent) => {
-                let (map, absent) = (desk.map(), absent.clone());
-                if self.absences.record(&map, (reporter, pending_id), absent, desk.now) {
-                    self.next_routine = self.next_routine.min(desk.now + GATHER);
+                let (map, absent) = (context.map(), absent.clone());
+                if self.absences.record(&map, (reporter, pending_id), absent, context.now) {
+                    self.next_routine = self.next_routine.min(context.now + GATHER);
                 }
             }
             MetadataRequest::Needs(needs) => {
-                self.absences.hear(&desk.map(), reporter, needs.clone(), desk.now);
+                self.absences.hear(&context.map(), reporter, needs.clone(), context.now);
             }
-            MetadataRequest::Hot(heat) => self.heats.record(reporter, heat.clone(), desk.now),
+            MetadataRequest::Hot(heat) => {
+                self.load_reports.record(reporter, heat.clone(), context.now)
+            }
             MetadataRequest::Filling(space) => {
-                self.spaces.record(reporter, space.clone(), desk.now)
+                self.spaces.record(reporter, space.clone(), context.now)
             }
             _ => {}
         }
@@ -207,7 +209,7 @@ impl PlacementDriver {
 
     /// Whether a disk asks to come back as it was, although most of its neighbours cannot hear it.
     /// Letting it in would only interrupt its repair.
-    fn is_still_missing(&mut self, command: &Command, desk: &Desk) -> bool {
+    fn is_still_missing(&mut self, command: &Command, context: &PlannerContext) -> bool {
         let (disk, location) = match *command {
             Command::Join { node, ref location, disk, .. } => {
                 (Disk { node, id: disk }, Some(location))
@@ -215,9 +217,9 @@ impl PlacementDriver {
             Command::Unfence(disk) => (disk, None),
             _ => return false,
         };
-        let map = desk.map();
+        let map = context.map();
         if self.absences.mentions(disk.node) || self.findings.down.contains(&disk.node) {
-            self.findings = self.absences.judge(&map, desk.now);
+            self.findings = self.absences.judge(&map, context.now);
         }
         self.findings.down.contains(&disk.node)
             && !self.findings.needed.contains(&disk.node)
@@ -262,9 +264,9 @@ impl PlacementDriver {
     }
 
     /// Begins a round, if there is reason to.
-    pub(crate) fn pursue(&mut self, mut desk: Desk) {
-        let now = desk.now;
-        if self.absences.watch(desk.monitor, now) {
+    pub(crate) fn pursue(&mut self, mut context: PlannerContext) {
+        let now = context.now;
+        if self.absences.watch(context.monitor, now) {
             self.findings = Findings::default();
         }
         if self.is_busy() || now < self.next_round {
@@ -274,7 +276,7 @@ impl PlacementDriver {
         if !routine && self.waiting.is_empty() && !(self.leads && now >= self.next_rebalance) {
             return;
         }
-        let map = desk.map();
+        let map = context.map();
         if routine {
             self.findings = self.absences.judge(&map, now);
             // It waits for a heartbeat to wake the node, which must not slow its pace.
@@ -283,42 +285,47 @@ impl PlacementDriver {
         }
         let version = map.version();
         // The metadata group's own records decide, since a single neighbour cannot.
-        let is_unconfirmed = desk.map_store.is_unconfirmed() && !self.has_read_map;
-        if self.leads && (!desk.map_store.check_sum() || is_unconfirmed) {
-            self.read_map(Reading::default(), &mut desk);
+        let is_unconfirmed = context.map_store.is_unconfirmed() && !self.has_read_map;
+        if self.leads && (!context.map_store.check_sum() || is_unconfirmed) {
+            self.read_map(Reading::default(), &mut context);
         } else if self.leads {
             let metadata_requests = round_size(self.waiting.iter().map(|it| it.command.as_ref()));
-            let work = self.next_work(map, metadata_requests, &mut desk);
+            let work = self.next_work(map, metadata_requests, &mut context);
             self.compute(
                 Step::Plan { version, metadata_requests, is_routine: routine },
                 work,
-                &mut desk,
+                &mut context,
             );
         } else {
             let step = Step::Round { delta: None, version, results: Vec::new() };
-            self.request(step, vec![layout::expect(version)], &mut desk);
+            self.request(step, vec![layout::expect(version)], &mut context);
         }
     }
 
     /// What to plan: the rebalancer's step if it is due, or else the first `metadata_requests`.
-    fn next_work(&mut self, map: Arc<Map>, metadata_requests: usize, desk: &mut Desk) -> Work {
+    fn next_work(
+        &mut self,
+        map: Arc<Map>,
+        metadata_requests: usize,
+        context: &mut PlannerContext,
+    ) -> Work {
         // The others' reports of a death take seconds. But a node that misses this one in turn is running.
-        let (own, cut_links) = (desk.node, &self.findings.cut_links);
-        let missed_here = (desk.monitor.absent_for(Duration::ZERO))
+        let (own, cut_links) = (context.node, &self.findings.cut_links);
+        let missed_here = (context.monitor.absent_for(Duration::ZERO))
             .filter(|&node| !cut_links.contains(&[own.min(node), own.max(node)]));
-        self.versions.retain(|_, (_, at)| desk.now - *at <= REPORT_LIFE);
+        self.versions.retain(|_, (_, at)| context.now - *at <= REPORT_LIFE);
         let mut conditions = Conditions {
             versions: self.versions.iter().map(|(&node, &(it, _))| (node, it)).collect(),
             down: self.findings.down.iter().copied().chain(missed_here).collect(),
             cut_links: cut_links.clone(),
-            unwilling: desk.monitor.unwilling(),
-            now: desk.command_time.unwrap_or(Duration::from_micros(desk.unix_micros)),
-            heats: self.heats.gather(&map, desk.now, desk.outbox),
-            ..self.spaces.gather(&map, desk.now, desk.outbox)
+            unwilling: context.monitor.unwilling(),
+            now: context.command_time.unwrap_or(Duration::from_micros(context.unix_micros)),
+            heats: self.load_reports.gather(&map, context.now, context.outbox),
+            ..self.spaces.gather(&map, context.now, context.outbox)
         };
-        let slowest_sync = desk.monitor.recent_syncs().into_values().max().unwrap_or_default();
-        self.arrivals.judge(&map, &mut conditions, slowest_sync, desk.now);
-        let rebalances = desk.now >= self.next_rebalance;
+        let slowest_sync = context.monitor.recent_syncs().into_values().max().unwrap_or_default();
+        self.move_progress.judge(&map, &mut conditions, slowest_sync, context.now);
+        let rebalances = context.now >= self.next_rebalance;
         let batch = &self.waiting[..metadata_requests];
         // A node that joins in this batch may be back, or on a disk that the reports are not about.
         let joins = batch
@@ -334,7 +341,11 @@ impl PlacementDriver {
         Work::Plan { map, conditions: Box::new(conditions), rebalances, commands }
     }
 
-    pub(crate) fn computed(&mut self, Computed { token, output }: Computed, mut desk: Desk) {
+    pub(crate) fn computed(
+        &mut self,
+        Computed { token, output }: Computed,
+        mut context: PlannerContext,
+    ) {
         self.is_computing = false;
         let step = self.in_flight.take_if(|(awaited, _)| *awaited == token);
         match (step.map(|(_, step)| step), output) {
@@ -343,28 +354,28 @@ impl PlacementDriver {
                 Output::Planned { edit, results, rebalanced },
             ) => {
                 if rebalanced {
-                    self.next_rebalance = desk.now + REBALANCE_INTERVAL;
+                    self.next_rebalance = context.now + REBALANCE_INTERVAL;
                 }
                 let results =
                     results.map_or_else(Vec::new, |it| self.verdicts(metadata_requests, it));
                 if edit.is_some() || !results.is_empty() {
-                    self.next_round = desk.now + ROUND_INTERVAL;
+                    self.next_round = context.now + ROUND_INTERVAL;
                 } else if !is_routine {
                     return;
                 }
-                desk.outbox.counts.metadata_writes += u64::from(edit.is_some());
+                context.outbox.counts.metadata_writes += u64::from(edit.is_some());
                 let (version, delta, ops) = match edit {
                     Some((delta, ops)) => (delta.version(), Some(delta), ops),
                     None => (version, None, vec![layout::expect(version)]),
                 };
-                self.request(Step::Round { delta, version, results }, ops, &mut desk);
+                self.request(Step::Round { delta, version, results }, ops, &mut context);
             }
-            (Some(_), Output::Unsound) => desk.map_store.condemn("fails its proof"),
-            (Some(_), Output::Restored(Err(Damaged))) => self.reject_copy(&mut desk),
+            (Some(_), Output::Unsound) => context.map_store.condemn("fails its proof"),
+            (Some(_), Output::Restored(Err(Damaged))) => self.reject_copy(&mut context),
             (Some(_), Output::Restored(Ok(map))) => {
                 self.has_read_map = true;
-                map.iter().for_each(|map| desk.map_store.confirm(map));
-                self.caught_up(map.is_some_and(|map| desk.map_store.replace(map)), desk.now);
+                map.iter().for_each(|map| context.map_store.confirm(map));
+                self.caught_up(map.is_some_and(|map| context.map_store.replace(map)), context.now);
             }
             _ => {}
         }
@@ -381,108 +392,114 @@ impl PlacementDriver {
         self.waiting[..metadata_requests].iter().map(result).collect()
     }
 
-    pub(crate) fn reply(&mut self, token: u64, reply: Reply, mut desk: Desk) {
+    pub(crate) fn reply(&mut self, token: u64, reply: Reply, mut context: PlannerContext) {
         let Some((_, step)) = self.in_flight.take_if(|(awaited, _)| *awaited == token) else {
             return;
         };
         match reply.outcome {
             Some(reply::Outcome::Done(done)) => {
-                self.complete(step, &done, reply.version, &mut desk)
+                self.complete(step, &done, reply.version, &mut context)
             }
             Some(reply::Outcome::Aborted(aborted)) => match (layout::version_in(&aborted), step) {
                 // Whatever it said is before the leap, and there is no other copy to replace this one.
                 (Err(Damaged), Step::Round { version, .. }) if self.leap == Some(version) => {
-                    self.request(Step::ReadLastEdit, layout::read_last_edit(&aborted), &mut desk);
+                    self.request(
+                        Step::ReadLastEdit,
+                        layout::read_last_edit(&aborted),
+                        &mut context,
+                    );
                 }
-                (Err(Damaged), _) => self.reject_copy(&mut desk),
+                (Err(Damaged), _) => self.reject_copy(&mut context),
                 (Ok(Found::Plain(found)), _) => {
-                    self.request(Step::Upgrade, layout::upgrade(found), &mut desk);
+                    self.request(Step::Upgrade, layout::upgrade(found), &mut context);
                 }
                 (Ok(Found::Checked(found)), Step::Round { delta, version, .. })
                     if found < version - u64::from(delta.is_some()) =>
                 {
                     let ops = [vec![layout::expect(found)], layout::read_deltas_after(found)];
-                    self.request(Step::CheckBehind(found), ops.concat(), &mut desk);
+                    self.request(Step::CheckBehind(found), ops.concat(), &mut context);
                 }
                 (Ok(Found::Checked(_)), _) => {
-                    let ops = layout::read_deltas_after(desk.map_store.version());
-                    self.request(Step::ReadDeltas, ops, &mut desk);
+                    let ops = layout::read_deltas_after(context.map_store.version());
+                    self.request(Step::ReadDeltas, ops, &mut context);
                 }
             },
             Some(reply::Outcome::Refusal(refusal)) if refusal.reason() == Reason::NotLeader => {
-                self.step_down(refusal.leader, desk.outbox);
+                self.step_down(refusal.leader, context.outbox);
             }
             // Should a write of unknown outcome have committed, the next round aborts and reads it.
-            _ => self.step_down(desk.node, desk.outbox),
+            _ => self.step_down(context.node, context.outbox),
         }
     }
 
     /// `writes` is the ledger's count of them, which is not the map's version.
-    fn complete(&mut self, step: Step, done: &Done, writes: u64, desk: &mut Desk) {
+    fn complete(&mut self, step: Step, done: &Done, writes: u64, context: &mut PlannerContext) {
         match step {
             Step::Round { delta, version, results } => {
                 (self.leads, self.leap, self.has_met_damage) = (true, None, false);
-                if !desk.follow(delta) {
-                    return self.read_map(Reading::default(), desk);
+                if !context.follow(delta) {
+                    return self.read_map(Reading::default(), context);
                 }
                 for (waiting, result) in self.waiting.drain(..results.len()).zip(results) {
                     let Some(result) = result else { continue };
                     let verdict = result.map(|outcome| Committed { outcome, version });
-                    desk.answer((waiting.from, &waiting.way), waiting.pending_id, verdict);
+                    context.answer((waiting.from, &waiting.way), waiting.pending_id, verdict);
                 }
             }
-            Step::Upgrade => self.caught_up(true, desk.now),
-            Step::ReadLastEdit if self.leap == Some(desk.map_store.version()) => {
-                let mend = layout::mend(&desk.map(), done, writes, desk.unix_micros);
-                self.send(Step::Upgrade, mend, desk);
+            Step::Upgrade => self.caught_up(true, context.now),
+            Step::ReadLastEdit if self.leap == Some(context.map_store.version()) => {
+                let mend = layout::mend(&context.map(), done, writes, context.unix_micros);
+                self.send(Step::Upgrade, mend, context);
             }
-            Step::ReadLastEdit => self.caught_up(false, desk.now),
+            Step::ReadLastEdit => self.caught_up(false, context.now),
             Step::CheckBehind(found) => match layout::deltas_in(done).as_deref() {
-                Ok([]) if !desk.map().is_sound() => desk.map_store.condemn("fails its proof"),
-                Ok([]) => self.rewrite(Rewrite::new(desk.map(), found), desk),
-                _ => self.reject_copy(desk),
+                Ok([]) if !context.map().is_sound() => context.map_store.condemn("fails its proof"),
+                Ok([]) => self.rewrite(Rewrite::new(context.map(), found), context),
+                _ => self.reject_copy(context),
             },
             Step::ReadDeltas => {
-                let known = desk.map_store.version();
-                let Ok(deltas) = layout::deltas_in(done) else { return self.reject_copy(desk) };
-                if !desk.follow(deltas) {
-                    return self.read_map(Reading::default(), desk);
+                let known = context.map_store.version();
+                let Ok(deltas) = layout::deltas_in(done) else { return self.reject_copy(context) };
+                if !context.follow(deltas) {
+                    return self.read_map(Reading::default(), context);
                 }
-                self.caught_up(desk.map_store.version() > known, desk.now);
+                self.caught_up(context.map_store.version() > known, context.now);
             }
             Step::ReadMap(reading) => match reading.add(done) {
-                ControlFlow::Continue(reading) => self.read_map(reading, desk),
-                ControlFlow::Break(all) => self.compute(Step::RestoreMap, Work::Restore(all), desk),
+                ControlFlow::Continue(reading) => self.read_map(reading, context),
+                ControlFlow::Break(all) => {
+                    self.compute(Step::RestoreMap, Work::Restore(all), context)
+                }
             },
-            Step::Rewrite(rewrite) => self.rewrite(rewrite, desk),
+            Step::Rewrite(rewrite) => self.rewrite(rewrite, context),
             Step::Plan { .. } | Step::RestoreMap => unreachable!("a job's token is its own"),
         }
     }
 
     /// Takes nothing from a damaged copy. Another member's, or a neighbour's map, will have the edit.
-    fn reject_copy(&mut self, desk: &mut Desk) {
+    fn reject_copy(&mut self, context: &mut PlannerContext) {
         self.has_met_damage = true;
-        desk.outbox.push(Action::CondemnMetadata);
-        self.step_down(desk.node, desk.outbox);
-        self.next_round = desk.now + ROUTINE_INTERVAL;
+        context.outbox.push(Action::CondemnMetadata);
+        self.step_down(context.node, context.outbox);
+        self.next_round = context.now + ROUTINE_INTERVAL;
     }
 
-    fn rewrite(&mut self, mut rewrite: Rewrite, desk: &mut Desk) {
+    fn rewrite(&mut self, mut rewrite: Rewrite, context: &mut PlannerContext) {
         match rewrite.next_write() {
-            Some(ops) => self.request(Step::Rewrite(rewrite), ops, desk),
-            None => self.caught_up(true, desk.now),
+            Some(ops) => self.request(Step::Rewrite(rewrite), ops, context),
+            None => self.caught_up(true, context.now),
         }
     }
 
-    fn read_map(&mut self, reading: Reading, desk: &mut Desk) {
+    fn read_map(&mut self, reading: Reading, context: &mut PlannerContext) {
         let ops = reading.read_next();
-        self.request(Step::ReadMap(reading), ops, desk);
+        self.request(Step::ReadMap(reading), ops, context);
     }
 
-    fn compute(&mut self, step: Step, work: Work, desk: &mut Desk) {
-        let token = desk.outbox.token();
+    fn compute(&mut self, step: Step, work: Work, context: &mut PlannerContext) {
+        let token = context.outbox.token();
         (self.in_flight, self.is_computing) = (Some((token, step)), true);
-        desk.outbox.push(Action::Compute(Job { token, work }));
+        context.outbox.push(Action::Compute(Job { token, work }));
     }
 
     /// Goes on at once after a read that made `progress`, and otherwise takes care not to spin.
@@ -491,13 +508,13 @@ impl PlacementDriver {
         self.next_routine = now;
     }
 
-    fn request(&mut self, step: Step, ops: Vec<Op>, desk: &mut Desk) {
-        self.send(step, layout::request(ops, desk.unix_micros), desk);
+    fn request(&mut self, step: Step, ops: Vec<Op>, context: &mut PlannerContext) {
+        self.send(step, layout::request(ops, context.unix_micros), context);
     }
 
-    fn send(&mut self, step: Step, request: Request, desk: &mut Desk) {
-        let token = desk.outbox.token();
+    fn send(&mut self, step: Step, request: Request, context: &mut PlannerContext) {
+        let token = context.outbox.token();
         self.in_flight = Some((token, step));
-        desk.outbox.push(Action::Metadata { token, request });
+        context.outbox.push(Action::Metadata { token, request });
     }
 }

@@ -74,8 +74,8 @@ fn members_differ(old: &View, new: &View, assignment: &Assignment) -> bool {
     let sight_differs = |observer: NodeId, subject: NodeId| {
         let sight = |view: &View| {
             let sees = &view.facts.liveness_snapshot.get(observer)?.sees;
-            let &(_, boot) = sees.iter().find(|(node, _)| *node == subject)?;
-            view.sees(observer, subject, boot).then_some(boot)
+            let &(_, incarnation) = sees.iter().find(|(node, _)| *node == subject)?;
+            view.sees(observer, subject, incarnation).then_some(incarnation)
         };
         sight(old) != sight(new)
     };

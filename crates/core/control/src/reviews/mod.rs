@@ -1,4 +1,7 @@
-//! Replicas have no ticks. This decides which of them must look at a change, and when.
+//! Decides which replicas must re-evaluate their state after a change, and when.
+//!
+//! Raft libraries tick every group. Our replicas have no ticks, so a change of the map or of
+//! liveness gives a turn to just the groups that it concerns. That turn is a *review*.
 
 pub(crate) mod changes;
 pub(crate) mod publisher;

@@ -1,9 +1,13 @@
 //! Publishes views, and sees to it that the groups they concern take notice.
 
-use crate::{
-    Action, View, map::shares::shares, outbox::Actions, recovery::Verdict, reviews::changes,
-    reviews::scan::Scan, reviews::sweep::Sweeps, view::Facts,
-};
+use crate::map::shares::shares;
+use crate::outbox::Actions;
+use crate::rejoin::Verdict;
+use crate::reviews::changes;
+use crate::reviews::scan::Scan;
+use crate::reviews::sweep::Sweeps;
+use crate::view::Facts;
+use crate::{Action, View};
 use quillmark_liveness::{FrameFilter, LivenessSnapshot};
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, World};
 use quillmark_placement::{DiskState, Map};
@@ -27,7 +31,7 @@ pub(crate) struct Publisher {
     scan: Scan,
     sweeps: Sweeps,
     /// Oldest first.
-    enforcing: VecDeque<Enforcement>,
+    enforcing: VecDeque<RemovalBarrier>,
     /// Whether the next map replaces a damaged one, under which no removal may have been carried out.
     is_map_repaired: bool,
     /// Whether this node has retired, so that its views place nothing here, whatever its map says.
@@ -36,7 +40,7 @@ pub(crate) struct Publisher {
 
 /// The removals that lie between two published maps.
 #[derive(Debug)]
-struct Enforcement {
+struct RemovalBarrier {
     before: MapVersion,
     version: MapVersion,
     unanswered: BTreeSet<GroupId>,
@@ -85,10 +89,10 @@ impl Publisher {
     }
 
     pub(crate) fn enforced(&mut self, group: GroupId, version: MapVersion) {
-        for enforcement in self.enforcing.iter_mut().filter(|each| each.version <= version) {
-            enforcement.unanswered.remove(&group);
+        for removal_barrier in self.enforcing.iter_mut().filter(|each| each.version <= version) {
+            removal_barrier.unanswered.remove(&group);
         }
-        self.enforcing.retain(|enforcement| !enforcement.unanswered.is_empty());
+        self.enforcing.retain(|removal_barrier| !removal_barrier.unanswered.is_empty());
     }
 
     /// Publishes a view if anything has changed, and then sends the reviews that are due.
@@ -158,7 +162,7 @@ impl Publisher {
             groups = changes::compare(old, &view, &mut self.scan, &mut self.sweeps);
             if !groups.is_empty() {
                 let (before, unanswered) = (old.map().version(), groups.iter().copied().collect());
-                self.enforcing.push_back(Enforcement { before, version, unanswered });
+                self.enforcing.push_back(RemovalBarrier { before, version, unanswered });
                 view.facts.enforced = self.enforced_version(view.map());
             }
         } else {

@@ -71,17 +71,17 @@ impl Scan {
 pub(crate) fn differences(old: &View, new: &View) -> Pairs {
     let mut pairs = Pairs::new();
     for (one, other) in [(old, new), (new, old)] {
-        for sighting in one.facts.liveness_snapshot.iter() {
-            let counterpart = other.facts.liveness_snapshot.get(sighting.node);
-            if sighting.presence != counterpart.and_then(|it| it.presence)
-                || sighting.disk != counterpart.and_then(|it| it.disk)
+        for peer_status in one.facts.liveness_snapshot.iter() {
+            let counterpart = other.facts.liveness_snapshot.get(peer_status.node);
+            if peer_status.presence != counterpart.and_then(|it| it.presence)
+                || peer_status.disk != counterpart.and_then(|it| it.disk)
             {
-                pairs.insert((sighting.node, sighting.node));
+                pairs.insert((peer_status.node, peer_status.node));
             }
             let sees = counterpart.map_or(&[][..], |it| &it.sees);
-            if *sighting.sees != *sees {
-                let unseen = sighting.sees.iter().filter(|seen| !sees.contains(seen));
-                pairs.extend(unseen.map(|&(subject, _)| (sighting.node, subject)));
+            if *peer_status.sees != *sees {
+                let unseen = peer_status.sees.iter().filter(|seen| !sees.contains(seen));
+                pairs.extend(unseen.map(|&(subject, _)| (peer_status.node, subject)));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Reviews, paced so that they never crowd out requests.
 
 use crate::View;
-use quillmark_model::{Assignment, GroupId, METADATA_GROUP, Moment, Willingness, World};
+use quillmark_model::{Assignment, GroupId, LeaderEligibility, METADATA_GROUP, Moment, World};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 const SLICE: Duration = Duration::from_millis(2);
@@ -99,15 +99,17 @@ impl Sweeps {
 
 /// Whether such groups may have lost their leaders, and this node would be the first to campaign.
 fn may_inherit(assignment: &Assignment, view: &View) -> bool {
-    let willingness = |id| view.presence(id).filter(|it| !it.is_limping).map(|it| it.willingness);
+    let leader_eligibility =
+        |id| view.presence(id).filter(|it| !it.is_limping).map(|it| it.leader_eligibility);
     let members = || assignment.wanted.iter().copied();
-    let others = || members().filter(|id| id.node() != view.node()).map(willingness);
+    let others = || members().filter(|id| id.node() != view.node()).map(leader_eligibility);
     let first = members()
-        .filter(|&id| willingness(id).is_some())
-        .min_by_key(|&id| willingness(id) == Some(Willingness::Unwilling));
+        .filter(|&id| leader_eligibility(id).is_some())
+        .min_by_key(|&id| leader_eligibility(id) == Some(LeaderEligibility::Unwilling));
     first.is_some_and(|id| id.node() == view.node())
         && 2 * members().filter(|&id| view.presence(id).is_some()).count() > members().count()
-        && (others().any(|it| it.is_none()) || others().all(|it| it != Some(Willingness::Willing)))
+        && (others().any(|it| it.is_none())
+            || others().all(|it| it != Some(LeaderEligibility::Eligible)))
 }
 
 /// A set of groups, and a hand that goes round and round it.

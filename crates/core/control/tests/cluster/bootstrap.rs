@@ -50,7 +50,7 @@ fn an_abandoned_init_bootstraps_nothing_later() {
 #[test]
 fn init_bootstraps_nothing_beside_a_single_member() {
     let mut cluster = Cluster::bootstrapped(3);
-    let id = |cluster: &Cluster, node| cluster.process(node).unwrap().coordinator.cluster();
+    let id = |cluster: &Cluster, node| cluster.process(node).unwrap().control_plane.cluster();
     let bootstrapped = id(&cluster, 3);
     (1..=2).for_each(|node| cluster.start_on(node, Disk::default()));
     cluster.init();
@@ -71,7 +71,7 @@ fn a_large_cluster_is_bootstrapped_and_then_asks_nothing_of_its_metadata_group()
     cluster.run_for(10 * SECOND);
     assert!(cluster.metadata_requests - before.0 <= 5 * 10, "one read a second for each member");
     assert!(cluster.process(NODES).unwrap().wake_ups - before.1 <= 100);
-    let writes = |node| cluster.process(node).unwrap().coordinator.counts().metadata_writes;
+    let writes = |node| cluster.process(node).unwrap().control_plane.counts().metadata_writes;
     assert_eq!((1..=NODES).map(writes).sum::<u64>(), 0);
 }
 
@@ -85,7 +85,7 @@ fn a_crowd_that_waits_for_the_bootstrap_leaves_the_bootstrapping_node_in_peace()
         cluster.run_for(SECOND);
     }
     assert!(cluster.waiting(1).contains("of node 500"), "{}", cluster.waiting(1));
-    let sent = cluster.process(1).unwrap().coordinator.counts().notes_sent;
+    let sent = cluster.process(1).unwrap().control_plane.counts().notes_sent;
     assert!(sent < 10 * 200, "the bootstrapping node sent {sent} notes");
     cluster.start(NODES);
     cluster.run_until(10 * SECOND, |cluster| (1..=NODES).all(|node| cluster.view(node).is_some()));
@@ -132,7 +132,8 @@ fn a_map_from_an_initial_nodes_dead_boot_is_not_adopted() {
             cluster.run_for(SECOND / 10_000);
         }
     };
-    // The bootstrapping node takes 100 ms to store its boot, and as long again to store the map.
+    // The bootstrapping node takes 100 ms to store its incarnation, and as long again to store the
+    // map.
     cluster.host(1).sync_time = SECOND / 10;
     (1..=3).for_each(|node| cluster.start(node));
     cluster.init();

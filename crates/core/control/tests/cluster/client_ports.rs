@@ -2,11 +2,11 @@
 
 use crate::harness::{Cluster, SECOND};
 use quillmark_control::Event;
-use quillmark_model::{ReplicaId, Willingness, World};
+use quillmark_model::{LeaderEligibility, ReplicaId, World};
 
 pub(crate) fn is_unwilling(cluster: &Cluster) -> bool {
     let presence = cluster.view(3).unwrap().presence(ReplicaId::new(1, 1));
-    presence.expect("it keeps its vote").willingness == Willingness::Unwilling
+    presence.expect("it keeps its vote").leader_eligibility == LeaderEligibility::Unwilling
 }
 
 #[test]

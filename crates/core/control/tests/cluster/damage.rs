@@ -129,7 +129,7 @@ fn a_disk_whose_map_differs_from_all_others_of_its_version_is_outvoted_and_writt
     cluster.start_on(3, twin.unmount(3));
     cluster.run_for(SECOND);
     cluster.settle();
-    let repairs = |node| cluster.process(node).unwrap().coordinator.counts().maps_repaired;
+    let repairs = |node| cluster.process(node).unwrap().control_plane.counts().maps_repaired;
     assert_eq!(([1, 2, 3].map(repairs), maps(&cluster)), ([0, 0, 1], right.clone()));
 
     (1..=3).for_each(|node| cluster.kill(node));

@@ -5,7 +5,7 @@ use crate::{
     host::Disk,
 };
 use quillmark_control::{CommandError, Event, Health, StartError, StopReason};
-use quillmark_model::{NodeId, ReplicaId, Willingness, World};
+use quillmark_model::{LeaderEligibility, NodeId, ReplicaId, World};
 use quillmark_placement::{Change, Command, Refused};
 
 /// Checks that `node` is vouched for in exactly the groups that it does not share with `missing`.
@@ -200,19 +200,23 @@ fn one_bad_link_loses_nobody() {
 #[test]
 fn a_slow_or_leaving_node_is_unwilling() {
     let mut cluster = Cluster::bootstrapped(3);
-    let willingness = |cluster: &Cluster, node| {
-        cluster.view(1).unwrap().presence(ReplicaId::new(node, 1)).unwrap().willingness
+    let leader_eligibility = |cluster: &Cluster, node| {
+        cluster.view(1).unwrap().presence(ReplicaId::new(node, 1)).unwrap().leader_eligibility
     };
     cluster.host(2).sync_time = SECOND / 50;
     cluster.give(3, Event::Leave);
     cluster.run_for(3 * SECOND);
-    assert_eq!([2, 3].map(|node| willingness(&cluster, node)), [Willingness::Unwilling; 2]);
+    assert_eq!(
+        [2, 3].map(|node| leader_eligibility(&cluster, node)),
+        [LeaderEligibility::Unwilling; 2]
+    );
     assert_eq!(
         [2, 3].map(|node| cluster.view(1).unwrap().health(node)),
         [Health::Slow, Health::Leaving]
     );
     cluster.host(2).sync_time = SECOND / 1000;
-    let took = cluster.run_until(30 * SECOND, |it| willingness(it, 2) == Willingness::Willing);
+    let took = cluster
+        .run_until(30 * SECOND, |it| leader_eligibility(it, 2) == LeaderEligibility::Eligible);
     assert!(took > 19 * SECOND);
 }
 

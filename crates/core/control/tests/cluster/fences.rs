@@ -2,8 +2,8 @@
 
 use crate::{
     disks::assert_waits_only_for,
-    floors::floor,
     harness::{Cluster, SECOND},
+    peer_positions::peer_position,
 };
 use quillmark_control::Event;
 use quillmark_model::{NodeId, World};
@@ -33,7 +33,7 @@ fn a_node_that_is_stopped_just_after_a_death_stays_until_it_can_start_alone() {
         let mut cluster = Cluster::bootstrapped(nodes);
         cluster.pause(1);
         cluster.give(stopped, Event::Leave);
-        cluster.run_until(6 * SECOND, |it| it.process(stopped).unwrap().coordinator.may_stop());
+        cluster.run_until(6 * SECOND, |it| it.process(stopped).unwrap().control_plane.may_stop());
         restart_and_recover(&mut cluster, stopped);
     }
 }
@@ -44,7 +44,7 @@ fn a_node_stops_at_once_if_all_is_well_or_no_fence_can_be_had() {
         let mut cluster = Cluster::bootstrapped(nodes);
         dead.into_iter().for_each(|node| cluster.kill(node));
         cluster.give(2, Event::Leave);
-        cluster.run_until(SECOND / 5, |it| it.process(2).unwrap().coordinator.may_stop());
+        cluster.run_until(SECOND / 5, |it| it.process(2).unwrap().control_plane.may_stop());
     }
 }
 
@@ -66,7 +66,7 @@ fn a_mark_is_worthless_once_its_fence_has_been_lifted() {
 #[test]
 fn a_mark_carries_the_floors_of_the_fenced_disk() {
     let mut cluster = Cluster::bootstrapped(4);
-    cluster.host(4).floor = floor(3, 9);
+    cluster.host(4).peer_position = peer_position(3, 9);
     restart_and_recover(&mut cluster, 1);
     cluster.kill(4);
     cluster.run_for(10 * SECOND);
@@ -74,7 +74,9 @@ fn a_mark_carries_the_floors_of_the_fenced_disk() {
     let view = cluster.view(1).unwrap();
     let is_shared =
         |&group: &u64| [1, 4].iter().all(|&it| view.map().replica_on(group, it).is_some());
-    assert!((0..60).filter(is_shared).all(|group| view.floor(group) == floor(3, 9)));
+    assert!(
+        (0..60).filter(is_shared).all(|group| view.peer_position(group) == peer_position(3, 9))
+    );
 }
 
 #[test]

@@ -5,12 +5,12 @@ use bytes::Bytes;
 use quillmark_config::{ClusterFile, NodeEntry};
 use quillmark_control::{
     Action, CommandError, Committed, ControlPlane, DiskReport, Event, Settings, StartError, View,
-    next_boot,
+    next_incarnation,
 };
 use quillmark_ledger::{Batch, Ledger, MemoryData};
 use quillmark_model::{
-    Applied, Assignment, BootId, ClusterId, CopyId, Data, DiskId, LogSummary, METADATA_GROUP,
-    Membership, Moment, NodeId, Position, ReplicaId, Replicas, World,
+    Applied, Assignment, ClusterId, CopyId, Data, DiskId, IncarnationId, LogSummary,
+    METADATA_GROUP, Membership, Moment, NodeId, Position, ReplicaId, Replicas, World,
 };
 use quillmark_placement::{Command, Space};
 use quillmark_proto::{Refusal, Reply, Request, refusal::Reason};
@@ -26,7 +26,7 @@ pub(crate) const REPAIR_AFTER: Duration = Duration::from_secs(60);
 
 enum Happening {
     Wake,
-    /// Reaches whichever boot runs by then.
+    /// Reaches whichever incarnation runs by then.
     Network(Event),
     Local(u64, Event),
     Sync(u64, u64, Vec<(String, Option<Bytes>)>),
@@ -40,7 +40,8 @@ pub(crate) struct Cluster {
     pub(crate) cuts: BTreeSet<(NodeId, NodeId)>,
     /// Links that hold everything up for this long.
     pub(crate) delays: BTreeMap<(NodeId, NodeId), Duration>,
-    /// The chance that a note is lost or comes again much later, or that a reply is unknown.
+    /// The chance that a control message is lost or comes again much later, or that a reply is
+    /// unknown.
     pub(crate) unreliability: f64,
     pub(crate) metadata_requests: u64,
     /// What was sent to nodes that do not run, and by whom.
@@ -116,7 +117,7 @@ impl Cluster {
     }
 
     pub(crate) fn waiting(&self, node: NodeId) -> String {
-        self.process(node).unwrap().coordinator.waiting().concat()
+        self.process(node).unwrap().control_plane.waiting().concat()
     }
 
     pub(crate) fn try_start(&mut self, node: NodeId) -> Result<(), StartError> {
@@ -125,20 +126,21 @@ impl Cluster {
         // A start takes some time by the wall clock, though none by `now`.
         self.counter += 1;
         let Host { file, disk: Disk { values, .. }, .. } = &self.hosts[&node];
-        let BootId(boot) = next_boot(node, values, self.counter * 100_000, random);
+        let IncarnationId(incarnation) =
+            next_incarnation(node, values, self.counter * 100_000, random);
         let settings = Settings {
             node,
             file: ClusterFile::clone(file),
             repair_after: REPAIR_AFTER,
-            boot: BootId(boot),
+            incarnation: IncarnationId(incarnation),
             disk: DiskId(disk),
             versions: self.hosts[&node].versions,
         };
-        let coordinator = ControlPlane::start(settings, values.clone(), self.now)?;
+        let control_plane = ControlPlane::start(settings, values.clone(), self.now)?;
         if values.is_empty() {
             self.host(node).disk.identity = Some(quillmark_model::Disk { node, id: DiskId(disk) });
         }
-        self.host(node).process = Some(Process::new(coordinator, boot));
+        self.host(node).process = Some(Process::new(control_plane, incarnation));
         self.give(node, Event::Tick);
         Ok(())
     }
@@ -223,7 +225,7 @@ impl Cluster {
             };
             let is_calm = |process: &Process| {
                 process.unreviewed.is_empty()
-                    && process.coordinator.waiting().is_empty()
+                    && process.control_plane.waiting().is_empty()
                     && process.view.as_ref().is_some_and(|view| {
                         view.ready()
                             && view.map().cluster() == map.cluster()
@@ -264,8 +266,10 @@ impl Cluster {
                 self.give(node, Event::Tick);
             }
             Happening::Network(event) => self.give(node, event),
-            Happening::Local(boot, event) if boot == process.boot => self.give(node, event),
-            Happening::Sync(boot, token, values) if boot == process.boot => {
+            Happening::Local(incarnation, event) if incarnation == process.incarnation => {
+                self.give(node, event)
+            }
+            Happening::Sync(incarnation, token, values) if incarnation == process.incarnation => {
                 for (key, value) in values {
                     _ = match value {
                         Some(value) => disk.values.insert(key, value),
@@ -285,10 +289,10 @@ impl Cluster {
             return held.push(event);
         }
         let ticked = matches!(event, Event::Tick);
-        process.coordinator.handle(event, now, now.0);
-        let wake = process.coordinator.next_wake();
+        process.control_plane.handle(event, now, now.0);
+        let wake = process.control_plane.next_wake();
         assert!(!ticked || wake > now, "a tick left work due");
-        let actions: Vec<_> = std::iter::from_fn(|| process.coordinator.poll()).collect();
+        let actions: Vec<_> = std::iter::from_fn(|| process.control_plane.poll()).collect();
         if process.wake.replace(wake.max(now)) != Some(wake) {
             self.schedule(wake - now, node, Happening::Wake);
         }
@@ -299,12 +303,12 @@ impl Cluster {
         let host = self.hosts.get_mut(&node).unwrap();
         let (process, sync_time) =
             (host.process.as_mut().expect("no action follows the last"), host.sync_time);
-        let boot = process.boot;
+        let incarnation = process.incarnation;
         let has_run =
             |view: &View, id| view.map().disk_of(id).is_some_and(|it| self.admitted.contains(&it));
         let mut events = Vec::new();
         match action {
-            Action::Send { to, bytes } | Action::SendWithTime { to, note: bytes } => {
+            Action::Send { to, bytes } | Action::SendWithTime { to, message: bytes } => {
                 let dialed = process.addresses.get(&to).cloned();
                 let actual = self.hosts.get(&to).and_then(|host| host.file.node(to));
                 if dialed.is_some_and(|dialed| actual.is_none_or(|entry| entry.peer == dialed)) {
@@ -315,7 +319,7 @@ impl Cluster {
             Action::Receive { .. } | Action::Vouched(_) => unreachable!("there are no replicas"),
             Action::Addresses(table) => process.addresses = table,
             Action::Store { token, values, .. } => {
-                self.schedule(sync_time, node, Happening::Sync(boot, token, values))
+                self.schedule(sync_time, node, Happening::Sync(incarnation, token, values))
             }
             Action::Publish(view) => {
                 self.admitted.insert(view.disk());
@@ -354,8 +358,11 @@ impl Cluster {
                         .map(ReplicaId::version)
                         .fold(1, u64::max);
                     let latest = Membership { newest_voter, ..committed.clone() };
-                    let (floor, last) = (host.floor, host.floor.last);
-                    (group, LogSummary { floor, committed, latest, last, is_reviving: false })
+                    let (peer_position, last) = (host.peer_position, host.peer_position.last);
+                    (
+                        group,
+                        LogSummary { peer_position, committed, latest, last, is_reviving: false },
+                    )
                 };
                 let summaries = groups.into_iter().map(summarise).collect();
                 events.push(Event::Measured {
@@ -382,7 +389,7 @@ impl Cluster {
             Action::Stop(reason) => (host.stopped, host.process) = (Some(reason), None),
         }
         for event in events {
-            self.schedule(sync_time, node, Happening::Local(boot, event));
+            self.schedule(sync_time, node, Happening::Local(incarnation, event));
         }
     }
 
@@ -396,12 +403,12 @@ impl Cluster {
             self.notes_for_the_dead.push((from, bytes));
             return self.schedule(delay, from, Happening::Network(Event::LinkReset(to)));
         }
-        let note = Event::ControlMessage { from, bytes };
+        let message = Event::ControlMessage { from, bytes };
         if self.random.random_bool(self.unreliability) {
             let late = Duration::from_millis(self.random.random_range(0..3000));
-            self.schedule(late, to, Happening::Network(note.clone()));
+            self.schedule(late, to, Happening::Network(message.clone()));
         }
-        self.schedule(delay, to, Happening::Network(note));
+        self.schedule(delay, to, Happening::Network(message));
     }
 
     /// Stands in for the metadata group's replicas, which its first able member leads.

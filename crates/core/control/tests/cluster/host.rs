@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_control::{ControlPlane, Event, RemovalAck, StopReason, View};
-use quillmark_model::{GroupId, METADATA_GROUP, Moment, NodeId, Versions, VoteFloor, World};
+use quillmark_model::{GroupId, METADATA_GROUP, Moment, NodeId, PeerLogPosition, Versions, World};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -12,7 +12,7 @@ use std::{
 
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
-    /// The identity that the coordinator keeps among the values.
+    /// The identity that the control plane keeps among the values.
     pub(crate) identity: Option<quillmark_model::Disk>,
     pub(crate) values: BTreeMap<String, Bytes>,
 }
@@ -24,14 +24,14 @@ pub(crate) struct Host {
     /// Those of the build that it starts next.
     pub(crate) versions: Versions,
     /// What each of its replicas would set.
-    pub(crate) floor: VoteFloor,
+    pub(crate) peer_position: PeerLogPosition,
     pub(crate) process: Option<Process>,
     pub(crate) stopped: Option<StopReason>,
 }
 
 pub(crate) struct Process {
-    pub(crate) coordinator: ControlPlane,
-    pub(crate) boot: u64,
+    pub(crate) control_plane: ControlPlane,
+    pub(crate) incarnation: u64,
     pub(crate) wake: Option<Moment>,
     pub(crate) wake_ups: u64,
     /// While it is paused, the events that await it.
@@ -56,7 +56,7 @@ impl Host {
             disk,
             sync_time,
             versions: Versions::BUILD,
-            floor: VoteFloor::default(),
+            peer_position: PeerLogPosition::default(),
             process: None,
             stopped: None,
         }
@@ -64,11 +64,11 @@ impl Host {
 }
 
 impl Process {
-    pub(crate) fn new(coordinator: ControlPlane, boot: u64) -> Process {
+    pub(crate) fn new(control_plane: ControlPlane, incarnation: u64) -> Process {
         let (addresses, unreviewed, unenforced) = Default::default();
         Process {
-            coordinator,
-            boot,
+            control_plane,
+            incarnation,
             wake: None,
             wake_ups: 0,
             held: None,
@@ -111,7 +111,8 @@ fn answers(view: &View, group: GroupId) -> impl PartialEq + use<> {
     let presences: Vec<_> = assignment.replicas().map(|id| view.presence(id)).collect();
     let mut sights = Vec::new();
     for (subject, presence) in assignment.replicas().zip(&presences) {
-        let sees = |observer| presence.map(|it| view.sees(observer, subject.node(), it.boot));
+        let sees =
+            |observer| presence.map(|it| view.sees(observer, subject.node(), it.incarnation));
         sights.extend(assignment.replicas().map(|observer| sees(observer.node())));
     }
     (assignment, view.vouched(group), presences, sights)

@@ -1,16 +1,16 @@
-//! Coordinators on a simulated network, with stand-ins for the replicas.
+//! Control planes on a simulated network, with stand-ins for the replicas.
 
 mod addresses;
 mod bootstrap;
 mod client_ports;
-mod currency;
 mod damage;
 mod disks;
 mod faults;
 mod fences;
-mod floors;
 mod harness;
 mod host;
+mod map_freshness;
+mod peer_positions;
 mod placement_driver;
 mod removals;
 mod scale;

@@ -109,7 +109,7 @@ fn a_node_that_has_given_its_last_word_is_no_longer_believed() {
     cluster.give(SOURCE, Event::Unreached(1));
     cluster.run_for(SECOND / 10);
     let held = cluster.process(1).unwrap().held.iter().flatten();
-    let notes = Vec::from_iter(held.filter_map(|event| match event {
+    let messages = Vec::from_iter(held.filter_map(|event| match event {
         Event::ControlMessage { from: SOURCE, bytes } => Some((SOURCE, bytes.clone())),
         _ => None,
     }));
@@ -117,7 +117,7 @@ fn a_node_that_has_given_its_last_word_is_no_longer_believed() {
     let is_believed = |cluster: &mut Cluster| {
         cluster.give(1, Event::Called);
         for _ in 0..6 {
-            for (from, bytes) in notes.clone() {
+            for (from, bytes) in messages.clone() {
                 cluster.give(1, Event::ControlMessage { from, bytes });
             }
             cluster.run_for(SECOND);

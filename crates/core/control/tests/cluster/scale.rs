@@ -1,4 +1,4 @@
-//! What a node's notes cost as the cluster grows.
+//! What a node's control messages cost as the cluster grows.
 
 use crate::harness::{Cluster, SECOND, file};
 use quillmark_control::Event;
@@ -12,14 +12,14 @@ fn formed(nodes: NodeId) -> Cluster {
     cluster
 }
 
-/// What the average node has sent in its present boot.
+/// What the average node has sent in its present incarnation.
 fn sent_bytes(cluster: &Cluster) -> u64 {
     let sent =
-        |&node| cluster.process(node).map_or(0, |it| it.coordinator.counts().note_bytes_sent);
+        |&node| cluster.process(node).map_or(0, |it| it.control_plane.counts().note_bytes_sent);
     cluster.hosts.keys().map(sent).sum::<u64>() / cluster.hosts.len() as u64
 }
 
-/// In as long as it takes each node to poll another, which is sent the whole roll.
+/// In as long as it takes each node to poll another, which is sent the whole incarnation table.
 fn idle_bytes(nodes: NodeId) -> u64 {
     let mut cluster = formed(nodes);
     cluster.run_for(SECOND);
@@ -49,10 +49,10 @@ fn a_silent_metadata_leader_is_not_sought_by_every_node_at_once() {
     cluster.run_for(2 * SECOND);
     let held =
         members.iter().flat_map(|it| cluster.process(it.node()).unwrap().held.iter().flatten());
-    // A boot takes at least 5 bytes here.
-    let has_whole_roll = |event: &&Event| matches!(event, Event::ControlMessage { bytes, .. } if bytes.len() > 5 * NODES as usize);
-    let rolls = held.filter(has_whole_roll).count();
-    assert!(rolls < 2 * NODES as usize, "{rolls} whole rolls wait for the members");
+    // An incarnation takes at least 5 bytes here.
+    let has_whole_table = |event: &&Event| matches!(event, Event::ControlMessage { bytes, .. } if bytes.len() > 5 * NODES as usize);
+    let tables = held.filter(has_whole_table).count();
+    assert!(tables < 2 * NODES as usize, "{tables} whole rolls wait for the members");
 }
 
 #[test]

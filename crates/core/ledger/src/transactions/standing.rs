@@ -25,7 +25,7 @@ use super::{
 };
 use crate::Head;
 use bytes::Bytes;
-use quillmark_model::{BootId, NodeId, section::TRANSACTIONS};
+use quillmark_model::{IncarnationId, NodeId, section::TRANSACTIONS};
 use quillmark_proto::{Leg, Op, Reply, Transact, reply::Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -49,9 +49,9 @@ pub struct StandingPrepare {
     pub id: PrepareId,
     pub payee: Payee,
     /// The process that holds it.
-    pub holder: (NodeId, BootId),
+    pub holder: (NodeId, IncarnationId),
     /// The process that is told of each payer's group before the payment is proposed there, if any is.
-    pub neighbour: Option<(NodeId, BootId)>,
+    pub neighbour: Option<(NodeId, IncarnationId)>,
     /// No payment under it is proposed in any other group.
     pub payers: PayerGroups,
 }

@@ -7,7 +7,7 @@ use super::{
 use crate::{Collection, Errand, Trace, Traced};
 use bytes::Bytes;
 use prost::Message;
-use quillmark_model::{BootId, GroupId, NodeId};
+use quillmark_model::{GroupId, IncarnationId, NodeId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, limits::ID_BYTES, op::Kind, step_class};
 use serde::{Deserialize, Serialize};
 
@@ -134,14 +134,14 @@ pub enum Step {
     /// Reads the terms of all standing prepares.
     ListStanding,
     /// Asks the `neighbour` of a sealed prepare in which groups its `holder` may have paid. This never reaches the ledger.
-    ListPayers { holder: (NodeId, BootId), neighbour: BootId, terms: Terms },
+    ListPayers { holder: (NodeId, IncarnationId), neighbour: IncarnationId, terms: Terms },
     /// Asks a node whether its replica of this group has no copy. If so, it answers [`Answer::Ended`]. This never reaches the ledger either.
     CheckVacancy(GroupId),
     /// Reads which standing prepares an account has.
     Survey(Bytes),
     /// Asks the `holder` of one for its ledger time. With a `pause`, it first stops its payments under that prepare,
     /// and waits for those that are under way. This never reaches the ledger.
-    AskHolder { holder: BootId, id: PrepareId, pause: Option<u64> },
+    AskHolder { holder: IncarnationId, id: PrepareId, pause: Option<u64> },
     /// Lets it go on. If it has been paused ever since it answered with that time, it deposits the mark. Nor does this.
     Resume { id: PrepareId, pause: u64, mark: Option<(u64, Mark)> },
     /// A client's plain read, as of a mark.

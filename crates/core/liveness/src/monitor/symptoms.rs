@@ -1,7 +1,10 @@
 //! The comparisons of neighbours that show whether one of them, or this node, limps.
 
 use super::Monitor;
-use crate::{LinkQuality, limp::late_one, peer::Peer, round_trips::Timing};
+use crate::LinkQuality;
+use crate::gray_failure::late_one;
+use crate::peer::Peer;
+use crate::round_trips::Timing;
 use quillmark_model::NodeId;
 use std::time::Duration;
 
@@ -71,10 +74,14 @@ impl Monitor {
         of_links.chain(self.own_stalls.timing()).any(is_erratic)
     }
 
-    pub(super) fn judge_own_limp(&mut self) {
-        let limp = &mut self.condition.limp;
-        limp.judge(self.disk.node, self.peers.values().filter_map(Peer::testimony), self.now);
+    pub(super) fn detect_own_gray_failure(&mut self) {
+        let gray_failure = &mut self.condition.gray_failure;
+        gray_failure.judge(
+            self.disk.node,
+            self.peers.values().filter_map(Peer::peer_report),
+            self.now,
+        );
         // Leaders must see that it is settling, which is how they know that its replicas may be silent.
-        limp.verdict.take_if(|_| self.is_waiting);
+        gray_failure.verdict.take_if(|_| self.is_waiting);
     }
 }

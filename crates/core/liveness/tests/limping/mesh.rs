@@ -1,7 +1,7 @@
 //! Monitors that all watch each other, over links that keep order as TCP does. Times are in milliseconds.
 
 use quillmark_liveness::{Heartbeat, Monitor};
-use quillmark_model::{BootId, Disk, DiskId, Moment, NodeId};
+use quillmark_model::{Disk, DiskId, IncarnationId, Moment, NodeId};
 use std::{
     collections::BTreeMap,
     hash::{DefaultHasher, Hash, Hasher},
@@ -45,8 +45,9 @@ impl Mesh {
     }
 
     pub(crate) fn start(&mut self, node: NodeId) {
-        let (disk, boot) = (Disk { node, id: DiskId(node.into()) }, BootId(self.now + 1));
-        let mut monitor = Monitor::new(disk, boot, self.now > 0, self.clock(node));
+        let (disk, incarnation) =
+            (Disk { node, id: DiskId(node.into()) }, IncarnationId(self.now + 1));
+        let mut monitor = Monitor::new(disk, incarnation, self.now > 0, self.clock(node));
         monitor.follow_map(1, &(1..=self.nodes).filter(|&it| it != node).collect());
         monitor.set_zones(|it| Some((it % self.zones?).to_string()));
         self.monitors.insert(node, monitor);

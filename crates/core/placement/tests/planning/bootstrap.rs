@@ -1,5 +1,5 @@
 use crate::cluster::{Cluster, initial_nodes, nodes_of};
-use quillmark_model::{BootId, ClusterId, METADATA_GROUP};
+use quillmark_model::{ClusterId, IncarnationId, METADATA_GROUP};
 use quillmark_placement::{Invalid, Map, rebalance};
 use std::collections::BTreeSet;
 
@@ -73,7 +73,7 @@ fn the_bootstrap_is_remembered_whatever_the_order_of_the_initial_nodes() {
     for group in (0..100).chain([METADATA_GROUP]) {
         let bootstrap = cluster.map.bootstrap(group).unwrap();
         assert_eq!(bootstrap.voters, first.assignment(group).unwrap().wanted);
-        assert_eq!(bootstrap.leader_boot, BootId(bootstrap.voters[0].node().into()));
+        assert_eq!(bootstrap.leader_incarnation, IncarnationId(bootstrap.voters[0].node().into()));
     }
     assert_eq!(cluster.map.bootstrap(100), None);
 }

@@ -1,7 +1,7 @@
 //! A stand-in for a cluster: it commits every delta, and completes moves when told to.
 
 use quillmark_model::{
-    Assignment, BootId, ClusterId, DiskId, GroupId, METADATA_GROUP, MapVersion, NodeId,
+    Assignment, ClusterId, DiskId, GroupId, IncarnationId, METADATA_GROUP, MapVersion, NodeId,
 };
 use quillmark_placement::{
     Command, Conditions, Delta, InitialNode, Load, Location, MAX_ARRIVING, MAX_GROUPS_PER_COMMAND,
@@ -33,7 +33,7 @@ pub(crate) fn initial_nodes(nodes: u32, zones: u32) -> Vec<InitialNode> {
         node,
         location: location(node, zones),
         disk: DiskId(1),
-        boot: BootId(node.into()),
+        incarnation: IncarnationId(node.into()),
     };
     (1..=nodes).map(initial_node).collect()
 }

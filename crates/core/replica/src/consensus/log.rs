@@ -7,7 +7,7 @@ use super::{
 };
 use quillmark_ledger::Command;
 use quillmark_model::{
-    Entry, EntryKind, HardState, LogSummary, Membership, Position, ReplicaId, VoteFloor,
+    Entry, EntryKind, HardState, LogSummary, Membership, PeerLogPosition, Position, ReplicaId,
 };
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use std::{collections::VecDeque, mem};
@@ -65,8 +65,9 @@ impl Log {
 
     /// What this log's `owner`, having taken entries up to `handed` as committed, has to tell others.
     ///
-    /// Of a member without a vote, only the committed entries set a floor. It could never be elected
-    /// to pass on the others, but it may be the leader that committed these, before it lost its vote.
+    /// Of a member without a vote, only the committed entries set a peer log position. It could
+    /// never be elected to pass on the others, but it may be the leader that committed these,
+    /// before it lost its vote.
     pub(super) fn summary(&self, owner: ReplicaId, handed: u64) -> LogSummary {
         let membership_at = |index| {
             let mut unapplied = (handed + 1..=index).rev().filter_map(|index| self.get(index));
@@ -78,7 +79,10 @@ impl Log {
             if committed.votes(owner) { self.last() } else { self.hard_state.commit.max(handed) };
         let last = self.position(end);
         LogSummary {
-            floor: VoteFloor { term: self.hard_state.term, last: last.unwrap_or_default() },
+            peer_position: PeerLogPosition {
+                term: self.hard_state.term,
+                last: last.unwrap_or_default(),
+            },
             is_reviving: committed.has_sole_voter() && committed.voters != self.membership.voters,
             committed,
             latest: membership_at(self.last()),

@@ -65,7 +65,8 @@ impl Consensus {
     }
 
     /// Moves on to `term` if it is behind, and spends any vote that it has in that term on itself.
-    /// That needs no write, since the next boot will be given a floor of its own.
+    /// That needs no write, since the next incarnation will be given a peer log position of its
+    /// own.
     pub(crate) fn abstain_through(&mut self, term: u64) {
         self.while_parked(|steady| {
             let state = &mut steady.log.hard_state;

@@ -52,7 +52,7 @@ impl<T> Member<T> {
                 Condition::NoQuorum
             };
         }
-        if last.is_behind(world.floor(group).last) {
+        if last.is_behind(world.peer_position(group).last) {
             Condition::Recovering
         } else if let Some(leader) = lasting.election.live_leader(world) {
             Condition::Following(leader.node())

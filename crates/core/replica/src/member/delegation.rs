@@ -2,7 +2,7 @@
 
 use super::Member;
 use crate::{SnapshotOrder, Task, Turn};
-use quillmark_model::{Body, Ending, Moment, ReplicaId, Strain, Urgency};
+use quillmark_model::{Backpressure, Body, Ending, Moment, ReplicaId, Urgency};
 use std::time::Duration;
 
 /// An order may wait its turn for any time, but is given up once nothing has left for its receiver's node for so long.
@@ -35,8 +35,9 @@ impl<T> Member<T> {
         let Delegation { order: earlier, awaited, taken_at } = &mut delegations[place];
         // If one read hangs, other copies may still be leaving.
         let sent_at = turn.budget.stalls.copy_sent_at(order.to.node());
-        let sent_at =
-            sent_at.filter(|_| turn.budget.strain() != Strain::Stalled).unwrap_or_default();
+        let sent_at = sent_at
+            .filter(|_| turn.budget.backpressure() != Backpressure::Stalled)
+            .unwrap_or_default();
         if turn.now - sent_at.max(*taken_at) > MAX_STANDSTILL {
             report(delegations.remove(place).order, Some(Ending::Final), turn);
         } else if order.is_urgent && !earlier.is_urgent {

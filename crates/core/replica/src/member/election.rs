@@ -5,8 +5,8 @@
 use super::earliest;
 use crate::{Permit, Placement, Role, Status, Turn, consensus::Consensus, permits::Purpose};
 use quillmark_model::{
-    Body, BootId, METADATA_GROUP, Moment, NodeId, Presence, ReplicaId, Replicas, Urgency,
-    Willingness, World,
+    Body, IncarnationId, LeaderEligibility, METADATA_GROUP, Moment, NodeId, Presence, ReplicaId,
+    Replicas, Urgency, World,
 };
 use std::{mem, time::Duration};
 
@@ -53,9 +53,9 @@ pub(super) enum Win {
 
 #[derive(Default, Hash)]
 pub(super) struct Election {
-    /// The leader of this term, or the candidate that got this member's vote, and the boot it was
-    /// heard in. It is believed for as long as that boot is present.
-    leader: Option<(ReplicaId, BootId)>,
+    /// The leader of this term, or the candidate that got this member's vote, and the incarnation
+    /// it was heard in. It is believed for as long as that incarnation is present.
+    leader: Option<(ReplicaId, IncarnationId)>,
     campaign_at: Option<Moment>,
     /// Whether that leader, or this member as a candidate, was limping already. One that begins to limp has abdicated.
     is_despite_limp: bool,
@@ -84,7 +84,7 @@ pub(super) struct Election {
 }
 
 impl Election {
-    pub(super) fn new(leader: Option<(ReplicaId, BootId)>) -> Election {
+    pub(super) fn new(leader: Option<(ReplicaId, IncarnationId)>) -> Election {
         Election { leader, ..Election::default() }
     }
 
@@ -127,9 +127,9 @@ impl Election {
     }
 
     pub(super) fn live_leader(&self, world: &dyn World) -> Option<ReplicaId> {
-        let (leader, boot) = self.leader?;
+        let (leader, incarnation) = self.leader?;
         let presence = world.presence(leader)?;
-        (presence.boot == boot && !self.has_abdicated(presence)).then_some(leader)
+        (presence.incarnation == incarnation && !self.has_abdicated(presence)).then_some(leader)
     }
 
     /// Whether a leader with this `presence` has begun to limp since it was last heard to lead.
@@ -143,7 +143,9 @@ impl Election {
 
     #[inline]
     fn is_led_within(&self, placement: &Placement) -> bool {
-        self.leader.is_some_and(|(leader, boot)| placement.boot_of(leader) == Some(boot))
+        self.leader.is_some_and(|(leader, incarnation)| {
+            placement.incarnation_of(leader) == Some(incarnation)
+        })
     }
 
     pub(super) fn follow(&mut self, leader: ReplicaId, world: &dyn World) {
@@ -152,7 +154,7 @@ impl Election {
             *self = Election {
                 offers,
                 is_despite_limp,
-                ..Election::new(Some((leader, presence.boot)))
+                ..Election::new(Some((leader, presence.incarnation)))
             };
         }
     }
@@ -342,7 +344,8 @@ impl Election {
     /// that out, but only after a sync or two, so the first client is sent to ask the next in line.
     fn likely_stand_in<T>(&self, consensus: &Consensus, turn: &Turn<'_, T>) -> Option<NodeId> {
         let id = consensus.id();
-        let has_returned = turn.world.presence(id)?.willingness == Willingness::Settling
+        let has_returned = turn.world.presence(id)?.leader_eligibility
+            == LeaderEligibility::Settling
             && self.leader.is_none_or(|(leader, _)| leader == id);
         let next = candidates(consensus, turn).into_iter().find(|&other| other != id)?;
         has_returned.then_some(next.node())
@@ -423,12 +426,15 @@ impl Election {
         let has_abdicated = |id| turn.world.presence(id).is_some_and(|it| self.has_abdicated(it));
         let leader = leader.filter(|&(leader, _)| !self.is_contested && !has_abdicated(leader));
         let loyal = |voter: ReplicaId| {
-            leader.is_some_and(|(leader, boot)| turn.world.sees(voter.node(), leader.node(), boot))
+            leader.is_some_and(|(leader, incarnation)| {
+                turn.world.sees(voter.node(), leader.node(), incarnation)
+            })
         };
         let id = consensus.id();
-        // A sole voter asks nobody, so its floor could not stop it later. This does bear on safety.
+        // A sole voter asks nobody, so its peer log position could not stop it later. This does
+        // bear on safety.
         let has_forgotten = consensus.membership().has_sole_voter()
-            && consensus.last().is_behind(turn.world.floor(turn.group).last);
+            && consensus.last().is_behind(turn.world.peer_position(turn.group).last);
         turn.is_present(id)
             && !has_forgotten
             && consensus
@@ -450,7 +456,7 @@ fn candidates<T>(consensus: &Consensus, turn: &Turn<'_, T>) -> Replicas {
     live.sort_by_key(|&id| {
         matches!(
             turn.world.presence(id),
-            Some(Presence { willingness: Willingness::Unwilling, .. })
+            Some(Presence { leader_eligibility: LeaderEligibility::Unwilling, .. })
         )
     });
     live

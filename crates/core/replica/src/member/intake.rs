@@ -3,7 +3,7 @@
 use super::{Member, room, waiting::Waiting};
 use crate::Turn;
 use quillmark_ledger::{Oversized, Step};
-use quillmark_model::{METADATA_GROUP, Strain, Urgency};
+use quillmark_model::{Backpressure, METADATA_GROUP, Urgency};
 use quillmark_proto::{Refusal, Request};
 
 impl<T> Member<T> {
@@ -42,7 +42,7 @@ impl<T> Member<T> {
         if let Some(refusal) = room::lacking_for(&waiting, &self.consensus, turn) {
             return turn.refuse(waiting.ticket, refusal);
         }
-        if let Some(complaint) = self.strain_against(&waiting, turn) {
+        if let Some(complaint) = self.backpressure_against(&waiting, turn) {
             self.suspect_stall(turn.now);
             let message = format!("the leader cannot take this now: {complaint}");
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
@@ -66,12 +66,16 @@ impl<T> Member<T> {
     }
 
     /// What keeps the state store from a request. Nothing could answer one that waited there.
-    fn strain_against(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> Option<&'static str> {
-        let strain = turn.budget.strain();
-        let is_refused =
-            strain == Strain::Stalled || strain == Strain::Overrun && waiting.adds_data();
+    fn backpressure_against(
+        &self,
+        waiting: &Waiting<T>,
+        turn: &Turn<'_, T>,
+    ) -> Option<&'static str> {
+        let backpressure = turn.budget.backpressure();
+        let is_refused = backpressure == Backpressure::Stalled
+            || backpressure == Backpressure::Overrun && waiting.adds_data();
         let applies = is_refused && turn.group != METADATA_GROUP && self.consensus.is_leader();
-        strain.complaint().filter(|_| applies)
+        backpressure.complaint().filter(|_| applies)
     }
 
     fn lacks_memory_for(&self, waiting: &Waiting<T>, turn: &Turn<'_, T>) -> bool {

@@ -4,7 +4,7 @@
 
 use super::{followers::Followers, learners};
 use crate::{Permit, Turn, budget::BackgroundTask, consensus::Consensus, permits::Purpose};
-use quillmark_model::{Body, METADATA_GROUP, Moment, ReplicaId, Urgency, Willingness};
+use quillmark_model::{Body, LeaderEligibility, METADATA_GROUP, Moment, ReplicaId, Urgency};
 use std::{mem, time::Duration};
 
 /// Requests wait this long at most for a successor that does not take over.
@@ -73,7 +73,7 @@ impl LeaderTransfer {
     ) -> Option<Moment> {
         let (id, unreached) = (consensus.id(), |it| learners::unreached(it, consensus, turn));
         let may_stay = consensus.membership().voters.contains(&id)
-            && turn.world.presence(id)?.willingness != Willingness::Unwilling;
+            && turn.world.presence(id)?.leader_eligibility != LeaderEligibility::Unwilling;
         let until = match self {
             LeaderTransfer::None => turn.now + learners::patience(consensus, followers),
             LeaderTransfer::Hesitating { until } => until,
@@ -205,9 +205,9 @@ fn background_task<T>(
     {
         return None;
     }
-    match turn.world.presence(id)?.willingness {
-        Willingness::Unwilling => (!requests_in_flight).then_some(BackgroundTask::Relieve),
-        Willingness::Willing | Willingness::Settling => Some(BackgroundTask::HandBack),
+    match turn.world.presence(id)?.leader_eligibility {
+        LeaderEligibility::Unwilling => (!requests_in_flight).then_some(BackgroundTask::Relieve),
+        LeaderEligibility::Eligible | LeaderEligibility::Settling => Some(BackgroundTask::HandBack),
     }
 }
 
@@ -229,7 +229,8 @@ fn successor<T>(
     let id = consensus.id();
     let wanted = &turn.world.assignment(turn.group)?.wanted;
     let voters = &consensus.membership().voters;
-    let willingness = |id| turn.world.presence(id).map(|presence| presence.willingness);
+    let leader_eligibility =
+        |id| turn.world.presence(id).map(|presence| presence.leader_eligibility);
     let ready = |other: &ReplicaId| {
         *other != id
             && may_succeed(*other, consensus, is_condemned)
@@ -239,14 +240,16 @@ fn successor<T>(
     let could_win = |other: ReplicaId| {
         let sees = |voter: ReplicaId| {
             let presence = turn.world.presence(voter);
-            presence.is_some_and(|it| turn.world.sees(other.node(), voter.node(), it.boot))
+            presence.is_some_and(|it| turn.world.sees(other.node(), voter.node(), it.incarnation))
         };
         consensus.membership().has_quorum(|voter| voter == id || voter == other || sees(voter))
     };
     let willing = |other: &ReplicaId| {
-        ready(other) && willingness(*other) == Some(Willingness::Willing) && could_win(*other)
+        ready(other)
+            && leader_eligibility(*other) == Some(LeaderEligibility::Eligible)
+            && could_win(*other)
     };
-    let live = |other: &ReplicaId| ready(other) && willingness(*other).is_some();
+    let live = |other: &ReplicaId| ready(other) && leader_eligibility(*other).is_some();
     let in_turn = |other: &ReplicaId| (Some(*other) <= tried, *other);
 
     if !voters.contains(&id) || is_condemned {
@@ -262,7 +265,7 @@ fn successor<T>(
             .or_else(|| wanted.iter().copied().chain(consensus.membership().members()).find(live));
     }
     let own = turn.world.presence(id)?;
-    if own.willingness == Willingness::Unwilling {
+    if own.leader_eligibility == LeaderEligibility::Unwilling {
         let better_reached = |other: &ReplicaId| {
             let presence = turn.world.presence(*other);
             ready(other) && presence.is_some_and(|it| it.is_better_reached) && could_win(*other)

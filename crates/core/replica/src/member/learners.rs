@@ -13,7 +13,7 @@ const PATIENCE_TO_RESUME: Duration = Duration::from_secs(20);
 /// How many of them `voter` does not hear.
 pub(super) fn unreached<T>(voter: ReplicaId, consensus: &Consensus, turn: &Turn<'_, T>) -> usize {
     let learners = consensus.membership().learners.iter();
-    learners.filter(|it| !turn.world.sees_any_boot(voter.node(), it.node())).count()
+    learners.filter(|it| !turn.world.sees_any_incarnation(voter.node(), it.node())).count()
 }
 
 /// How long a leader waits for its links to them, before it hands over to a voter that has those.

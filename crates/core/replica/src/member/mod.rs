@@ -49,8 +49,8 @@ use pace::Pace;
 use promises::Promises;
 use quillmark_ledger::{Adoption, Lease, RoomToSettle};
 use quillmark_model::{
-    Body, BootId, Ending, Envelope, LogRecord, LogSummary, Moment, Position, ReadRound, Receipt,
-    ReplicaId, Urgency,
+    Body, Ending, Envelope, IncarnationId, LogRecord, LogSummary, Moment, Position, ReadRound,
+    Receipt, ReplicaId, Urgency,
 };
 use retention::Retention;
 use roles::Standing;
@@ -86,7 +86,7 @@ struct Lasting {
     owed_settling: Option<RoomToSettle>,
     /// The latest that it wakes for a prune.
     vigil_until: Moment,
-    /// When a follower that is below its floor is to say so.
+    /// When a follower that is below its peer log position is to say so.
     seek_at: Option<Moment>,
     /// The last round of reads, or try at one.
     round: u64,
@@ -104,7 +104,10 @@ struct Lasting {
 
 impl<T> Member<T> {
     /// One that is parked.
-    pub(crate) fn new(consensus: Consensus, leader: Option<(ReplicaId, BootId)>) -> Member<T> {
+    pub(crate) fn new(
+        consensus: Consensus,
+        leader: Option<(ReplicaId, IncarnationId)>,
+    ) -> Member<T> {
         let lasting = Lasting { election: Election::new(leader), ..Lasting::default() };
         Member { consensus, lasting, work: Loan::NONE }
     }
@@ -322,7 +325,8 @@ impl<T> Member<T> {
         }
     }
 
-    /// Once a member has lost its vote, its floor is its commit index. So that goes to the disk first.
+    /// Once a member has lost its vote, its peer log position is its commit index. So that goes to
+    /// the disk first.
     fn hand_committed(&mut self, disk_idle: bool, turn: &mut Turn<'_, T>) {
         let may_hand = |it: &Consensus| {
             !it.is_losing_vote() || disk_idle && !it.is_leader() && !it.has_unwritten()
@@ -341,7 +345,8 @@ impl<T> Member<T> {
         let unwritten = self.consensus.has_unwritten();
         // A leader's appends promise nothing about its own disk, so they race its sync. Whatever
         // else a replica says rests on everything it has written so far. So do appends in joint
-        // consensus: if this leader lost them, the other side could elect without its floor.
+        // consensus: if this leader lost them, the other side could elect without its peer log
+        // position.
         let may_race = self.consensus.is_leader() && !self.consensus.is_joint();
         // A sole voter leads before its term is durable, and could lead in it again after a crash.
         let may_race = may_race && !self.consensus.membership().has_sole_voter();

@@ -1,30 +1,33 @@
-//! Among five voters, a vote or an acknowledgement counts only as long as the boot that gave it.
+//! Among five voters, a vote or an acknowledgement counts only as long as the incarnation that gave
+//! it.
 //!
-//! B acknowledges an entry and goes back in time. C answers B's next boot before it has the entry, and
-//! acknowledges it afterwards. A leader that counted both would commit what only it and C hold, and of which
-//! B's floors say nothing. But C's frame tells of B's later boot, and so the leader drops B's word first.
-//! This is the *crash vector* of Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects Without
-//! Stable Storage". Ours travels once between two nodes, and not with every message.
+//! B acknowledges an entry and goes back in time. C answers B's next incarnation before it has the
+//! entry, and acknowledges it afterwards. A leader that counted both would commit what only it and
+//! C hold, and of which B's peer log positions say nothing. But C's frame tells of B's later
+//! incarnation, and so the leader drops B's word first. This is the *crash vector* of Michael,
+//! Ports, Sharma and Szekeres, "Recovering Shared Objects Without Stable Storage". Ours travels
+//! once between two nodes, and not with every message.
 //!
 //! Three voters need none of it, since there one other member's word is a majority.
 
 use super::Member;
-use quillmark_model::{BootId, Envelope, ReplicaId, World};
+use quillmark_model::{Envelope, IncarnationId, ReplicaId, World};
 use smallvec::SmallVec;
 
-/// The boot in which each other member has voted or acknowledged in this term.
+/// The incarnation in which each other member has voted or acknowledged in this term.
 #[derive(Default, Hash)]
 pub(super) struct Promises {
     term: u64,
-    boots: SmallVec<[(ReplicaId, BootId); 4]>,
+    incarnations: SmallVec<[(ReplicaId, IncarnationId); 4]>,
 }
 
 impl<T> Member<T> {
-    /// Drops what superseded boots have promised, and returns whether this new promise may be counted.
+    /// Drops what superseded incarnations have promised, and returns whether this new promise may
+    /// be counted.
     pub(crate) fn admit_promise(
         &mut self,
         envelope: &Envelope,
-        boot: BootId,
+        incarnation: IncarnationId,
         world: &dyn World,
     ) -> bool {
         let (consensus, from) = (&mut self.consensus, envelope.from);
@@ -34,12 +37,12 @@ impl<T> Member<T> {
         }
         let promises = self.lasting.promises.get_or_insert_default();
         if std::mem::replace(&mut promises.term, envelope.term) != envelope.term {
-            promises.boots.clear();
+            promises.incarnations.clear();
         }
-        let is_current = !world.is_superseded(from.node(), boot);
-        promises.boots.retain(|&mut (member, known)| {
+        let is_current = !world.is_superseded(from.node(), incarnation);
+        promises.incarnations.retain(|&mut (member, known)| {
             let stands = match member == from && is_current {
-                true => known == boot,
+                true => known == incarnation,
                 false => !world.is_superseded(member.node(), known),
             };
             if !stands {
@@ -47,9 +50,11 @@ impl<T> Member<T> {
             }
             stands
         });
-        if is_current && !promises.boots.contains(&(from, boot)) {
-            promises.boots.retain(|it| consensus.membership().members().any(|id| id == it.0));
-            promises.boots.push((from, boot));
+        if is_current && !promises.incarnations.contains(&(from, incarnation)) {
+            promises
+                .incarnations
+                .retain(|it| consensus.membership().members().any(|id| id == it.0));
+            promises.incarnations.push((from, incarnation));
         }
         is_current
     }

@@ -87,11 +87,11 @@ impl<T> Member<T> {
 
     /// The first leader after a restart prunes at once, in the append that begins its term. Most groups would need that a moment
     /// later. And it has the node's ledger time. Once any client's call has brought that up to date, the group's head thus
-    /// shows a sweep that no payment of an earlier boot can commit any more.
+    /// shows a sweep that no payment of an earlier incarnation can commit any more.
     pub(super) fn prune_after_restart(&mut self, turn: &Turn<'_, T>) {
-        let floor = turn.world.floor(turn.group).term;
-        if floor > 0
-            && self.consensus.term() == floor + 1
+        let peer_position = turn.world.peer_position(turn.group).term;
+        if peer_position > 0
+            && self.consensus.term() == peer_position + 1
             && turn.group != METADATA_GROUP
             && turn.write_time.is_some()
         {

@@ -114,7 +114,8 @@ impl<T> Member<T> {
             Body::RequestVote { pre_vote: true, last, .. } if self.consensus.is_ahead_of(*last) => {
                 self.lasting.election.outrank(from, &self.consensus, turn);
             }
-            // A member below its floor still asks for votes, since that is what prompts a better log to.
+            // A member below its peer log position still asks for votes, since that is what prompts
+            // a better log to.
             Body::RequestVote { last, .. } if is_below_floor(*last, turn) => return,
             Body::Vote { granted: true, .. } | Body::TimeoutNow
                 if is_below_floor(self.consensus.last(), turn) =>
@@ -326,7 +327,7 @@ impl<T> Member<T> {
 /// Whether a log that ends at `last` may lack a write that this replica once held and has
 /// forgotten. If so it gets no help in an election, and the obstruction is reported.
 fn is_below_floor<T>(last: Position, turn: &mut Turn<'_, T>) -> bool {
-    let is_below = last.is_behind(turn.world.floor(turn.group).last);
+    let is_below = last.is_behind(turn.world.peer_position(turn.group).last);
     turn.effects.obstructed.extend(is_below.then_some(turn.group));
     is_below
 }

@@ -12,7 +12,9 @@ use crate::{
     Turn, budget::BackgroundTask, permits::Purpose, recovery::next_reminder, writes::Writes,
 };
 use quillmark_ledger::Command;
-use quillmark_model::{Body, METADATA_GROUP, Moment, Position, ReplicaId, Urgency, Willingness};
+use quillmark_model::{
+    Body, LeaderEligibility, METADATA_GROUP, Moment, Position, ReplicaId, Urgency,
+};
 use std::{mem, time::Duration};
 
 /// How long the metadata group waits for a newcomer to catch up before it replaces an absent voter all
@@ -27,7 +29,10 @@ const VAIN_REDRAFTS: u8 = 3;
 /// another disk, or its node is in trouble and slow syncs do not explain the delay.
 fn is_held_up<T>(id: ReplicaId, turn: &Turn<'_, T>) -> bool {
     turn.world.is_waiting(id.node())
-        || turn.world.presence(id).is_some_and(|it| it.willingness == Willingness::Unwilling)
+        || turn
+            .world
+            .presence(id)
+            .is_some_and(|it| it.leader_eligibility == LeaderEligibility::Unwilling)
             && turn.budget.stalls.sync_of(id.node()) * CATCH_UP_SYNCS < PATIENCE
 }
 
@@ -149,7 +154,8 @@ impl<T> Member<T> {
         writes: &Writes,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        // Finding a floor takes a long search, and a leader that is in touch needs no seeking.
+        // Finding a peer log position takes a long search, and a leader that is in touch needs no
+        // seeking.
         let must_seek =
             self.lasting.seek_at.is_some() || reviewing || !self.consensus.follows_steadily();
         let seek_at = if must_seek { self.seek_leader(reviewing, turn) } else { None };
@@ -209,12 +215,12 @@ impl<T> Member<T> {
         let (id, world) = (self.id(), turn.world);
         let seek_at = self.lasting.seek_at.take();
         let presence = world.presence(id)?;
-        if !self.consensus.last().is_behind(world.floor(turn.group).last) {
+        if !self.consensus.last().is_behind(world.peer_position(turn.group).last) {
             return None;
         }
         let seek_at = seek_at.unwrap_or_else(|| next_reminder(turn));
         let is_due = seek_at <= turn.now;
-        if is_due || reviewing && presence.willingness == Willingness::Unwilling {
+        if is_due || reviewing && presence.leader_eligibility == LeaderEligibility::Unwilling {
             self.ask_for_notice(turn)?;
         }
         self.lasting.seek_at = Some(if is_due { next_reminder(turn) } else { seek_at });
@@ -236,8 +242,11 @@ impl<T> Member<T> {
     /// Whether every member is present and has been for a while, and this leader keeps its vote. That is
     /// the usual case, and answers several questions at once.
     fn is_well_followed(&self, turn: &Turn<'_, T>) -> bool {
-        let is_settled =
-            |id| turn.world.presence(id).is_some_and(|it| it.willingness != Willingness::Settling);
+        let is_settled = |id| {
+            turn.world
+                .presence(id)
+                .is_some_and(|it| it.leader_eligibility != LeaderEligibility::Settling)
+        };
         self.consensus.membership().members().all(is_settled) && !self.consensus.is_losing_vote()
     }
 
@@ -256,7 +265,10 @@ impl<T> Member<T> {
         // A member that has restarted is present, but says nothing while it waits for one that it misses.
         let is_silent = |id| {
             (self.work.requests.rounds.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
-                && turn.world.presence(id).is_some_and(|it| it.willingness == Willingness::Settling)
+                && turn
+                    .world
+                    .presence(id)
+                    .is_some_and(|it| it.leader_eligibility == LeaderEligibility::Settling)
         };
         let live = |id| id == self.id() || turn.is_present(id) && !is_silent(id);
         self.consensus.is_losing_vote()
@@ -306,7 +318,7 @@ impl<T> Member<T> {
             !turn.is_present(third)
                 && !turn.world.shuts_out(turn.group, third)
                 && others().any(|it| {
-                    turn.is_present(it) && turn.world.sees_any_boot(it.node(), third.node())
+                    turn.is_present(it) && turn.world.sees_any_incarnation(it.node(), third.node())
                 })
         };
         let redraft = self.lasting.agreement.as_ref().and_then(|it| it.redraft);

@@ -12,7 +12,9 @@ use crate::{
 };
 use prost::Message;
 use quillmark_ledger::{Command, Step, Verdict};
-use quillmark_model::{Entry, EntryKind, METADATA_GROUP, NodeId, Presence, ReplicaId, Willingness};
+use quillmark_model::{
+    Entry, EntryKind, LeaderEligibility, METADATA_GROUP, NodeId, Presence, ReplicaId,
+};
 use quillmark_proto::{Refusal, Request, account_hash};
 use std::mem;
 
@@ -75,7 +77,7 @@ fn is_full(presence: Presence) -> bool {
 
 /// A node whose headroom is nearly gone is unwilling to lead.
 fn has_no_headroom(presence: Presence) -> bool {
-    presence.is_disk_full && presence.willingness == Willingness::Unwilling
+    presence.is_disk_full && presence.leader_eligibility == LeaderEligibility::Unwilling
 }
 
 /// A voter that `is_short` of room, if those that are not make no majority.

@@ -6,7 +6,7 @@
 
 use crate::{SnapshotOrder, Task, Turn, consensus::Consensus};
 use quillmark_model::{
-    Body, Ending, METADATA_GROUP, Moment, ReplicaId, Replicas, Urgency, Willingness,
+    Body, Ending, LeaderEligibility, METADATA_GROUP, Moment, ReplicaId, Replicas, Urgency,
 };
 use std::time::Duration;
 
@@ -144,9 +144,9 @@ enum Stress {
 
 fn stress<T>(member: ReplicaId, leader: ReplicaId, turn: &Turn<'_, T>) -> Stress {
     let stays = turn.world.assignment(turn.group).is_some_and(|it| it.wanted.contains(&member));
-    match turn.world.presence(member).filter(|_| stays).map(|it| it.willingness) {
-        None | Some(Willingness::Unwilling) => Stress::Shedding,
-        Some(Willingness::Settling) if member != leader => Stress::Busy,
+    match turn.world.presence(member).filter(|_| stays).map(|it| it.leader_eligibility) {
+        None | Some(LeaderEligibility::Unwilling) => Stress::Shedding,
+        Some(LeaderEligibility::Settling) if member != leader => Stress::Busy,
         _ if member == leader && turn.budget.has_hot_work_within(BUSY_FOR, turn.now) => {
             Stress::Busy
         }

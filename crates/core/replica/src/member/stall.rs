@@ -5,7 +5,7 @@
 
 use super::Member;
 use crate::Turn;
-use quillmark_model::{Body, Moment, ReadRound, ReplicaId, Replicas, Strain, Urgency};
+use quillmark_model::{Backpressure, Body, Moment, ReadRound, ReplicaId, Replicas, Urgency};
 use std::{mem, time::Duration};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
@@ -175,14 +175,14 @@ impl<T> Member<T> {
         let is_seen = |id: ReplicaId| {
             id != self.id()
                 && !turn.world.shuts_out(turn.group, id)
-                && at_hand.iter().any(|it| turn.world.sees_any_boot(it.node(), id.node()))
+                && at_hand.iter().any(|it| turn.world.sees_any_incarnation(it.node(), id.node()))
         };
         self.consensus.membership().has_quorum(|id| at_hand.contains(&id) || is_seen(id))
     }
 
     /// A node whose store is strained hands over what is committed by itself, if another is any better off.
     fn is_left_to_handover(&self, turn: &Turn<'_, T>) -> bool {
-        turn.budget.strain() != Strain::None
+        turn.budget.backpressure() != Backpressure::None
             && self.consensus.handed() == self.consensus.last_index()
             && self.work.requests.rounds.first_unconfirmed().is_none()
     }

@@ -1,9 +1,9 @@
 //! Whether a follower would take a snapshot.
 //!
-//! A replica that waits for its vote floors discards any. Its node does not say which of its replicas
-//! wait, so a leader probes first, and sends a snapshot only to one that has spoken.
+//! A replica that waits for its peer log positions discards any. Its node does not say which of its
+//! replicas wait, so a leader probes first, and sends a snapshot only to one that has spoken.
 
-use quillmark_model::{ReplicaId, Willingness, World};
+use quillmark_model::{LeaderEligibility, ReplicaId, World};
 
 /// What has come from a follower since it was last away, or was sent a snapshot.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -17,8 +17,9 @@ pub(super) enum Voice {
 impl Voice {
     pub(super) fn may_be_silent(self, follower: ReplicaId, world: &dyn World) -> bool {
         // A node settles for as long as it has a silent replica, even one that awaits only the map.
-        let is_settling =
-            world.presence(follower).is_some_and(|it| it.willingness == Willingness::Settling);
+        let is_settling = world
+            .presence(follower)
+            .is_some_and(|it| it.leader_eligibility == LeaderEligibility::Settling);
         self != Voice::Heard && (is_settling || world.is_waiting(follower.node()))
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     scrubbing::{assert_all_alike, settle},
 };
 use quillmark_ledger::{Adoption, Proof, Sums, prove};
-use quillmark_model::{Body, BootId, Condition, CopyId, Data, Envelope, NodeId, Opinion};
+use quillmark_model::{Body, Condition, CopyId, Data, Envelope, IncarnationId, NodeId, Opinion};
 use quillmark_proto::{Op, Request, refusal::Reason, reply::Outcome};
 use quillmark_replica::{Input, Limits, Revival, Role};
 use std::{mem, time::Duration};
@@ -135,7 +135,7 @@ fn a_damaged_follower_stores_nothing_wrong_and_does_not_keep_the_outcome_from_th
 fn with_a_disagreement(damaged: NodeId, amount: i64) -> Group {
     let mut group = with_damage(damaged, "101");
     let before = stored(&mut group, 1);
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     group.review();
     debit(&mut group, 7, amount);
     assert_eq!(settle(&mut group, |node| node != 3), []);
@@ -148,7 +148,7 @@ fn with_a_disagreement(damaged: NodeId, amount: i64) -> Group {
 #[test]
 fn with_a_member_away_the_other_is_second_copy_enough() {
     let mut group = with_a_balance_of_100();
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     group.review();
     debit(&mut group, 7, 101);
     group.deliver(|it| it.to != id(3));
@@ -176,7 +176,7 @@ fn two_copies_that_differ_go_on_once_the_one_that_fails_its_proof_is_replaced() 
 #[test]
 fn two_copies_that_differ_go_on_once_the_third_returns() {
     let mut group = with_a_disagreement(2, 101);
-    group.boots[3] = Some(BootId(0));
+    group.incarnations[3] = Some(IncarnationId(0));
     group.review();
     settle(&mut group, |_| true);
     assert_eq!(told(&mut group), [ABORTED]);
@@ -382,18 +382,22 @@ fn a_survivor_is_not_contradicted_by_the_receipt_of_an_entry_that_was_lost() {
     let mut group = Group::new();
     group.write(1);
     group.deliver_all();
-    let floor = group.floor_set_by(3);
+    let peer_position = group.peer_position_from(3);
     // The others go on into the next term, and one late message tells of their first entry there.
-    group.receive(envelope(1, 2, floor.term, Body::TimeoutNow));
+    group.receive(envelope(1, 2, peer_position.term, Body::TimeoutNow));
     let withheld = group.deliver(|it| it.to != id(3));
     let mut opinions = withheld.iter().filter_map(|it| it.opinion);
-    let receipt = opinions.find(|it| it.receipt.position.term > floor.term).unwrap().receipt;
+    let receipt =
+        opinions.find(|it| it.receipt.position.term > peer_position.term).unwrap().receipt;
     let opinion = Some(Opinion { receipt, is_agreed: true });
     let late = Body::ReadChecksums { number: 0, checksums: <_>::default() };
-    group.receive(Envelope { opinion, ..envelope(2, 3, floor.term, late) });
+    group.receive(Envelope { opinion, ..envelope(2, 3, peer_position.term, late) });
 
-    (group.boots[1], group.boots[2]) = (None, None);
-    group.turn(3, Some(Input::Revive(Revival { last: floor.last, term: floor.term + 1 })));
-    assert!(group.status(3).applied > floor.last.index);
+    (group.incarnations[1], group.incarnations[2]) = (None, None);
+    group.turn(
+        3,
+        Some(Input::Revive(Revival { last: peer_position.last, term: peer_position.term + 1 })),
+    );
+    assert!(group.status(3).applied > peer_position.last.index);
     assert_eq!(group.proofs, []);
 }

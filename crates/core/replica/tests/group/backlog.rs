@@ -67,7 +67,7 @@ fn a_new_leader_settles_the_backlog_that_it_finds() {
         group.receive(envelope);
     }
     assert!([2, 3].map(|node| group.status(node).applied) == [before + 1; 2]);
-    group.boots[1] = None;
+    group.incarnations[1] = None;
     group.review();
     let pass = |group: &mut Group, seconds: u64| {
         for _ in 0..seconds * 20 {

@@ -2,9 +2,9 @@
 
 use quillmark_ledger::MemoryData;
 use quillmark_model::{
-    Applied, Assignment, Body, BootId, Bootstrap, Condition, CopyId, Data, Envelope, GroupId,
-    LogRecord, MapVersion, Moment, NodeId, Presence, ReplicaId, Replicas, Stored, VoteFloor,
-    Willingness, World,
+    Applied, Assignment, Body, Bootstrap, Condition, CopyId, Data, Envelope, GroupId,
+    IncarnationId, LeaderEligibility, LogRecord, MapVersion, Moment, NodeId, PeerLogPosition,
+    Presence, ReplicaId, Replicas, Stored, World,
 };
 use quillmark_proto::{Op, Reply, Request};
 use quillmark_replica::{
@@ -54,7 +54,7 @@ pub(crate) struct Node {
     pub(crate) unsynced: Vec<LogWrite>,
     pub(crate) stalled: bool,
     /// What the others set when it last restarted.
-    pub(crate) floor: VoteFloor,
+    pub(crate) peer_position: PeerLogPosition,
     timer: Option<Moment>,
 }
 
@@ -62,7 +62,7 @@ pub(crate) struct Group {
     nodes: Vec<Node>,
     assignment: Assignment,
     /// `None` for a node that is absent.
-    pub(crate) boots: [Option<BootId>; NODES as usize + 1],
+    pub(crate) incarnations: [Option<IncarnationId>; NODES as usize + 1],
     /// A node whose disk counts as full.
     pub(crate) full: Option<NodeId>,
     pub(crate) shortage: Shortage,
@@ -97,11 +97,11 @@ pub(crate) struct Shortage {
 struct Surroundings<'a> {
     node: NodeId,
     assignment: &'a Assignment,
-    boots: &'a [Option<BootId>],
+    incarnations: &'a [Option<IncarnationId>],
     full: Option<NodeId>,
     shortage: Shortage,
     silent: Option<NodeId>,
-    floor: VoteFloor,
+    peer_position: PeerLogPosition,
 }
 
 impl World for Surroundings<'_> {
@@ -118,27 +118,28 @@ impl World for Surroundings<'_> {
     }
 
     fn bootstrap(&self, _: GroupId) -> Option<Bootstrap> {
-        (self.node <= 3).then(|| Bootstrap { voters: ids(&[1, 2, 3]), leader_boot: BootId(0) })
+        (self.node <= 3)
+            .then(|| Bootstrap { voters: ids(&[1, 2, 3]), leader_incarnation: IncarnationId(0) })
     }
 
     fn vouched(&self, _: GroupId) -> bool {
         self.silent != Some(self.node)
     }
 
-    fn floor(&self, _: GroupId) -> VoteFloor {
-        self.floor
+    fn peer_position(&self, _: GroupId) -> PeerLogPosition {
+        self.peer_position
     }
 
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {
-        let boot = (*self.boots.get(replica.node() as usize)?)?;
+        let incarnation = (*self.incarnations.get(replica.node() as usize)?)?;
         let has_no_headroom = self.shortage.without_headroom.contains(&replica.node());
         let is_disk_full = has_no_headroom || self.full == Some(replica.node());
         Some(Presence {
-            boot,
-            willingness: if has_no_headroom {
-                Willingness::Unwilling
+            incarnation,
+            leader_eligibility: if has_no_headroom {
+                LeaderEligibility::Unwilling
             } else {
-                Willingness::Willing
+                LeaderEligibility::Eligible
             },
             is_limping: false,
             is_disk_full,
@@ -160,8 +161,8 @@ impl World for Surroundings<'_> {
         false
     }
 
-    fn sees(&self, _: NodeId, subject: NodeId, boot: BootId) -> bool {
-        self.boots[subject as usize] == Some(boot)
+    fn sees(&self, _: NodeId, subject: NodeId, incarnation: IncarnationId) -> bool {
+        self.incarnations[subject as usize] == Some(incarnation)
     }
 }
 
@@ -180,7 +181,7 @@ impl Node {
             record,
             unsynced: Vec::new(),
             stalled: false,
-            floor: VoteFloor::default(),
+            peer_position: PeerLogPosition::default(),
             timer: None,
         }
     }
@@ -203,7 +204,7 @@ impl Group {
         Group {
             nodes: (0..NODES).map(|_| Node::new(limits, MemoryData::default(), None)).collect(),
             assignment: Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[]), moving: None },
-            boots: [Some(BootId(0)); _],
+            incarnations: [Some(IncarnationId(0)); _],
             full: None,
             shortage: Shortage::default(),
             silent: None,
@@ -231,29 +232,31 @@ impl Group {
 
     /// The role that a caller would see.
     pub(crate) fn shown(&self, node: NodeId) -> Option<Role> {
-        let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
+        let (assignment, incarnations, peer_position) =
+            (&self.assignment, &self.incarnations, PeerLogPosition::default());
         let world = &Surroundings {
             node,
             assignment,
-            boots,
+            incarnations,
             full: self.full,
             shortage: self.shortage,
             silent: self.silent,
-            floor,
+            peer_position,
         };
         self.nodes[node as usize - 1].replica.shown(GROUP, world).map(|status| status.role)
     }
 
     pub(crate) fn condition(&self, node: NodeId) -> Condition {
-        let (assignment, boots, floor) = (&self.assignment, &self.boots, VoteFloor::default());
+        let (assignment, incarnations, peer_position) =
+            (&self.assignment, &self.incarnations, PeerLogPosition::default());
         let world = &Surroundings {
             node,
             assignment,
-            boots,
+            incarnations,
             full: self.full,
             shortage: self.shortage,
             silent: self.silent,
-            floor,
+            peer_position,
         };
         self.nodes[node as usize - 1].replica.condition(GROUP, world, &[], self.now)
     }
@@ -268,11 +271,11 @@ impl Group {
         self.node(node).replica.answers_needed()
     }
 
-    pub(crate) fn floor_set_by(&mut self, node: NodeId) -> VoteFloor {
+    pub(crate) fn peer_position_from(&mut self, node: NodeId) -> PeerLogPosition {
         if self.status(node).role == Role::Absent {
             self.turn(node, None);
         }
-        self.node(node).replica.summary().map(|summary| summary.floor).unwrap_or_default()
+        self.node(node).replica.summary().map(|summary| summary.peer_position).unwrap_or_default()
     }
 
     pub(crate) fn write(&mut self, node: NodeId) {
@@ -309,14 +312,15 @@ impl Group {
             Assignment { wanted: ids(&[1, 2, 3]), leaving: ids(&[4]), moving: Some(3) };
     }
 
-    /// Starts a new boot, with the writes that were synced and with all the data.
+    /// Starts a new incarnation, with the writes that were synced and with all the data.
     pub(crate) fn restart(&mut self, node: NodeId) {
         let Node { data, record, .. } = self.node(node);
         *self.node(node) = Node::new(Limits::default(), mem::take(data), record.take());
-        self.boots[node as usize] = Some(BootId(self.now.0 + 1));
+        self.incarnations[node as usize] = Some(IncarnationId(self.now.0 + 1));
         let others = (1..=NODES).filter(|&other| other != node);
-        let floors = others.map(|other| self.floor_set_by(other));
-        self.node(node).floor = floors.fold(VoteFloor::default(), VoteFloor::max);
+        let peer_positions = others.map(|other| self.peer_position_from(other));
+        self.node(node).peer_position =
+            peer_positions.fold(PeerLogPosition::default(), PeerLogPosition::max);
     }
 
     pub(crate) fn review(&mut self) {
@@ -381,15 +385,15 @@ impl Group {
     /// Takes a turn, applies what it commits, and syncs what it writes unless the disk is stalled.
     pub(crate) fn turn(&mut self, node: NodeId, inputs: impl IntoIterator<Item = Input<()>>) {
         let own = &mut self.nodes[node as usize - 1];
-        let (assignment, boots) = (&self.assignment, &self.boots);
+        let (assignment, incarnations) = (&self.assignment, &self.incarnations);
         let world = &Surroundings {
             node,
             assignment,
-            boots,
+            incarnations,
             full: self.full,
             shortage: self.shortage,
             silent: self.silent,
-            floor: own.floor,
+            peer_position: own.peer_position,
         };
         let (mut effects, now, budget) = (Effects::default(), self.now, &own.budget);
         let mut turn = Turn {

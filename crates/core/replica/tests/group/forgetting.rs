@@ -48,22 +48,24 @@ fn a_voter_that_is_present_and_silent_does_not_stop_an_election() {
 
 /// Lets a good while pass, with no message to or from the nodes that are away.
 fn carry_on(group: &mut Group) {
-    let boots = group.boots;
+    let incarnations = group.incarnations;
     for _ in 0..20 {
-        group.deliver(|it| [it.from, it.to].iter().all(|id| boots[id.node() as usize].is_some()));
+        group.deliver(|it| {
+            [it.from, it.to].iter().all(|id| incarnations[id.node() as usize].is_some())
+        });
         group.wait(A_WHILE);
     }
 }
 
 /// Has `holder` go away, and checks that the group waits for it and then still has the second write.
 fn assert_waits_for(group: &mut Group, holder: NodeId) {
-    let boot = group.boots[holder as usize].take();
+    let incarnation = group.incarnations[holder as usize].take();
     group.review();
     carry_on(group);
     for other in (1..=3).filter(|&node| node != holder) {
         assert_ne!(group.status(other).role, Role::Leader);
     }
-    group.boots[holder as usize] = boot;
+    group.incarnations[holder as usize] = incarnation;
     group.review();
     carry_on(group);
     group.read(1);
@@ -92,11 +94,11 @@ fn a_write_that_a_follower_forgot_is_waited_for_while_its_holder_is_away() {
 #[test]
 fn a_floor_holds_up_no_election_if_another_member_reaches_it() {
     let mut group = written_once();
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     group.write(1);
     carry_on(&mut group);
     group.restart(3);
-    group.boots[1] = None;
+    group.incarnations[1] = None;
     group.review();
     carry_on(&mut group);
     assert_eq!(group.status(2).role, Role::Leader);
@@ -112,7 +114,7 @@ fn a_forgotten_vote_is_not_cast_again() {
     group.node(3).record = before;
     group.restart(3);
 
-    let last = group.floor_set_by(1).last;
+    let last = group.peer_position_from(1).last;
     let request_vote =
         Body::RequestVote { pre_vote: false, leader_transfer: true, last, commit: last };
     for (term, votes) in [(2, 0), (3, 1)] {
@@ -128,7 +130,7 @@ fn a_learner_sets_a_floor_only_with_its_committed_entries() {
     group.deliver_all();
     group.send_snapshot();
     assert_eq!(group.status(4).role, Role::Learner);
-    let committed = group.floor_set_by(4).last;
+    let committed = group.peer_position_from(4).last;
     assert_eq!(committed.index, group.status(4).applied);
     let entries = vec![Entry { term: 1, kind: EntryKind::Requests, data: Default::default() }];
     let append = Body::Append {
@@ -141,13 +143,13 @@ fn a_learner_sets_a_floor_only_with_its_committed_entries() {
     group.receive(Envelope { to, ..envelope(1, 4, 1, append) });
     let is_stored = |it: &Envelope| it.body == Body::AppendAccepted { index: committed.index + 1 };
     assert!(group.in_flight.iter().any(is_stored));
-    assert_eq!(group.floor_set_by(4).last, committed);
+    assert_eq!(group.peer_position_from(4).last, committed);
 }
 
 #[test]
 fn a_first_leader_that_a_floor_moves_to_a_later_term_does_not_lead_it() {
     let mut group = Group::unstarted(Limits::default());
-    group.node(1).floor.term = 3;
+    group.node(1).peer_position.term = 3;
     group.turn(1, Some(Input::Review));
     assert_eq!(group.status(1).term, 3);
     assert_ne!(group.status(1).role, Role::Leader);
@@ -158,9 +160,9 @@ fn a_replica_that_was_forgotten_altogether_does_not_vote_again() {
     let mut group = written_once();
     group.move_away(3);
     group.deliver_all();
-    group.node(4).floor.term = 2;
+    group.node(4).peer_position.term = 2;
     group.send_snapshot();
-    let last = group.floor_set_by(1).last;
+    let last = group.peer_position_from(1).last;
     let request_vote = Body::RequestVote {
         pre_vote: false,
         leader_transfer: true,

@@ -188,7 +188,7 @@ fn a_follower_takes_a_commit_only_once_it_can_hold_what_that_moves() {
 #[test]
 fn full_disks_take_only_as_many_intents_as_their_reserves_can_commit() {
     let mut group = with_large_values(160);
-    (group.full, group.boots[2]) = (Some(1), None);
+    (group.full, group.incarnations[2]) = (Some(1), None);
     assert_eq!(intend_deletes(&mut group, 0..160), None);
     assert_eq!(last_refusal(&group), Some(Refusal::deletes_too_much(1)));
     let commit = intend_deletes(&mut group, 0..80).unwrap();

@@ -61,7 +61,7 @@ fn a_successor_whose_votes_are_lost_campaigns_again_within_750_ms() {
 #[test]
 fn a_candidate_in_a_failover_still_campaigns_again_within_225_ms() {
     let mut group = written_once();
-    group.boots[1] = None;
+    group.incarnations[1] = None;
     group.write(2);
     group.deliver(|it| it.to.node() != 1 && !matches!(it.body, Body::Vote { pre_vote: false, .. }));
     assert_eq!(group.status(2).term, 2);

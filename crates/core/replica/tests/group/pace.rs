@@ -95,7 +95,7 @@ fn a_heavy_write_during_a_catch_up_holds_up_no_read_and_no_write_for_long() {
         group.deliver_all();
         assert_eq!(group.versions(), [Some(6), Some(6)], "the second write waits");
         if is_cause_over {
-            group.boots[4] = None;
+            group.incarnations[4] = None;
             group.review();
             group.wait(Duration::from_millis(200));
             group.deliver_all();

@@ -74,7 +74,7 @@ fn a_damaged_follower_holds_up_no_read() {
 #[test]
 fn with_a_member_away_a_read_that_differs_waits_for_the_bad_copy_to_be_replaced() {
     let mut group = with_damage(2, "101");
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     group.review();
     get(&mut group, &["balance"]);
     settle(&mut group, |node| node != 3);

@@ -17,7 +17,7 @@ fn with_two_condemned_copies() -> Group {
         group.deliver_all();
     }
     assert_eq!(group.versions(), [2, 3, 4].map(Some));
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     group.orders.clear();
     group.turn(1, Some(Input::Condemn(id(1))));
     group.turn(1, Some(Input::SnapshotEnded(id(2), Ending::Final)));

@@ -15,8 +15,8 @@ use std::mem;
 #[test]
 fn the_learner_of_a_sole_voter_stores_nothing_on_its_own_word() {
     let mut group = with_a_balance_of_100();
-    (group.boots[2], group.boots[3]) = (None, None);
-    let last = group.floor_set_by(1).last;
+    (group.incarnations[2], group.incarnations[3]) = (None, None);
+    let last = group.peer_position_from(1).last;
     group.turn(1, Some(Input::Revive(Revival { last, term: 9 })));
     group.move_away(3);
     let is_up = |node| node == 1 || node == 4;
@@ -48,7 +48,7 @@ fn a_follower_that_catches_up_drafts_only_a_little_ahead_of_its_disk() {
     group.node(3).stalled = true;
     group.wait(A_WHILE);
     group.deliver_all();
-    assert_eq!(group.floor_set_by(3).last.index, before + 200);
+    assert_eq!(group.peer_position_from(3).last.index, before + 200);
     group.receive(envelope(1, 3, 1, Body::AskReceipt));
     let drafted = group.in_flight.back().unwrap().opinion.unwrap().receipt.position.index;
     assert!(drafted <= before + 64, "it has stacked {} drafts", drafted - before);
@@ -75,7 +75,7 @@ fn late_news_of_a_damaged_copy_does_not_condemn_the_one_that_replaces_it() {
 #[test]
 fn a_copy_that_resumes_is_second_copy_again_though_no_snapshot_can_be_sent() {
     let mut group = with_a_balance_of_100();
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     group.review();
     let fail_snapshots = |group: &mut Group| {
         for _ in 0..100 {

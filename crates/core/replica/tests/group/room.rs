@@ -289,7 +289,7 @@ fn a_client_that_is_refused_for_lack_of_memory_still_brings_on_an_election() {
     // Only node 3 gets this entry, which fills its memory, and then the leader dies.
     group.write_bytes(1, 32 << 10);
     group.deliver(|it| it.to.node() == 3);
-    group.boots[1] = None;
+    group.incarnations[1] = None;
     // Node 2 asks for no vote of node 3, as when it has missed the move that brought that in.
     let run = |group: &mut Group| {
         for _ in 0..40 {

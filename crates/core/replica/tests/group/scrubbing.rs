@@ -2,8 +2,8 @@
 
 use crate::fixture::{A_WHILE, Group, envelope, id, written_once};
 use quillmark_model::{
-    Applied, Body, BootId, CopyId, Data, Ending, Entry, EntryKind, LogRecord, NodeId, ReplicaId,
-    Stored, Strain,
+    Applied, Backpressure, Body, CopyId, Data, Ending, Entry, EntryKind, IncarnationId, LogRecord,
+    NodeId, ReplicaId, Stored,
 };
 use quillmark_proto::refusal::Reason;
 use quillmark_replica::{Input, Limits, Role, Snapshot, is_loadable};
@@ -161,7 +161,7 @@ fn a_copy_that_is_condemned_by_late_news_can_be_resumed_again() {
 fn a_condemned_member_is_repaired_while_the_third_is_away() {
     for condemned in [1, 2] {
         let mut group = written_once();
-        group.boots[3] = None;
+        group.incarnations[3] = None;
         group.review();
         // The second holds an entry that the leader does not know to be committed.
         group.write(1);
@@ -191,13 +191,13 @@ fn condemned_laggard_of_a_new_leader() -> Group {
 #[test]
 fn a_condemned_member_takes_no_entries_that_a_new_leader_has_committed() {
     let mut group = condemned_laggard_of_a_new_leader();
-    let last = group.floor_set_by(3).last;
+    let last = group.peer_position_from(3).last;
     for _ in 0..20 {
         group.deliver(|it| it.from != id(1) && it.to != id(1));
         group.wait(A_WHILE / 50);
     }
     assert_eq!(group.status(2).role, Role::Leader);
-    assert_eq!(group.floor_set_by(3).last, last);
+    assert_eq!(group.peer_position_from(3).last, last);
 
     // It has acknowledged nothing, so the leader alone can commit nothing.
     group.replies.clear();
@@ -251,11 +251,11 @@ fn a_snapshot_that_lacks_an_acknowledged_entry_replaces_no_copy() {
     group.deliver_snapshot(old.clone());
     group.write(1);
     group.deliver_all();
-    let floor = group.floor_set_by(2);
+    let peer_position = group.peer_position_from(2);
     group.turn(2, Some(Input::Condemn(id(2))));
     group
         .deliver_snapshot(Snapshot { applied: Applied { copy: CopyId(99), ..old.applied }, ..old });
-    assert_eq!(group.floor_set_by(2), floor);
+    assert_eq!(group.peer_position_from(2), peer_position);
     assert_ne!(group.node(2).data.applied(0).unwrap().copy, CopyId(99));
 }
 
@@ -295,13 +295,13 @@ fn a_restart_just_after_a_repair_keeps_the_new_copy() {
 
 #[test]
 fn a_leader_whose_store_is_strained_refuses_what_it_could_not_answer() {
-    for (strain, versions) in [
-        (Strain::Late, [Some(1), Some(2)]),
-        (Strain::Overrun, [Some(1), None]),
-        (Strain::Stalled, [None, None]),
+    for (backpressure, versions) in [
+        (Backpressure::Late, [Some(1), Some(2)]),
+        (Backpressure::Overrun, [Some(1), None]),
+        (Backpressure::Stalled, [None, None]),
     ] {
         let mut group = written_once();
-        group.node(1).budget.set_strain(strain);
+        group.node(1).budget.set_backpressure(backpressure);
         group.read(1);
         group.deliver_all();
         group.write(1);
@@ -319,7 +319,7 @@ fn group_without_room() -> Group {
 
 /// Node 1 is condemned, and node 3 goes away. The other two must serve `writes` versions again.
 fn assert_mended_by_the_second(mut group: Group, writes: u64) {
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     group.review();
     assert_eq!(settle(&mut group, |node| node != 3), [(2, 1)]);
     assert_eq!(contents(&mut group, 1), contents(&mut group, 2));
@@ -337,11 +337,11 @@ fn a_condemned_leader_finds_out_that_a_follower_has_what_it_never_acknowledged()
         group.deliver(|it| it.from != id(2));
     }
     // The leader gives up on its appends having arrived.
-    group.boots[2] = None;
+    group.incarnations[2] = None;
     group.review();
     group.in_flight.clear();
     group.turn(1, Some(Input::Condemn(id(1))));
-    group.boots[2] = Some(BootId(0));
+    group.incarnations[2] = Some(IncarnationId(0));
     assert_mended_by_the_second(group, 3);
 }
 

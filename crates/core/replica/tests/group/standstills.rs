@@ -37,7 +37,7 @@ fn a_leader_frees_the_replies_of_the_clients_that_it_has_given_up_on() {
         crate::reads::read_together(&mut group, vec![(ops, 1_000_000)]);
         assert!(group.node(1).budget.reply_bytes() >= 64 << 10);
         if is_majority_lost {
-            group.boots[2..].fill(None);
+            group.incarnations[2..].fill(None);
             group.review();
         } else {
             group.wait(Duration::from_secs(1));
@@ -60,12 +60,12 @@ fn a_member_that_is_cut_off_frees_its_index_and_still_knows_a_repeat_afterwards(
         let index_bytes = fill(&mut Group::new()) * 3 / 2;
         let mut group = Group::with_limits(Limits { index_bytes, ..Limits::default() });
         assert!(fill(&mut group) > 0);
-        let boots = group.boots;
-        (1..=3).filter(|&it| it != node).for_each(|it| group.boots[it as usize] = None);
+        let incarnations = group.incarnations;
+        (1..=3).filter(|&it| it != node).for_each(|it| group.incarnations[it as usize] = None);
         group.turn(node, Some(Input::Review));
         assert_eq!(group.node(node).budget.index_bytes(), 0);
 
-        group.boots = boots;
+        group.incarnations = incarnations;
         group.review();
         send(&mut group, 1, 7, vec![Op::add("n", 1, None)]);
         pass(&mut group, 1);

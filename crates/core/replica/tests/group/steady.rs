@@ -9,8 +9,8 @@ fn write_and_read(group: &mut Group) -> u64 {
         group.write(1);
         group.read(1);
         group.write(1);
-        let boots = group.boots;
-        group.deliver(|envelope| boots[envelope.to.node() as usize].is_some());
+        let incarnations = group.incarnations;
+        group.deliver(|envelope| incarnations[envelope.to.node() as usize].is_some());
     }
     assert_eq!(group.versions()[replies..].iter().flatten().count(), 9);
     group.rebuilds - rebuilds
@@ -24,7 +24,7 @@ fn overlapping_writes_and_reads_need_no_library() {
 #[test]
 fn nor_do_they_while_a_follower_is_away() {
     let mut group = written_once();
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     group.review();
     assert_eq!(write_and_read(&mut group), 0);
 }

@@ -73,7 +73,7 @@ fn an_answer_from_before_parking_confirms_no_later_read() {
 #[test]
 fn a_read_waits_for_the_first_commit_of_the_term() {
     let mut group = written_once();
-    group.boots[1] = None;
+    group.incarnations[1] = None;
     group.read(2);
     group.deliver(|envelope| envelope.to != id(1) && !is_append(envelope));
     assert_eq!((group.status(2).role, group.versions()), (Role::Leader, vec![]));
@@ -107,7 +107,7 @@ fn a_leader_that_crashed_with_an_entry_unsynced_must_be_elected_again() {
         group.turn(1, None);
         assert_eq!(group.status(1).role, Role::Follower);
 
-        // Its node never looked absent, so only the new boot can free the followers' votes.
+        // Its node never looked absent, so only the new incarnation can free the followers' votes.
         group.review();
         for _ in 0..10 {
             group.deliver_all();
@@ -209,7 +209,7 @@ fn neither_a_learner_nor_an_empty_place_campaigns() {
     group.deliver_all();
     group.send_snapshot();
     group.receive(envelope(1, 4, 1, Body::TimeoutNow));
-    group.boots[1] = None;
+    group.incarnations[1] = None;
     group.write(4);
     group.wait(10 * A_WHILE);
     assert_eq!(group.status(4).role, Role::Learner);
@@ -417,7 +417,7 @@ fn a_snapshot_is_urgent_once_the_group_has_no_majority_without_it() {
     }
     let urgencies = |group: &Group| Vec::from_iter(group.orders.iter().map(|it| it.is_urgent));
     assert_eq!(urgencies(&group), [false]);
-    group.boots[3] = None;
+    group.incarnations[3] = None;
     (0..2).for_each(|_| group.review());
     assert_eq!(urgencies(&group), [false, true]);
 }

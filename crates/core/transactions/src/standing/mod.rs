@@ -36,14 +36,14 @@ pub(crate) use readers::{Read, Readers};
 pub(crate) use watches::Watches;
 
 use quillmark_ledger::STANDING_TERM_NANOS;
-use quillmark_model::{BootId, NodeId};
+use quillmark_model::{IncarnationId, NodeId};
 use std::time::Duration;
 
 /// A prepare that has not been renewed for this long is neither used nor waited for.
 const TERM: Duration = Duration::from_nanos(STANDING_TERM_NANOS);
 
-/// A node, in one of its boots.
-pub type Process = (NodeId, BootId);
+/// A node, in one of its incarnations.
+pub type Process = (NodeId, IncarnationId);
 
 /// When a node pays under standing prepares. It bears on no answer, as the simulator checks.
 #[derive(Debug, Clone, Copy)]

@@ -14,8 +14,8 @@ use std::{
 
 /// No group has such a number.
 const FIRST_ADDRESS: GroupId = 1 << 62;
-/// The groups of a node's earlier boots are forgotten.
-const KEPT_BOOTS: usize = 2;
+/// The groups of a node's earlier incarnations are forgotten.
+const KEPT_INCARNATIONS: usize = 2;
 
 /// What a step names in place of a group if it is for `node` itself.
 pub fn address_of(node: NodeId) -> GroupId {
@@ -45,7 +45,7 @@ impl Neighbour {
             (announcement, self.lock());
         if !all.contains_key(&holder) {
             let earlier = all.iter_mut().rev().filter(|(it, _)| it.0 == holder.0);
-            earlier.skip(KEPT_BOOTS - 1).for_each(|(_, it)| it.forget_all());
+            earlier.skip(KEPT_INCARNATIONS - 1).for_each(|(_, it)| it.forget_all());
         }
         let payers = all.entry(holder).or_default();
         if checkpoint.through > payers.forgotten.through {

@@ -50,7 +50,7 @@ fn each_change(name: &str, first: u8, model: Model) -> Vec<Check> {
     let stages = [("learner", 2), ("joint", 8), ("leave", 14), ("seal", 20)];
     let search = |(changes, (change, steps))| {
         let name = format!("five, a move's {change}, {name}");
-        let checks = check(&name, Model { changes, ..model }, &[(OldBootsCount, Lost)]);
+        let checks = check(&name, Model { changes, ..model }, &[(OldIncarnationsCount, Lost)]);
         after(&ORDERLY_MOVE[..steps], checks)
     };
     (1..=first).zip(stages).flat_map(search).collect()
@@ -73,12 +73,12 @@ pub(super) fn small() -> Vec<Vec<Check>> {
         check(
             "five, both go back",
             Model { rollbacks: &[ONLY_B, ONLY_A | ONLY_C], unsynced_leaders: true, ..TWO },
-            &[(OldBootsCount, Lost), (NoRollsInFrames, Lost), (AllButOne, Lost)],
+            &[(OldIncarnationsCount, Lost), (NoRollsInFrames, Lost), (AllButOne, Lost)],
         ),
         check(
             "five, destroyed disks",
             Model { rollbacks: &[ALL], destructible: ALL, ..TWO },
-            &[(OldBootsCount, Lost), (ThreeOldest, Lost), (TwoFaults, Lost)],
+            &[(OldIncarnationsCount, Lost), (ThreeOldest, Lost), (TwoFaults, Lost)],
         ),
         check(
             "five, votes",
@@ -94,7 +94,7 @@ pub(super) fn small() -> Vec<Vec<Check>> {
                 destructible: ALL,
                 ..TWO
             },
-            &[(OldBootsCount, Lost)],
+            &[(OldIncarnationsCount, Lost)],
         ),
     ]
 }
@@ -102,7 +102,7 @@ pub(super) fn small() -> Vec<Vec<Check>> {
 pub(super) fn large() -> Vec<Vec<Check>> {
     let one = Model { rollbacks: &[ALL], unsynced_leaders: true, ..ONE };
     let fenced = Model { fenceable: ONLY_A | ONLY_E, fence_edits: 2, ..ONE };
-    let parting = Model { parter: Some(B), partable: ONLY_A | ONLY_C, partings: 1, ..TWO };
+    let shutdown_fence = Model { parter: Some(B), partable: ONLY_A | ONLY_C, partings: 1, ..TWO };
     let marked = Model { fenceable: ONLY_A, fence_edits: 1, ..TWO };
     let wide = Model {
         terms: 4,
@@ -135,12 +135,12 @@ pub(super) fn large() -> Vec<Vec<Check>> {
         check(
             "five, any two go back",
             Model { rollbacks: &[ALL, ALL], unsynced_leaders: true, ..TWO },
-            &[(OldBootsCount, Lost)],
+            &[(OldIncarnationsCount, Lost)],
         ),
         check(
             "five, a parting",
-            Model { rollbacks: &[ONLY_B, ONLY_B], destructible: ONLY_D, ..parting },
-            &[(NoWitness, Lost)],
+            Model { rollbacks: &[ONLY_B, ONLY_B], destructible: ONLY_D, ..shutdown_fence },
+            &[(NoConfirmingPeer, Lost)],
         ),
         after(
             FENCE_FORGOTTEN,

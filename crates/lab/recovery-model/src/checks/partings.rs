@@ -3,7 +3,7 @@
 use super::*;
 use crate::{Failure::*, model::Variant::*};
 
-const PARTING: Model = Model {
+const SHUTDOWN_FENCE: Model = Model {
     parter: Some(B),
     partable: ONLY_A | ONLY_C,
     partings: 1,
@@ -12,22 +12,27 @@ const PARTING: Model = Model {
     ..LEAST
 };
 /// The disk that parts is put back twice.
-const TWICE: Model = Model { restarts: 0, rollbacks: &[ONLY_B, ONLY_B], ..PARTING };
-const MOVING: Model = Model { first_leader: C, writes: 0, moves: &[BCD], partable: ALL, ..PARTING };
+const TWICE: Model = Model { restarts: 0, rollbacks: &[ONLY_B, ONLY_B], ..SHUTDOWN_FENCE };
+const MOVING: Model =
+    Model { first_leader: C, writes: 0, moves: &[BCD], partable: ALL, ..SHUTDOWN_FENCE };
 
 pub(super) fn small() -> Vec<Vec<Check>> {
     vec![
         check(
             "parting",
-            Model { first_leader: B, unsynced_leaders: true, ..PARTING },
-            &[(PartingOvertakes, Lost), (PartWhileSilent, Lost)],
+            Model { first_leader: B, unsynced_leaders: true, ..SHUTDOWN_FENCE },
+            &[(ShutdownFenceOvertakes, Lost), (PartWhileSilent, Lost)],
         ),
         check(
             "parting, two in turn",
             Model { partings: 2, restarts: 1, restartable: ONLY_B, ..TWICE },
-            &[(NoWitness, Lost), (PartingWithoutAnswer, Lost)],
+            &[(NoConfirmingPeer, Lost), (ShutdownFenceWithoutAnswer, Lost)],
         ),
-        check("parting, twins", Model { twins: true, ..PARTING }, &[(NoWitness, Lost)]),
+        check(
+            "parting, twins",
+            Model { twins: true, ..SHUTDOWN_FENCE },
+            &[(NoConfirmingPeer, Lost)],
+        ),
         check(
             "parting, a mark with an exception",
             Model {
@@ -40,28 +45,32 @@ pub(super) fn small() -> Vec<Vec<Check>> {
                 restartable: ONLY_B,
                 ..TWICE
             },
-            &[(MarkOutranksParting, Lost)],
+            &[(MarkOutranksShutdownFence, Lost)],
         ),
     ]
 }
 
 pub(super) fn large() -> Vec<Vec<Check>> {
     let fences = Model { fenceable: ONLY_A | ONLY_C, fence_edits: 2, ..TWICE };
-    let late = Model { terms: 2, unsynced_leaders: true, late_appends: true, ..PARTING };
+    let late = Model { terms: 2, unsynced_leaders: true, late_appends: true, ..SHUTDOWN_FENCE };
     let cloned = Model { twins: true, restarts: 0, rollbacks: &[ONLY_B], ..MOVING };
     vec![
         check("parting of a follower, late appends", late, &[]),
         check("parting of the leader, late appends", Model { first_leader: B, ..late }, &[]),
         check(
             "parting, two terms",
-            Model { terms: 2, separate_votes: true, partings: 2, restarts: 2, ..PARTING },
+            Model { terms: 2, separate_votes: true, partings: 2, restarts: 2, ..SHUTDOWN_FENCE },
             &[],
         ),
-        check("parting, twins in two terms", Model { twins: true, terms: 2, ..PARTING }, &[]),
+        check(
+            "parting, twins in two terms",
+            Model { twins: true, terms: 2, ..SHUTDOWN_FENCE },
+            &[],
+        ),
         check(
             "parting, fences",
             Model { partings: 2, restarts: 1, restartable: ONLY_B, ..fences },
-            &[(MarkAfterParting, Lost), (FencedWitnesses, Lost)],
+            &[(MarkAfterShutdownFence, Lost), (FencedPeerConfirms, Lost)],
         ),
         check(
             "parting, fences and twins",
@@ -71,14 +80,14 @@ pub(super) fn large() -> Vec<Vec<Check>> {
         check(
             "parting, a move",
             Model { restartable: ONLY_B, rollbacks: &[ONLY_B], ..MOVING },
-            &[(NewcomerWitnesses, Lost)],
+            &[(NewcomerConfirms, Lost)],
         ),
         check(
             "parting of the leaver",
             Model { parter: Some(A), restartable: ONLY_A, rollbacks: &[ONLY_A], ..MOVING },
             &[],
         ),
-        check("parting, a move and twins", cloned, &[(CommitsTellNoBoots, Lost)]),
+        check("parting, a move and twins", cloned, &[(CommitsTellNoIncarnations, Lost)]),
         check("parting of the leader, a move and twins", Model { first_leader: B, ..cloned }, &[]),
         check("parting, twins and a leader that leaves", Model { first_leader: A, ..cloned }, &[]),
         check(
@@ -109,7 +118,7 @@ pub(super) fn large() -> Vec<Vec<Check>> {
                 unsynced_leaders: true,
                 ..MOVING
             },
-            &[(NoWitness, Lost)],
+            &[(NoConfirmingPeer, Lost)],
         )),
     ]
 }

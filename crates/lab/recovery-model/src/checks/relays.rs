@@ -4,16 +4,17 @@ use super::*;
 use crate::{Failure::*, model::Variant::*};
 
 const RELAYS: Model = Model { relays_answers: true, restarts: 1, rollbacks: &[ALL], ..LEAST };
-const PARTING: Model = Model { parter: Some(B), partable: ONLY_A | ONLY_C, partings: 1, ..RELAYS };
+const SHUTDOWN_FENCE: Model =
+    Model { parter: Some(B), partable: ONLY_A | ONLY_C, partings: 1, ..RELAYS };
 
 pub(super) fn small() -> Vec<Vec<Check>> {
     vec![
         check(
             "relays, twins",
             Model { twins: true, terms: 2, ..RELAYS },
-            &[(RelayedBootUnstored, Lost)],
+            &[(RelayedIncarnationUnstored, Lost)],
         ),
-        check("relays, a parting", PARTING, &[(RelayedBootUnmet, Lost)]),
+        check("relays, a parting", SHUTDOWN_FENCE, &[(RelayedIncarnationUnmet, Lost)]),
     ]
 }
 
@@ -24,11 +25,19 @@ pub(super) fn large() -> Vec<Vec<Check>> {
         answers_cross_fences: true,
         restartable: ONLY_B,
         rollbacks: &[ONLY_B],
-        ..PARTING
+        ..SHUTDOWN_FENCE
     };
     vec![
-        check("relays, two partings", Model { terms: 2, partings: 2, restarts: 2, ..PARTING }, &[]),
-        check("relays, a parting and twins", Model { twins: true, terms: 2, ..PARTING }, &[]),
+        check(
+            "relays, two partings",
+            Model { terms: 2, partings: 2, restarts: 2, ..SHUTDOWN_FENCE },
+            &[],
+        ),
+        check(
+            "relays, a parting and twins",
+            Model { twins: true, terms: 2, ..SHUTDOWN_FENCE },
+            &[],
+        ),
         check("relays, a parting, fences and twins", Model { twins: true, ..fences }, &[]),
     ]
 }

@@ -7,7 +7,8 @@ use crate::{
 };
 
 const TRUST: Model = Model { trustable: ALL, restarts: 1, rollbacks: &[ALL], ..LEAST };
-const PARTING: Model = Model { parter: Some(B), partable: ONLY_A | ONLY_C, partings: 1, ..TRUST };
+const SHUTDOWN_FENCE: Model =
+    Model { parter: Some(B), partable: ONLY_A | ONLY_C, partings: 1, ..TRUST };
 const FENCE: Model = Model { fenceable: ONLY_A, fence_edits: 2, ..TRUST };
 const MOVING: Model = Model { trustable: ALL, restarts: 1, ..MOVE };
 
@@ -20,8 +21,8 @@ pub(super) fn small() -> Vec<Vec<Check>> {
         ),
         check(
             "trust, a parting",
-            PARTING,
-            &[(TrustSkipsWitness, Lost), (DropPartingWhileSilent, Lost)],
+            SHUTDOWN_FENCE,
+            &[(TrustSkipsConfirmation, Lost), (DropShutdownFenceWhileSilent, Lost)],
         ),
         check("trust, a fence", FENCE, &[(TrustOldCopy, Lost)]),
         check("trust, twins", Model { twins: true, ..TRUST }, &[(TrustOldCopy, Lost)]),
@@ -29,7 +30,8 @@ pub(super) fn small() -> Vec<Vec<Check>> {
 }
 
 pub(super) fn large() -> Vec<Vec<Check>> {
-    let twice = Model { restarts: 2, restartable: ONLY_B, rollbacks: &[ONLY_B, ONLY_B], ..PARTING };
+    let twice =
+        Model { restarts: 2, restartable: ONLY_B, rollbacks: &[ONLY_B, ONLY_B], ..SHUTDOWN_FENCE };
     vec![
         check("trust, two partings", Model { partings: 2, ..twice }, &[]),
         check(
@@ -37,7 +39,11 @@ pub(super) fn large() -> Vec<Vec<Check>> {
             Model { fenceable: ONLY_A | ONLY_C, fence_edits: 2, rollbacks: &[ONLY_B], ..twice },
             &[],
         ),
-        check("trust, a parting and twins", Model { twins: true, restarts: 2, ..PARTING }, &[]),
+        check(
+            "trust, a parting and twins",
+            Model { twins: true, restarts: 2, ..SHUTDOWN_FENCE },
+            &[],
+        ),
         check("trust, a fence and twins", Model { twins: true, ..FENCE }, &[]),
         check(
             "trust, a fence and two backups restored",
@@ -75,7 +81,7 @@ pub(super) fn large() -> Vec<Vec<Check>> {
                 fence_edits: 4,
                 laggards: ALL,
                 unsynced_leaders: true,
-                ..PARTING
+                ..SHUTDOWN_FENCE
             },
             &[(TrustOldCopy, Lost)],
         )),

@@ -13,7 +13,7 @@ pub(super) fn small() -> Vec<Vec<Check>> {
         check(
             "twins, a fence is lifted",
             Model { terms: 2, rollbacks: &[ONLY_A], ..FENCE },
-            &[(MapsTellNoBoots, Lost), (MapsTellNoBoots, Stale)],
+            &[(MapsTellNoIncarnations, Lost), (MapsTellNoIncarnations, Stale)],
         ),
     ]
 }
@@ -23,19 +23,19 @@ pub(super) fn large() -> Vec<Vec<Check>> {
         check(
             "twins, a newcomer",
             Model { first_leader: C, rollbacks: &[ONLY_B], ..MOVING },
-            &[(MessagesTellNoBoots, Lost)],
+            &[(MessagesTellNoIncarnations, Lost)],
         ),
         check("twins of the leader, a newcomer", Model { rollbacks: &[ONLY_B], ..MOVING }, &[]),
         check("twins of the leaver", Model { rollbacks: &[ONLY_A], ..MOVING }, &[]),
         check(
             "twins of the newcomer",
             Model { rollbacks: &[ONLY_D], ..MOVING },
-            &[(MessagesTellNoBoots, Lost)],
+            &[(MessagesTellNoIncarnations, Lost)],
         ),
         check(
             "twins, fences and a restart",
             Model { terms: 2, restarts: 1, restartable: ONLY_A, rollbacks: &[ONLY_A], ..FENCE },
-            &[(HeartbeatsTellNoBoots, Lost)],
+            &[(HeartbeatsTellNoIncarnations, Lost)],
         ),
         walks_of(check(
             "twins, walks",
@@ -51,7 +51,7 @@ pub(super) fn large() -> Vec<Vec<Check>> {
                 unsynced_leaders: true,
                 ..MOVING
             },
-            &[(MessagesTellNoBoots, Lost), (MapsTellNoBoots, Lost)],
+            &[(MessagesTellNoIncarnations, Lost), (MapsTellNoIncarnations, Lost)],
         )),
     ]
 }

@@ -79,7 +79,7 @@ pub(super) struct Member {
     pub(super) leads: bool,
     pub(super) matched: [u8; DISKS],
     pub(super) silent: bool,
-    /// Whether its map has been called current in this boot.
+    /// Whether its map has been called current in this incarnation.
     pub(super) confirmed: bool,
     /// Whether that map had yet to list the newcomers, who so have no past.
     pub(super) predates_newcomers: bool,

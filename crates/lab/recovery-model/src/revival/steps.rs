@@ -135,11 +135,11 @@ impl Step {
             Step::RollBack => {
                 let backup = mem::take(&mut s.backup);
                 (s.has_backup, s.is_rolled_back) = (false, true);
-                boot(s, A, backup);
+                incarnation(s, A, backup);
             }
             Step::Restart(disk) => {
                 s.restarts += 1;
-                boot(s, disk, s.members[disk].disk);
+                incarnation(s, disk, s.members[disk].disk);
             }
             Step::Confirm(disk) => {
                 let me = &mut s.members[disk];
@@ -207,7 +207,7 @@ fn adopt(s: &mut State, disk: usize, map: Map) -> Result<(), Failure> {
     Ok(())
 }
 
-fn boot(s: &mut State, disk: usize, found: Disk) {
+fn incarnation(s: &mut State, disk: usize, found: Disk) {
     let applied = found.known_change();
     s.members[disk] = Member { disk: found, applied, silent: true, ..Member::default() };
 }

@@ -62,7 +62,7 @@ impl Fault {
         match self {
             Fault::Restart(disk) => {
                 s.restarts += u8::from(model.restarts != ANY);
-                boot(model, s, disk, s.members[disk].durable());
+                incarnation(model, s, disk, s.members[disk].durable());
             }
             Fault::BackUp { disk, nth } => {
                 s.backups[nth] = Backup { of: bit(disk), disk: s.members[disk].durable() };
@@ -72,10 +72,10 @@ impl Fault {
                 s.rollbacks += 1;
                 s.at_fault |= backup.of;
                 s.gone_back |= backup.of & model.trustable;
-                boot(model, s, backup.of.trailing_zeros() as usize, backup.disk);
+                incarnation(model, s, backup.of.trailing_zeros() as usize, backup.disk);
             }
             Fault::Destroy(disk) => {
-                boot(model, s, disk, Disk::default());
+                incarnation(model, s, disk, Disk::default());
                 s.destroyed |= bit(disk);
                 s.at_fault |= bit(disk);
             }
@@ -94,19 +94,19 @@ impl Fault {
 
 /// The commit index is stored only along with something else. So a restart forgets that the last
 /// change was committed, though that may be learned again at once.
-pub(super) fn boot(model: &Model, s: &mut State, disk: usize, mut found: Disk) {
+pub(super) fn incarnation(model: &Model, s: &mut State, disk: usize, mut found: Disk) {
     if model.is(CommitInMemory) {
         found.last_commit = 0;
     }
     let old = s.members[disk];
-    // Boots are ordered, whatever the disk has forgotten.
+    // Incarnations are ordered, whatever the disk has forgotten.
     found.roll[disk] = old.disk.roll[disk] + u8::from(model.faults > 1);
     raft::follow(model, s, disk, old.term);
     let heard = if model.is(OldAnswers) { old.heard } else { 0 };
     let applied = found.known_change();
     s.members[disk] = Member { disk: found, term: found.term, applied, heard, ..Member::default() };
     s.members[disk].silent = !s.is_tombstone(disk);
-    Twins::note_boot(s, disk);
+    Twins::note_incarnation(s, disk);
 }
 
 /// Ends the faults that are over.

@@ -1,8 +1,8 @@
 //! The fence, which lets a member restart while another is away.
 //!
 //! The metadata group has everyone shut the absent disk out. A member then writes a *mark*, behind
-//! everything queued for its log. In a later boot the mark stands for the absent disk's answer,
-//! once the metadata group has confirmed that the same fence still stands.
+//! everything queued for its log. In a later incarnation the mark stands for the absent disk's
+//! answer, once the metadata group has confirmed that the same fence still stands.
 
 use super::{Twins, moves, recovery, twins, verdict};
 use crate::{
@@ -41,7 +41,7 @@ impl Fence {
     pub(super) fn is_in_bounds(self, model: &Model, s: &State) -> bool {
         match self {
             Fence::Raise(_) | Fence::Lift(_) => s.fence_edits < model.fence_edits,
-            // Only a later boot reads a mark.
+            // Only a later incarnation reads a mark.
             Fence::Mark { disk, .. } => {
                 let mut to_come = model.rollbacks.iter().skip(s.rollbacks as usize);
                 s.restarts < model.restarts && has(model.restartable, disk)
@@ -60,7 +60,10 @@ impl Fence {
                     return false;
                 }
                 let parted_from = s.members[disk].parted_from;
-                if parted_from != 0 && !has(parted_from, absent) && !model.is(MarkAfterParting) {
+                if parted_from != 0
+                    && !has(parted_from, absent)
+                    && !model.is(MarkAfterShutdownFence)
+                {
                     return false;
                 }
                 let mut s = *s;

@@ -5,9 +5,9 @@ mod elections;
 mod faults;
 mod fence;
 mod moves;
-mod parting;
 mod raft;
 mod recovery;
+mod shutdown_fence;
 mod trust;
 mod twins;
 mod verdict;
@@ -16,9 +16,9 @@ pub(crate) use elections::Election;
 pub(crate) use faults::Fault;
 pub(crate) use fence::{Fence, valid_mark};
 pub(crate) use moves::Move;
-pub(crate) use parting::Part;
 pub(crate) use raft::Raft;
 pub(crate) use recovery::Recovery;
+pub(crate) use shutdown_fence::Part;
 pub(crate) use trust::Trust;
 pub(crate) use twins::{Twin, Twins};
 
@@ -105,7 +105,7 @@ impl Step {
         for disk in each(model.disks()) {
             raft::commit(model, state, disk)?;
             fence::apply_marks(model, state, disk);
-            parting::apply(model, state, disk);
+            shutdown_fence::apply(model, state, disk);
             verdict::settle(model, state, disk)?;
             if !matches!(self, Step::Move(Move::Apply(applier)) if applier == disk) {
                 moves::forget_commit(state, disk);

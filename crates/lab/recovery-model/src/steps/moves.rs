@@ -215,7 +215,7 @@ pub(super) fn adopt_map(model: &Model, s: &mut State, disk: usize, version: u8) 
     if version <= s.members[disk].disk.map {
         return;
     }
-    let latest_boot = twins::read_map(model, s, disk, version);
+    let latest_incarnation = twins::read_map(model, s, disk, version);
     s.members[disk].disk.map = version;
     let dropped = s.metadata.at(version).dropped;
     for gone in each(dropped) {
@@ -225,7 +225,7 @@ pub(super) fn adopt_map(model: &Model, s: &mut State, disk: usize, version: u8) 
     }
     if dropped & bit(disk) != 0 {
         raft::follow(model, s, disk, 0);
-        let tombstone = Disk { map: version, latest_boot, ..Disk::default() };
+        let tombstone = Disk { map: version, latest_incarnation, ..Disk::default() };
         s.members[disk] = Member { disk: tombstone, ..Member::default() };
         s.removed |= bit(disk);
     }

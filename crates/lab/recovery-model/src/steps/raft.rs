@@ -147,25 +147,27 @@ impl Raft {
     }
 }
 
-/// Each frame waits until its receiver has stored its sender's roll of boots.
+/// Each frame waits until its receiver has stored its sender's incarnation table.
 pub(super) fn swap_rolls(model: &Model, s: &mut State, one: usize, other: usize) {
     for (to, from) in [(one, other), (other, one)].into_iter().filter(|_| model.faults > 1) {
         let told = if model.is(NoRollsInFrames) { bit(from) } else { model.disks() };
         for disk in each(told) {
-            let (boot, me) = (s.members[from].disk.roll[disk], &mut s.members[to]);
-            if boot > me.disk.roll[disk] {
-                me.disk.roll[disk] = boot;
+            let (incarnation, me) = (s.members[from].disk.roll[disk], &mut s.members[to]);
+            if incarnation > me.disk.roll[disk] {
+                me.disk.roll[disk] = incarnation;
                 me.superseded |= bit(disk) & (me.votes | those(|it| me.matched[it] > 0));
             }
         }
     }
 }
 
-/// Before `disk` counts a vote or an acknowledgement of `sender`, it drops those of superseded boots.
+/// Before `disk` counts a vote or an acknowledgement of `sender`, it drops those of superseded
+/// incarnations.
 pub(super) fn hear_promise(model: &Model, s: &mut State, disk: usize, sender: usize) {
     swap_rolls(model, s, disk, sender);
     let me = &mut s.members[disk];
-    for gone in each(std::mem::take(&mut me.superseded)).filter(|_| !model.is(OldBootsCount)) {
+    for gone in each(std::mem::take(&mut me.superseded)).filter(|_| !model.is(OldIncarnationsCount))
+    {
         me.matched[gone] = 0;
         me.votes &= if model.is(OldVotesCount) { !0 } else { !bit(gone) };
     }

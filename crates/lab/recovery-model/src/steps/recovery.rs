@@ -1,7 +1,7 @@
 //! What a restarted member learns from the others, from the metadata group and from the operator.
 //! `verdict.rs` decides when that is enough.
 
-use super::{moves, parting, raft};
+use super::{moves, raft, shutdown_fence};
 use crate::{
     disks::{A, D, Set, bit, each, has, name, pairs},
     log::Position,
@@ -14,7 +14,7 @@ use crate::{
 pub(crate) enum Recovery {
     /// The two bring their maps level, and the responder answers. That replaces any earlier answer.
     Ask { requester: usize, responder: usize },
-    /// The same through other nodes. The requester does not meet the responder's boot.
+    /// The same through other nodes. The requester does not meet the responder's incarnation.
     AskByRelay { requester: usize, responder: usize },
     /// A linearizable read of the metadata group.
     Confirm(usize),
@@ -82,10 +82,10 @@ impl Recovery {
     pub(super) fn take(self, model: &Model, s: &mut State) {
         match self {
             Recovery::Ask { requester, responder } => {
-                ask(model, s, (requester, responder), parting::meet)
+                ask(model, s, (requester, responder), shutdown_fence::meet)
             }
             Recovery::AskByRelay { requester, responder } => {
-                ask(model, s, (requester, responder), parting::meet_by_relay)
+                ask(model, s, (requester, responder), shutdown_fence::meet_by_relay)
             }
             Recovery::Confirm(disk) => {
                 s.members[disk].confirmed = true;

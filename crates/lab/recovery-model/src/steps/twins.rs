@@ -1,9 +1,10 @@
 //! A second process on a copy of a disk, while the first runs on.
 //!
 //! No step involves both, so only one is among the members at a time, and they may change places
-//! between any two steps. Their boots are numbered. Every disk stores the latest that it knows of,
-//! and deals with no earlier one. That knowledge travels with every message, and with the map. It
-//! travels with a heartbeat only where the rule waits for one, as no other need ever arrive.
+//! between any two steps. Their incarnations are numbered. Every disk stores the latest that it
+//! knows of, and deals with no earlier one. That knowledge travels with every message, and with the
+//! map. It travels with a heartbeat only where the rule waits for one, as no other need ever
+//! arrive.
 
 use super::{Election, Move, Raft, Recovery, Step, faults};
 use crate::{
@@ -21,30 +22,31 @@ use zerocopy::{Immutable, IntoBytes};
 pub(crate) struct Twins {
     /// Empty until the second process starts.
     of: Set,
-    /// The boot of the process that is among the members.
-    boot: u8,
+    /// The incarnation of the process that is among the members.
+    incarnation: u8,
     other: Member,
-    other_boot: u8,
+    other_incarnation: u8,
     /// Not empty if the other has stored its own removal. One's word does not bind the other.
     other_removed: Set,
 }
 
 impl Twins {
-    /// Whether `listener` knows of a later boot than the one that `speaker` is in.
+    /// Whether `listener` knows of a later incarnation than the one that `speaker` is in.
     pub(crate) fn shuts_out(s: &State, listener: usize, speaker: usize) -> bool {
-        has(s.twins.of, speaker) && s.members[listener].disk.latest_boot > s.twins.boot
+        has(s.twins.of, speaker)
+            && s.members[listener].disk.latest_incarnation > s.twins.incarnation
     }
 
-    /// The disk whose process has heard of a later boot, and exited.
+    /// The disk whose process has heard of a later incarnation, and exited.
     pub(super) fn exited(s: &State) -> Set {
         each(s.twins.of).filter(|&disk| Twins::shuts_out(s, disk, disk)).map(bit).sum()
     }
 
-    /// Numbers the boot that `disk` has just begun.
-    pub(super) fn note_boot(s: &mut State, disk: usize) {
+    /// Numbers the incarnation that `disk` has just begun.
+    pub(super) fn note_incarnation(s: &mut State, disk: usize) {
         if has(s.twins.of, disk) {
-            s.twins.boot = s.twins.boot.max(s.twins.other_boot) + 1;
-            s.members[disk].disk.latest_boot = s.twins.boot;
+            s.twins.incarnation = s.twins.incarnation.max(s.twins.other_incarnation) + 1;
+            s.members[disk].disk.latest_incarnation = s.twins.incarnation;
         }
     }
 }
@@ -82,18 +84,18 @@ impl Twin {
                 s.twins = Twins { of, other, other_removed, ..Twins::default() };
                 s.rollbacks += 1;
                 s.gone_back |= of & model.trustable;
-                faults::boot(model, s, disk, backup.disk);
+                faults::incarnation(model, s, disk, backup.disk);
             }
             Twin::Swap => {
                 let twins = &mut s.twins;
                 mem::swap(&mut s.members[disk], &mut twins.other);
-                mem::swap(&mut twins.boot, &mut twins.other_boot);
+                mem::swap(&mut twins.incarnation, &mut twins.other_incarnation);
                 let removed = mem::replace(&mut twins.other_removed, s.removed & twins.of);
                 s.removed = s.removed & !twins.of | removed;
             }
             Twin::Supervise => {
                 s.restarts += 1;
-                faults::boot(model, s, disk, s.members[disk].durable());
+                faults::incarnation(model, s, disk, s.members[disk].durable());
             }
         }
     }
@@ -102,7 +104,7 @@ impl Twin {
         let disk = name(self.disk(s));
         match self {
             Twin::Start => format!("a second process of {disk} starts on backup 1, in boot 1"),
-            Twin::Swap => format!("from here on {disk} is its boot {}", s.twins.other_boot),
+            Twin::Swap => format!("from here on {disk} is its boot {}", s.twins.other_incarnation),
             Twin::Supervise => format!("{disk}, which had exited, is started again"),
         }
     }
@@ -113,25 +115,27 @@ impl Twin {
     }
 }
 
-/// Passes on the latest boot between those who exchange messages in `step`.
+/// Passes on the latest incarnation between those who exchange messages in `step`.
 pub(super) fn spread(model: &Model, s: &mut State, step: Step) {
     let (one, others) = match step {
         Step::Recovery(Recovery::Ask { requester, responder }) => (requester, bit(responder)),
-        Step::Recovery(Recovery::AskByRelay { .. }) if model.is(RelayedBootUnstored) => return,
+        Step::Recovery(Recovery::AskByRelay { .. }) if model.is(RelayedIncarnationUnstored) => {
+            return;
+        }
         Step::Recovery(Recovery::AskByRelay { requester, responder }) => {
             (requester, bit(responder))
         }
         Step::Recovery(Recovery::Confirm(disk)) => {
-            let latest = s.metadata.latest_boot.max(s.members[disk].disk.latest_boot);
-            let is_told = !model.is(MapsTellNoBoots);
-            return s.metadata.latest_boot = if is_told { latest } else { 0 };
+            let latest = s.metadata.latest_incarnation.max(s.members[disk].disk.latest_incarnation);
+            let is_told = !model.is(MapsTellNoIncarnations);
+            return s.metadata.latest_incarnation = if is_told { latest } else { 0 };
         }
-        _ if model.is(MessagesTellNoBoots) => return,
+        _ if model.is(MessagesTellNoIncarnations) => return,
         Step::Election(Election::Vote { voter, candidate }) => (candidate, bit(voter)),
         Step::Election(Election::Elect { candidate, voters }) => (candidate, voters),
         Step::Move(Move::Apply(disk)) => {
             let index = s.members[disk].disk.log.last_change();
-            tell(s, disk, s.boots_at_commits[index as usize - 1]);
+            tell(s, disk, s.incarnations_at_commits[index as usize - 1]);
             return;
         }
         Step::Move(Move::Snapshot { leader, newcomer, .. }) => (leader, bit(newcomer)),
@@ -140,31 +144,33 @@ pub(super) fn spread(model: &Model, s: &mut State, step: Step) {
         ) => (leader, bit(follower)),
         _ => return,
     };
-    let asked_with = s.members[one].disk.latest_boot;
+    let asked_with = s.members[one].disk.latest_incarnation;
     for other in each(others) {
         let answered_with = tell(s, other, asked_with);
         tell(s, one, answered_with);
     }
 }
 
-/// The `leader` finds `prefix` committed. Others learn that only from messages, which bring the boots that
-/// it knew of. Only partings rely on this, so the other searches do without it.
+/// The `leader` finds `prefix` committed. Others learn that only from messages, which bring the
+/// incarnations that it knew of. Only shutdown fences rely on this, so the other searches do
+/// without it.
 pub(super) fn note_commit(model: &Model, s: &mut State, leader: usize, prefix: &Log) {
-    if model.twins && model.parter.is_some() && !model.is(CommitsTellNoBoots) {
-        let boot = s.members[leader].disk.latest_boot;
+    if model.twins && model.parter.is_some() && !model.is(CommitsTellNoIncarnations) {
+        let incarnation = s.members[leader].disk.latest_incarnation;
         for (index, _) in prefix.changes() {
-            let known = &mut s.boots_at_commits[index as usize - 1];
-            *known = if index > s.committed.len() { boot } else { boot.min(*known) };
+            let known = &mut s.incarnations_at_commits[index as usize - 1];
+            *known = if index > s.committed.len() { incarnation } else { incarnation.min(*known) };
         }
     }
 }
 
-/// `disk` is about to store the map `version`. Returns the latest boot that it then knows of.
+/// `disk` is about to store the map `version`. Returns the latest incarnation that it then knows
+/// of.
 pub(super) fn read_map(model: &Model, s: &mut State, disk: usize, version: u8) -> u8 {
-    let latest = tell(s, disk, s.metadata.at(version).latest_boot);
+    let latest = tell(s, disk, s.metadata.at(version).latest_incarnation);
     for absent in each(model.fenceable) {
         let (stored, fence) = (s.members[disk].disk.map, s.metadata.fence(version, absent));
-        let known = &mut s.members[disk].disk.boots_at_fences[model.mark_slot(absent)];
+        let known = &mut s.members[disk].disk.incarnations_at_fences[model.mark_slot(absent)];
         if fence == 0 || fence > stored {
             *known = if fence == 0 { 0 } else { latest };
         }
@@ -180,19 +186,22 @@ pub(super) fn hear_of_fence(
     (disk, other): (usize, usize),
     (absent, fence): (usize, u8),
 ) {
-    if s.metadata.arrival(other) < fence && !model.is(HeartbeatsTellNoBoots) {
+    if s.metadata.arrival(other) < fence && !model.is(HeartbeatsTellNoIncarnations) {
         // If it has gone on to a later map, that says no less.
         let told = &s.members[other].disk;
         let is_same = s.metadata.fence(told.map, absent) == fence;
-        let boot =
-            if is_same { told.boots_at_fences[model.mark_slot(absent)] } else { told.latest_boot };
-        tell(s, disk, boot);
+        let incarnation = if is_same {
+            told.incarnations_at_fences[model.mark_slot(absent)]
+        } else {
+            told.latest_incarnation
+        };
+        tell(s, disk, incarnation);
     }
 }
 
-/// Has `disk` store `boot`, and returns the latest that it knows of.
-fn tell(s: &mut State, disk: usize, boot: u8) -> u8 {
-    let latest = &mut s.members[disk].disk.latest_boot;
-    *latest = boot.max(*latest);
+/// Has `disk` store `incarnation`, and returns the latest that it knows of.
+fn tell(s: &mut State, disk: usize, incarnation: u8) -> u8 {
+    let latest = &mut s.members[disk].disk.latest_incarnation;
+    *latest = incarnation.max(*latest);
     *latest
 }

@@ -31,7 +31,7 @@ pub(super) fn awaited(model: &Model, s: &State, disk: usize) -> Set {
     if is_enough { 0 } else { missing }
 }
 
-/// Ends the silence of `disk` for the rest of the boot, once it knows enough.
+/// Ends the silence of `disk` for the rest of the incarnation, once it knows enough.
 pub(super) fn settle(model: &Model, s: &mut State, disk: usize) -> Result<(), Failure> {
     if s.members[disk].silent && s.lists(disk, disk) && awaited(model, s, disk) == 0 {
         let me = &mut s.members[disk];
@@ -49,7 +49,7 @@ pub(super) fn settle(model: &Model, s: &mut State, disk: usize) -> Result<(), Fa
 fn forget_what_is_spent(model: &Model, s: &mut State, disk: usize) {
     let me = &mut s.members[disk];
     if !me.silent {
-        (me.heard, me.excused, me.confirmed, me.unborn, me.witnesses) = (0, 0, false, 0, 0);
+        (me.heard, me.excused, me.confirmed, me.unborn, me.confirming_peers) = (0, 0, false, 0, 0);
     }
     let position = me.disk.log.position();
     for (responder, answer) in me.answers.iter_mut().enumerate() {

@@ -82,7 +82,10 @@ impl Simulation {
     fn logs_of(&self, group: GroupId) -> Vec<(ReplicaId, Position)> {
         let log_of = |id: ReplicaId| {
             let replica = self.view_of(id).and(self.replica(id.node(), group))?;
-            Some((id, replica.summary().filter(|_| replica.status().id == Some(id))?.floor.last))
+            Some((
+                id,
+                replica.summary().filter(|_| replica.status().id == Some(id))?.peer_position.last,
+            ))
         };
         self.members(group).into_iter().filter_map(log_of).collect()
     }

@@ -7,7 +7,7 @@ use crate::{
     world::Step,
 };
 use quillmark_control::StoreReport;
-use quillmark_model::{Data, GroupId, NodeId, Strain};
+use quillmark_model::{Backpressure, Data, GroupId, NodeId};
 use quillmark_replica::{Applier, Task};
 use quillmark_runtime as wiring;
 use std::mem;
@@ -50,16 +50,16 @@ impl Simulation {
         self.machine(node).reads_hang_until.saturating_sub(self.event_queue.now())
     }
 
-    pub(super) fn gauge_store(&mut self, node: NodeId) -> Strain {
+    pub(super) fn gauge_store(&mut self, node: NodeId) -> Backpressure {
         let (hangs, time) = (self.hang_of_reads(node) > 0, self.event_queue.now());
         let read = hangs.then_some(1).or(self.machine(node).read_time.map(|each| time / each));
         let process = self.process(node);
         let read = read.filter(|_| process.appliers.values().any(|it| !it.tasks.is_empty()));
         let reads = Vec::from_iter(read.map(|number| (0, number)));
         let report = StoreReport { reads, ..StoreReport::default() };
-        let strain = process.gauge.observe(report, process.moment_at(time));
-        process.budget.set_strain(strain);
-        strain
+        let backpressure = process.gauge.observe(report, process.moment_at(time));
+        process.budget.set_backpressure(backpressure);
+        backpressure
     }
 
     pub(super) fn apply(&mut self, node: NodeId, group: GroupId) {

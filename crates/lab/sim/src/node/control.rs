@@ -1,4 +1,4 @@
-//! The thread that runs the coordinator.
+//! The thread that runs the control plane.
 
 use super::io::Host;
 use crate::{
@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, sync::Arc};
 const MAIL_DELAY: Micros = 50;
 
 impl ControlIo for &Host<'_> {
-    fn send_note(&mut self, to: NodeId, bytes: Bytes) {
+    fn send_control_message(&mut self, to: NodeId, bytes: Bytes) {
         self.simulation().transmit(self.node, to, Packet::ControlMessage(bytes), 0);
     }
 
@@ -64,12 +64,12 @@ impl Simulation {
     }
 
     pub(crate) fn coordinate(&mut self, node: NodeId, event: Event) {
-        if let Event::Trust(boot) = event {
-            self.note_trust(node, boot);
+        if let Event::Trust(incarnation) = event {
+            self.note_trust(node, incarnation);
         }
         let (now, unix_micros) = self.clocks(node);
-        self.process(node).coordinator.handle(event, now, unix_micros);
-        let has_repaired = self.process(node).coordinator.counts().maps_repaired > 0;
+        self.process(node).control_plane.handle(event, now, unix_micros);
+        let has_repaired = self.process(node).control_plane.counts().maps_repaired > 0;
         assert!(!has_repaired || self.has_met_bad_map(), "node {node} replaced a sound map");
         self.carry_out_actions(node);
     }
@@ -85,20 +85,20 @@ impl Simulation {
             let space = Event::Space(self.space_of(node));
             let (report, (now, unix_micros)) = (self.disk_report(node), self.clocks(node));
             self.process(node).budget.set_recent_sync(report.recent_sync);
-            let syncs = self.process(node).coordinator.recent_syncs();
+            let syncs = self.process(node).control_plane.recent_syncs();
             self.process(node).budget.stalls.set_syncs(syncs);
-            let round_trips = self.process(node).coordinator.round_trips();
+            let round_trips = self.process(node).control_plane.round_trips();
             self.process(node).budget.stalls.set_round_trips(round_trips);
-            self.process(node).coordinator.handle(Event::Disk(report), now, unix_micros);
-            self.process(node).coordinator.handle(space, now, unix_micros);
+            self.process(node).control_plane.handle(Event::Disk(report), now, unix_micros);
+            self.process(node).control_plane.handle(space, now, unix_micros);
             let hot_work = Event::HotWork(self.take_hot_work(node));
-            self.process(node).coordinator.handle(hot_work, now, unix_micros);
+            self.process(node).control_plane.handle(hot_work, now, unix_micros);
             self.coordinate(node, Event::Tick);
         }
     }
 
     pub(super) fn carry_out_actions(&mut self, node: NodeId) {
-        while let Some(action) = self.process(node).coordinator.poll() {
+        while let Some(action) = self.process(node).control_plane.poll() {
             self.carry_out(node, action);
             if self.running(node).is_none() {
                 return;
@@ -114,7 +114,7 @@ impl Simulation {
             "node {node} has lost the cluster clock"
         );
         process.has_had_write_time = has_write_time;
-        let wake = process.time_of(process.coordinator.next_wake()).max(now + MAIL_DELAY);
+        let wake = process.time_of(process.control_plane.next_wake()).max(now + MAIL_DELAY);
         if process.tick_at.is_none_or(|at| wake < at) {
             process.tick_at = Some(wake);
             self.later(node, wake - now, Step::Tick);
@@ -124,8 +124,8 @@ impl Simulation {
     fn carry_out(&mut self, node: NodeId, action: Action) {
         if let Action::Metadata { token, ref request } = action {
             self.open_ticket(node, Ticket::ControlPlane(token));
-            let boot = self.process(node).boot;
-            self.oracle.copies.questions.insert((node, boot, token), request.clone());
+            let incarnation = self.process(node).incarnation;
+            self.oracle.copies.questions.insert((node, incarnation, token), request.clone());
         }
         match self.wire(node, |io| carry_out(io, &mut &*io, action)) {
             None => {}
@@ -196,7 +196,7 @@ impl Simulation {
     pub(super) fn leave(&mut self, node: NodeId, deadline: Micros) {
         let mut seats = self.process(node).replicas.values();
         let leads = seats.any(|seat| seat.replica.status().role == Role::Leader);
-        if (leads || !self.process(node).coordinator.may_stop())
+        if (leads || !self.process(node).control_plane.may_stop())
             && self.event_queue.now() < deadline
         {
             return self.later(node, 20 * MILLISECOND, Step::Leave(deadline));
@@ -207,7 +207,7 @@ impl Simulation {
     fn describe_view(&self, view: &View) -> String {
         let present = view.map().nodes().iter().filter_map(|(&node, record)| {
             let presence = view.presence(ReplicaId::new(node, record.since()))?;
-            Some(format!("{node}:{:?}", presence.willingness))
+            Some(format!("{node}:{:?}", presence.leader_eligibility))
         });
         let unvouched = self.scenario.all_groups().filter(|&group| !view.vouched(group));
         format!(

@@ -7,7 +7,7 @@ use crate::{
     world::{Step, Ticket, Waiter},
 };
 use quillmark_control::{Event, FrameFilter, View};
-use quillmark_model::{BootId, CopyId, Data, Envelope, GroupId, Moment, NodeId, Urgency};
+use quillmark_model::{CopyId, Data, Envelope, GroupId, IncarnationId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
 use quillmark_runtime::{Io, Job, Mail, Payments, revival::Log};
@@ -125,9 +125,10 @@ impl Io for Host<'_> {
 
     fn tell(&self, event: Event) {
         if let Event::MetadataReply { token, ref reply } = event {
-            let (boot, mut simulation) = (self.boot(), self.simulation());
+            let (incarnation, mut simulation) = (self.incarnation(), self.simulation());
             simulation.close_ticket(self.node, Ticket::ControlPlane(token));
-            let request = simulation.oracle.copies.questions.remove(&(self.node, boot, token));
+            let request =
+                simulation.oracle.copies.questions.remove(&(self.node, incarnation, token));
             if !simulation.is_ghost(self.node) {
                 simulation.oracle.check_metadata_reply(&request.expect("it was asked"), reply);
             }
@@ -161,8 +162,8 @@ impl Io for Host<'_> {
         }
     }
 
-    fn boot(&self) -> BootId {
-        self.simulation().process(self.node).boot
+    fn incarnation(&self) -> IncarnationId {
+        self.simulation().process(self.node).incarnation
     }
 
     fn frame_filter(&self) -> &FrameFilter {

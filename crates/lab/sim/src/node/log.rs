@@ -7,7 +7,7 @@ use crate::{
     world::{Job, RECENT_SYNCS, Step},
 };
 use quillmark_control::DiskReport;
-use quillmark_model::{EntryKind, LogRecord, NodeId, Strain, Urgency};
+use quillmark_model::{Backpressure, EntryKind, LogRecord, NodeId, Urgency};
 use quillmark_runtime::{self as wiring, AfterSync, Write};
 use std::{mem, time::Duration};
 
@@ -86,7 +86,7 @@ impl Simulation {
     pub(super) fn disk_report(&mut self, node: NodeId) -> DiskReport {
         let now = self.event_queue.now();
         let is_catching_up = mem::take(&mut self.process(node).is_catching_up);
-        let strain = self.gauge_store(node);
+        let backpressure = self.gauge_store(node);
         let has_given_way = self.process(node).budget.stalls.take_giving_way();
         let log = &self.process(node).log;
         let oldest = log.syncing.first().or(log.waiting.first()).map_or(now, |job| job.submitted);
@@ -94,8 +94,8 @@ impl Simulation {
         DiskReport {
             is_full: self.space_of(node).is_full,
             is_catching_up,
-            is_store_strained: strain != Strain::None,
-            is_store_stalled: strain == Strain::Stalled,
+            is_store_strained: backpressure != Backpressure::None,
+            is_store_stalled: backpressure == Backpressure::Stalled,
             has_given_way,
             // Its appliers share no queue.
             backlog: Duration::ZERO,

@@ -16,9 +16,15 @@ use std::{mem, time::Duration};
 
 impl ManagerIo for &Host<'_> {
     fn call(&mut self, group: GroupId, step: Request, token: Token, timeout: Duration) {
-        let boot = self.simulation().process(self.node).boot;
-        let call =
-            StepCall { boot, token, group, step, is_redirected: false, pause: 2 * MILLISECOND };
+        let incarnation = self.simulation().process(self.node).incarnation;
+        let call = StepCall {
+            incarnation,
+            token,
+            group,
+            step,
+            is_redirected: false,
+            pause: 2 * MILLISECOND,
+        };
         self.simulation().begin_call(self.node, call, timeout.as_micros() as Micros);
     }
 
@@ -118,8 +124,10 @@ impl Simulation {
     }
 
     pub(crate) fn receive_reply(&mut self, node: NodeId, id: CallId, reply: Reply) {
-        let boot = self.process(node).boot;
-        let Some(call) = self.payments.calls.get_mut(&id).filter(|it| it.boot == boot) else {
+        let incarnation = self.process(node).incarnation;
+        let Some(call) =
+            self.payments.calls.get_mut(&id).filter(|it| it.incarnation == incarnation)
+        else {
             return;
         };
         let is_astray =

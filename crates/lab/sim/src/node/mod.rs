@@ -20,7 +20,7 @@ use crate::{
     simulation::Simulation,
     world::{EPOCH, Event, Expirer, Log, Machine, ManagerSeat, Packet, Process, Spool, Step},
 };
-use quillmark_control::{ControlPlane, Settings, StartError, StopReason, next_boot};
+use quillmark_control::{ControlPlane, Settings, StartError, StopReason, next_incarnation};
 use quillmark_model::{DiskId, Moment, NodeId};
 use quillmark_replica::Budget;
 use quillmark_runtime::spool::ended;
@@ -43,7 +43,7 @@ impl Simulation {
         if !self.is_ghost(node) {
             self.oracle.started(node, mounted.map(|disk| (disk, marks)), has_company);
         }
-        self.oracle.ledger_time.note_boot();
+        self.oracle.ledger_time.note_incarnation();
         let file = self.file_at_start(node);
         let machine = &mut self.machines[node as usize - 1];
         let wall = (EPOCH + self.event_queue.now()).saturating_add_signed(machine.clock_error);
@@ -51,20 +51,21 @@ impl Simulation {
             node,
             file,
             repair_after: Duration::from_micros(self.scenario.repair_after),
-            boot: next_boot(node, &machine.disk.values, wall, self.rng.any()),
+            incarnation: next_incarnation(node, &machine.disk.values, wall, self.rng.any()),
             disk: DiskId(self.rng.any()),
             versions: machine.build.unwrap_or(quillmark_model::Versions::BUILD),
         };
-        let (boot, disk) = (settings.boot, &mut machine.disk);
+        let (incarnation, disk) = (settings.incarnation, &mut machine.disk);
         if !self.disaster.ghosts.contains_key(&node) {
-            self.counts.add("nodes: started after a parting", u64::from(disk.parting().is_some()));
-            self.oracle.restarts.name_boot(node, boot, disk.parting());
+            self.counts
+                .add("nodes: started after a parting", u64::from(disk.shutdown_fence().is_some()));
+            self.oracle.restarts.name_incarnation(node, incarnation, disk.shutdown_fence());
         }
         if disk.is_empty() {
             disk.id = Some(settings.disk);
         }
         let started = ControlPlane::start(settings, disk.values.clone(), Moment(0));
-        let coordinator = match started {
+        let control_plane = match started {
             Err(_) if self.disaster.ghosts.contains_key(&node) => return self.lay_ghost(node),
             Err(StartError::Barred(StopReason::Retired)) => return machine.retired = true,
             Err(StartError::Barred(StopReason::Destroyed)) => return self.replace_disk(node),
@@ -74,7 +75,7 @@ impl Simulation {
         if self.scenario.has_damage() {
             data.allow_malformed();
         }
-        machine.latest_boot = machine.latest_boot.max(Some(boot));
+        machine.latest_incarnation = machine.latest_incarnation.max(Some(incarnation));
         let mut budget = Budget::new(self.scenario.limits);
         budget.holds = Holds::lasting(Duration::from_micros(crate::aging::HOLD));
         if !unloaded.is_empty() {
@@ -82,12 +83,12 @@ impl Simulation {
         }
         machine.process = Some(Process {
             spares: <_>::default(),
-            boot,
+            incarnation,
             started_at: self.event_queue.now(),
             drift_ppm: self.scenario.drift_ppm * (i64::from(node % 3) - 1),
             paused_until: 0,
-            frame_filter: coordinator.frame_filter(),
-            coordinator,
+            frame_filter: control_plane.frame_filter(),
+            control_plane,
             tick_at: None,
             hot_work_taken_at: None,
             addresses: BTreeMap::new(),
@@ -103,7 +104,7 @@ impl Simulation {
             replicas: BTreeMap::new(),
             appliers: BTreeMap::new(),
             manager: ManagerSeat::new(
-                boot.0 ^ u64::from(node).reverse_bits(),
+                incarnation.0 ^ u64::from(node).reverse_bits(),
                 self.scenario.trade.as_ref().map(|it| it.thrift).unwrap_or_default(),
                 self.scenario.trade.as_ref().and_then(|it| it.standing),
             ),
@@ -138,8 +139,8 @@ impl Simulation {
     }
 
     pub(crate) fn later(&mut self, node: NodeId, delay: Micros, step: Step) {
-        let boot = self.process(node).boot;
-        self.event_queue.after(delay, Event::Step(node, boot, step));
+        let incarnation = self.process(node).incarnation;
+        self.event_queue.after(delay, Event::Step(node, incarnation, step));
     }
 
     /// Takes `step` once its thread gets to run.

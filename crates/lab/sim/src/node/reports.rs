@@ -56,7 +56,7 @@ impl Simulation {
         let own = process.view.as_ref()?.own_replica(group);
         let applied = process.data.applied(group).filter(|it| Some(it.replica) == own)?;
         let mut report = CopyReport {
-            logged: replica.summary()?.floor.last.index,
+            logged: replica.summary()?.peer_position.last.index,
             leads: replica.status().role == Role::Leader,
             ..describe(&applied)
         };

@@ -71,7 +71,7 @@ impl Simulation {
         let header = &transfer.header;
         let end = Event::Step(
             from,
-            header.stamp.boot,
+            header.stamp.incarnation,
             Step::EndSnapshot(header.group, header.to, Ending::Final),
         );
         let accepted =
@@ -98,7 +98,7 @@ impl Simulation {
             // The sender is told at once.
             let end = Event::Step(
                 sender,
-                header.stamp.boot,
+                header.stamp.incarnation,
                 Step::EndSnapshot(group, header.to, Ending::Final),
             );
             self.event_queue.after(MILLISECOND, end);

@@ -69,10 +69,10 @@ impl Simulation {
         let mut inputs: Vec<_> =
             seat.mailbox.drain(..most_inputs.min(seat.mailbox.len())).collect();
         let mut replica = mem::replace(&mut seat.replica, Replica::new(Stored::default()));
-        let (before, boot) = (replica.status(), self.process(node).boot);
+        let (before, incarnation) = (replica.status(), self.process(node).incarnation);
         for input in &inputs {
             if let Input::Request(request, _) = input {
-                self.oracle.past.note_arrival((node, boot), group, request);
+                self.oracle.past.note_arrival((node, incarnation), group, request);
             }
         }
         let timer = self
@@ -105,8 +105,8 @@ impl Simulation {
             self.surveys.clear();
         }
         if status.role == Role::Leader {
-            self.oracle.leads(group, status, boot, &effects.writes, unix_micros);
-            self.oracle.past.check((node, boot), &effects.writes);
+            self.oracle.leads(group, status, incarnation, &effects.writes, unix_micros);
+            self.oracle.past.check((node, incarnation), &effects.writes);
             self.check_dates(node, &effects.writes);
         }
         self.oracle.handed(group, status.term, &committed);

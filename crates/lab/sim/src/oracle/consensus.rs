@@ -2,8 +2,8 @@
 
 use quillmark_ledger::{Command, Step};
 use quillmark_model::{
-    Body, BootId, Entry, EntryKind, Envelope, GroupId, HardState, LogRecord, MapVersion,
-    Membership, Position, ReplicaId, Replicas, Stored, Tail, VoteFloor,
+    Body, Entry, EntryKind, Envelope, GroupId, HardState, IncarnationId, LogRecord, MapVersion,
+    Membership, PeerLogPosition, Position, ReplicaId, Replicas, Stored, Tail,
 };
 use quillmark_proto::Request;
 use rustc_hash::FxHashMap;
@@ -11,8 +11,8 @@ use std::{hash::Hash, mem};
 
 pub(super) struct Group {
     id: GroupId,
-    /// By term. A boot names both the node and one life of its process.
-    leaders: FxHashMap<u64, BootId>,
+    /// By term. An incarnation names both the node and one life of its process.
+    leaders: FxHashMap<u64, IncarnationId>,
     votes: FxHashMap<(ReplicaId, u64), ReplicaId>,
     /// Where each candidate's log ended, by term.
     vote_requests: FxHashMap<(ReplicaId, u64), Position>,
@@ -116,10 +116,11 @@ impl Group {
     }
 
     /// The term and the end of the log on the disk of `replica`.
-    pub(super) fn stored(&self, replica: ReplicaId) -> VoteFloor {
-        let bootstrap = VoteFloor { term: Position::BOOTSTRAP.term, last: Position::BOOTSTRAP };
-        let floor = |it: &Durable| VoteFloor { term: it.hard_state.term, last: it.last };
-        bootstrap.max(self.durable.get(&replica).map(floor).unwrap_or_default())
+    pub(super) fn stored(&self, replica: ReplicaId) -> PeerLogPosition {
+        let bootstrap =
+            PeerLogPosition { term: Position::BOOTSTRAP.term, last: Position::BOOTSTRAP };
+        let position = |it: &Durable| PeerLogPosition { term: it.hard_state.term, last: it.last };
+        bootstrap.max(self.durable.get(&replica).map(position).unwrap_or_default())
     }
 
     pub(super) fn campaigned_with(&self, candidate: ReplicaId, term: u64) -> Option<Position> {
@@ -127,13 +128,21 @@ impl Group {
     }
 
     /// If `leader` has only just been elected, returns where its log ended then.
-    pub(super) fn leads(&mut self, leader: ReplicaId, term: u64, boot: BootId) -> Option<Position> {
+    pub(super) fn leads(
+        &mut self,
+        leader: ReplicaId,
+        term: u64,
+        incarnation: IncarnationId,
+    ) -> Option<Position> {
         // A sole voter wins at once, but can do nothing until its term is durable.
         if self.membership().has_sole_voter() && self.stored(leader).term < term {
             return None;
         }
-        let (group, first) = (self.id, self.leaders.insert(term, boot));
-        assert!(first.is_none_or(|it| it == boot), "group {group} has two leaders in term {term}");
+        let (group, first) = (self.id, self.leaders.insert(term, incarnation));
+        assert!(
+            first.is_none_or(|it| it == incarnation),
+            "group {group} has two leaders in term {term}"
+        );
         let last = self.campaigned_with(leader, term).filter(|_| first.is_none())?;
         assert!(
             term <= self.committed_in || !last.is_behind(self.committed_position()),

@@ -3,7 +3,7 @@
 use super::{Heritage, Oracle, reference::Reference};
 use crate::world::Contents;
 use quillmark_ledger::{MemoryData, Proof, Sums, prove};
-use quillmark_model::{Applied, BootId, CopyId, GroupId, METADATA_GROUP, NodeId, ReplicaId};
+use quillmark_model::{Applied, CopyId, GroupId, IncarnationId, METADATA_GROUP, NodeId, ReplicaId};
 use quillmark_placement::Map;
 use quillmark_proto::{Reply, Request};
 use std::{
@@ -19,8 +19,8 @@ pub(crate) struct Copies {
     pub(super) displaced: Vec<(GroupId, Reference)>,
     /// The stored copies that a fault has touched. A bad cache or a wrong read excuses none.
     damaged: BTreeSet<(GroupId, ReplicaId, CopyId)>,
-    /// What coordinators have asked of the metadata group, by node, boot and token.
-    pub(crate) questions: BTreeMap<(NodeId, BootId, u64), Request>,
+    /// What control planes have asked of the metadata group, by node, incarnation and token.
+    pub(crate) questions: BTreeMap<(NodeId, IncarnationId, u64), Request>,
 }
 
 impl Copies {

@@ -19,7 +19,7 @@ pub(crate) struct LedgerTime {
     /// How far the bytes of entries alone can have taken it. A node that hears one rises by a nanosecond for each.
     by_bytes: u64,
     /// Each begins at a timestamp bound, up to a second further on.
-    boots: i64,
+    incarnations: i64,
     /// The least and the greatest error that most of the clocks which counted have had.
     of_most: (i64, i64),
     /// Each error that a sole survivor's clock has had lately, and from when. The key is its node and its start.
@@ -34,8 +34,8 @@ impl LedgerTime {
         }
     }
 
-    pub(crate) fn note_boot(&mut self) {
-        self.boots += 1;
+    pub(crate) fn note_incarnation(&mut self) {
+        self.incarnations += 1;
     }
 
     pub(crate) fn note_proposed(&mut self, bytes: u64, truth: u64) {
@@ -55,9 +55,10 @@ impl LedgerTime {
         self.allow(leasts[clocks.len() / 2], mosts[(clocks.len() - 1) / 2]);
     }
 
-    /// The only clock that is left has this `error`. A `boot` may go by its first, and by one that has lasted.
-    pub(crate) fn note_sole(&mut self, boot: (NodeId, Micros), error: i64, now: Micros) {
-        let errors = self.sole_errors.entry(boot).or_default();
+    /// The only clock that is left has this `error`. A `incarnation` may go by its first, and by
+    /// one that has lasted.
+    pub(crate) fn note_sole(&mut self, incarnation: (NodeId, Micros), error: i64, now: Micros) {
+        let errors = self.sole_errors.entry(incarnation).or_default();
         if errors.last().is_none_or(|it| it.1 != error) {
             errors.push((now, error));
         }
@@ -92,7 +93,7 @@ impl LedgerTime {
                 "the ledger time of node {node} is ahead, though every clock has been right"
             );
             assert!(
-                lead <= self.of_most.1.max(self.pushed) + DOUBT + self.boots * SECOND as i64,
+                lead <= self.of_most.1.max(self.pushed) + DOUBT + self.incarnations * SECOND as i64,
                 "the ledger time of node {node} is further ahead than most clocks have been"
             );
         }

@@ -31,8 +31,8 @@ use history::History;
 use maps::Maps;
 use quillmark_ledger::{Batch, Command, MemoryData};
 use quillmark_model::{
-    Body, BootId, Data, Disk, Entry, Envelope, GroupId, LogRecord, LogSummary, METADATA_GROUP,
-    MapVersion, Membership, NodeId, Position, ReplicaId, Stored, VoteFloor,
+    Body, Data, Disk, Entry, Envelope, GroupId, IncarnationId, LogRecord, LogSummary,
+    METADATA_GROUP, MapVersion, Membership, NodeId, PeerLogPosition, Position, ReplicaId, Stored,
 };
 use quillmark_replica::{LogWrite, Status};
 use restarts::Restarts;
@@ -62,12 +62,12 @@ impl Oracle {
         &mut self,
         group: GroupId,
         status: Status,
-        boot: BootId,
+        incarnation: IncarnationId,
         writes: &[LogWrite],
         now: u64,
     ) {
         let leader = status.id.expect("it leads");
-        if let Some(last) = self.group(group).leads(leader, status.term, boot) {
+        if let Some(last) = self.group(group).leads(leader, status.term, incarnation) {
             self.restarts.check_log(group, leader, last);
         }
         for write in writes {
@@ -151,7 +151,7 @@ impl Oracle {
             (Some(disk), map) => {
                 self.restarts.restarted(disk, has_company, map.cloned(), &self.groups)
             }
-            (None, _) => self.restarts.first_boot(node),
+            (None, _) => self.restarts.first_incarnation(node),
         }
     }
 
@@ -166,9 +166,10 @@ impl Oracle {
             let told = &mut self.group(group).newest_told;
             *told = log.latest.newest_voter.max(*told);
         }
-        let heard = log.map(|(id, log)| (self.group(group).stored(id).term, log.floor.last));
-        let (term, floor) = heard.unwrap_or_default();
-        self.restarts.answered(group, pair, term, floor);
+        let heard =
+            log.map(|(id, log)| (self.group(group).stored(id).term, log.peer_position.last));
+        let (term, position) = heard.unwrap_or_default();
+        self.restarts.answered(group, pair, term, position);
     }
 
     /// The highest floor that `responder` has ever set `requester`.
@@ -216,11 +217,16 @@ impl Oracle {
     }
 
     /// Whether the disk of `replica` now has that term and that log.
-    pub(crate) fn has_stored(&self, group: GroupId, replica: ReplicaId, floor: VoteFloor) -> bool {
+    pub(crate) fn has_stored(
+        &self,
+        group: GroupId,
+        replica: ReplicaId,
+        position: PeerLogPosition,
+    ) -> bool {
         let Some(stored) = self.groups.get(&group).map(|group| group.stored(replica)) else {
             return true;
         };
-        stored.term >= floor.term && !stored.last.is_behind(floor.last)
+        stored.term >= position.term && !stored.last.is_behind(position.last)
     }
 
     /// Every membership of `group` that some member may go by.

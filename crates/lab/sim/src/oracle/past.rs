@@ -2,7 +2,7 @@
 
 use prost::Message;
 use quillmark_ledger::Command;
-use quillmark_model::{BootId, GroupId, LogRecord, METADATA_GROUP, NodeId};
+use quillmark_model::{GroupId, IncarnationId, LogRecord, METADATA_GROUP, NodeId};
 use quillmark_proto::Request;
 use quillmark_replica::LogWrite;
 use std::{
@@ -27,24 +27,24 @@ impl Past {
 
     pub(crate) fn note_arrival(
         &mut self,
-        boot: (NodeId, BootId),
+        incarnation: (NodeId, IncarnationId),
         group: GroupId,
         request: &Request,
     ) {
         if request.writes() && !request.ends_work() {
-            self.on_arrival.entry(key(boot, group, request)).or_insert(self.time);
+            self.on_arrival.entry(key(incarnation, group, request)).or_insert(self.time);
         }
     }
 
     /// A leader has proposed these. Steps that only end some work date nothing.
-    pub(crate) fn check(&mut self, boot: (NodeId, BootId), writes: &[LogWrite]) {
+    pub(crate) fn check(&mut self, incarnation: (NodeId, IncarnationId), writes: &[LogWrite]) {
         for write in writes.iter().filter(|it| it.group != METADATA_GROUP) {
             let LogRecord::Tail(tail) = &write.record else { continue };
             for (index, raw) in (tail.first_index..).zip(&tail.entries) {
                 let Some(entry) = Command::decode(raw) else { continue };
                 let Command::Writes(batch) = entry.command else { continue };
                 for request in batch.requests.iter().filter(|it| !it.ends_work()) {
-                    let past = self.on_arrival.get(&key(boot, write.group, request));
+                    let past = self.on_arrival.get(&key(incarnation, write.group, request));
                     if entry.heading.time <= *past.unwrap_or(&self.time) {
                         self.doomed.insert((write.group, index, raw.term));
                     }
@@ -62,9 +62,9 @@ impl Past {
 }
 
 /// It covers only what an entry keeps of a request.
-fn key(boot: (NodeId, BootId), group: GroupId, request: &Request) -> u64 {
+fn key(incarnation: (NodeId, IncarnationId), group: GroupId, request: &Request) -> u64 {
     let mut hasher = DefaultHasher::new();
-    (boot, group, &request.account, &request.request_id).hash(&mut hasher);
+    (incarnation, group, &request.account, &request.request_id).hash(&mut hasher);
     request.ops.iter().for_each(|op| op.encode_to_vec().hash(&mut hasher));
     hasher.finish()
 }

@@ -130,7 +130,7 @@ impl Simulation {
         match reply.refusal().map(|it| (it.reason(), it.leader)) {
             None if self.oracle.books.request(number).writes() => {
                 self.oracle.aging.note_write(number, &reply);
-                // Its coordinator has answered, and may not have had it decided.
+                // Its control plane has answered, and may not have had it decided.
                 if self.rng.percent(10) {
                     self.tempt_fate(node);
                 }

@@ -5,7 +5,7 @@ use crate::{
     event_queue::{Micros, SECOND},
     simulation::Simulation,
 };
-use quillmark_model::{BootId, NodeId};
+use quillmark_model::{IncarnationId, NodeId};
 use quillmark_runtime::{
     feed::has_stored,
     time::{Leadership, vouches},
@@ -20,7 +20,7 @@ pub(crate) struct Telling {
     pub(crate) time: u64,
     purpose: Purpose,
     answers: Answers,
-    told: Vec<(NodeId, BootId)>,
+    told: Vec<(NodeId, IncarnationId)>,
     storing: Vec<NodeId>,
     /// The nodes that have yet to vouch.
     unvouched: Vec<NodeId>,
@@ -32,7 +32,7 @@ impl Simulation {
     pub(crate) fn begin_telling(&mut self, purpose: Purpose, nodes: &[NodeId]) -> Option<Telling> {
         let (time, answers) = (self.ask_for_time_as(purpose, nodes)?, self.answers_of(nodes));
         let nodes = Vec::from_iter(answers.keys().map(|it| it.node));
-        let told = nodes.iter().map(|&node| (node, self.process(node).boot)).collect();
+        let told = nodes.iter().map(|&node| (node, self.process(node).incarnation)).collect();
         let began = self.event_queue.now();
         Some(Telling {
             time,
@@ -57,8 +57,9 @@ impl Simulation {
     /// Once the `call` has ended, returns whether it has succeeded.
     pub(crate) fn tell_on(&mut self, call: &mut Telling) -> Option<bool> {
         let waited = self.event_queue.now() - call.began;
-        let is_gone = |&(node, boot): &(NodeId, BootId)| {
-            !self.is_awake(node) || self.running(node).is_none_or(|it| it.boot != boot)
+        let is_gone = |&(node, incarnation): &(NodeId, IncarnationId)| {
+            !self.is_awake(node)
+                || self.running(node).is_none_or(|it| it.incarnation != incarnation)
         };
         if waited >= PATIENCE || call.told.iter().any(is_gone) {
             self.counts.note("payments: times that were not vouched for");

@@ -14,20 +14,20 @@ use std::mem;
 /// It leads the metadata group.
 const LEADER: NodeId = 1;
 
-/// A note's format, its header and its kind.
+/// A control message's format, its header and its kind.
 type Start = (u8, Option<ClusterId>, MapVersion, Option<String>, bool, u32);
-const ASK_VOTE_FLOORS: u32 = 15;
+const ASK_PEER_LOG_POSITIONS: u32 = 15;
 const RELAYED: u32 = 26;
 
-/// Whether it is a note that carries a question for vote floors.
+/// Whether it is a control message that carries a question for peer log positions.
 pub(super) fn is_relayed_question(packet: &Packet) -> bool {
     let Packet::ControlMessage(bytes) = packet else { return false };
     let relayed = postcard::from_bytes::<(Start, [Vec<NodeId>; 2], &[u8])>(bytes);
     let carried = relayed.and_then(|(.., note)| postcard::from_bytes::<Start>(note));
-    is_relayed(packet) && carried.is_ok_and(|(.., kind)| kind == ASK_VOTE_FLOORS)
+    is_relayed(packet) && carried.is_ok_and(|(.., kind)| kind == ASK_PEER_LOG_POSITIONS)
 }
 
-/// Whether it is a note that carries another.
+/// Whether it is a control message that carries another.
 pub(super) fn is_relayed(packet: &Packet) -> bool {
     let Packet::ControlMessage(bytes) = packet else { return false };
     postcard::from_bytes::<Start>(bytes).is_ok_and(|(.., kind)| kind == RELAYED)
@@ -62,13 +62,14 @@ impl Simulation {
 fn a_node_that_is_cut_off_from_the_metadata_leader_serves_after_a_restart_beside_a_dead_one() {
     for (seed, stop) in (0..3 * SEEDS).zip([Stop::Kill, Stop::Clean].into_iter().cycle()) {
         let (mut simulation, group, node) = Simulation::beside_a_dead_node(seed);
-        let boot = simulation.process(node).boot;
+        let incarnation = simulation.process(node).incarnation;
         match stop {
             Stop::Clean => simulation.terminate(node),
             Stop::Kill => simulation.crash(node),
         }
-        simulation
-            .await_state("it is back", |it| it.running(node).is_some_and(|it| it.boot != boot));
+        simulation.await_state("it is back", |it| {
+            it.running(node).is_some_and(|it| it.incarnation != incarnation)
+        });
         assert!(simulation.takes_write(group, 0, 5 * SECOND), "seed {seed}");
         simulation.recover_unaided();
     }

@@ -261,7 +261,8 @@ fn a_stale_word_that_it_was_voted_out_does_not_silence_a_recalled_keeper_of_the_
 }
 
 /// The next test gives the order in which that would lose a write. But there the stalled newcomer cannot
-/// store the old leader's new boot, and so holds back the acknowledgement that it would commit on.
+/// store the old leader's new incarnation, and so holds back the acknowledgement that it would
+/// commit on.
 #[test]
 fn a_leader_in_joint_consensus_sends_no_entry_before_it_has_synced_it() {
     for (mut simulation, cast) in (0..SEEDS).map(cast) {

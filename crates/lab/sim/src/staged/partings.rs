@@ -26,7 +26,7 @@ impl Simulation {
         self.begin_absence(Absence::Down(DEAD));
         self.terminate(STOPPED);
         let has_parted =
-            |it: &Simulation| it.machines[STOPPED as usize - 1].disk.parting().is_some();
+            |it: &Simulation| it.machines[STOPPED as usize - 1].disk.shutdown_fence().is_some();
         self.await_state("it has parted", has_parted);
         self.halt(STOPPED);
         let copy = self.copy_of(STOPPED);
@@ -55,7 +55,7 @@ fn a_copy_of_a_disk_that_has_parted_waits_once_a_later_boot_has_spoken() {
         let (copy, group, witness) = simulation.part();
         simulation.start(STOPPED);
         simulation.recover_unaided();
-        // The witness never sees this write, which the copy lacks too.
+        // The confirming peer never sees this write, which the copy lacks too.
         simulation.withhold(group, move |it| {
             it.to.node() == witness && matches!(it.body, Body::Append { .. })
         });

@@ -1,4 +1,4 @@
-//! A node restarts beside a cut link, and needs the vote floors of its other end.
+//! A node restarts beside a cut link, and needs the peer log positions of its other end.
 
 use super::{
     SEEDS,
@@ -25,7 +25,7 @@ fn a_member_that_answers_a_clone_through_another_node_has_shut_the_original_out_
         let mut simulation = Simulation::calm(seed, 3, 1);
         let cut = Absence::partition(&[1], [2].into_iter());
         simulation.cut_for_good([1, 2]);
-        let (original, copy) = (simulation.process(1).boot, simulation.copy_of(1));
+        let (original, copy) = (simulation.process(1).incarnation, simulation.copy_of(1));
         assert!(simulation.start_twin(1, copy));
         simulation.await_state("the clone speaks", |it| it.speaks(1, 0));
         // Nobody can remind node 2 of the clone.

@@ -1,4 +1,4 @@
-//! Replicas that have restarted, and wait for their vote floors.
+//! Replicas that have restarted, and wait for their peer log positions.
 
 use super::SEEDS;
 use crate::{event_queue::SECOND, simulation::Simulation, world::Absence};

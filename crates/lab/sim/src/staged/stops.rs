@@ -93,10 +93,11 @@ fn every_group_serves_while_each_zone_is_killed_as_soon_as_that_is_safe() {
 fn the_next_node_may_stop_before_a_restarted_one_leads_again() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 5, 60);
-        let boot = simulation.process(1).boot;
+        let incarnation = simulation.process(1).incarnation;
         simulation.terminate(1);
-        simulation
-            .await_state("it runs again", |it| it.running(1).is_some_and(|it| it.boot != boot));
+        simulation.await_state("it runs again", |it| {
+            it.running(1).is_some_and(|it| it.incarnation != incarnation)
+        });
         assert!(!simulation.is_safe_to_stop(&[2]));
         simulation.await_state("it speaks", |it| it.speaks_everywhere(1));
         assert!(simulation.run_until(SECOND, |it| it.is_safe_to_stop(&[2])), "seed {seed}");

@@ -75,7 +75,7 @@ fn a_copy_of_a_trusted_disk_is_not_trusted() {
     }
 }
 
-/// If it did, an old copy could later pass for the boot after the parting.
+/// If it did, an old copy could later pass for the incarnation after the shutdown fence.
 #[test]
 fn a_trusted_node_does_not_speak_behind_the_back_of_the_witness_of_its_parting() {
     for seed in 0..SEEDS {
@@ -89,7 +89,8 @@ fn a_trusted_node_does_not_speak_behind_the_back_of_the_witness_of_its_parting()
         assert!(!simulation.run_until(15 * SECOND, |it| it.speaks(STOPPED, group)), "seed {seed}");
         simulation.recover_unaided();
 
-        // The witness has now met a later boot, so the parting stands in the way no longer.
+        // The confirming peer has now met a later incarnation, so the shutdown fence stands in the
+        // way no longer.
         simulation.restart_all_but(&[witness]);
         simulation.run_for(3 * SECOND);
         simulation.trust_disks();

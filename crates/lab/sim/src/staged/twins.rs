@@ -6,22 +6,22 @@ use crate::{
     simulation::Simulation,
     world::{Absence, Event, Packet},
 };
-use quillmark_model::{Body, BootId, NodeId};
+use quillmark_model::{Body, IncarnationId, NodeId};
 use quillmark_placement::Command;
 use std::mem;
 
 impl Simulation {
-    /// Clones `node`, lets the clone recover, and returns the boot of the original.
-    fn supersede(&mut self, node: NodeId) -> BootId {
-        let (original, copy) = (self.process(node).boot, self.copy_of(node));
+    /// Clones `node`, lets the clone recover, and returns the incarnation of the original.
+    fn supersede(&mut self, node: NodeId) -> IncarnationId {
+        let (original, copy) = (self.process(node).incarnation, self.copy_of(node));
         assert!(self.start_twin(node, copy));
         self.await_state("the clone speaks", |it| it.speaks(node, 0));
         self.run_for(SECOND);
         original
     }
 
-    fn has_exited(&self, node: NodeId, boot: BootId) -> bool {
-        self.running(node).is_none_or(|process| process.boot != boot)
+    fn has_exited(&self, node: NodeId, incarnation: IncarnationId) -> bool {
+        self.running(node).is_none_or(|process| process.incarnation != incarnation)
     }
 }
 
@@ -82,7 +82,7 @@ fn a_member_whose_disk_goes_back_is_told_of_the_clone_again() {
 fn a_member_that_never_met_the_clone_shuts_the_original_out_all_the_same() {
     for seed in 0..SEEDS {
         let mut simulation = Simulation::calm(seed, 3, 1);
-        let (original, copy) = (simulation.process(1).boot, simulation.copy_of(1));
+        let (original, copy) = (simulation.process(1).incarnation, simulation.copy_of(1));
         simulation.begin_absence(Absence::partition(&[1], [2].into_iter()));
         assert!(simulation.start_twin(1, copy));
         simulation.run_for(200 * MILLISECOND);
@@ -107,7 +107,7 @@ fn an_old_copy_rejoins_though_the_clock_is_behind_its_last_start() {
 
 /// Seven nodes, of which `third` was cut off and fenced. The clone of the group's leader has done
 /// without its answer and taken a write, and has been paused for long enough to be missed.
-fn beside_a_fence(seed: u64) -> (Simulation, [NodeId; 3], BootId, Absence) {
+fn beside_a_fence(seed: u64) -> (Simulation, [NodeId; 3], IncarnationId, Absence) {
     let mut simulation = Simulation::calm(seed, 7, 21);
     let [cloned, second, third] = simulation.nodes_of(0)[..] else { unreachable!() };
     let cut = Absence::partition(&[third], simulation.nodes());
@@ -123,11 +123,11 @@ fn beside_a_fence(seed: u64) -> (Simulation, [NodeId; 3], BootId, Absence) {
 
 impl Simulation {
     /// Wakes the original of `cloned`, alone with `member`, and offers them a write.
-    fn leave_with_original(&mut self, cloned: NodeId, original: BootId, member: NodeId) {
+    fn leave_with_original(&mut self, cloned: NodeId, original: IncarnationId, member: NodeId) {
         self.absences.retain(|it| matches!(it, Absence::Down(_)));
         self.begin_absence(Absence::partition(&[cloned, member], self.nodes()));
         self.swap_twins();
-        assert_eq!(self.process(cloned).boot, original);
+        assert_eq!(self.process(cloned).incarnation, original);
         self.begin_write(0, cloned);
         self.begin_write(0, member);
         self.run_for(5 * SECOND);
@@ -170,10 +170,11 @@ fn a_learner_that_gets_no_heartbeats_learns_of_the_clone_before_it_is_made_a_vot
             to == learner && matches!(packet, Packet::ControlMessage(_))
                 || from == learner && is_own
         })];
-        let (original, copy) = (simulation.process(cloned).boot, simulation.copy_of(cloned));
+        let (original, copy) = (simulation.process(cloned).incarnation, simulation.copy_of(cloned));
         assert!(simulation.start_twin(cloned, copy));
         simulation.await_state("the clone speaks", |it| it.speaks(cloned, 0));
-        let last = |it: &Simulation| it.replica(learner, 0).unwrap().summary().unwrap().floor.last;
+        let last =
+            |it: &Simulation| it.replica(learner, 0).unwrap().summary().unwrap().peer_position.last;
         let before = last(&simulation);
         for (from, to, packet) in mem::take(&mut simulation.network.withheld) {
             if matches!(packet, Packet::Message(..)) {
@@ -202,7 +203,8 @@ fn the_original_takes_nothing_that_was_meant_for_its_clone() {
         }));
         simulation.run_for(5 * MILLISECOND);
         simulation.swap_twins();
-        let last = |it: &Simulation| it.replica(cloned, 0).unwrap().summary().unwrap().floor.last;
+        let last =
+            |it: &Simulation| it.replica(cloned, 0).unwrap().summary().unwrap().peer_position.last;
         let before = last(&simulation);
         simulation.demand_writes(0);
         simulation.run_for(100 * MILLISECOND);
@@ -219,11 +221,11 @@ fn a_write_waits_only_for_a_sync_when_another_node_restarts() {
         let mut simulation = Simulation::calm_with(seed, 3, 1, |it| it.sync = 5 * MILLISECOND);
         let [leader, _, restarted] = simulation.nodes_of(0)[..] else { unreachable!() };
         simulation.demand_writes(0);
-        let edition = simulation.process(leader).frame_filter.edition();
+        let table_version = simulation.process(leader).frame_filter.table_version();
         simulation.crash(restarted);
         simulation.start(restarted);
         simulation.await_state("it is heard", |it| {
-            it.running(leader).unwrap().frame_filter.edition() > edition
+            it.running(leader).unwrap().frame_filter.table_version() > table_version
         });
         let write = simulation.begin_write(0, leader);
         simulation.run_for(50 * MILLISECOND);

@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::Absence,
 };
-use quillmark_model::{BootId, METADATA_GROUP, NodeId};
+use quillmark_model::{IncarnationId, METADATA_GROUP, NodeId};
 use quillmark_placement::Command;
 
 #[test]
@@ -28,13 +28,13 @@ fn such_a_stop_is_not_called_safe_and_trust_ends_the_wait_that_follows_it() {
     for seed in 0..2 * SEEDS {
         let (mut simulation, node) = fail_a_zone(seed, 500 * MILLISECOND, true);
         assert!(!simulation.is_safe_to_stop(&[node]), "seed {seed}");
-        let boot = simulation.process(node).boot;
+        let incarnation = simulation.process(node).incarnation;
         simulation.terminate(node);
-        if !simulation.run_until(40 * SECOND, |it| it.is_back_from(node, boot)) {
+        if !simulation.run_until(40 * SECOND, |it| it.is_back_from(node, incarnation)) {
             waits += 1;
             simulation.trust_disks();
             assert!(
-                simulation.run_until(20 * SECOND, |it| it.is_back_from(node, boot)),
+                simulation.run_until(20 * SECOND, |it| it.is_back_from(node, incarnation)),
                 "seed {seed}"
             );
         }
@@ -42,20 +42,24 @@ fn such_a_stop_is_not_called_safe_and_trust_ends_the_wait_that_follows_it() {
     assert!(waits > 0);
 }
 
-/// It has no marks then, and goes by its parting.
+/// It has no marks then, and goes by its shutdown fence.
 #[test]
 fn one_outside_the_metadata_group_serves_again_though_every_sync_takes_half_a_second() {
     for seed in 0..2 * SEEDS {
         let (mut simulation, node) = fail_a_zone(seed, 500 * MILLISECOND, false);
-        let boot = simulation.process(node).boot;
+        let incarnation = simulation.process(node).incarnation;
         simulation.terminate(node);
-        assert!(simulation.run_until(40 * SECOND, |it| it.is_back_from(node, boot)), "seed {seed}");
+        assert!(
+            simulation.run_until(40 * SECOND, |it| it.is_back_from(node, incarnation)),
+            "seed {seed}"
+        );
     }
 }
 
 impl Simulation {
-    fn is_back_from(&self, node: NodeId, boot: BootId) -> bool {
-        self.running(node).is_some_and(|it| it.boot != boot) && self.speaks_everywhere(node)
+    fn is_back_from(&self, node: NodeId, incarnation: IncarnationId) -> bool {
+        self.running(node).is_some_and(|it| it.incarnation != incarnation)
+            && self.speaks_everywhere(node)
     }
 }
 

@@ -5,7 +5,7 @@ use crate::{
     oracle::{AttemptId, OperationId},
 };
 use quillmark_control::RemovalWatch;
-use quillmark_model::{BootId, Disk, GroupId, NodeId};
+use quillmark_model::{Disk, GroupId, IncarnationId, NodeId};
 use quillmark_placement::Command;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +24,7 @@ pub(crate) struct Call {
     pub(crate) command: Command,
     pub(crate) from: NodeId,
     pub(crate) node: NodeId,
-    pub(crate) boot: BootId,
+    pub(crate) incarnation: IncarnationId,
     pub(crate) token: u64,
     /// Present once the metadata group has recorded the move.
     pub(crate) watch: Option<RemovalWatch>,

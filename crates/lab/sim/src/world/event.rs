@@ -2,13 +2,13 @@
 
 use super::{Absence, CallId, Fault, Packet, Transfer, Waiter};
 use crate::{disk::Disk, event_queue::Micros, oracle::OperationId};
-use quillmark_model::{BootId, CopyId, Ending, GroupId, NodeId, ReplicaId};
+use quillmark_model::{CopyId, Ending, GroupId, IncarnationId, NodeId, ReplicaId};
 use quillmark_proto::{DiskName, ReviveRequest};
 use quillmark_replica::{Delivery, Effects, EntriesOrder, SnapshotOrder};
 
 pub(crate) enum Event {
     /// One of a process's threads gets to run, if that process still exists.
-    Step(NodeId, BootId, Step),
+    Step(NodeId, IncarnationId, Step),
     Arrival {
         from: NodeId,
         to: NodeId,

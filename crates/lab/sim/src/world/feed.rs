@@ -3,7 +3,7 @@
 use super::CallId;
 use crate::event_queue::Micros;
 use quillmark_feed::{Cursor, Stream, Token};
-use quillmark_model::{BootId, NodeId};
+use quillmark_model::{IncarnationId, NodeId};
 use quillmark_proto::FollowRequest;
 use std::collections::BTreeMap;
 
@@ -22,7 +22,7 @@ pub(crate) struct Consumer {
 
 pub(crate) struct Running {
     pub(crate) node: NodeId,
-    pub(crate) boot: BootId,
+    pub(crate) incarnation: IncarnationId,
     pub(crate) stream: Stream,
     pub(crate) cursor: Cursor,
     pub(crate) calls: BTreeMap<CallId, Token>,

@@ -7,9 +7,11 @@ use crate::{
     payments::past::Telling,
 };
 use quillmark_config::ClusterFile;
-use quillmark_control::{ControlPlane, FrameFilter, RemovalAck, StrainGauge, View};
+use quillmark_control::{BackpressureGauge, ControlPlane, FrameFilter, RemovalAck, View};
 use quillmark_ledger::{MemoryData, Thresholds};
-use quillmark_model::{self as model, BootId, CopyId, GroupId, Moment, NodeId, Stamp, Stored};
+use quillmark_model::{
+    self as model, CopyId, GroupId, IncarnationId, IncarnationStamp, Moment, NodeId, Stored,
+};
 use quillmark_replica::Budget;
 use quillmark_runtime::expiry::{Permit, Schedule};
 use quillmark_time::Aging;
@@ -30,7 +32,7 @@ pub(crate) struct Machine {
     /// What its process has missed during a long pause.
     pub(crate) held: Vec<Event>,
     pub(crate) process: Option<Process>,
-    pub(crate) latest_boot: Option<BootId>,
+    pub(crate) latest_incarnation: Option<IncarnationId>,
     pub(crate) clock_error: i64,
     /// How long a sync takes, and until when.
     pub(crate) slowness: (Micros, Micros),
@@ -54,12 +56,12 @@ pub(crate) struct Machine {
 pub(crate) struct Process {
     /// All its replicas share one pool, as those of one worker do.
     pub(crate) spares: quillmark_replica::Spares<super::Waiter>,
-    pub(crate) boot: BootId,
+    pub(crate) incarnation: IncarnationId,
     pub(crate) started_at: Micros,
     /// How many parts in a million its monotonic clock gains.
     pub(crate) drift_ppm: i64,
     pub(crate) paused_until: Micros,
-    pub(crate) coordinator: ControlPlane,
+    pub(crate) control_plane: ControlPlane,
     pub(crate) tick_at: Option<Micros>,
     pub(crate) hot_work_taken_at: Option<Micros>,
     pub(crate) frame_filter: Arc<FrameFilter>,
@@ -69,7 +71,7 @@ pub(crate) struct Process {
     /// Whether any of its views has had the cluster clock's write time, which it must then keep.
     pub(crate) has_had_write_time: bool,
     pub(crate) budget: Rc<Budget>,
-    pub(crate) gauge: StrainGauge,
+    pub(crate) gauge: BackpressureGauge,
     pub(crate) data: MemoryData,
     pub(crate) care: BTreeMap<(GroupId, CopyId), Care>,
     pub(crate) unloaded: BTreeMap<GroupId, Stored>,
@@ -133,13 +135,16 @@ impl Process {
         SECOND.saturating_add_signed(self.drift_ppm)
     }
 
-    pub(crate) fn stamp(&self) -> Stamp {
-        Stamp { boot: self.boot, edition: self.frame_filter.edition() }
+    pub(crate) fn stamp(&self) -> IncarnationStamp {
+        IncarnationStamp {
+            incarnation: self.incarnation,
+            table_version: self.frame_filter.table_version(),
+        }
     }
 }
 
 impl Twin {
-    pub(crate) fn runs(&self, boot: BootId) -> bool {
-        self.process.as_ref().is_some_and(|process| process.boot == boot)
+    pub(crate) fn runs(&self, incarnation: IncarnationId) -> bool {
+        self.process.as_ref().is_some_and(|process| process.incarnation == incarnation)
     }
 }

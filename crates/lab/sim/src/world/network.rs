@@ -8,7 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_feed::{Answer, Question};
-use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
+use quillmark_model::{Body, Envelope, GroupId, IncarnationStamp, NodeId};
 use quillmark_proto::{Reply, Request};
 use quillmark_runtime::snapshots::Header;
 use std::collections::BTreeMap;
@@ -18,8 +18,8 @@ const NODES: usize = MAX_NODES as usize + 1;
 #[derive(Clone)]
 pub(crate) enum Packet {
     ControlMessage(Bytes),
-    Message(Stamp, Envelope),
-    Spooled(Stamp, Envelope),
+    Message(IncarnationStamp, Envelope),
+    Spooled(IncarnationStamp, Envelope),
     Snapshot(Box<Transfer>),
     /// A step of a transaction, and its reply.
     Step(CallId, GroupId, Box<Request>),

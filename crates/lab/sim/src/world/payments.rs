@@ -2,7 +2,7 @@
 
 use super::Waiter;
 use crate::{event_queue::Micros, oracle::AttemptId};
-use quillmark_model::{BootId, GroupId, NodeId};
+use quillmark_model::{GroupId, IncarnationId, NodeId};
 use quillmark_proto::Request;
 use quillmark_transactions::{Event, Manager, Thrift, Token, standing::Policy};
 use std::{
@@ -34,7 +34,7 @@ pub(crate) enum Caller {
 
 /// A step that a manager awaits the reply to.
 pub(crate) struct StepCall {
-    pub(crate) boot: BootId,
+    pub(crate) incarnation: IncarnationId,
     pub(crate) token: Token,
     pub(crate) group: GroupId,
     pub(crate) step: Request,

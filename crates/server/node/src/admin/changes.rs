@@ -3,7 +3,7 @@
 use crate::Node;
 use quillmark_control::{Event, objection_to_destroying};
 use quillmark_ledger::NEAR_MICROS;
-use quillmark_model::{BootId, Disk, DiskId};
+use quillmark_model::{Disk, DiskId, IncarnationId};
 use quillmark_placement::{
     Change, Command, CommandId, MAX_NAME_BYTES, Refused, Retention, holder_at,
 };
@@ -64,7 +64,7 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
         Asked::Reserve(Reservation { node, client_address, peer_address }) => {
             Command::Reserve(node, holder_at(&client_address, &peer_address))
         }
-        Asked::TrustBoot(boot) => return trust(node, BootId(boot)),
+        Asked::TrustBoot(incarnation) => return trust(node, IncarnationId(incarnation)),
         Asked::Destroyed(DiskName { node: owner, id }) => {
             let disk = Disk { node: owner, id: DiskId(id) };
             if !is_checked && !node.view.load().as_ref().is_some_and(|view| view.can_judge(disk)) {
@@ -101,11 +101,11 @@ pub(crate) async fn commit(node: &Node, command: Command) -> Result<ChangeReply,
     Ok(ChangeReply { map_version: committed.version })
 }
 
-fn trust(node: &Node, boot: BootId) -> Result<ChangeReply, Status> {
-    if boot != node.boot {
+fn trust(node: &Node, incarnation: IncarnationId) -> Result<ChangeReply, Status> {
+    if incarnation != node.incarnation {
         return Err(Status::failed_precondition("this node has restarted since it was inspected"));
     }
     let view = node.view.load_full().ok_or_else(|| Status::unavailable("this node is starting"))?;
-    node.control.tell(Event::Trust(boot));
+    node.control.tell(Event::Trust(incarnation));
     Ok(ChangeReply { map_version: view.map().version() })
 }

@@ -65,7 +65,7 @@ async fn fetch_ack(node: Arc<Node>, source: NodeId) {
     }
 }
 
-/// Takes an ack that the coordinator has heard.
+/// Takes an ack that the control plane has heard.
 pub(crate) fn keep_ack(node: &Node, from: NodeId, ack: RemovalAck) {
     if from == node.settings.id {
         node.watches.own_ack.send_replace(Some(ack));
@@ -73,7 +73,7 @@ pub(crate) fn keep_ack(node: &Node, from: NodeId, ack: RemovalAck) {
     node.watches.keep_removal_ack(from, ack);
 }
 
-/// `Admin.GetRemovalAck`. The coordinator gives it, as it does on a link.
+/// `Admin.GetRemovalAck`. The control plane gives it, as it does on a link.
 pub(crate) async fn own_ack(node: &Node) -> Option<proto::RemovalAck> {
     let (mut acks, id) = (node.watches.own_ack.subscribe(), node.settings.id);
     node.control.tell(Event::AskRemovalAck(id));

@@ -2,7 +2,7 @@
 
 use crate::{Node, control::MIN_LEADING_HEADROOM_BYTES, space};
 use quillmark_control::{Health, View};
-use quillmark_model::{Condition, Disk, NodeId, Strain, Willingness, World};
+use quillmark_model::{Backpressure, Condition, Disk, LeaderEligibility, NodeId, World};
 use quillmark_placement::{Map, NodeRecord, NodeState};
 use quillmark_proto::{
     self as proto, Census, ClusterMap, DiskView, GetMapRequest, Inspection, NodeStatus, NodeView,
@@ -40,7 +40,7 @@ pub(crate) fn node_status(node: &Node, groups: &[u64]) -> NodeStatus {
 
 /// What the node waits for, in words.
 fn complaints(node: &Node) -> Vec<String> {
-    let of_store = node.budget.strain().complaint().map(String::from);
+    let of_store = node.budget.backpressure().complaint().map(String::from);
     let of_clock = node.time_of_day().trouble().map(|it| it.complaint());
     let of_clock = of_clock.into_iter().chain(node.time_of_day().write_refusal()).map(String::from);
     of_store.into_iter().chain(of_clock).chain(node.control.report().waiting).collect()
@@ -68,11 +68,11 @@ fn describe(node: &Node, group: u64) -> ReplicaStatus {
 }
 
 pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
-    let (waiting, strain) = (complaints(node), node.budget.strain());
+    let (waiting, backpressure) = (complaints(node), node.budget.backpressure());
     let Some(view) = node.view.load_full() else { return Census { waiting, ..Census::default() } };
     let now = node.clock.now();
-    let condition_of = |group| match strain {
-        Strain::Stalled => Some(Condition::Stalled),
+    let condition_of = |group| match backpressure {
+        Backpressure::Stalled => Some(Condition::Stalled),
         _ => {
             let condition =
                 node.replicas.inspect(group, |it| it.condition(group, &*view, stopping, now))?;
@@ -84,7 +84,7 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
     let is_log_slow = view.is_slow() && node.log.health().recent_sync > SLOW_SYNC;
     // A disk that is merely full still takes deletes and elections.
     let takes_nothing = node.state.headroom_bytes() < MIN_LEADING_HEADROOM_BYTES;
-    let is_strained = strain != Strain::None
+    let is_strained = backpressure != Backpressure::None
         || is_log_slow
         || takes_nothing
         || view.is_slow_to_read()
@@ -129,10 +129,12 @@ pub(crate) fn cluster_map(node: &Node, request: GetMapRequest) -> Option<Cluster
         let is_full = request.max_spans != 0 && spans.len() >= request.max_spans as usize;
         let start = span.groups.start.max(request.start);
         let nodes: Vec<_> = span.assignment.wanted.iter().map(|replica| replica.node()).collect();
-        let is_willing =
-            |&id: &_| view.presence(id).is_some_and(|it| it.willingness != Willingness::Unwilling);
+        let is_eligible = |&id: &_| {
+            view.presence(id)
+                .is_some_and(|it| it.leader_eligibility != LeaderEligibility::Unwilling)
+        };
         let interim_leader =
-            span.assignment.interim_leaders().find(is_willing).map_or(0, |id| id.node());
+            span.assignment.interim_leaders().find(is_eligible).map_or(0, |id| id.node());
         // Clients need not know what tells two spans on the same nodes apart.
         match spans.last_mut() {
             Some(last) if last.nodes == nodes && last.interim_leader == interim_leader => {
@@ -157,7 +159,7 @@ pub(crate) fn inspection(node: &Node) -> Inspection {
     let own = Inspection {
         id: node.settings.id,
         disk: node.disk.0,
-        boot: node.boot.0,
+        boot: node.incarnation.0,
         oldest_version: node.settings.versions.oldest.into(),
         newest_version: node.settings.versions.newest.into(),
         listed_addresses: node.settings.cluster.nodes.iter().map(|it| it.client.clone()).collect(),
@@ -201,9 +203,9 @@ fn node_views(node: &Node, view: &View) -> Vec<NodeView> {
                 standing => format!("{standing:?}").to_lowercase(),
             },
             disks: disk_views(view, id, record),
-            health: match node.budget.strain() {
+            health: match node.budget.backpressure() {
                 // Its neighbours know it as slow, since it still votes.
-                Strain::Stalled if id == node.settings.id => Health::Stalled.name().into(),
+                Backpressure::Stalled if id == node.settings.id => Health::Stalled.name().into(),
                 _ => view.health(id).name().into(),
             },
             witness: record.location.witness,

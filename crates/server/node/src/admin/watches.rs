@@ -98,7 +98,7 @@ impl Call {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quillmark_model::{BootId, ClusterId, DiskId, ReplicaId};
+    use quillmark_model::{ClusterId, DiskId, IncarnationId, ReplicaId};
     use quillmark_placement::{InitialNode, Location, Removal};
 
     const ACK: Option<RemovalAck> = Some(RemovalAck { disk: DiskId(4), enforced: 1 });
@@ -114,7 +114,7 @@ mod tests {
                 witness: false,
             },
             disk: DiskId(node.into()),
-            boot: BootId(0),
+            incarnation: IncarnationId(0),
         };
         let map = Map::initial(ClusterId(1), 24, &[1, 2, 3, 4].map(initial_node)).unwrap();
         let removal = |is_listed| {

@@ -35,7 +35,7 @@ pub(super) fn beginning(message: HistoryBeginning) -> Beginning {
     Beginning { has_older_data, has_changes, last_old_write, last_write, recorded_after }
 }
 
-/// What an earlier boot has stored.
+/// What an earlier incarnation has stored.
 pub(crate) fn recover(values: &BTreeMap<String, Bytes>) -> Beginning {
     beginning(values.get(KEY).and_then(|it| Message::decode(&it[..]).ok()).unwrap_or_default())
 }

@@ -1,4 +1,5 @@
-//! What the gateway has seen of this node's client port and of others', until the coordinator's next tick.
+//! What the gateway has seen of this node's client port and of others', until the control plane's
+//! next tick.
 
 use parking_lot::Mutex;
 use quillmark_control::Event;

@@ -1,4 +1,4 @@
-//! The thread that runs the coordinator.
+//! The thread that runs the control plane.
 //!
 //! Heartbeats come from here, so nothing on it may wait for the disk or for the workers.
 
@@ -10,10 +10,10 @@ use crate::{Node, governor::Governor, lending::Lender, loading, space::SpaceGaug
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_control::{
-    CommandError, Committed, ControlPlane, DiskReport, Event, Redials, RemovalAck, StopReason,
-    StoreReport, StrainGauge, View,
+    BackpressureGauge, CommandError, Committed, ControlPlane, DiskReport, Event, Redials,
+    RemovalAck, StopReason, StoreReport, View,
 };
-use quillmark_model::{Data, GroupId, NodeId, Strain, Versions};
+use quillmark_model::{Backpressure, Data, GroupId, NodeId, Versions};
 use quillmark_placement::NodeState;
 use quillmark_proto::unix_micros;
 use quillmark_runtime::control::{ControlIo, carry_out};
@@ -27,32 +27,32 @@ pub(crate) const MIN_LEADING_HEADROOM_BYTES: u64 = 1 << 20;
 pub(crate) struct Driver {
     node: Arc<Node>,
     store: Arc<Store>,
-    coordinator: ControlPlane,
+    control_plane: ControlPlane,
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     governor: Governor,
     lender: Lender,
     redials: Redials,
     set_aside: SetAside,
-    gauge: StrainGauge,
+    gauge: BackpressureGauge,
     space: SpaceGauge,
     /// Present from the first view on.
     loader: Option<loading::Orders>,
 }
 
 impl Driver {
-    pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, coordinator: ControlPlane) -> Driver {
+    pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, control_plane: ControlPlane) -> Driver {
         Driver {
             governor: Governor::new(node.settings.hot_bytes_per_second.is_some()),
             lender: Lender::default(),
             node,
             store,
-            coordinator,
+            control_plane,
             answers: FxHashMap::default(),
             commands: 0,
             redials: Redials::default(),
             set_aside: SetAside::default(),
-            gauge: StrainGauge::default(),
+            gauge: BackpressureGauge::default(),
             space: SpaceGauge::default(),
             loader: None,
         }
@@ -61,12 +61,12 @@ impl Driver {
     pub(crate) fn run(mut self, mailbox: &Mailbox) -> StopReason {
         let node = self.node.clone();
         loop {
-            while let Some(action) = self.coordinator.poll() {
+            while let Some(action) = self.control_plane.poll() {
                 if let Some(reason) = carry_out(&*node, &mut self, action) {
                     return reason;
                 }
             }
-            let wake = node.clock.instant(self.coordinator.next_wake());
+            let wake = node.clock.instant(self.control_plane.next_wake());
             if await_mail(&mailbox.0, wake, |mail| self.open(mail)) {
                 self.tick(mailbox);
             }
@@ -96,9 +96,9 @@ impl Driver {
         }
         self.node.client_ports.take_events().for_each(|event| self.handle(event));
         let headroom_bytes = self.node.state.headroom_bytes();
-        let strain = self.gauge_store();
+        let backpressure = self.gauge_store();
         let is_store_strained =
-            strain != Strain::None || headroom_bytes < MIN_LEADING_HEADROOM_BYTES;
+            backpressure != Backpressure::None || headroom_bytes < MIN_LEADING_HEADROOM_BYTES;
         let log = &self.node.log;
         let (health, room) = (log.health(), self.node.state.disk_space());
         let disk = DiskReport {
@@ -110,19 +110,19 @@ impl Driver {
             is_catching_up: self.node.snapshots.was_catching_up()
                 || self.node.state.warming().is_warming(),
             is_store_strained,
-            is_store_stalled: strain == Strain::Stalled,
+            is_store_stalled: backpressure == Backpressure::Stalled,
             has_given_way: self.node.budget.stalls.take_giving_way(),
         };
         let Node { budget, transport, .. } = &*self.node;
-        budget.stalls.set_syncs(self.coordinator.recent_syncs());
-        budget.stalls.set_round_trips(self.coordinator.round_trips());
-        budget.stalls.set_link_delays(self.coordinator.link_delays());
-        budget.backlogs.set_neighbours(self.coordinator.backlogs(), self.node.clock.now());
+        budget.stalls.set_syncs(self.control_plane.recent_syncs());
+        budget.stalls.set_round_trips(self.control_plane.round_trips());
+        budget.stalls.set_link_delays(self.control_plane.link_delays());
+        budget.backlogs.set_neighbours(self.control_plane.backlogs(), self.node.clock.now());
         budget.stalls.take_doubted().into_iter().for_each(|peer| transport.drop_side_links(peer));
         self.node.budget.set_disk_headroom(headroom_bytes);
         self.node.budget.set_last_disk_room(self.node.state.last_room_bytes());
         self.node.budget.set_recent_sync(health.recent_sync);
-        self.coordinator.set_review_queue(self.node.replicas.unhurried_groups());
+        self.control_plane.set_review_queue(self.node.replicas.unhurried_groups());
         self.handle(Event::Disk(disk));
         if let Some(space) = self.space.measure(&self.node) {
             self.handle(Event::Space(space));
@@ -134,20 +134,20 @@ impl Driver {
         self.handle(Event::Tick);
         self.redial_the_unheard();
         self.node.vigil.note_tick(self.node.clock.now());
-        self.set_aside.make_way(&self.node, &self.store, &self.coordinator);
+        self.set_aside.make_way(&self.node, &self.store, &self.control_plane);
         self.governor.govern(&self.node);
         self.lender.review(&self.node);
-        self.node.control.set_report(Report::of(&self.coordinator));
+        self.node.control.set_report(Report::of(&self.control_plane));
     }
 
     fn redial_the_unheard(&mut self) {
-        let unheard = self.coordinator.view().into_iter().flat_map(|view| view.unheard());
+        let unheard = self.control_plane.view().into_iter().flat_map(|view| view.unheard());
         for peer in self.redials.take_due(unheard, self.node.clock.now()) {
             self.node.transport.hang_up(peer);
         }
     }
 
-    fn gauge_store(&mut self) -> Strain {
+    fn gauge_store(&mut self) -> Backpressure {
         let Node { state, budget, clock, .. } = &*self.node;
         let report = StoreReport {
             awaited_flush: state.engine().awaited_flush(),
@@ -155,27 +155,27 @@ impl Driver {
             is_overrun: state.tables().is_overrun(),
             reads: quillmark_store::reads_under_way(),
         };
-        let strain = self.gauge.observe(report, clock.now());
-        budget.set_strain(strain);
-        strain
+        let backpressure = self.gauge.observe(report, clock.now());
+        budget.set_backpressure(backpressure);
+        backpressure
     }
 
     fn handle(&mut self, event: Event) {
-        self.coordinator.handle(event, self.node.clock.now(), unix_micros());
+        self.control_plane.handle(event, self.node.clock.now(), unix_micros());
     }
 }
 
 /// Opens one mail, unless `wake` comes first. Returns whether a tick is due.
 ///
-/// It is due after mail too, if that was opened late. The coordinator has then done what was due and
-/// put its next wake off, so a thread that always wakes late would otherwise never tick.
+/// It is due after mail too, if that was opened late. The control plane has then done what was due
+/// and put its next wake off, so a thread that always wakes late would otherwise never tick.
 fn await_mail<T>(mailbox: &Receiver<T>, wake: Instant, open: impl FnOnce(T)) -> bool {
     let mail = (Instant::now() < wake).then(|| mailbox.recv_deadline(wake).ok()).flatten();
     mail.map(open).is_none() || Instant::now() >= wake
 }
 
 impl ControlIo for Driver {
-    fn send_note(&mut self, to: NodeId, bytes: Bytes) {
+    fn send_control_message(&mut self, to: NodeId, bytes: Bytes) {
         self.node.transport.note(to, bytes);
     }
 

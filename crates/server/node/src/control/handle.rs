@@ -1,4 +1,4 @@
-//! How other threads reach the coordinator.
+//! How other threads reach the control plane.
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
@@ -19,7 +19,8 @@ use tokio::{
 };
 use tonic::Status;
 
-/// Notes from peers that may wait here. Any other event answers something that this node did.
+/// Control messages from peers that may wait here. Any other event answers something that this node
+/// did.
 const NOTE_BYTES: usize = 64 << 20;
 const NOTE_OVERHEAD_BYTES: usize = 256;
 /// Operators' commands on their way to the metadata group. More wait their turn, though not for ever.
@@ -45,7 +46,7 @@ pub(crate) struct Control {
     report: Arc<Mutex<Report>>,
 }
 
-/// What the coordinator has to say besides its view.
+/// What the control plane has to say besides its view.
 #[derive(Clone)]
 pub(crate) struct Report {
     pub(crate) cluster: Option<ClusterId>,
@@ -55,9 +56,14 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    pub(crate) fn of(coordinator: &ControlPlane) -> Report {
-        let (cluster, waiting) = (coordinator.cluster(), coordinator.waiting());
-        Report { cluster, waiting, counts: coordinator.counts(), may_stop: coordinator.may_stop() }
+    pub(crate) fn of(control_plane: &ControlPlane) -> Report {
+        let (cluster, waiting) = (control_plane.cluster(), control_plane.waiting());
+        Report {
+            cluster,
+            waiting,
+            counts: control_plane.counts(),
+            may_stop: control_plane.may_stop(),
+        }
     }
 }
 
@@ -83,7 +89,7 @@ impl Control {
         }
     }
 
-    /// Gives back the room of a note that has left the mailbox.
+    /// Gives back the room of a control message that has left the mailbox.
     pub(super) fn release_note(&self, bytes: &Bytes) {
         self.note_bytes.fetch_sub(bytes.len() + NOTE_OVERHEAD_BYTES, Relaxed);
     }

@@ -1,4 +1,4 @@
-//! The coordinator's thread, and the other threads' handle on it.
+//! The control plane's thread, and the other threads' handle on it.
 
 mod client_ports;
 mod currency;

@@ -11,7 +11,7 @@ use std::{
 };
 use tokio::task::JoinHandle;
 
-/// Asking the coordinator takes a walk over the node's spans.
+/// Asking the control plane takes a walk over the node's spans.
 const INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -24,13 +24,18 @@ pub(super) struct SetAside {
 }
 
 impl SetAside {
-    pub(super) fn make_way(&mut self, node: &Arc<Node>, store: &Store, coordinator: &ControlPlane) {
+    pub(super) fn make_way(
+        &mut self,
+        node: &Arc<Node>,
+        store: &Store,
+        control_plane: &ControlPlane,
+    ) {
         if !store.is_crowded_by_set_aside() {
             return;
         }
         let ended = self.inquiry.take_if(|it| it.is_finished()).and_then(FutureExt::now_or_never);
         match ended {
-            Some(Ok(Ok(()))) if coordinator.has_majorities_without_old_disks() => {
+            Some(Ok(Ok(()))) if control_plane.has_majorities_without_old_disks() => {
                 tracing::warn!("the data that was set aside is deleted, since its room is needed");
                 return store.drop_set_aside();
             }
@@ -44,7 +49,7 @@ impl SetAside {
             return;
         }
         let is_first = self.last_asked.replace(Instant::now()).is_none();
-        if coordinator.has_majorities_without_old_disks() {
+        if control_plane.has_majorities_without_old_disks() {
             let inquiry = spare::holds_all_of_old_disks(node.clone(), self.obstacle);
             self.inquiry = Some(node.snapshots.runtime().spawn(inquiry));
         } else if is_first {

@@ -44,14 +44,14 @@ type Dispute = ((Names, usize), Instant);
 pub(crate) struct Adoptions {
     /// The groups whose copies here may not be adopted, or not proved since.
     pending: Mutex<BTreeSet<GroupId>>,
-    /// What each of those added up to when it was last read in this boot, as for a vote.
+    /// What each of those added up to when it was last read in this incarnation, as for a vote.
     readings: Mutex<BTreeMap<GroupId, (CopyId, Sums)>>,
     disputes: Mutex<BTreeMap<GroupId, Dispute>>,
 }
 
 impl Adoptions {
     /// For the `groups` that a starting node has found in a store that version 0.2 has used, and those that
-    /// an earlier boot has left `unproved`.
+    /// an earlier incarnation has left `unproved`.
     pub(crate) fn new<'a>(
         state: &State,
         groups: impl IntoIterator<Item = (&'a GroupId, &'a Stored)>,

@@ -25,7 +25,7 @@ const EARLY_POLL: Duration = Duration::from_millis(200);
 const DISPUTED: &str =
     "it has no sums yet, and no other copy is equal to it: see `quillmark cluster mend --help`";
 
-/// The surplus of each unadopted group that has had one confirmed in this boot.
+/// The surplus of each unadopted group that has had one confirmed in this incarnation.
 #[derive(Default)]
 pub(super) struct Confirmed {
     /// For its last snapshot.

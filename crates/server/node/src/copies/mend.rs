@@ -162,8 +162,8 @@ async fn propose_at(node: &Node, group: GroupId, replica: ReplicaId, adoption: A
 
 /// Accepts the copy of the metadata group's only voter, once it holds just this node's map again.
 ///
-/// The coordinator writes the nodes' map over a damaged one, but that leaves the damage in the sums, and
-/// no newcomer would take the copy.
+/// The control plane writes the nodes' map over a damaged one, but that leaves the damage in the
+/// sums, and no newcomer would take the copy.
 pub(super) async fn accept_if_written_over(node: &Node, group: GroupId) {
     let is_alone = || node.state.applied(group).is_some_and(|it| it.membership.has_sole_voter());
     let copy = block_in_place(|| {

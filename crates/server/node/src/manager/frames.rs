@@ -1,5 +1,5 @@
 //! What a step link's frames hold: [`Asked`]s one way and `Reply`s the other, each behind its length.
-//! On the main link such a frame is a note, behind a [`Label`].
+//! On the main link such a frame is a control message, behind a [`Label`].
 
 use bytes::{Buf, Bytes};
 use prost::Message;
@@ -18,7 +18,8 @@ pub(crate) struct Asked {
     pub(super) is_relayed: bool,
 }
 
-/// The first byte of a note for a manager. The coordinator's notes begin with 1.
+/// The first byte of a control message for a manager. The control plane's control messages begin
+/// with 1.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Kind {
     Steps = 0x80,
@@ -38,7 +39,7 @@ impl Label {
         [&[self.kind as u8][..], &self.nonce.to_le_bytes(), frame].concat().into()
     }
 
-    /// With the frame, if the note is for a manager.
+    /// With the frame, if the control message is for a manager.
     pub(crate) fn of(note: &Bytes) -> Option<(Label, Bytes)> {
         let first = *note.first()?;
         let kind = [Kind::Steps, Kind::Replies].into_iter().find(|&it| it as u8 == first)?;

@@ -18,6 +18,6 @@ pub(super) fn is_member(node: &Node, peer: NodeId) -> bool {
 pub(super) fn send(node: &Node, to: NodeId, label: Label, frame: &[u8]) {
     if is_member(node, to) {
         node.metrics.step_detours.add(1);
-        node.transport.bulky_note(to, label.put_before(frame));
+        node.transport.send_bulk_control(to, label.put_before(frame));
     }
 }

@@ -8,7 +8,7 @@ use crate::{
 use arc_swap::Guard;
 use quillmark_control::{Event, FrameFilter, View};
 use quillmark_gateway::Ticket;
-use quillmark_model::{Body, BootId, CopyId, Data, Envelope, GroupId, Moment, Urgency};
+use quillmark_model::{Body, CopyId, Data, Envelope, GroupId, IncarnationId, Moment, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, SnapshotOrder, SpoolTask, Task};
 use quillmark_runtime::{Handling, Io, Job, Mail, Payments, Write};
@@ -145,8 +145,8 @@ impl Io for Node {
         output::note_queued(self, self.transport.queue(messages.into_iter().map(with_lane)));
     }
 
-    fn boot(&self) -> BootId {
-        self.boot
+    fn incarnation(&self) -> IncarnationId {
+        self.incarnation
     }
 
     fn frame_filter(&self) -> &FrameFilter {

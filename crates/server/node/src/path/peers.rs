@@ -3,7 +3,7 @@
 use crate::{Node, manager, peer_port, snapshots};
 use bytes::Bytes;
 use quillmark_control::Event;
-use quillmark_model::{DialFailure, Envelope, NodeId, Stamp};
+use quillmark_model::{DialFailure, Envelope, IncarnationStamp, NodeId};
 use quillmark_recorder::is_recorder_note;
 use quillmark_runtime::{self as wiring, Io};
 use quillmark_transport::{Bulk, Inbound};
@@ -13,11 +13,11 @@ use std::vec::Drain;
 pub(crate) struct Peers(pub(crate) Arc<Node>);
 
 impl Inbound for Peers {
-    fn stamp(&self) -> Stamp {
+    fn stamp(&self) -> IncarnationStamp {
         self.0.stamp()
     }
 
-    fn messages(&self, from: NodeId, stamp: Stamp, messages: Drain<'_, Envelope>) {
+    fn messages(&self, from: NodeId, stamp: IncarnationStamp, messages: Drain<'_, Envelope>) {
         let shed = wiring::receive(&*self.0, from, stamp, messages);
         if shed > 0 {
             self.0.metrics.messages_shed.add(shed);

@@ -6,7 +6,7 @@ use super::{
     outbox::Order,
 };
 use crate::Node;
-use quillmark_model::{Body, Envelope, GroupId, NodeId, Stamp};
+use quillmark_model::{Body, Envelope, GroupId, IncarnationStamp, NodeId};
 use quillmark_replica::{Delivery, EntriesOrder};
 use quillmark_runtime::{Io, spool};
 use quillmark_transport::Bulk;
@@ -56,7 +56,8 @@ async fn transfer(node: &Node, parts: &mut [Part], channel: &mut Channel) -> io:
     let Some(first) = parts.iter().find(|it| !it.batch.appends.is_empty()) else { return Ok(()) };
     let is_urgent = first.order.is_urgent;
     let mut stream = channel.take_stream(node).await?;
-    // Only now, so that it names every boot that was known when these entries were committed.
+    // Only now, so that it names every incarnation that was known when these entries were
+    // committed.
     stream.feed(frame::encode(&Opening::Entries { stamp: node.stamp(), is_urgent })).await?;
     let first_batches = parts.iter().map(|it| it.batch.bytes).sum();
     node.snapshots.sending.urgent.spend(first_batches).await;
@@ -136,7 +137,7 @@ impl Batch {
 /// The receiver sets the pace, since any number of leaders may be sending to it.
 pub(super) async fn receive(
     node: &Node,
-    (peer, stamp): (NodeId, Stamp),
+    (peer, stamp): (NodeId, IncarnationStamp),
     is_urgent: bool,
     stream: &mut Bulk,
 ) -> io::Result<()> {

@@ -2,7 +2,7 @@
 //! with one frame, and the stream is then free for the next.
 
 use bytes::Bytes;
-use quillmark_model::Stamp;
+use quillmark_model::IncarnationStamp;
 use quillmark_runtime::snapshots::Header;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
@@ -20,7 +20,7 @@ pub(super) enum Opening {
     /// The store's chunks follow. If it is resuming, the receiver first answers with a [`LastKey`].
     Snapshot { header: Header, is_resuming: bool },
     /// Appends follow.
-    Entries { stamp: Stamp, is_urgent: bool },
+    Entries { stamp: IncarnationStamp, is_urgent: bool },
 }
 
 /// How far the receiver has got with this very snapshot, if it has any of it.
@@ -37,7 +37,7 @@ pub(super) fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quillmark_model::{Applied, BootId, CopyId, Membership, Position, ReplicaId};
+    use quillmark_model::{Applied, CopyId, IncarnationId, Membership, Position, ReplicaId};
 
     #[test]
     fn the_wire_sample_of_a_snapshots_opening_is_unchanged() {
@@ -49,7 +49,7 @@ mod tests {
             membership: Membership::bootstrap([replica, to].into_iter().collect()),
             summary: Bytes::from_static(b"head"),
         };
-        let stamp = Stamp { boot: BootId(5), edition: 6 };
+        let stamp = IncarnationStamp { incarnation: IncarnationId(5), table_version: 6 };
         let header = Header {
             stamp,
             group: 7,

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::Node;
 use parking_lot::Mutex;
-use quillmark_model::{BootId, GroupId};
+use quillmark_model::{GroupId, IncarnationId};
 use quillmark_runtime::snapshots::Header;
 use quillmark_store::{Origin, Staging};
 use std::{io, sync::Arc};
@@ -22,7 +22,7 @@ pub(super) struct Claim {
     staging: Arc<Mutex<Option<Staging>>>,
 }
 
-/// Takes up the copies that the last boot left unfinished.
+/// Takes up the copies that the last incarnation left unfinished.
 pub(crate) fn await_resumption(node: &Arc<Node>) {
     let _runtime = node.snapshots.runtime.enter();
     for staging in node.state.arrivals().take_unfinished_copies() {
@@ -36,9 +36,10 @@ impl Claim {
     /// Takes over from any earlier stream, which may not yet know that it has broken.
     pub(super) fn new(node: &Arc<Node>, header: &Header, is_resuming: bool) -> io::Result<Claim> {
         let Header { group, term, to, stamp, ref applied, .. } = *header;
-        // A repair leaves the sender with another copy at the same position, in the same boot.
-        let boot = BootId(stamp.boot.0 ^ applied.copy.0.wrapping_mul(SCATTER));
-        let origin = Origin { to, boot, position: applied.position };
+        // A repair leaves the sender with another copy at the same position, in the same
+        // incarnation.
+        let incarnation = IncarnationId(stamp.incarnation.0 ^ applied.copy.0.wrapping_mul(SCATTER));
+        let origin = Origin { to, incarnation, position: applied.position };
         let staging = Arc::new(Mutex::new(None));
         let mut own = staging.lock();
         let mut partials = node.snapshots.partials.lock();

@@ -1,7 +1,8 @@
 //! Committed entries, kept on disk for members that lag.
 //!
-//! The spool is a cache. It is never synced, it begins empty in each boot, and it drops its oldest
-//! entries at its limit or when the disk runs short. A member that needs those gets a snapshot.
+//! The spool is a cache. It is never synced, it begins empty in each incarnation, and it drops its
+//! oldest entries at its limit or when the disk runs short. A member that needs those gets a
+//! snapshot.
 
 mod chains;
 pub(crate) mod record;

@@ -24,7 +24,7 @@ pub(super) struct Segments {
 }
 
 impl Segments {
-    /// Whatever an earlier boot left is doomed, since nothing says where its chains end.
+    /// Whatever an earlier incarnation left is doomed, since nothing says where its chains end.
     pub(super) fn open(directory: &Path) -> io::Result<Segments> {
         let mut doomed = BTreeMap::new();
         for name in if directory.try_exists()? { names(directory)? } else { Vec::new() } {

@@ -1,7 +1,7 @@
 //! The record that lists a copy which is not, or is no longer, its group's current one.
 
 use super::keys::number_of;
-use quillmark_model::{Applied, BootId, CopyId, GroupId, Position, ReplicaId};
+use quillmark_model::{Applied, CopyId, GroupId, IncarnationId, Position, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,8 +48,8 @@ impl Garbage {
 pub struct Origin {
     /// The replica that it is for.
     pub to: ReplicaId,
-    /// The sender's boot, mixed with the name of its copy.
-    pub boot: BootId,
+    /// The sender's incarnation, mixed with the name of its copy.
+    pub incarnation: IncarnationId,
     /// The last entry that it includes.
     pub position: Position,
 }

@@ -37,7 +37,7 @@ pub(crate) enum Key<'a> {
     /// The id of the store.
     Store,
     /// How many times it has been opened.
-    Boot,
+    Incarnation,
     /// The first of those by a release that finishes a repair after a restart.
     Upgrade,
     /// That an earlier release has used it.
@@ -148,7 +148,7 @@ impl Key<'_> {
         let named = |name: &[u8]| [&[Table::Meta as u8], name].concat();
         match self {
             Key::Store => named(b"store"),
-            Key::Boot => named(b"boot"),
+            Key::Incarnation => named(b"boot"),
             Key::Upgrade => named(b"upgrade"),
             Key::Inherited => named(b"inherited"),
             Key::Generation => named(b"generation"),

@@ -85,7 +85,7 @@ impl State {
     /// It writes to the disk, so it must come after every check of what was there.
     pub(crate) fn start(&self) -> Result<Vec<JoinHandle<()>>, OpenError> {
         let Inner { engine, catalogue: Catalogue { arrivals, cleanup, .. }, .. } = &*self.0;
-        arrivals.begin_boot(engine.begin_boot()?);
+        arrivals.begin_incarnation(engine.begin_incarnation()?);
         engine.tables.spares.resume()?;
         let pools =
             engine.tables.start().chain(arrivals.start_staging()).chain(engine.start_read_ahead());

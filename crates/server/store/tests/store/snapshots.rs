@@ -174,7 +174,11 @@ fn interrupt(directory: &TempDir, origin: Origin, give_up: bool) -> Node {
 
 #[test]
 fn a_copy_goes_on_after_a_restart_unless_it_was_given_up() {
-    let origin = Origin { to: applied(2).replica, boot: BootId(7), position: applied(2).position };
+    let origin = Origin {
+        to: applied(2).replica,
+        incarnation: IncarnationId(7),
+        position: applied(2).position,
+    };
     let directory = tempdir().unwrap();
     assert!(
         interrupt(&directory, origin, true).state.arrivals().take_unfinished_copies().is_empty()

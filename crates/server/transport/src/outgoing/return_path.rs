@@ -7,7 +7,7 @@
 use super::Writer;
 use crate::wire::hello::Purpose;
 use parking_lot::Mutex;
-use quillmark_model::{BootId, NodeId};
+use quillmark_model::{IncarnationId, NodeId};
 use rustc_hash::FxHashMap;
 use std::{
     sync::Arc,
@@ -40,12 +40,12 @@ impl ReturnPath {
     }
 }
 
-/// By the peer's boot as well as its id. Any process may dial and claim an id, but only the one that
-/// answers at that node's address is to be sent its messages.
+/// By the peer's incarnation as well as its id. Any process may dial and claim an id, but only the
+/// one that answers at that node's address is to be sent its messages.
 #[derive(Default)]
 pub(crate) struct ReturnPaths(Mutex<FxHashMap<Key, Arc<ReturnPath>>>);
 
-type Key = (NodeId, BootId, Purpose);
+type Key = (NodeId, IncarnationId, Purpose);
 
 impl ReturnPaths {
     pub(crate) fn insert(&self, key: Key, path: Arc<ReturnPath>) {

@@ -10,7 +10,7 @@ use crate::{
     },
 };
 use parking_lot::Mutex;
-use quillmark_model::Stamp;
+use quillmark_model::IncarnationStamp;
 use quillmark_telemetry::Stage;
 use std::{
     future::poll_fn,
@@ -45,7 +45,7 @@ impl Writer {
     }
 
     /// Writes a frame that holds nothing but the stamp.
-    pub(crate) async fn greet(&self, stamp: Stamp, metrics: &Metrics) -> io::Result<()> {
+    pub(crate) async fn greet(&self, stamp: IncarnationStamp, metrics: &Metrics) -> io::Result<()> {
         self.fill(&mut Outbox::default());
         self.seal(stamp);
         self.write(metrics).await.map(drop)
@@ -60,7 +60,7 @@ impl Writer {
     }
 
     /// Completes the frame with the stamp.
-    pub(super) fn seal(&self, stamp: Stamp) {
+    pub(super) fn seal(&self, stamp: IncarnationStamp) {
         let State { frame, framer, .. } = &mut *self.0.lock();
         postcard::to_io(&stamp, &mut *frame).expect("a vector takes any stamp");
         let (header, payload) = frame.split_at_mut(HEADER);
@@ -106,7 +106,7 @@ impl State {
         metrics.bytes_sent.add(self.frame.len() as u64);
         for Parcel { class, items, queued, .. } in self.parcels.drain(..) {
             let sent =
-                if class.carries_notes() { &metrics.notes_sent } else { &metrics.messages_sent };
+                if class.carries_control() { &metrics.notes_sent } else { &metrics.messages_sent };
             sent.add(items);
             // No request waits for the other classes.
             if matches!(class, Class::Quiet | Class::Hot) {

@@ -6,11 +6,11 @@ use quillmark_model::Urgency;
 /// starve another, or delay it by more than that share.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Class {
-    SmallNotes,
+    SmallControl,
     Quiet,
     Lazy,
     Hot,
-    LargeNotes,
+    LargeControl,
 }
 
 /// The size of the length that goes before each item.
@@ -19,7 +19,7 @@ pub(crate) const PREFIX: usize = 4;
 impl Class {
     /// In their order within a frame.
     pub(crate) const ALL: [Class; 5] =
-        [Class::SmallNotes, Class::Quiet, Class::Lazy, Class::Hot, Class::LargeNotes];
+        [Class::SmallControl, Class::Quiet, Class::Lazy, Class::Hot, Class::LargeControl];
 
     /// The largest payload on a link: every class's share and its length, and a stamp.
     pub(crate) fn payload_limit() -> usize {
@@ -34,12 +34,16 @@ impl Class {
         }
     }
 
-    pub(crate) fn of_note(note: &[u8]) -> Class {
-        if note.len() <= Class::SmallNotes.share() { Class::SmallNotes } else { Class::LargeNotes }
+    pub(crate) fn of_control(note: &[u8]) -> Class {
+        if note.len() <= Class::SmallControl.share() {
+            Class::SmallControl
+        } else {
+            Class::LargeControl
+        }
     }
 
-    pub(crate) fn carries_notes(self) -> bool {
-        matches!(self, Class::SmallNotes | Class::LargeNotes)
+    pub(crate) fn carries_control(self) -> bool {
+        matches!(self, Class::SmallControl | Class::LargeControl)
     }
 
     /// The most bytes of it in one frame.
@@ -47,7 +51,7 @@ impl Class {
         match self {
             Class::Quiet => 60 << 10,
             Class::Hot => 32 << 10,
-            Class::SmallNotes | Class::Lazy | Class::LargeNotes => 16 << 10,
+            Class::SmallControl | Class::Lazy | Class::LargeControl => 16 << 10,
         }
     }
 
@@ -55,9 +59,9 @@ impl Class {
     /// behind an item of the greatest size.
     pub(crate) fn capacity(self) -> usize {
         match self {
-            Class::Quiet | Class::Hot | Class::LargeNotes => 24 << 20,
+            Class::Quiet | Class::Hot | Class::LargeControl => 24 << 20,
             Class::Lazy => 8 << 20,
-            Class::SmallNotes => 1 << 20,
+            Class::SmallControl => 1 << 20,
         }
     }
 }

@@ -8,7 +8,7 @@
 //! class      = (length:u32 item)*             one class's pieces, joined
 //! ```
 //!
-//! Integers are little-endian. An item is a note or a [`record`]. Stamps are postcard.
+//! Integers are little-endian. An item is a control message or a [`record`]. Stamps are postcard.
 
 pub(crate) mod class;
 pub(crate) mod frame;
@@ -23,7 +23,8 @@ mod tests;
 use quillmark_model::Versions;
 use std::io;
 
-/// The size in bytes of the largest note or encoded message. A larger one is dropped.
+/// The size in bytes of the largest control message or encoded Raft message. A larger one is
+/// dropped.
 pub const ITEM_LIMIT: usize = 20 << 20;
 
 /// Why a connection's bytes were not accepted.

@@ -38,13 +38,13 @@ impl Outbox {
         self.push_with(class, now, |bytes| record::encode(envelope, bytes))
     }
 
-    /// The same for a note.
-    pub(crate) fn push_note(&mut self, note: &Bytes, now: Instant) -> bool {
-        self.push_note_into(Class::of_note(note), note, now)
+    /// The same for a control message.
+    pub(crate) fn push_control(&mut self, note: &Bytes, now: Instant) -> bool {
+        self.push_control_into(Class::of_control(note), note, now)
     }
 
-    /// The same, for a `class` that carries notes.
-    pub(crate) fn push_note_into(&mut self, class: Class, note: &Bytes, now: Instant) -> bool {
+    /// The same, for a `class` that carries control messages.
+    pub(crate) fn push_control_into(&mut self, class: Class, note: &Bytes, now: Instant) -> bool {
         note.len() <= ITEM_LIMIT
             && self.push_with(class, now, |bytes| {
                 bytes.end().extend_from_slice(&(note.len() as u32).to_le_bytes());

@@ -1,4 +1,4 @@
-//! Joins the pieces in a link's frames back into notes and messages.
+//! Joins the pieces in a link's frames back into control messages and Raft messages.
 
 use super::{
     ITEM_LIMIT, Violation,
@@ -6,7 +6,7 @@ use super::{
     record,
 };
 use bytes::Bytes;
-use quillmark_model::{Envelope, Stamp};
+use quillmark_model::{Envelope, IncarnationStamp};
 use std::{borrow::Cow, mem, sync::Arc};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -16,7 +16,7 @@ const KEPT_MESSAGES: usize = 256;
 /// The items that one frame completed. None of them shares memory with the frame.
 #[derive(Debug)]
 pub(crate) struct Delivery {
-    pub(crate) stamp: Stamp,
+    pub(crate) stamp: IncarnationStamp,
     pub(crate) notes: Vec<Bytes>,
     pub(crate) messages: Vec<Envelope>,
 }
@@ -44,7 +44,7 @@ impl Reassembly {
         let mut delivery = Delivery { stamp, notes: Vec::new(), messages };
         for (class, mut piece) in Class::ALL.into_iter().zip(pieces) {
             while let Some(item) = next_item(&mut self.unfinished[class as usize], &mut piece)? {
-                if class.carries_notes() {
+                if class.carries_control() {
                     delivery.notes.push(Bytes::from(item.into_owned()).slice(PREFIX..));
                 } else {
                     delivery.messages.push(record::decode(&item[PREFIX..])?);
@@ -75,7 +75,7 @@ impl Reassembly {
     }
 }
 
-fn split(mut payload: &[u8]) -> Result<([&[u8]; Class::ALL.len()], Stamp), Violation> {
+fn split(mut payload: &[u8]) -> Result<([&[u8]; Class::ALL.len()], IncarnationStamp), Violation> {
     let mut pieces = [&[][..]; _];
     for piece in &mut pieces {
         let (length, rest) = payload.split_first_chunk().ok_or(Violation::Malformed)?;

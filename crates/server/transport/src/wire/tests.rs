@@ -12,11 +12,14 @@ use super::{
 };
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, sample::Index};
-use quillmark_model::{Body, BootId, Entry, EntryKind, Envelope, Position, ReplicaId, Stamp};
+use quillmark_model::{
+    Body, Entry, EntryKind, Envelope, IncarnationId, IncarnationStamp, Position, ReplicaId,
+};
 use std::{sync::Arc, time::Instant};
 use tokio::sync::Semaphore;
 
-const STAMP: Stamp = Stamp { boot: BootId(u64::MAX), edition: u64::MAX };
+const STAMP: IncarnationStamp =
+    IncarnationStamp { incarnation: IncarnationId(u64::MAX), table_version: u64::MAX };
 const BUDGET: usize = 64 << 20;
 
 /// Its group is its class, so that the class can be told on arrival.
@@ -38,8 +41,8 @@ fn queue(outbox: &mut Outbox, messages: &[Envelope]) -> u64 {
     messages.iter().filter(|it| !outbox.push(Class::ALL[it.group as usize], it, now)).count() as u64
 }
 
-fn queue_note(outbox: &mut Outbox, size: usize) {
-    assert!(outbox.push_note(&vec![7; size].into(), Instant::now()));
+fn queue_control(outbox: &mut Outbox, size: usize) {
+    assert!(outbox.push_control(&vec![7; size].into(), Instant::now()));
 }
 
 fn next_payload(outbox: &mut Outbox) -> Vec<u8> {
@@ -105,7 +108,7 @@ proptest! {
     ) {
         let mut outbox = Outbox::default();
         prop_assert_eq!(queue(&mut outbox, &sent), 0);
-        notes.iter().for_each(|&size| queue_note(&mut outbox, size));
+        notes.iter().for_each(|&size| queue_control(&mut outbox, size));
         let deliveries = receive(&frames(&drain(&mut outbox)).concat(), step).unwrap();
 
         let mut arrived: Vec<_> = deliveries.iter().flat_map(|got| got.messages.clone()).collect();
@@ -199,11 +202,11 @@ fn unfinished_items_share_a_budget_and_give_it_back() {
 fn a_quiet_message_and_a_heartbeat_are_in_the_very_next_frame() {
     let (mut outbox, mut reassembly) = (Outbox::default(), reassembly());
     queue(&mut outbox, &vec![append(Class::Hot, 1, 1 << 20); 4]);
-    queue_note(&mut outbox, 16 << 20);
+    queue_control(&mut outbox, 16 << 20);
     reassembly.accept(&next_payload(&mut outbox)).unwrap();
 
     queue(&mut outbox, &[append(Class::Quiet, 2, 100)]);
-    queue_note(&mut outbox, 50);
+    queue_control(&mut outbox, 50);
     let delivery = reassembly.accept(&next_payload(&mut outbox)).unwrap();
     assert_eq!(delivery.messages, [append(Class::Quiet, 2, 100)]);
     assert_eq!(delivery.notes, [vec![7; 50]]);

@@ -4,7 +4,7 @@ use crate::harness::{Node, eventually, plain_pair};
 use quillmark_transport::Options;
 use std::time::Duration;
 
-/// Returns once the note has arrived.
+/// Returns once the control message has arrived.
 fn tell(from: &Node, id: u32, to: &Node) {
     let before = to.record.notes.lock().len();
     from.transport.note(id, "heartbeat".into());

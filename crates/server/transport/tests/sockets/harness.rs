@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quillmark_model::{
-    Body, BootId, Entry, EntryKind, Envelope, NodeId, Position, ReplicaId, Stamp,
+    Body, Entry, EntryKind, Envelope, IncarnationId, IncarnationStamp, NodeId, Position, ReplicaId,
 };
 use quillmark_telemetry::Telemetry;
 use quillmark_transport::{Bulk, Inbound, Options, Transport};
@@ -26,7 +26,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Record {
-    pub(crate) messages: Mutex<Vec<(Stamp, Envelope)>>,
+    pub(crate) messages: Mutex<Vec<(IncarnationStamp, Envelope)>>,
     /// The name of the thread that delivered the last of them.
     pub(crate) thread: Mutex<String>,
     pub(crate) notes: Mutex<Vec<(NodeId, Bytes)>>,
@@ -37,12 +37,15 @@ pub(crate) struct Record {
 }
 
 impl Inbound for Record {
-    fn stamp(&self) -> Stamp {
+    fn stamp(&self) -> IncarnationStamp {
         // Each record has an address of its own.
-        Stamp { boot: BootId(std::ptr::from_ref(self).addr() as u64), edition: 7 }
+        IncarnationStamp {
+            incarnation: IncarnationId(std::ptr::from_ref(self).addr() as u64),
+            table_version: 7,
+        }
     }
 
-    fn messages(&self, _: NodeId, stamp: Stamp, messages: Drain<'_, Envelope>) {
+    fn messages(&self, _: NodeId, stamp: IncarnationStamp, messages: Drain<'_, Envelope>) {
         drop(self.gate.lock());
         *self.thread.lock() = std::thread::current().name().unwrap().into();
         self.messages.lock().extend(messages.map(|message| (stamp, message)));
@@ -95,7 +98,7 @@ impl Node {
     }
 
     /// The messages so far, once there are at least `count`.
-    pub(crate) fn await_messages(&self, count: usize) -> Vec<(Stamp, Envelope)> {
+    pub(crate) fn await_messages(&self, count: usize) -> Vec<(IncarnationStamp, Envelope)> {
         eventually(|| self.record.messages.lock().len() >= count);
         self.record.messages.lock().clone()
     }

@@ -9,11 +9,11 @@ use crate::{
     codec::{self, Recovered},
     map::gossip::Gossip,
     map::store::MapStore,
-    message::{Body, Header, Note},
+    message::{Body, ControlMessage, Header},
     outbox::Actions,
 };
 use quillmark_config::{ClusterFile, NodeEntry};
-use quillmark_model::{BootId, ClusterId, DiskId, Moment, NodeId};
+use quillmark_model::{ClusterId, DiskId, IncarnationId, Moment, NodeId};
 use quillmark_placement::{Command, Conditions, InitialNode, Location, Map, plan};
 use std::{
     sync::Arc,
@@ -55,7 +55,7 @@ fn bootstrap_map() -> Map {
     let initial_node = |node| {
         let NodeEntry { client, peer, zone, .. } = entry(node);
         let location = Location { client, peer, zone, witness: false };
-        InitialNode { node, location, disk: DiskId(node.into()), boot: BootId(1) }
+        InitialNode { node, location, disk: DiskId(node.into()), incarnation: IncarnationId(1) }
     };
     let initial_nodes: Vec<_> = (1..=NODES).map(initial_node).collect();
     Map::initial(ClusterId(1), 100_000, &initial_nodes).unwrap()
@@ -95,7 +95,7 @@ fn done(map: &Map, groups: &[u64]) -> Vec<Command> {
     vec![Command::Done(groups.iter().map(|&group| (group, map.version())).collect())]
 }
 
-/// The parts of a node that serve the map, and a whole coordinator that fetches it.
+/// The parts of a node that serve the map, and a whole control plane that fetches it.
 struct Pair {
     map_store: MapStore,
     gossip: Gossip,
@@ -117,7 +117,7 @@ impl Pair {
                 nodes: (1..=NODES).map(entry).collect(),
             },
             repair_after: Duration::MAX,
-            boot: BootId(1),
+            incarnation: IncarnationId(1),
             disk: DiskId(FETCHER.into()),
             versions: quillmark_model::Versions::BUILD,
         };
@@ -125,7 +125,7 @@ impl Pair {
         map_store.replace(Arc::new(map));
         let mut pair = Pair {
             map_store,
-            gossip: Gossip::new(SOURCE, BootId(1), 1, now),
+            gossip: Gossip::new(SOURCE, IncarnationId(1), 1, now),
             outbox: outbox_of(SOURCE),
             fetcher: ControlPlane::start(settings, Recovered::new(), now).unwrap(),
             disk: Recovered::new(),
@@ -187,7 +187,9 @@ impl Pair {
     fn carry_out(&mut self, action: Action) -> Option<Event> {
         let (map_store, outbox) = (&self.map_store, &mut self.outbox);
         match action {
-            Action::Send { to: SOURCE, bytes } => match codec::decode::<Note>(&bytes).unwrap() {
+            Action::Send { to: SOURCE, bytes } => match codec::decode::<ControlMessage>(&bytes)
+                .unwrap()
+            {
                 (Header { version, .. }, Body::Fetch(pending_id), ..) => {
                     self.gossip.serve((FETCHER, version, pending_id), map_store, self.now, outbox);
                 }
@@ -241,5 +243,10 @@ fn pages_that_a_crash_left_without_a_head_do_not_spoil_the_bootstrap_map() {
 }
 
 fn outbox_of(node: NodeId) -> Actions {
-    Actions::new(node, crate::joining::rolls::Rolls::new(quillmark_model::BootId(1)))
+    Actions::new(
+        node,
+        crate::joining::incarnation_tables::IncarnationTables::new(quillmark_model::IncarnationId(
+            1,
+        )),
+    )
 }

@@ -4,7 +4,7 @@ use crate::{
     Step, Work,
     tests::{Group, request},
 };
-use quillmark_model::BootId;
+use quillmark_model::IncarnationId;
 use quillmark_proto::{
     AccountState, AccountSummary, GetAccount, Leg, Op, Reply, Request, SetRules, aborted::Reason,
     op::Kind, reply::Outcome,
@@ -87,7 +87,7 @@ impl Shop {
 
     fn stand(&mut self, currency: &str) -> bool {
         let payee = Payee::of(&Leg::new("shop", [add(0)]).in_currency(currency)).unwrap();
-        let (id, holder, payers) = (PrepareId(7), (1, BootId(1)), PayerGroups::default());
+        let (id, holder, payers) = (PrepareId(7), (1, IncarnationId(1)), PayerGroups::default());
         let asked = StandingPrepare { id, payee, holder, neighbour: None, payers };
         matches!(Answer::of(&self.0.step(Step::Open(asked.into(), 0))), Some(Answer::Standing(..)))
     }

@@ -4,7 +4,7 @@ use crate::{
     OwedCredit, Payee, PayerGroups, Payment, PrepareId, Reconcile, STANDING_TERM_NANOS,
     StandingPrepare, Step, Terms, Traced, Work, preview, tests::Group,
 };
-use quillmark_model::{BootId, CopyId, Membership, ReplicaId};
+use quillmark_model::{CopyId, IncarnationId, Membership, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact};
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ const ID: PrepareId = PrepareId(7);
 
 fn open() -> Step {
     let payee = Payee::of(&Leg::new("shop", [Op::add("balance", 0, None)])).unwrap();
-    let (holder, payers) = ((1, BootId(1)), PayerGroups::default());
+    let (holder, payers) = ((1, IncarnationId(1)), PayerGroups::default());
     Step::Open(StandingPrepare { id: ID, payee, holder, neighbour: None, payers }.into(), 0)
 }
 

@@ -6,7 +6,7 @@
 
 use super::{List, PrepareId, StandingPrepare, Terms};
 use crate::transactions::{Answer, Credit, Records, Tally};
-use quillmark_model::{BootId, NodeId};
+use quillmark_model::{IncarnationId, NodeId};
 use quillmark_proto::{Refusal, Reply, Request};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ pub struct Credited {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Survey {
     /// The account's standing prepares.
-    pub holders: Vec<(PrepareId, (NodeId, BootId))>,
+    pub holders: Vec<(PrepareId, (NodeId, IncarnationId))>,
     /// Whether the group has ordinary intents.
     pub has_intents: bool,
     /// The group's version, but for the credits of the prepares that it has. Any other change raises it.

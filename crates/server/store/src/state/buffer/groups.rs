@@ -23,7 +23,7 @@ struct Slot(u64, Group);
 /// All that a quiet group's read or write looks at.
 #[derive(Default, Clone, Copy)]
 pub(super) struct Group {
-    /// Of its current copy, if that has been written in this boot.
+    /// Of its current copy, if that has been written in this incarnation.
     pub(super) progress: Option<(ReplicaId, CopyId, NonZeroU64)>,
     /// The layers take turns with these, so that a freeze need not visit the groups.
     pub(super) chains: [Chain; 2],

@@ -1,8 +1,8 @@
 //! What is known against a copy.
 //!
 //! A [`Mark`] is stored. It names the copy, and so can never pass to the one that replaces it. That a copy
-//! is *unreadable* is remembered only for this boot: a read may not fail again, and if it does it is
-//! noticed again.
+//! is *unreadable* is remembered only for this incarnation: a read may not fail again, and if it
+//! does it is noticed again.
 
 use super::cleanup::Cleanup;
 use crate::{

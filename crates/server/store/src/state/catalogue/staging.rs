@@ -30,7 +30,8 @@ use std::{
 const THREADS: usize = 6;
 const NICENESS: i32 = 3;
 const HURRIED_BATCH_TIMEOUT: Duration = Duration::from_millis(50);
-/// A copy's number is that of the boot, and then this many bits that count within the boot.
+/// A copy's number is that of the incarnation, and then this many bits that count within the
+/// incarnation.
 const COUNTER_BITS: u32 = 42;
 
 /// What all incoming copies share.
@@ -42,7 +43,7 @@ pub struct Arrivals {
     max_bytes: usize,
     unfinished_bytes: AtomicUsize,
     finished: Signal<Finished>,
-    /// What the last boot had received in part.
+    /// What the last incarnation had received in part.
     pub(super) left_over: Mutex<Vec<(GroupId, CopyId, Progress)>>,
 }
 
@@ -94,13 +95,13 @@ impl Arrivals {
         Arrivals { engine, cleanup, next_number, max_bytes, unfinished_bytes, finished, left_over }
     }
 
-    /// The number of the boot must be durable.
-    pub(crate) fn begin_boot(&self, boot: u64) {
-        self.next_number.store(boot << COUNTER_BITS, Relaxed);
+    /// The number of the incarnation must be durable.
+    pub(crate) fn begin_incarnation(&self, incarnation: u64) {
+        self.next_number.store(incarnation << COUNTER_BITS, Relaxed);
     }
 
-    /// The boot in which `copy` began to arrive.
-    pub(super) fn boot_of(copy: CopyId) -> u64 {
+    /// The incarnation in which `copy` began to arrive.
+    pub(super) fn incarnation_of(copy: CopyId) -> u64 {
         copy.0 >> COUNTER_BITS
     }
 

@@ -12,7 +12,7 @@ use std::{mem, sync::Arc, time::Duration};
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Arrivals {
-    /// The resumable copies that the last boot was receiving. Dropping one discards it.
+    /// The resumable copies that the last incarnation was receiving. Dropping one discards it.
     pub fn take_unfinished_copies(self: &Arc<Self>) -> Vec<Staging> {
         let unfinished = mem::take(&mut *self.left_over.lock());
         let resume = |(group, copy, progress)| self.stage(group).going_on(copy, progress);

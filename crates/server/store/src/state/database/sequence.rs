@@ -21,7 +21,7 @@ pub(super) fn is_count_of_flushes(logged: u64) -> bool {
 }
 
 impl Database {
-    /// For start-up: how far the last boot had got.
+    /// For start-up: how far the last incarnation had got.
     pub(crate) fn resume_at(&self, reached: u64) {
         self.reached.store(reached, Ordering::Release);
     }

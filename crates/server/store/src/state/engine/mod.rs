@@ -67,15 +67,15 @@ impl Engine {
         Ok(engine)
     }
 
-    /// Makes the number of this boot durable, and returns it.
-    pub(super) fn begin_boot(&self) -> Result<u64, OpenError> {
-        let boot = self.read(Key::Boot)?.unwrap_or(0) + 1;
-        self.set(Key::Boot, &boot);
+    /// Makes the number of this incarnation durable, and returns it.
+    pub(super) fn begin_incarnation(&self) -> Result<u64, OpenError> {
+        let incarnation = self.read(Key::Incarnation)?.unwrap_or(0) + 1;
+        self.set(Key::Incarnation, &incarnation);
         if self.read::<u64>(Key::Upgrade)?.is_none() {
-            self.set(Key::Upgrade, &boot);
+            self.set(Key::Upgrade, &incarnation);
         }
         self.flush();
-        Ok(boot)
+        Ok(incarnation)
     }
 
     /// The head of the group's current copy.

@@ -5,7 +5,7 @@ use super::*;
 use crate::wire::hello::Purpose;
 use expect_test::expect_file;
 use quillmark_model::{
-    Announcement, BootId, Checkpoint, Ending, Opinion, Receipt, ReplicaId, Versions,
+    Announcement, Checkpoint, Ending, IncarnationId, Opinion, Receipt, ReplicaId, Versions,
 };
 
 fn every_message() -> Vec<Envelope> {
@@ -34,12 +34,12 @@ fn every_message() -> Vec<Envelope> {
         Body::SendSnapshot { to: ReplicaId::new(4, 2), least: 17, is_urgent: true },
         Body::SnapshotStatus { to: ReplicaId::new(4, 2), ending: Some(Ending::Resumable) },
         Body::Announce(Box::new(Announcement {
-            neighbour: BootId(18),
+            neighbour: IncarnationId(18),
             serial: 19,
             groups: vec![20],
             checkpoint: Checkpoint { born_before: 21, through: 22 },
         })),
-        Body::Announced { holder: BootId(23), serial: 24, time: 25 },
+        Body::Announced { holder: IncarnationId(23), serial: 24, time: 25 },
     ];
     let opinion = Some(Opinion { receipt: Receipt { position: late, hash: 16 }, is_agreed: true });
     bodies.map(|body| Envelope { body, opinion, ..append(Class::Quiet, 3, 0) }).into()
@@ -49,7 +49,7 @@ fn every_message() -> Vec<Envelope> {
 fn the_wire_sample_of_a_link_is_current() {
     let hello = Hello { purpose: Purpose::Link, from: 1, to: 2 };
     let mut outbox = Outbox::default();
-    queue_note(&mut outbox, 4);
+    queue_control(&mut outbox, 4);
     let mut payloads = drain(&mut outbox);
     for message in every_message() {
         queue(&mut outbox, &[message]);

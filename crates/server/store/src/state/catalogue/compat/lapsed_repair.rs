@@ -23,11 +23,11 @@ impl Catalogue {
             return Ok(());
         };
         let upgrade: Option<u64> = self.engine.read(Key::Upgrade)?;
-        let last_earlier_boot = match upgrade {
-            Some(boot) => boot - 1,
-            None => self.engine.read(Key::Boot)?.unwrap_or(0),
+        let last_earlier_incarnation = match upgrade {
+            Some(incarnation) => incarnation - 1,
+            None => self.engine.read(Key::Incarnation)?.unwrap_or(0),
         };
-        if Arrivals::boot_of(repair.copy) < last_earlier_boot {
+        if Arrivals::incarnation_of(repair.copy) < last_earlier_incarnation {
             tail.restore = None;
             // Only once, so that the verdict can be lifted. It is flushed with the record of the upgrade.
             if upgrade.is_none() {
@@ -54,7 +54,7 @@ mod tests {
         // How often that release, which left no record of an upgrade, has started since the repair.
         for (earlier, is_kept) in [(0, true), (1, false)] {
             let (path, replica) = (tempfile::tempdir().unwrap(), ReplicaId::new(1, 1));
-            let boot = |work: &dyn Fn(State)| {
+            let incarnation = |work: &dyn Fn(State)| {
                 let (store, mut found) =
                     Store::open(path.path(), Options::new(1), <_>::default()).unwrap();
                 work(store.state());
@@ -66,7 +66,7 @@ mod tests {
                 flushed.recv().unwrap();
                 found.groups.remove(&1)
             };
-            boot(&|state| {
+            incarnation(&|state| {
                 let damaged = Applied {
                     replica,
                     copy: CopyId::BOOTSTRAP,
@@ -88,9 +88,10 @@ mod tests {
                 state.engine().set(Key::Record(1), &Saved { through: 1, record });
                 state.engine().delete(Key::Upgrade);
             });
-            (0..earlier).for_each(|_| _ = boot(&|state| state.engine().delete(Key::Upgrade)));
+            (0..earlier)
+                .for_each(|_| _ = incarnation(&|state| state.engine().delete(Key::Upgrade)));
             for _ in 0..3 {
-                let stored = boot(&|_| ()).unwrap();
+                let stored = incarnation(&|_| ()).unwrap();
                 let Some(LogRecord::Tail(tail)) = stored.record else { panic!() };
                 assert_eq!((tail.restore.is_some(), stored.is_condemned), (is_kept, !is_kept));
             }

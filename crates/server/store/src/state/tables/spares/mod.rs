@@ -80,7 +80,7 @@ impl Spares {
         Spares { directory, shared, forecasts, space, pace, idle_lifetime, batch, counts }
     }
 
-    /// Takes over the spares of the last boot, and begins to keep new ones.
+    /// Takes over the spares of the last incarnation, and begins to keep new ones.
     pub(crate) fn resume(&self) -> io::Result<()> {
         for name in names(&self.directory)?.into_iter().filter(|it| it.starts_with(SPARE)) {
             let bytes = fs::metadata(self.directory.join(&name))?.len();

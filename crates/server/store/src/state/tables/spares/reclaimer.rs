@@ -68,7 +68,7 @@ impl Spares {
             }
             _ => {}
         }
-        // If it was cut short, the next boot finds the rest.
+        // If it was cut short, the next incarnation finds the rest.
         (!self.shared.is_closed()).then(|| self.note_gone(spare.ticket))
     }
 
