@@ -7,6 +7,7 @@
 mod admin;
 mod archive;
 mod backend;
+mod background_throttle;
 mod beginning;
 mod calls;
 mod cgroups;
@@ -18,7 +19,6 @@ mod custody;
 mod error;
 mod feed;
 mod gauges;
-mod governor;
 mod ledger_time;
 mod lending;
 mod loading;

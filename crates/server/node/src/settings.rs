@@ -69,7 +69,7 @@ impl Settings {
         }
     }
 
-    /// What the governor's shares are of.
+    /// What the background throttle's shares are of.
     pub(crate) fn usual_hot_bytes_per_second(&self) -> u64 {
         self.hot_bytes_per_second.unwrap_or(Limits::default().hot_bytes_per_second)
     }

@@ -3,8 +3,8 @@
 use crate::time::Time;
 use std::time::Duration;
 
-/// A group stays quiet while it spends less than about 500 kB/s. A hot group that the governor has
-/// slowed still spends more.
+/// A group stays quiet while it spends less than about 500 kB/s. A hot group that the background
+/// throttle has slowed still spends more.
 const TIME_PER_COST: Duration = Duration::from_micros(2);
 /// How far ahead of that rate a quiet group may get.
 const BURST: Duration = Duration::from_millis(256);

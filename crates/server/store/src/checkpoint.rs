@@ -2,7 +2,7 @@
 
 mod out_of_line;
 
-pub(crate) use crate::log::backlog::Backlog;
+use crate::log::backlog::Backlog;
 
 use crate::{
     OpenError, Options, Write,

@@ -6,7 +6,7 @@
 //! hold the tables that the purge replaced.
 
 use crate::{
-    Options, Spool, State, checkpoint::Backlog, log::Stream, signal::Signal,
+    Options, Spool, State, log::Stream, log::backlog::Backlog, signal::Signal,
     spool::record::SegmentId,
 };
 use std::{

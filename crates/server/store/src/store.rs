@@ -1,7 +1,8 @@
 //! Puts the parts together, and owns their threads.
 
-use crate::checkpoint::{Backlog, Checkpointer};
+use crate::checkpoint::Checkpointer;
 use crate::directory::Directory;
+use crate::log::backlog::Backlog;
 use crate::log::{BatchInfo, EarlierLog, Stream, Writer};
 use crate::log_erasure::Eraser;
 use crate::ownership::SPOOL;

@@ -152,7 +152,7 @@ fn a_slow_network_causes_no_handover() {
         (1..).zip([2, 1, 1, 2, 1, 1]).for_each(|(node, count)| simulation.heat(node, count, 20));
         for _ in 0..12 {
             simulation.network.delay = simulation.rng.within(10 * MILLISECOND..150 * MILLISECOND);
-            // Each governor may take four fifths of the bandwidth away.
+            // Each background throttle may take four fifths of the bandwidth away.
             for demand in simulation.scenario.hot_demands.values_mut() {
                 *demand = simulation.rng.within(20..101);
             }

@@ -87,8 +87,8 @@ impl Ticket {
     }
 
     /// Notes that the request may wait for other groups. How long it takes then says nothing about this node,
-    /// so neither admission nor the histograms, and by them the governor, will hear of it. The flight recorder
-    /// and the histogram of payments still do.
+    /// so neither admission nor the histograms, and by them the background throttle, will hear of
+    /// it. The flight recorder and the histogram of payments still do.
     pub fn leave_untimed(&mut self) {
         self.0.iter_mut().for_each(|open| open.is_timed = false);
     }

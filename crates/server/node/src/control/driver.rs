@@ -6,7 +6,10 @@ use super::{
     handle::{Answer, Mail, Mailbox, Report},
     set_aside::SetAside,
 };
-use crate::{Node, governor::Governor, lending::Lender, loading, space::SpaceGauge};
+use crate::background_throttle::BackgroundThrottle;
+use crate::lending::Lender;
+use crate::space::SpaceGauge;
+use crate::{Node, loading};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_control::{
@@ -30,7 +33,7 @@ pub(crate) struct Driver {
     control_plane: ControlPlane,
     answers: FxHashMap<u64, Answer>,
     commands: u64,
-    governor: Governor,
+    throttle: BackgroundThrottle,
     lender: Lender,
     redials: Redials,
     set_aside: SetAside,
@@ -43,7 +46,7 @@ pub(crate) struct Driver {
 impl Driver {
     pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, control_plane: ControlPlane) -> Driver {
         Driver {
-            governor: Governor::new(node.settings.hot_bytes_per_second.is_some()),
+            throttle: BackgroundThrottle::new(node.settings.hot_bytes_per_second.is_some()),
             lender: Lender::default(),
             node,
             store,
@@ -135,7 +138,7 @@ impl Driver {
         self.redial_the_unheard();
         self.node.vigil.note_tick(self.node.clock.now());
         self.set_aside.make_way(&self.node, &self.store, &self.control_plane);
-        self.governor.govern(&self.node);
+        self.throttle.adjust(&self.node);
         self.lender.review(&self.node);
         self.node.control.set_report(Report::of(&self.control_plane));
     }

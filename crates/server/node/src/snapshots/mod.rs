@@ -37,7 +37,8 @@ const REPAIRED_BYTES_PER_SECOND: f64 = 300_000_000.0;
 /// At this share four receivers still restore a full node in half an hour.
 const MIN_REPAIR_SHARE: f64 = 0.27;
 /// Entries are logged, applied and compacted, where a snapshot is written once. This makes up for
-/// three minutes at full load in about one. The governor has no say, since a steady pace harms less.
+/// three minutes at full load in about one. The background throttle has no say, since a steady pace
+/// harms less.
 const CAUGHT_UP_BYTES_PER_SECOND: f64 = 28_000_000.0;
 /// A smaller snapshot is neither interrupted nor resumed. A larger one is looked at this often.
 const STRIDE_BYTES: usize = 4 << 20;

@@ -11,8 +11,9 @@ use tokio::time::Instant;
 const BYTES_PER_SNAPSHOT: usize = 96_000;
 /// Repairs have more bandwidth, but may install hardly more snapshots a second.
 const BYTES_PER_REPAIR: usize = 150_000;
-/// A group is down until its urgent snapshot arrives, so those have an allowance of their own, which the governor never cuts.
-/// All spooled entries are sent on it too, since their receiver sets their pace.
+/// A group is down until its urgent snapshot arrives, so those have an allowance of their own,
+/// which the background throttle never cuts. All spooled entries are sent on it too, since their
+/// receiver sets their pace.
 const URGENT_BYTES_PER_SECOND: f64 = REPAIRED_BYTES_PER_SECOND;
 
 pub(super) struct Pacers {

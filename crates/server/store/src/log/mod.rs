@@ -25,7 +25,7 @@ pub(crate) use records::{Outline, Record};
 pub(crate) use stream::Stream;
 pub(crate) use writer::Writer;
 
-use crate::checkpoint::Backlog;
+use backlog::Backlog;
 use parking_lot::{Condvar, Mutex};
 use queue::{Queue, Syncer};
 use std::{

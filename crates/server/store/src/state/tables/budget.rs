@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 /// At a whole share. A full node writes about half as much.
 const BYTES_PER_SECOND: f64 = 128e6;
-/// The least part of that which the governor leaves.
+/// The least part of that which the background throttle leaves.
 const MIN_SHARE: f64 = 0.4;
 /// Freeing a byte, on a disk that is mounted with `discard`, counts as writing so many.
 pub(super) const DISCARD_COST: u64 = 4;

@@ -1,8 +1,8 @@
 //! Finds the share that heavy work can have without harming quiet requests. Free of I/O and clocks.
 //!
 //! Slowness alone does not show that heavy work is to blame: the host or the network may be slow.
-//! So once the share is at its least, heavy work all but pauses, to measure the *calm*: the p99 that
-//! remains. Heavy work then gets back whatever it can use without adding a seventh to that.
+//! So once the share is at its least, heavy work all but pauses, to measure the *baseline*: the p99
+//! that remains. Heavy work then gets back whatever it can use without adding a seventh to that.
 //!
 //! So short a pause leaves flushes and merges running, whose harm passes for the host's own. It
 //! therefore excuses only half of the share. The rest is judged by the p99 from before any group was hot.
@@ -15,9 +15,10 @@ use std::time::Duration;
 const MIN_SHARE: f64 = 0.2;
 /// Background work has to end some time, so it keeps more.
 pub(super) const MIN_BACKGROUND_SHARE: f64 = 0.42;
-/// While the calm is measured. At the least share, much of the harm would pass for the host's own.
+/// While the baseline is measured. At the least share, much of the harm would pass for the host's
+/// own.
 const MEASURING_SHARE: f64 = 0.1;
-/// Beyond this, a calm that was measured in a pause is no excuse.
+/// Beyond this, a baseline that was measured in a pause is no excuse.
 const EXCUSED_SHARE: f64 = 0.55;
 /// These settle where one reading in four is slow.
 const STEP_UP: f64 = 0.04;
@@ -31,12 +32,12 @@ const AMPLE_SLACK: f64 = 0.25;
 const HEADROOM: f64 = 1.0 + STEP_DOWN;
 /// A p99 so far above the target may still keep the promise.
 const MARGIN: Duration = Duration::from_millis(3);
-const TOLERATED_OVER_CALM: f64 = 1.15;
-const CALM_READINGS: usize = 8;
+const TOLERATED_OVER_BASELINE: f64 = 1.15;
+const BASELINE_READINGS: usize = 8;
 /// So that measuring takes little from the least share.
 const MEASURING_INTERVAL: Duration = Duration::from_secs(10);
-/// Heavy work could hide that a host has become faster, so a calm is not trusted for ever.
-const CALM_LIFETIME: Duration = Duration::from_secs(30);
+/// Heavy work could hide that a host has become faster, so a baseline is not trusted for ever.
+const BASELINE_LIFETIME: Duration = Duration::from_secs(30);
 /// What was seen with no hot group at all is trusted for longer, since it cannot be measured again.
 const UNLOADED_LIFETIME: Duration = Duration::from_secs(300);
 
@@ -46,14 +47,14 @@ pub(super) struct Controller {
     level: f64,
     /// Readings in a row that were [far over](FAR_OVER).
     far_over: i32,
-    /// The readings so far, while the calm is being measured.
+    /// The readings so far, while the baseline is being measured.
     measuring: Option<Vec<Duration>>,
-    calm: Option<Calm>,
+    baseline: Option<Baseline>,
     /// The usual p99 when there was last no hot group, and when that was.
     unloaded: Option<(Duration, Moment)>,
 }
 
-struct Calm {
+struct Baseline {
     p99: Duration,
     measured_at: Moment,
     /// Readings in a row that were far better, or well within the target, which shows that it was measured in a bad spell.
@@ -67,7 +68,7 @@ impl Controller {
             level: most * HEADROOM,
             far_over: 0,
             measuring: None,
-            calm: None,
+            baseline: None,
             unloaded: None,
         }
     }
@@ -89,7 +90,7 @@ impl Controller {
         let slack = usual.map_or(0.0, |p99| 1.0 - p99.div_duration_f64(target));
         let first = match slack > 0.0 {
             true => HEADROOM * (1.0 + (self.most - 1.0) * (slack / AMPLE_SLACK).min(1.0)),
-            false if self.calm.is_some() => MIN_BACKGROUND_SHARE,
+            false if self.baseline.is_some() => MIN_BACKGROUND_SHARE,
             false => HEADROOM,
         };
         self.level = self.level.min(first);
@@ -103,30 +104,31 @@ impl Controller {
     /// The p99 above which the share falls.
     pub(super) fn tolerated(&self, target: Duration) -> Duration {
         let is_close = self.unloaded.is_some_and(|(p99, _)| p99 > target && p99 <= target + MARGIN);
-        let Some(calm) = self.calm.as_ref().filter(|_| !is_close) else { return target };
+        let Some(baseline) = self.baseline.as_ref().filter(|_| !is_close) else { return target };
         let unloaded = self.unloaded.filter(|_| self.level > EXCUSED_SHARE);
-        let calm = unloaded.map_or(calm.p99, |(p99, _)| p99.min(calm.p99));
-        calm.mul_f64(TOLERATED_OVER_CALM).max(target)
+        let baseline = unloaded.map_or(baseline.p99, |(p99, _)| p99.min(baseline.p99));
+        baseline.mul_f64(TOLERATED_OVER_BASELINE).max(target)
     }
 
     /// Takes the p99 of the latest quiet requests, which should be under `target`.
     pub(super) fn observe(&mut self, p99: Duration, target: Duration, now: Moment) {
         if let Some(readings) = &mut self.measuring {
             readings.push(p99);
-            if readings.len() == CALM_READINGS {
+            if readings.len() == BASELINE_READINGS {
                 // One reading in four is worse, as it will be where the share settles.
                 readings.sort_unstable();
-                let p99 = readings[CALM_READINGS * 3 / 4 - 1];
-                self.calm = Some(Calm { p99, measured_at: now, better_readings: 0 });
+                let p99 = readings[BASELINE_READINGS * 3 / 4 - 1];
+                self.baseline = Some(Baseline { p99, measured_at: now, better_readings: 0 });
                 (self.measuring, self.level) = (None, MIN_SHARE + STEP_DOWN);
             }
             return;
         }
         self.unloaded.take_if(|(_, at)| now - *at >= UNLOADED_LIFETIME);
-        self.calm.take_if(|calm| {
-            let is_better = p99 < (calm.p99 / 2).max(target * 3 / 4);
-            calm.better_readings = if is_better { calm.better_readings + 1 } else { 0 };
-            now - calm.measured_at >= CALM_LIFETIME || calm.better_readings == 2 * CALM_READINGS
+        self.baseline.take_if(|baseline| {
+            let is_better = p99 < (baseline.p99 / 2).max(target * 3 / 4);
+            baseline.better_readings = if is_better { baseline.better_readings + 1 } else { 0 };
+            now - baseline.measured_at >= BASELINE_LIFETIME
+                || baseline.better_readings == 2 * BASELINE_READINGS
         });
         let tolerated = self.tolerated(target);
         let is_far_over = p99 > tolerated.mul_f64(FAR_OVER);
@@ -134,8 +136,8 @@ impl Controller {
         self.far_over = if is_far_over { MAX_DOUBLINGS.min(self.far_over + 1) } else { 0 };
         let step = if p99 > tolerated { -down } else { STEP_UP };
         let step = step * self.share().max(1.0);
-        let is_fresh = |calm: &Calm| now - calm.measured_at < MEASURING_INTERVAL;
-        if self.level + step < MIN_SHARE && !self.calm.as_ref().is_some_and(is_fresh) {
+        let is_fresh = |baseline: &Baseline| now - baseline.measured_at < MEASURING_INTERVAL;
+        if self.level + step < MIN_SHARE && !self.baseline.as_ref().is_some_and(is_fresh) {
             self.measuring = Some(Vec::new());
         }
         self.level = (self.level + step).clamp(MIN_SHARE, self.most * HEADROOM);
@@ -197,7 +199,7 @@ mod tests {
         let first_share = |micros| {
             let mut host = Host { controller: Controller::new(2.0), ..Host::new() };
             host.run(3, |_| 9.0);
-            assert!(host.controller.calm.is_some());
+            assert!(host.controller.baseline.is_some());
             for _ in 0..100 {
                 let usual = Duration::from_micros(micros);
                 host.controller.observe(usual, TARGET, host.now);
@@ -228,9 +230,9 @@ mod tests {
 
     #[test]
     fn harmful_work_is_held_just_short_of_the_harm_on_both() {
-        for calm in [3.0, 15.0] {
-            let share = Host::new().run(120, |share| calm + 60.0 * (share - 0.6).max(0.0));
-            assert!((0.5..0.7).contains(&share), "{share} at a calm of {calm} ms");
+        for baseline in [3.0, 15.0] {
+            let share = Host::new().run(120, |share| baseline + 60.0 * (share - 0.6).max(0.0));
+            assert!((0.5..0.7).contains(&share), "{share} at a baseline of {baseline} ms");
         }
     }
 
@@ -257,9 +259,9 @@ mod tests {
 
     #[test]
     fn only_on_a_slow_host_does_a_hot_spot_start_low() {
-        for (calm, share) in [(3.0, 1.0), (15.0, MIN_BACKGROUND_SHARE)] {
+        for (baseline, share) in [(3.0, 1.0), (15.0, MIN_BACKGROUND_SHARE)] {
             let mut host = Host::new();
-            host.run(8, |_| calm);
+            host.run(8, |_| baseline);
             host.controller.note_unused(None, TARGET, host.now);
             assert_eq!(host.controller.share(), share);
         }

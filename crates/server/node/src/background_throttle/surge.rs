@@ -96,12 +96,12 @@ mod tests {
 
     #[test]
     fn a_surge_is_held_just_short_of_the_harm_on_a_fast_host_and_on_a_slow_one() {
-        for calm in [4.0, 15.0] {
+        for baseline in [4.0, 15.0] {
             let (surge, p99) =
-                (&mut Surge::default(), |rate: f64| Some(calm + (rate - 8e3).max(0.0) / 300.0));
+                (&mut Surge::default(), |rate: f64| Some(baseline + (rate - 8e3).max(0.0) / 300.0));
             assert_eq!(run(surge, 10, 2e3, p99), 2e3);
             let served = run(surge, 20, 40e3, p99);
-            assert!((7e3..9.5e3).contains(&served), "{served} at a calm of {calm} ms");
+            assert!((7e3..9.5e3).contains(&served), "{served} at a baseline of {baseline} ms");
             run(surge, 2, 2e3, p99);
             assert_eq!(surge.pace(), None);
         }

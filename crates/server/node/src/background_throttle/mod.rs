@@ -1,13 +1,14 @@
-//! Takes bandwidth from hot groups, snapshots and compaction while they make quiet requests slow.
-//! While compaction is so far behind that they soon would, it takes it from the first two.
+//! The background throttle, a feedback controller. It takes bandwidth from hot groups, snapshots
+//! and compaction while they make quiet requests slow. While compaction is so far behind that they
+//! soon would, it takes it from the first two.
 //!
 //! Fixed limits suit one machine. On a slower one, or beside a compaction, the same limits would
 //! fill the disk and the cores, and no queue discipline helps a quiet write then. On a faster
 //! one they would refuse work for nothing. So hot groups may also get more, unless the operator has set their limit.
 
 mod controller;
+mod spare_bandwidth;
 mod surge;
-mod surplus;
 mod tail;
 mod transfers;
 
@@ -15,9 +16,9 @@ use crate::Node;
 use controller::{Controller, MIN_BACKGROUND_SHARE};
 use quillmark_model::Moment;
 use quillmark_telemetry::Stage;
+use spare_bandwidth::{Demand, SpareBandwidth};
 use std::time::Duration;
 use surge::Surge;
-use surplus::{Demand, Surplus};
 use tail::Tail;
 use transfers::Transfers;
 
@@ -33,18 +34,19 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(4);
 /// A wave of moves ends, and merges can wait for that. The store overrules this once it is in debt.
 const YIELDING_SHARE: f64 = 0.05;
 
-/// Where there is no limit, hot groups get this share before any [`Surplus`]: about 115,000 postings a second.
+/// Where there is no limit, hot groups get this share before any [`SpareBandwidth`]: about 115,000
+/// postings a second.
 const AMPLE_SHARE: f64 = 1.85;
 /// Hot groups that book this much of the time are held back by their limit.
 const SATURATED: f64 = 0.9;
 
-pub(crate) struct Governor {
+pub(crate) struct BackgroundThrottle {
     /// Whether the operator has limited hot groups.
     is_limited: bool,
     tail: Tail,
     controller: Controller,
     transfers: Transfers,
-    surplus: Surplus,
+    spare_bandwidth: SpareBandwidth,
     surge: Surge,
     /// When that last had a reading.
     surge_read_at: Moment,
@@ -65,17 +67,17 @@ struct Shares {
     merging: f64,
 }
 
-impl Governor {
-    pub(crate) fn new(is_limited: bool) -> Governor {
-        let (tail, transfers, surplus, looked_at, hot_time) = Default::default();
+impl BackgroundThrottle {
+    pub(crate) fn new(is_limited: bool) -> BackgroundThrottle {
+        let (tail, transfers, spare_bandwidth, looked_at, hot_time) = Default::default();
         let controller = Controller::new(greatest_share(is_limited));
         let (surge, surge_read_at) = Default::default();
-        Governor {
+        BackgroundThrottle {
             is_limited,
             tail,
             controller,
             transfers,
-            surplus,
+            spare_bandwidth,
             surge,
             surge_read_at,
             looked_at,
@@ -84,7 +86,7 @@ impl Governor {
     }
 
     /// Call it at least ten times a second.
-    pub(crate) fn govern(&mut self, node: &Node) {
+    pub(crate) fn adjust(&mut self, node: &Node) {
         let now = node.clock.now();
         if now - self.looked_at < INTERVAL {
             return;
@@ -100,12 +102,12 @@ impl Governor {
             tail::Reading::Idle => {
                 self.controller = Controller::new(greatest_share(self.is_limited));
                 self.transfers = Transfers::default();
-                self.surplus.observe(Duration::ZERO, target, None, demand);
+                self.spare_bandwidth.observe(Duration::ZERO, target, None, demand);
                 self.pace_payments(node, None, target);
             }
             tail::Reading::P99(tail) => {
                 self.controller.observe(tail, target, now);
-                self.surplus.observe(tail, target, self.controller.unloaded(), demand);
+                self.spare_bandwidth.observe(tail, target, self.controller.unloaded(), demand);
                 self.transfers.observe(tail, target, node.snapshots.were_active());
                 self.pace_payments(node, Some(tail), target);
             }
@@ -146,7 +148,7 @@ impl Governor {
 
     fn shares(&self, store_is_behind: bool) -> Shares {
         let most = if store_is_behind { MIN_BACKGROUND_SHARE } else { f64::INFINITY };
-        let hot = (self.controller.share() * self.surplus.factor()).min(most);
+        let hot = (self.controller.share() * self.spare_bandwidth.factor()).min(most);
         let background = self.controller.background_share();
         let copying = background.min(most);
         let moving = self.transfers.share().min(hot.max(transfers::MIN_SHARE)).min(copying);
@@ -167,24 +169,25 @@ mod tests {
     fn heavy_writes_yield_to_compaction_while_the_store_is_behind() {
         let [hot, moving, copying] = [MIN_BACKGROUND_SHARE; 3];
         assert_eq!(
-            Governor::new(false).shares(true),
+            BackgroundThrottle::new(false).shares(true),
             Shares { hot, moving, copying, merging: 1.0 }
         );
     }
 
     #[test]
     fn hot_groups_never_get_more_than_a_limit_that_the_operator_has_set() {
-        let shares = [true, false].map(|is_limited| Governor::new(is_limited).shares(false));
+        let shares =
+            [true, false].map(|is_limited| BackgroundThrottle::new(is_limited).shares(false));
         let others = |hot| Shares { hot, moving: 1.0, copying: 1.0, merging: 1.0 };
         assert_eq!(shares, [1.0, AMPLE_SHARE].map(others));
     }
 
     #[test]
     fn merges_wait_for_moves_that_are_held_back() {
-        let (mut governor, p99) = (Governor::new(false), Duration::from_millis(4));
+        let (mut throttle, p99) = (BackgroundThrottle::new(false), Duration::from_millis(4));
         let mut merging_after = |readings, is_moving| {
-            (0..readings).for_each(|_| governor.transfers.observe(p99, TARGET, is_moving));
-            governor.shares(false).merging
+            (0..readings).for_each(|_| throttle.transfers.observe(p99, TARGET, is_moving));
+            throttle.shares(false).merging
         };
         assert_eq!(merging_after(1, false), 1.0);
         assert_eq!(merging_after(10, true), YIELDING_SHARE);

@@ -23,17 +23,17 @@ pub(super) enum Demand {
     Lone,
 }
 
-pub(super) struct Surplus {
+pub(super) struct SpareBandwidth {
     factor: f64,
 }
 
-impl Default for Surplus {
-    fn default() -> Surplus {
-        Surplus { factor: 1.0 }
+impl Default for SpareBandwidth {
+    fn default() -> SpareBandwidth {
+        SpareBandwidth { factor: 1.0 }
     }
 }
 
-impl Surplus {
+impl SpareBandwidth {
     pub(super) fn factor(&self) -> f64 {
         self.factor
     }
@@ -63,25 +63,34 @@ mod tests {
     use super::*;
 
     /// The factor after a while, on a node whose p99 was 3 ms.
-    fn run(surplus: &mut Surplus, demand: Demand, millis: impl Fn(f64) -> f64) -> f64 {
+    fn run(
+        spare_bandwidth: &mut SpareBandwidth,
+        demand: Demand,
+        millis: impl Fn(f64) -> f64,
+    ) -> f64 {
         let time = |millis: f64| Duration::from_secs_f64(millis / 1e3);
         for _ in 0..200 {
-            surplus.observe(time(millis(surplus.factor())), time(7.0), Some(time(3.0)), demand);
+            spare_bandwidth.observe(
+                time(millis(spare_bandwidth.factor())),
+                time(7.0),
+                Some(time(3.0)),
+                demand,
+            );
         }
-        surplus.factor()
+        spare_bandwidth.factor()
     }
 
     #[test]
     fn harmless_hot_groups_get_more_and_more_and_lose_what_they_leave_unused() {
-        let surplus = &mut Surplus::default();
-        assert_eq!(run(surplus, Demand::Several, |_| 3.1), MAX_FACTOR);
-        assert_eq!(run(surplus, Demand::Met, |_| 3.1), 1.0);
+        let spare_bandwidth = &mut SpareBandwidth::default();
+        assert_eq!(run(spare_bandwidth, Demand::Several, |_| 3.1), MAX_FACTOR);
+        assert_eq!(run(spare_bandwidth, Demand::Met, |_| 3.1), 1.0);
     }
 
     #[test]
     fn only_a_lone_group_may_slow_quiet_requests_for_more_and_not_beyond_their_target() {
         let harmful = |factor: f64| 2.0 + 2.0 * factor;
-        assert_eq!(run(&mut Surplus::default(), Demand::Several, harmful), 1.0);
-        assert!((2.0..2.6).contains(&run(&mut Surplus::default(), Demand::Lone, harmful)));
+        assert_eq!(run(&mut SpareBandwidth::default(), Demand::Several, harmful), 1.0);
+        assert!((2.0..2.6).contains(&run(&mut SpareBandwidth::default(), Demand::Lone, harmful)));
     }
 }
