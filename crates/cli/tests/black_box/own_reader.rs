@@ -28,7 +28,7 @@ impl Source for Node {
         None
     }
 
-    fn prove_soon(&self, _: u64) {}
+    fn verify_soon(&self, _: u64) {}
 
     fn may_serve(&self, _: u64, (): &()) -> bool {
         false

@@ -10,21 +10,27 @@ mod removal_ack;
 mod shutdown;
 mod upkeep;
 
-use crate::joining::addresses::Addresses;
-use crate::joining::bootstrap::Unbootstrapped;
-use crate::joining::identity;
-use crate::joining::incarnations::Incarnations;
-use crate::map::check::MapCheck;
-use crate::map::gossip::Gossip;
-use crate::map::store::{MapStore, Stored};
-use crate::message::Body;
-use crate::metadata::client::MetadataClient;
-use crate::metadata::pending_requests::PendingRequests;
-use crate::metadata::placement_driver::{PlacementDriver, PlannerContext};
-use crate::outbox::{Actions, Storing};
-use crate::rejoin::{Rejoin, Responder};
-use crate::reviews::publisher::Publisher;
-use crate::{Action, CommandError, Counts, Event, Settings, StartError, StopReason, View, waiting};
+use crate::{
+    Action, CommandError, Counts, Event, Settings, StartError, StopReason, View,
+    joining::{
+        addresses::Addresses, bootstrap::Unbootstrapped, identity, incarnations::Incarnations,
+    },
+    map::{
+        check::MapCheck,
+        gossip::Gossip,
+        store::{MapStore, Stored},
+    },
+    message::Body,
+    metadata::{
+        client::MetadataClient,
+        pending_requests::PendingRequests,
+        placement_driver::{PlacementDriver, PlannerContext},
+    },
+    outbox::{Actions, Storing},
+    rejoin::{Rejoin, Responder},
+    reviews::publisher::Publisher,
+    waiting,
+};
 use bytes::Bytes;
 use quillmark_liveness::{Duty, FrameFilter, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, Disk, LatestObserved, METADATA_GROUP, Moment, NodeId, World};
@@ -236,7 +242,7 @@ impl ControlPlane {
                 "this node is retired, and exits once the metadata group has its word".into(),
             ];
         }
-        if self.map_store.is_condemned() {
+        if self.map_store.is_quarantined() {
             return vec![
                 "the map in this node's memory is damaged, and no other node has replaced it yet"
                     .into(),
@@ -391,7 +397,7 @@ impl ControlPlane {
     }
 
     fn keeps_metadata(&self) -> bool {
-        !self.map_store.is_condemned()
+        !self.map_store.is_quarantined()
             && self
                 .view()
                 .is_some_and(|view| view.ready() && view.own_replica(METADATA_GROUP).is_some())

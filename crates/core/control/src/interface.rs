@@ -166,7 +166,7 @@ pub enum Action {
     Rebuilt,
     /// This node's copy of the metadata group holds a damaged record. Have it replaced, unless it is
     /// the last. Comes again for as long as that record is needed.
-    CondemnMetadata,
+    QuarantineMetadata,
     /// Exit, leaving the data alone. No action follows.
     Stop(StopReason),
 }

@@ -1,4 +1,4 @@
-//! What one node says of its replicas.
+//! A node's health report, or *census*: the state of each of its replicas.
 
 use bytes::Bytes;
 use quillmark_model::{Condition, GroupId, METADATA_GROUP, NodeId};

@@ -5,10 +5,10 @@
 //! unavailable, whatever the reason. Censuses hold sets of groups and not counts, so a deposed
 //! leader's claim to one group cannot make up for another that nobody leads.
 
+mod broken_links;
 mod census;
-mod cut_links;
 mod notices;
-mod setbacks;
+mod regressions;
 mod survey;
 mod verdict;
 

@@ -1,6 +1,6 @@
 //! What the nodes want an operator to know, in the light of which of them answer.
 
-use crate::{cut_links::cut_links, survey::MAX_EXAMPLES};
+use crate::{broken_links::cut_links, survey::MAX_EXAMPLES};
 use quillmark_model::NodeId;
 use quillmark_proto::{Census, DiskName};
 use std::collections::BTreeMap;

@@ -1,11 +1,11 @@
-//! Puts the nodes' censuses together.
+//! The cluster's health, from the reports of its nodes.
 
 use crate::{
     Verdict,
+    broken_links::divided,
     census::decode,
-    cut_links::divided,
     notices::notices,
-    setbacks::{setbacks, silenced},
+    regressions::{regressions, silenced},
     verdict::list,
 };
 use bytes::Bytes;
@@ -120,14 +120,15 @@ impl Survey {
     ///
     /// The nodes do not answer at the same instant, so one look can miss a group whose leadership
     /// is changing hands. A look that begins after it has ended is unlikely to miss the same one.
-    /// But it vouches for no group that has had a setback since, and only the last few looks count.
+    /// But it vouches for no group that has had a regression since, and only the last few looks
+    /// count.
     pub fn or(mut self, earlier: &Survey) -> Survey {
         let now = |node| self.censuses.get(node);
         let silenced = earlier.censuses.iter().map(|(node, before)| silenced(before, now(node)));
         let full = self.censuses.values().map(|it| decode(&it.without_room));
         let in_doubt = silenced.union() | full.union();
         let staying = earlier.censuses.iter().filter(|(node, it)| !it.stopping.contains(node));
-        let worse = staying.map(|(node, before)| setbacks(before, now(node)));
+        let worse = staying.map(|(node, before)| regressions(before, now(node)));
         let worse = worse.union() | divided(&self.censuses);
         self.looks.extend(earlier.looks.iter().map(|it| Look {
             serving: &it.serving - &in_doubt,

@@ -1,4 +1,4 @@
-//! What is left when no sound copy can replace a damaged one.
+//! Record-level repair, for when no sound copy can replace a damaged one.
 //!
 //! The others may still have the very records that it lacks, though they lag or are damaged elsewhere. A
 //! [`Search`] borrows records until the copy adds up, which proves the choice. Failing that, an operator
@@ -6,7 +6,7 @@
 
 use crate::{
     CopyReport, Finding, Ruling, Standing, adoption_in,
-    report::{demand_proofs, reach},
+    report::{demand_verification, reach},
 };
 use bytes::Bytes;
 use quillmark_ledger::{Adoption, Sums};
@@ -122,11 +122,11 @@ pub enum Objection {
     Behind(NodeId),
 }
 
-/// What to propose for a copy that an operator accepts. No other copy checks its proof, so this is `None`
-/// unless the one `before` found the same.
+/// What to propose for a copy that an operator accepts. No other copy checks its verification, so
+/// this is `None` unless the one `before` found the same.
 ///
-/// One that has no receipt cannot be measured yet. It gets an adoption that changes no sums, by which it stores
-/// its first entries alone.
+/// One that has no state hash cannot be measured yet. It gets an adoption that changes no sums, by
+/// which it stores its first entries alone.
 pub fn acceptance(before: &CopyReport, own: &CopyReport) -> Option<Adoption> {
     let void = Adoption { after: u32::MAX, surplus: Sums::default(), trusted: None };
     let measured = adoption_in(&own.adoption).unwrap_or(void);
@@ -158,7 +158,7 @@ pub fn objection(
     };
     let can_catch_up = |it: &&CopyReport| is_there(it) && (reach(it) >= own.index || advances(it));
     let rivals = || others.iter().filter(can_catch_up);
-    demand_proofs(rivals().chain([own]))?;
+    demand_verification(rivals().chain([own]))?;
     let sound = rivals().find(|it| it.finding() == Finding::Sound);
     let further = earlier.iter().filter(|it| it.index > own.index).max_by_key(|it| it.index);
     Ok(match own.finding() {
@@ -169,7 +169,8 @@ pub fn objection(
 }
 
 /// Whether the `copies` bear out an `adoption` that another node wants proposed: it is the [`acceptance`] of a
-/// copy that fails its proof, and no other may be sound. `awaited` is as for an [`objection`].
+/// copy that fails its verification, and no other may be sound. `awaited` is as for an
+/// [`objection`].
 pub fn bears_out(adoption: Adoption, copies: &[CopyReport], awaited: &[ReplicaId]) -> Ruling<bool> {
     let (chosen, others): (Vec<_>, Vec<_>) =
         copies.iter().cloned().partition(|it| adoption.trusted == Some(ReplicaId(it.replica)));

@@ -5,12 +5,13 @@ use bytes::Bytes;
 use quillmark_ledger::{Adoption, Head};
 use quillmark_model::{Applied, ReplicaId, Replicas};
 
-/// A rule's answer, unless it must first see some proofs.
-pub type Ruling<T> = Result<T, Unproved>;
+/// A rule's answer, unless it must first see some verifications.
+pub type Ruling<T> = Result<T, Unverified>;
 
-/// Have these copies proved, and ask again with their new reports. Leave out any that gives no proof.
+/// Have these copies verified, and ask again with their new reports. Leave out any that cannot be
+/// verified.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Unproved(pub Replicas);
+pub struct Unverified(pub Replicas);
 
 /// What the head alone says of a copy. Its node adds how it stands, and how far its log reaches.
 pub fn describe(applied: &Applied) -> CopyReport {
@@ -21,13 +22,13 @@ pub fn describe(applied: &Applied) -> CopyReport {
         index: applied.position.index,
         voters: membership.members().filter(|&id| membership.votes(id)).map(|id| id.0).collect(),
         is_adopted: head.is_some_and(|it| it.is_whole()),
-        has_receipt: head.is_some_and(|it| it.receipt.is_some()),
+        has_receipt: head.is_some_and(|it| it.state_hash.is_some()),
         finding: head.map_or(Finding::Malformed, |_| Finding::Unread).into(),
         ..CopyReport::default()
     }
 }
 
-/// Whether the copy's head, or its proof, shows damage.
+/// Whether the copy's head, or its verification, shows damage.
 pub fn has_failed(report: &CopyReport) -> bool {
     matches!(report.finding(), Finding::Unsound | Finding::Malformed | Finding::Unreadable)
 }
@@ -42,10 +43,12 @@ pub fn adoption_in(bytes: &[u8]) -> Option<Adoption> {
     postcard::from_bytes(bytes).ok()
 }
 
-pub(crate) fn demand_proofs<'a>(reports: impl IntoIterator<Item = &'a CopyReport>) -> Ruling<()> {
+pub(crate) fn demand_verification<'a>(
+    reports: impl IntoIterator<Item = &'a CopyReport>,
+) -> Ruling<()> {
     let unread = reports.into_iter().filter(|it| it.finding() == Finding::Unread);
     let unproved = Replicas::from_iter(unread.map(|it| ReplicaId(it.replica)));
-    if unproved.is_empty() { Ok(()) } else { Err(Unproved(unproved)) }
+    if unproved.is_empty() { Ok(()) } else { Err(Unverified(unproved)) }
 }
 
 /// Whether it votes, is in service, and nothing is known against it.
@@ -66,7 +69,7 @@ pub(crate) mod examples {
     use super::*;
     use quillmark_ledger::Sums;
 
-    /// A voter of three on that node, at index 9, with no proof.
+    /// A voter of three on that node, at index 9, that is not verified.
     pub(crate) fn copy(node: u32) -> CopyReport {
         CopyReport {
             replica: id(node).0,
@@ -115,6 +118,6 @@ pub(crate) mod examples {
     }
 
     pub(crate) fn unproved<T>(nodes: &[u32]) -> Ruling<T> {
-        Err(Unproved(nodes.iter().copied().map(id).collect()))
+        Err(Unverified(nodes.iter().copied().map(id).collect()))
     }
 }

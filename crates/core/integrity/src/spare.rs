@@ -1,10 +1,11 @@
-//! The two cases in which a copy is deleted before its replacement has been proved.
+//! The two cases in which a copy is deleted before its replacement has been verified.
 //!
-//! Both are for lack of room, and both demand that all other voters have just proved their copies: two, or four of five.
+//! Both are for lack of room, and both demand that all other voters have just verified their
+//! copies: two, or four of five.
 
 use crate::{
     CopyReport, Finding, Ruling,
-    report::{demand_proofs, is_serving_voter},
+    report::{demand_verification, is_serving_voter},
 };
 
 /// Whether a full node may delete its `own` copy, which lags, to make room for `snapshot`.
@@ -45,7 +46,7 @@ fn are_enough_sound(
     candidates.sort_by_key(|it| it.finding() != Finding::Sound);
     let needed = if newest.voters.len() >= 5 { 4 } else { 2 };
     let Some(enough) = candidates.get(..needed) else { return Ok(false) };
-    demand_proofs(enough.iter().copied())?;
+    demand_verification(enough.iter().copied())?;
     Ok(enough.iter().all(|it| it.finding() == Finding::Sound))
 }
 

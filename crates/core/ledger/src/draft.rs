@@ -13,8 +13,8 @@ use crate::{
 use bytes::Bytes;
 use prost::Message;
 use quillmark_model::{
-    Applied, CopyId, Data, Entry, GroupId, Membership, PackedChanges, Position, Receipt, ReplicaId,
-    Replicas, Visit,
+    Applied, CopyId, Data, Entry, GroupId, Membership, PackedChanges, Position, ReplicaId,
+    Replicas, StateHash, Visit,
 };
 use quillmark_proto::Request;
 use smallvec::SmallVec;
@@ -70,7 +70,7 @@ impl Reusable for Draft {
 #[derive(Debug, Default, Clone, Copy)]
 pub struct Findings {
     /// `None` while the group has had only entries of older formats, which no two copies compare.
-    pub receipt: Option<Receipt>,
+    pub state_hash: Option<StateHash>,
     /// The size of the large results that its writes read, and then dropped as they failed.
     pub discarded_bytes: usize,
     /// If it left records of outcomes, the time after which a prune should forget them.
@@ -113,7 +113,7 @@ pub struct Stack<'a> {
 pub struct Desk<'a> {
     ledger: Ledger<'a>,
     head: &'a Applied,
-    receipt: Option<Receipt>,
+    state_hash: Option<StateHash>,
     ahead: ReadAhead,
 }
 
@@ -129,14 +129,14 @@ impl<'a> Stack<'a> {
     pub fn open(self, cache: &'a mut Cache) -> Desk<'a> {
         let (head, Stack { data, group, drafts, is_careful, .. }) = (self.head(), self);
         let overlay = Overlay::new(data, (group, head.copy), drafts, is_careful);
-        let receipt = head::receipt_of(head).unwrap_or_else(|BadHead| {
+        let state_hash = head::state_hash_of(head).unwrap_or_else(|BadHead| {
             data.note_malformed(group, "its head");
             None
         });
         Desk {
             ledger: Ledger::over(overlay, &head.summary, cache),
             head,
-            receipt,
+            state_hash,
             ahead: ReadAhead::default(),
         }
     }
@@ -168,7 +168,7 @@ impl Desk<'_> {
         // A request that was damaged on its way to another copy may find there what a bad filter finds here.
         let mut encoded = SmallVec::<[u8; 128]>::from_elem(0, request.encoded_len());
         request.encode_raw(&mut &mut encoded[..]);
-        let asked = xxh3_64_with_seed(&encoded, self.receipt.map_or(0, |it| it.hash));
+        let asked = xxh3_64_with_seed(&encoded, self.state_hash.map_or(0, |it| it.hash));
         Some((reply, chain(asked, Ok(reply))))
     }
 
@@ -196,16 +196,16 @@ impl Desk<'_> {
         findings: &mut Findings,
         answer: Respond<'_>,
     ) -> Option<Lease<Draft>> {
-        let (ledger, head, receipt) = (&mut self.ledger, self.head, self.receipt);
+        let (ledger, head, state_hash) = (&mut self.ledger, self.head, self.state_hash);
         assert_eq!(position.index, head.position.index + 1, "a copy skipped an entry");
         let Opened { body, checksum, heading } = ledger.overlay.demand(ENTRY, Opened::of(entry))?;
         (ledger.heading, ledger.weight) = (heading, entry.data.len() + Command::growth_of(entry));
         if checksum.is_some() {
             ledger.format = format::SIGNED_VERSION;
-        } else if receipt.is_some() && !entry.data.is_empty() {
+        } else if state_hash.is_some() && !entry.data.is_empty() {
             ledger.overlay.demand(ENTRY, None::<()>);
         }
-        let previous = receipt.map_or(0, |it| it.hash);
+        let previous = state_hash.map_or(0, |it| it.hash);
         let mut link = xxh3_64_with_seed(&checksum.unwrap_or(0).to_le_bytes(), previous);
         let mut membership = &head.membership;
         let (mut format, mut converted) = (format::SIGNED_VERSION, Vec::new());
@@ -245,7 +245,7 @@ impl Desk<'_> {
             return None;
         }
         // A copy can be measured for its adoption only once its head is signed.
-        if entry.data.is_empty() && receipt.is_none() && ledger.summary.adoptions == 0 {
+        if entry.data.is_empty() && state_hash.is_none() && ledger.summary.adoptions == 0 {
             ledger.prune_after = Some(0);
         }
         ledger.summary.time = ledger.summary.time.max(heading.time);
@@ -262,7 +262,7 @@ impl Desk<'_> {
         // A vote tells only that its conditions hold, as they may for two values that are each wrong.
         link ^= ledger.grounds.get();
         if ledger.format == format::SIGNED_VERSION {
-            findings.receipt = Some(head::sign(position, membership, &mut ledger.encoded, link));
+            findings.state_hash = Some(head::sign(position, membership, &mut ledger.encoded, link));
         } else if head.summary.is_empty() && converted.is_empty() {
             // An empty summary is left so, since nothing in it can then be damaged before it is signed.
             ledger.encoded.clear();

@@ -9,7 +9,8 @@ use crate::encoding::{Reader, Writer};
 pub(crate) const FIRST_VERSION: u8 = 1;
 /// An entry of this version has allowances. A summary has it once such an entry has been applied.
 pub(crate) const VERSION: u8 = 2;
-/// A summary has it once a [`Command`](crate::Command) with a checksum has been applied. It then has sums and a receipt.
+/// A summary has it once a [`Command`](crate::Command) with a checksum has been applied. It then
+/// has sums and a state hash.
 pub(crate) const SIGNED_VERSION: u8 = 3;
 /// Far beyond any real count, and far enough from overflow.
 pub(crate) const LARGEST_COUNT: u64 = 1 << 62;

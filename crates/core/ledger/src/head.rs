@@ -1,15 +1,16 @@
-//! A copy's head, its receipt, and the proof of a copy against it.
+//! A copy's head, its state hash, and the proof of a copy against it.
 //!
-//! The head is the copy's [`Applied`]. Its summary ends with a link, which covers the previous receipt,
-//! the last entry and its replies, and then with the receipt: a hash of the whole head. The link's
-//! last two bytes check the head's *place* alone, which is its position and its membership.
+//! The head is the copy's [`Applied`]. Its summary ends with a link, which covers the previous
+//! state hash, the last entry and its replies, and then with the state hash: a hash of the whole
+//! head. The link's last two bytes check the head's *place* alone, which is its position and its
+//! membership.
 
 use crate::{Extent, Sums, encoding::Writer, format, summary::Summary};
-use quillmark_model::{Applied, Membership, Position, Receipt, ReplicaId};
+use quillmark_model::{Applied, Membership, Position, ReplicaId, StateHash};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The link and the receipt.
+/// The link and the state hash.
 pub(crate) const SIGNATURE_BYTES: usize = 16;
 const PLACE_CHECK_BYTES: usize = 2;
 
@@ -17,7 +18,7 @@ const PLACE_CHECK_BYTES: usize = 2;
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Head {
     /// `None` until the group's first entry of the present format.
-    pub receipt: Option<Receipt>,
+    pub state_hash: Option<StateHash>,
     /// What its records add up to, if it [is whole](Head::is_whole).
     pub sums: Sums,
     /// How many [`Adoption`]s it has taken. A group that began with sums counts as having had one.
@@ -37,7 +38,7 @@ pub struct Head {
     pub bar: u64,
 }
 
-/// A head that is malformed, or that does not match its own receipt.
+/// A head that is malformed, or that does not match its own state hash.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BadHead;
 
@@ -62,17 +63,18 @@ pub enum Proof {
     /// It does not add up, and would after this.
     Damaged(Adoption),
     /// Its sums leave out what was stored before there were any. It would add up after this, which
-    /// cannot be told until the head has a receipt.
+    /// cannot be told until the head has a state hash.
     Unadopted(Option<Adoption>),
 }
 
 impl Head {
     /// `None` if it is [bad](BadHead).
     pub fn of(applied: &Applied) -> Option<Head> {
-        let (receipt, summary) = (receipt_of(applied).ok()?, Summary::decode(&applied.summary)?);
+        let (state_hash, summary) =
+            (state_hash_of(applied).ok()?, Summary::decode(&applied.summary)?);
         let Summary { sums, adoptions, time, extent, .. } = summary;
         Some(Head {
-            receipt,
+            state_hash,
             sums,
             adoptions,
             time,
@@ -103,12 +105,12 @@ pub fn prove(applied: &Applied, found: Sums) -> Proof {
     match head.is_whole() {
         true if found == head.sums => Proof::Sound,
         true => Proof::Damaged(adoption),
-        false => Proof::Unadopted(head.receipt.map(|_| adoption)),
+        false => Proof::Unadopted(head.state_hash.map(|_| adoption)),
     }
 }
 
-/// The receipt in a head, if it has one, once that has been checked.
-pub fn receipt_of(applied: &Applied) -> Result<Option<Receipt>, BadHead> {
+/// The state hash in a head, if it has one, once that has been checked.
+pub fn state_hash_of(applied: &Applied) -> Result<Option<StateHash>, BadHead> {
     let Applied { position, membership, summary, .. } = applied;
     if summary.first() != Some(&format::SIGNED_VERSION) {
         return Ok(None);
@@ -116,13 +118,13 @@ pub fn receipt_of(applied: &Applied) -> Result<Option<Receipt>, BadHead> {
     let (signed, stored) = summary.split_last_chunk().ok_or(BadHead)?;
     let hash = hash(hash_place(*position, membership), signed);
     let is_good = hash == u64::from_le_bytes(*stored);
-    is_good.then_some(Some(Receipt { position: *position, hash })).ok_or(BadHead)
+    is_good.then_some(Some(StateHash { position: *position, hash })).ok_or(BadHead)
 }
 
 /// Whether a head is bad in its place, and not only in its summary. A log cannot be built on it then.
 pub fn is_misplaced(applied: &Applied) -> bool {
     let Applied { position, membership, summary, .. } = applied;
-    if receipt_of(applied).is_ok() {
+    if state_hash_of(applied).is_ok() {
         return false;
     }
     let Some((signed, stored)) = summary.split_last_chunk() else { return true };
@@ -133,13 +135,14 @@ pub fn is_misplaced(applied: &Applied) -> bool {
     *check != check_of(place) && hash(place, &mended) != u64::from_le_bytes(*stored)
 }
 
-/// What the receipt of a bad head may have been: the one that it ends with, or the one that the rest of
-/// it calls for. One of them is right unless both parts are damaged. `None` if the head is good.
-pub fn salvage_receipt(applied: &Applied) -> Option<[Receipt; 2]> {
+/// What the state hash of a bad head may have been: the one that it ends with, or the one that the
+/// rest of it calls for. One of them is right unless both parts are damaged. `None` if the head is
+/// good.
+pub fn salvage_state_hash(applied: &Applied) -> Option<[StateHash; 2]> {
     let Applied { position, membership, summary, .. } = applied;
     let (signed, stored) = summary.split_last_chunk().filter(|_| Head::of(applied).is_none())?;
     let hashes = [u64::from_le_bytes(*stored), hash(hash_place(*position, membership), signed)];
-    Some(hashes.map(|hash| Receipt { position: *position, hash }))
+    Some(hashes.map(|hash| StateHash { position: *position, hash }))
 }
 
 /// Appends the signature to an encoded summary.
@@ -148,13 +151,13 @@ pub(crate) fn sign(
     membership: &Membership,
     summary: &mut Vec<u8>,
     link: u64,
-) -> Receipt {
+) -> StateHash {
     let (place, mut link) = (hash_place(position, membership), link.to_le_bytes());
     link[8 - PLACE_CHECK_BYTES..].copy_from_slice(&check_of(place));
     summary.extend_from_slice(&link);
     let hash = hash(place, summary);
     summary.word(hash);
-    Receipt { position, hash }
+    StateHash { position, hash }
 }
 
 fn hash_place(position: Position, membership: &Membership) -> u64 {

@@ -117,7 +117,8 @@ impl<'a> Ledger<'a> {
         ledger
     }
 
-    /// Applies a batch as version 0.2 did, with no receipt, and passes each request's reply to `answer`.
+    /// Applies a batch as version 0.2 did, with no state hash, and passes each request's reply to
+    /// `answer`.
     pub fn apply(&mut self, batch: &Batch, mut answer: impl FnMut(Result<Reply, Oversized>)) {
         let encoded = &mut Vec::new();
         self.run_entry(batch.encode(encoded), format::VERSION, &mut |_, result| {

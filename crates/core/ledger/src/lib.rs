@@ -35,7 +35,9 @@ mod transactions;
 pub use contents::{Cursor, Scanner, is_well_formed, revision};
 pub use draft::{Desk, Draft, Findings, Stack};
 pub use entry::{Batch, Command, Decoded, Heading, Oversized, Write};
-pub use head::{Adoption, BadHead, Head, Proof, is_misplaced, prove, receipt_of, salvage_receipt};
+pub use head::{
+    Adoption, BadHead, Head, Proof, is_misplaced, prove, salvage_state_hash, state_hash_of,
+};
 pub use history::{
     Audit, Beginning, Collection, CutReader, Errand, Excerpt, Expiry, Extent, GroupSurvey, Import,
     Legibility, Load, News, NoCut, Place, Remains, RoomToSettle, Stretch, Thresholds, Trace,

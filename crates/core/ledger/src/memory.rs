@@ -95,7 +95,7 @@ impl MemoryData {
     }
 
     /// Keeps the verdict that a copy is damaged.
-    pub fn condemn(&self, group: GroupId, copy: CopyId) {
+    pub fn quarantine(&self, group: GroupId, copy: CopyId) {
         self.condemned.borrow_mut().insert((group, copy));
     }
 
@@ -166,7 +166,7 @@ impl Data for MemoryData {
         self.set_unreadable(group, true);
     }
 
-    fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
+    fn is_quarantined(&self, group: GroupId, copy: CopyId) -> bool {
         self.is_unreadable(group) || self.condemned.borrow().contains(&(group, copy))
     }
 

@@ -18,7 +18,8 @@ pub struct Applied {
     pub position: Position,
     /// The membership as of that entry.
     pub membership: Membership,
-    /// The ledger's own summary of the group, with its sums and its receipt. Empty for a group that was never written.
+    /// The ledger's own summary of the group, with its sums and its state hash. Empty for a group
+    /// that was never written.
     pub summary: Bytes,
 }
 
@@ -177,7 +178,7 @@ pub trait Data {
     /// Whether `copy`, which is the group's current one, is unreadable or has been judged damaged.
     /// Nothing may come of it then. It never waits, and stays true until the copy is replaced,
     /// or its applier puts it back in service.
-    fn is_condemned(&self, group: GroupId, _copy: CopyId) -> bool {
+    fn is_quarantined(&self, group: GroupId, _copy: CopyId) -> bool {
         self.is_unreadable(group)
     }
 

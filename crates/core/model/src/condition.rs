@@ -17,7 +17,7 @@ pub enum Condition {
     /// Or it leads, and the only other voter that answers disagrees with it about a write.
     NoQuorum,
     /// It has restarted, and has yet to hear from the other members or to get back what they hold.
-    /// Or its copy is condemned, so that it serves nothing.
+    /// Or its copy is quarantined, so that it serves nothing.
     Recovering,
     /// The map has put it here, but it has no copy or no vote yet.
     Joining,

@@ -121,8 +121,8 @@ impl Tail {
 pub struct Stored {
     /// The current copy in the state store.
     pub applied: Option<Applied>,
-    /// Whether that copy has been condemned.
-    pub is_condemned: bool,
+    /// Whether that copy has been quarantined.
+    pub is_quarantined: bool,
     /// All the group's log records, folded into one.
     pub record: Option<LogRecord>,
 }

@@ -2,7 +2,7 @@
 //!
 //! This is an allow-list: a peer cannot express a Raft message that is not meant for the wire.
 
-use crate::{Announcement, Entries, GroupId, IncarnationId, Opinion, Position, ReplicaId};
+use crate::{Announcement, Entries, GroupId, IncarnationId, Position, ReplicaId, ReportedHash};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,8 @@ pub struct Envelope {
     pub to: ReplicaId,
     pub term: u64,
     pub body: Body,
-    /// The sender's latest receipt.
-    pub opinion: Option<Opinion>,
+    /// The sender's latest state hash.
+    pub reported_hash: Option<ReportedHash>,
 }
 
 /// A message. `settled` is an index up to which no member needs entries any more.
@@ -48,10 +48,11 @@ pub enum Body {
     AskIfLeading,
     /// The sender does not lead in this term, or in an earlier one.
     NotLeading,
-    /// The leader lacks a second receipt for a committed entry.
-    AskReceipt,
-    /// Only carries the sender's opinion, which came too late for its acknowledgement or was asked for.
-    Receipt,
+    /// The leader lacks a second state hash for a committed entry.
+    AskStateHash,
+    /// Only carries the sender's reported hash, which came too late for its acknowledgement or was
+    /// asked for.
+    StateHash,
     /// The leader asks what these reads find, as of the committed entry at `position`.
     Read { number: u64, position: Position, is_careful: bool, requests: Bytes },
     /// A checksum of each reply, or none at all if the sender cannot tell.
@@ -77,10 +78,10 @@ pub enum Ending {
 }
 
 impl Envelope {
-    /// One without an opinion.
+    /// One without a reported hash.
     #[inline]
     pub fn new(group: GroupId, from: ReplicaId, to: ReplicaId, term: u64, body: Body) -> Envelope {
-        Envelope { group, from, to, term, body, opinion: None }
+        Envelope { group, from, to, term, body, reported_hash: None }
     }
 
     /// Roughly its size in bytes, for the queues that it waits in.

@@ -31,7 +31,7 @@ pub trait World {
     fn own_in(&self, assignment: &Assignment) -> Option<ReplicaId>;
 
     /// Whether `replica`, which is not [`own_replica`](Self::own_replica), was really dropped. It was
-    /// not if that part of the map fails its proof. Slow, so ask only before removing it.
+    /// not if that part of the map fails its verification. Slow, so ask only before removing it.
     fn proves_dropped(&self, _group: GroupId, _replica: ReplicaId) -> bool {
         true
     }

@@ -1,5 +1,8 @@
-//! The half of a replica that touches data. It drafts entries and works out reads, and stores a draft
-//! when it is told to. It decides nothing, and answers no client.
+//! The state machine's half of a replica, which touches the data.
+//!
+//! It applies entries speculatively and evaluates reads. The write set of an entry is its *draft*,
+//! which stays in memory until the replica says to store it. The applier decides nothing, and
+//! answers no client.
 
 mod answers;
 mod evaluate;
@@ -8,12 +11,12 @@ mod task;
 
 pub(crate) use answers::{Answer, Answers, PREPAID_REPLY_BYTES};
 pub(crate) use task::Question;
-pub use task::{Beside, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
+pub use task::{Beside, DraftOrder, Drafted, Outcome, ReadResult, Reading, Task};
 
 use crate::{Budget, SnapshotOrder, Visit};
 use evaluate::Reach;
-use quillmark_ledger::{Cache, Draft, Head, Lease, Stack, receipt_of};
-use quillmark_model::{Applied, Data, Envelope, GroupId, Opinion, ReplicaId};
+use quillmark_ledger::{Cache, Draft, Head, Lease, Stack, state_hash_of};
+use quillmark_model::{Applied, Data, Envelope, GroupId, ReplicaId, ReportedHash};
 use smallvec::SmallVec;
 use std::mem;
 
@@ -31,9 +34,10 @@ pub struct Applier {
     drafts: SmallVec<[Lease<Draft>; 2]>,
     /// As of the last draft.
     cache: Cache,
-    /// The last entry that was to be stored. Only a condemned copy falls short of it, and keeps those drafts.
+    /// The last entry that was to be stored. Only a quarantined copy falls short of it, and keeps
+    /// those drafts.
     agreed: u64,
-    is_condemned: bool,
+    is_quarantined: bool,
     /// How many more drafts read past the store's caches, since one of those may be what stopped the copy.
     wary_drafts: u8,
     /// Orders for receivers that the stored membership does not name yet.
@@ -74,14 +78,18 @@ impl Applier {
 
     /// The head of the stored copy, if that is at hand, in service and sound.
     pub fn stored_head(&self) -> Option<Head> {
-        Head::of(self.stored.as_ref().filter(|_| !self.is_condemned)?)
+        Head::of(self.stored.as_ref().filter(|_| !self.is_quarantined)?)
     }
 
-    /// The receipt of the last draft, or of the stored copy, if that is `replica`'s and in service.
-    pub fn opinion(&self, replica: ReplicaId) -> Option<Opinion> {
+    /// The state hash of the last draft, or of the stored copy, if that is `replica`'s and in
+    /// service.
+    pub fn reported_hash(&self, replica: ReplicaId) -> Option<ReportedHash> {
         let head = self.drafts.last().map(|draft| &draft.applied).or(self.stored.as_ref());
-        let head = head.filter(|head| head.replica == replica && !self.is_condemned)?;
-        Some(Opinion { receipt: receipt_of(head).ok()??, is_agreed: self.drafts.is_empty() })
+        let head = head.filter(|head| head.replica == replica && !self.is_quarantined)?;
+        Some(ReportedHash {
+            state_hash: state_hash_of(head).ok()??,
+            is_agreed: self.drafts.is_empty(),
+        })
     }
 
     fn run(&mut self, context: Context<'_>, task: &Task, emit: &mut dyn FnMut(Outcome)) {
@@ -120,43 +128,46 @@ impl Applier {
                 }
             }
             Task::Tell(envelope, urgency) => {
-                if let opinion @ Some(_) = self.opinion(envelope.from) {
-                    emit(Outcome::Tell(Envelope { opinion, ..(**envelope).clone() }, *urgency));
+                if let reported_hash @ Some(_) = self.reported_hash(envelope.from) {
+                    emit(Outcome::Tell(
+                        Envelope { reported_hash, ..(**envelope).clone() },
+                        *urgency,
+                    ));
                 }
             }
             Task::Discard => self.discard(),
             Task::DropIndex => self.cache = Cache::default(),
             Task::Read(reading) => {
-                let mut readout = None;
+                let mut read_result = None;
                 if self.is_in_service(context, emit) {
                     let stack = Stack {
                         is_careful: self.wary_drafts > 0,
                         ..stack(context, &self.stored, &self.drafts)
                     };
-                    readout = evaluate::read(stack, reading, Reach::Disk, budget, unix_micros);
+                    read_result = evaluate::read(stack, reading, Reach::Disk, budget, unix_micros);
                 }
-                let readout = readout.filter(|_| self.is_in_service(context, emit));
+                let read_result = read_result.filter(|_| self.is_in_service(context, emit));
                 budget.finish_applying(reading.cost());
-                emit(Outcome::Readout(
-                    readout.unwrap_or(Readout::without_result(reading.question)),
+                emit(Outcome::ReadResult(
+                    read_result.unwrap_or(ReadResult::without_result(reading.question)),
                 ));
             }
-            Task::SendSnapshot(_) if self.is_condemned => {}
+            Task::SendSnapshot(_) if self.is_quarantined => {}
             Task::SendSnapshot(order) => {
                 self.early_orders.retain(|earlier| earlier.to != order.to);
                 self.early_orders.push(*order);
                 self.store(context, emit);
             }
-            Task::Condemn => {
-                (self.is_condemned, self.early_orders) = (true, Vec::new());
+            Task::Quarantine => {
+                (self.is_quarantined, self.early_orders) = (true, Vec::new());
                 // Without a mark, nobody would resume it.
-                if data.applied(group).is_some_and(|it| !data.is_condemned(group, it.copy)) {
+                if data.applied(group).is_some_and(|it| !data.is_quarantined(group, it.copy)) {
                     data.set_unreadable(group, true);
                 }
             }
             Task::Resume => {
                 data.set_unreadable(group, false);
-                (self.stored, self.is_condemned, self.wary_drafts) = (None, false, u8::MAX);
+                (self.stored, self.is_quarantined, self.wary_drafts) = (None, false, u8::MAX);
                 self.discard();
                 self.store(context, emit);
             }
@@ -178,16 +189,17 @@ impl Applier {
         }
     }
 
-    /// Loads the head if need be, and tells the replica when its copy is first found to be condemned.
+    /// Loads the head if need be, and tells the replica when its copy is first found to be
+    /// quarantined.
     fn is_in_service(&mut self, context: Context<'_>, emit: &mut dyn FnMut(Outcome)) -> bool {
         let Context { group, data, .. } = context;
         let load = || data.applied(group).expect("a copy is installed before it is used");
         let stored = self.stored.get_or_insert_with(load);
-        if !self.is_condemned && data.is_condemned(group, stored.copy) {
-            self.is_condemned = true;
+        if !self.is_quarantined && data.is_quarantined(group, stored.copy) {
+            self.is_quarantined = true;
             emit(Outcome::Unreadable(stored.replica));
         }
-        !self.is_condemned
+        !self.is_quarantined
     }
 
     /// Stores the drafts that are agreed on, and passes on the orders that waited for them.
@@ -202,10 +214,10 @@ impl Applier {
                 break;
             };
             publish(next, context);
-            // One that was written just as the copy was condemned is met again when it resumes.
+            // One that was written just as the copy was quarantined is met again when it resumes.
             if index_of(next) > stored.position.index {
                 context.data.write_packed(context.group, &next.applied, next.changes());
-                if context.data.is_condemned(context.group, stored.copy) {
+                if context.data.is_quarantined(context.group, stored.copy) {
                     continue;
                 }
             }

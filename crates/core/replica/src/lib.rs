@@ -1,7 +1,7 @@
 //! One member of one consensus group, free of I/O and of ticks.
 //!
 //! A [`Replica`] takes [`Input`]s in turns and returns [`Effects`]. It asks for a timer only while
-//! it has unfinished work, and between writes it is parked in about a kilobyte. Its entries and
+//! it has unfinished work, and between writes it is quiesced in about a kilobyte. Its entries and
 //! reads go, as [`Task`]s, to the group's [`Applier`]. That may block on the disk, and so
 //! runs elsewhere, but for small work that needs only memory.
 //!
@@ -9,14 +9,10 @@
 //! Every ticket that goes in comes out exactly once, with a reply.
 
 mod apply;
-mod bookings;
 mod budget;
 mod consensus;
-mod headroom;
-mod line;
 mod member;
 mod observed_times;
-mod permits;
 mod placement;
 mod recovery;
 mod redirect;
@@ -28,13 +24,15 @@ mod status;
 mod turn;
 mod writes;
 
-pub use apply::{Applier, Beside, Context, DraftOrder, Drafted, Outcome, Reading, Readout, Task};
-pub use bookings::Bookings;
+pub use apply::{
+    Applier, Beside, Context, DraftOrder, Drafted, Outcome, ReadResult, Reading, Task,
+};
+pub use budget::hot_usage::HotUsage;
+pub use budget::permits::Permit;
 pub use budget::{Budget, Limits};
 pub use consensus::{Path, is_loadable, memory_of};
 pub use member::Spares;
 pub use observed_times::observe_record;
-pub use permits::Permit;
 pub use placement::Placement;
 pub use quillmark_model::Visit;
 pub use redirect::redirect;

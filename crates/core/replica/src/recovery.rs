@@ -1,9 +1,11 @@
 //! Works out, from the disk and the bootstrap record, what a group was when this node stopped.
 
-use crate::consensus::Consensus;
-use crate::member::Member;
-use crate::observed_times::{observe_head, observe_record};
-use crate::{Task, Turn};
+use crate::{
+    Task, Turn,
+    consensus::Consensus,
+    member::Member,
+    observed_times::{observe_head, observe_record},
+};
 use bytes::Bytes;
 use quillmark_model::{
     Applied, Bootstrap, CopyId, Entries, HardState, LogRecord, Membership, Moment, Position,
@@ -33,7 +35,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
     };
     let bootstrap = turn.world.bootstrap(turn.group);
     let restore = tail.as_mut().and_then(|tail| tail.restore.take()).map(|restore| *restore);
-    let mut is_condemned = stored.is_condemned;
+    let mut is_quarantined = stored.is_quarantined;
     let applied = match (stored.applied, restore) {
         (Some(applied), restore) if restore.as_ref().is_none_or(|it| supersedes(&applied, it)) => {
             turn.hand_to_applier(Task::Load(Box::new(applied.clone())));
@@ -46,7 +48,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
                 return Recovered::Nothing;
             };
             turn.hand_to_applier(Task::Install(Box::new(applied.clone())));
-            is_condemned = false;
+            is_quarantined = false;
             applied
         }
     };
@@ -84,7 +86,7 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
             (tail.hard_state, tail.entries)
         }
     };
-    let salvaged = quillmark_ledger::salvage_receipt(&applied);
+    let salvaged = quillmark_ledger::salvage_state_hash(&applied);
     let mut consensus = Consensus::new(applied, hard_state, entries);
 
     // Nobody can campaign for the bootstrap term, so its leader is known. It may lead only in the
@@ -101,12 +103,12 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
         consensus.lead_bootstrap_term();
     }
     let other_first_leader = first_leader.filter(|&(leader, _)| leader != consensus.id());
-    let mut parked = Member::new(consensus, other_first_leader);
-    parked.keep_salvaged(salvaged);
-    if is_condemned {
-        parked.condemn(turn);
+    let mut quiesced = Member::new(consensus, other_first_leader);
+    quiesced.keep_salvaged(salvaged);
+    if is_quarantined {
+        quiesced.quarantine(turn);
     }
-    Recovered::Member(parked)
+    Recovered::Member(quiesced)
 }
 
 /// When a replica that still lacks what it may have forgotten is to remind its leader. Most are only

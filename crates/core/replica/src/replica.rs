@@ -1,4 +1,4 @@
-//! A group's place on a node, and the life of whoever occupies it: arrival, parking and removal.
+//! A group's slot on a node, and the life of the replica in it: arrival, quiescence and removal.
 
 use crate::{
     Input, Role, Snapshot, Status, Turn, Visit,
@@ -17,7 +17,7 @@ use std::mem;
 
 /// One group on one node.
 pub struct Replica<T> {
-    occupant: Occupant<T>,
+    occupant: ReplicaState<T>,
     /// Outlives the occupant, whose removal is itself a write.
     writes: Writes,
     /// The last replica removed from here. No replica up to it may ever occupy this place again.
@@ -28,7 +28,7 @@ pub struct Replica<T> {
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every occupant is a member")]
-enum Occupant<T> {
+enum ReplicaState<T> {
     /// The disk has not been looked at yet.
     Unread(Box<Stored>),
     /// With when to report again that the replica which belongs here is lost.
@@ -36,17 +36,17 @@ enum Occupant<T> {
     Member(Member<T>),
 }
 
-impl<T> Occupant<T> {
+impl<T> ReplicaState<T> {
     fn member(&self) -> Option<&Member<T>> {
         match self {
-            Occupant::Member(member) => Some(member),
+            ReplicaState::Member(member) => Some(member),
             _ => None,
         }
     }
 
     fn awake(&mut self) -> Option<&mut Member<T>> {
         match self {
-            Occupant::Member(member) if member.is_awake() => Some(member),
+            ReplicaState::Member(member) if member.is_awake() => Some(member),
             _ => None,
         }
     }
@@ -55,7 +55,7 @@ impl<T> Occupant<T> {
 impl<T> Replica<T> {
     /// The group as this node's disk has it. Must be called at most once per group and incarnation.
     pub fn new(stored: Stored) -> Replica<T> {
-        let occupant = Occupant::Unread(Box::new(stored));
+        let occupant = ReplicaState::Unread(Box::new(stored));
         Replica { occupant, writes: Writes::default(), tombstone: None, vouched: false }
     }
 
@@ -66,16 +66,16 @@ impl<T> Replica<T> {
         inputs: impl ExactSizeIterator<Item = Input<T>>,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        let only_loading = matches!(self.occupant, Occupant::Unread(_)) && inputs.len() == 0;
+        let only_loading = matches!(self.occupant, ReplicaState::Unread(_)) && inputs.len() == 0;
         self.read_disk(turn);
         self.obey_map(turn);
         if only_loading {
             return None;
         }
         self.wake(turn);
-        let mut was_steady = true;
+        let mut was_on_fast_path = true;
         if let Some(member) = self.occupant.awake() {
-            was_steady = member.consensus.is_steady();
+            was_on_fast_path = member.consensus.is_on_fast_path();
             member.consensus.take_path(turn.path);
         }
         let earlier_messages = turn.effects.messages.len();
@@ -88,14 +88,14 @@ impl<T> Replica<T> {
         };
         let timer = member.advance(&mut self.writes, turn);
         turn.effects.granted.clear();
-        turn.effects.rebuilds += u64::from(was_steady && !member.consensus.is_steady());
+        turn.effects.rebuilds += u64::from(was_on_fast_path && !member.consensus.is_on_fast_path());
         if turn.effects.messages.len() > earlier_messages {
-            let (sent, opinion) =
-                (&mut turn.effects.messages[earlier_messages..], member.opinion());
-            sent.iter_mut().for_each(|it| it.0.opinion = opinion);
+            let (sent, reported_hash) =
+                (&mut turn.effects.messages[earlier_messages..], member.reported_hash());
+            sent.iter_mut().for_each(|it| it.0.reported_hash = reported_hash);
         }
         if self.writes.is_idle() && member.is_idle() {
-            member.park(&mut turn.effects.spares);
+            member.quiesce(&mut turn.effects.spares);
         }
         timer
     }
@@ -112,7 +112,7 @@ impl<T> Replica<T> {
     }
 
     /// Whether it has given back what it borrows while it is awake.
-    pub fn is_parked(&self) -> bool {
+    pub fn is_quiesced(&self) -> bool {
         self.occupant.member().is_some_and(|it| !it.is_awake())
     }
 
@@ -126,7 +126,7 @@ impl<T> Replica<T> {
     pub fn status(&self) -> Status {
         let empty = |role| Status { id: None, role, term: 0, applied: 0 };
         match &self.occupant {
-            Occupant::Member(member) => member.status(),
+            ReplicaState::Member(member) => member.status(),
             _ if self.tombstone.is_some() => empty(Role::Removed),
             _ => empty(Role::Absent),
         }
@@ -151,11 +151,11 @@ impl<T> Replica<T> {
         now: Moment,
     ) -> Condition {
         match &self.occupant {
-            Occupant::Unread(_) => Condition::Recovering,
-            Occupant::Vacant(_) => Condition::Joining,
+            ReplicaState::Unread(_) => Condition::Recovering,
+            ReplicaState::Vacant(_) => Condition::Joining,
             _ if self.status().id != world.own_replica(group) => Condition::Joining,
             _ if !self.vouched && !world.vouched(group) => Condition::Recovering,
-            Occupant::Member(member) => member.condition(group, world, stopping, now),
+            ReplicaState::Member(member) => member.condition(group, world, stopping, now),
         }
     }
 
@@ -163,9 +163,9 @@ impl<T> Replica<T> {
     /// only after the first turn.
     pub fn summary(&self) -> Option<LogSummary> {
         match &self.occupant {
-            Occupant::Member(member) => Some(member.summary()),
-            Occupant::Vacant(_) => None,
-            Occupant::Unread(_) => panic!("a replica was measured before it was loaded"),
+            ReplicaState::Member(member) => Some(member.summary()),
+            ReplicaState::Vacant(_) => None,
+            ReplicaState::Unread(_) => panic!("a replica was measured before it was loaded"),
         }
     }
 
@@ -173,7 +173,7 @@ impl<T> Replica<T> {
     /// can then commit anything new. Looks without waking.
     pub fn established_leader(&self) -> Option<ReplicaId> {
         match &self.occupant {
-            Occupant::Member(member) => member.established_leader(),
+            ReplicaState::Member(member) => member.established_leader(),
             _ => None,
         }
     }
@@ -189,7 +189,7 @@ impl<T> Replica<T> {
     }
 
     fn read_disk(&mut self, turn: &mut Turn<'_, T>) {
-        if let Occupant::Unread(stored) = &mut self.occupant {
+        if let ReplicaState::Unread(stored) = &mut self.occupant {
             let stored = mem::take(&mut **stored);
             self.load(stored, turn);
         }
@@ -198,11 +198,11 @@ impl<T> Replica<T> {
     #[cold]
     fn load(&mut self, stored: Stored, turn: &mut Turn<'_, T>) {
         self.occupant = match recover(stored, turn) {
-            Recovered::Nothing => Occupant::Vacant(None),
-            Recovered::Member(parked) => Occupant::Member(parked),
+            Recovered::Nothing => ReplicaState::Vacant(None),
+            Recovered::Member(quiesced) => ReplicaState::Member(quiesced),
             Recovered::Tombstone(replica) => {
                 self.tombstone = Some(replica);
-                Occupant::Vacant(None)
+                ReplicaState::Vacant(None)
             }
         };
     }
@@ -218,7 +218,9 @@ impl<T> Replica<T> {
 
     #[cold]
     fn remove(&mut self, id: ReplicaId, turn: &mut Turn<'_, T>) {
-        if let Occupant::Member(member) = mem::replace(&mut self.occupant, Occupant::Vacant(None)) {
+        if let ReplicaState::Member(member) =
+            mem::replace(&mut self.occupant, ReplicaState::Vacant(None))
+        {
             member.retire(&self.writes, turn);
         }
         (self.tombstone, self.vouched) = (Some(id), false);
@@ -226,13 +228,13 @@ impl<T> Replica<T> {
     }
 
     fn wake(&mut self, turn: &mut Turn<'_, T>) {
-        let Occupant::Member(parked) = &mut self.occupant else { return };
+        let ReplicaState::Member(quiesced) = &mut self.occupant else { return };
         if !self.vouched && turn.world.vouched(turn.group) {
-            parked.abstain_through(turn.world.peer_position(turn.group).term);
+            quiesced.abstain_through(turn.world.peer_position(turn.group).term);
             self.vouched = true;
         }
         if self.vouched {
-            parked.wake(&mut turn.effects.spares);
+            quiesced.wake(&mut turn.effects.spares);
         }
     }
 
@@ -283,14 +285,16 @@ impl<T> Replica<T> {
                 }
             }
             // It is about the copy that is being replaced, since nobody has seen the new one.
-            (Input::Condemn(_), _) if self.writes.is_restoring() => {}
-            (Input::Condemn(condemned), _) => match &mut self.occupant {
-                Occupant::Member(member) if member.id() == condemned => member.condemn(turn),
+            (Input::Quarantine(_), _) if self.writes.is_restoring() => {}
+            (Input::Quarantine(condemned), _) => match &mut self.occupant {
+                ReplicaState::Member(member) if member.id() == condemned => member.quarantine(turn),
                 _ => {}
             },
 
             (Input::Drafted(drafted), Some(member)) => member.take_draft(drafted, turn),
-            (Input::Readout(readout), Some(member)) => member.take_readout(*readout, turn),
+            (Input::ReadResult(read_result), Some(member)) => {
+                member.take_read_result(*read_result, turn)
+            }
             (Input::Adopt(adoption), Some(member)) => member.take_adoption(adoption),
             (Input::Snapshot(snapshot), Some(member)) => {
                 member.restore(*snapshot, &mut self.writes, turn)
@@ -313,7 +317,7 @@ impl<T> Replica<T> {
                 turn.refuse(ticket, redirect(turn.world, turn.group, 0))
             }
             (Input::Message(envelope), _) => {
-                if let Occupant::Member(silent) = &mut self.occupant
+                if let ReplicaState::Member(silent) = &mut self.occupant
                     && !silent.is_awake()
                 {
                     silent.overhear(&envelope, turn);
@@ -322,7 +326,7 @@ impl<T> Replica<T> {
             }
             (Input::Snapshot(snapshot), _) => self.admit(*snapshot, turn),
             (Input::Review, _) => self.report_empty(turn),
-            (Input::Drafted(_) | Input::Readout(_) | Input::Adopt(_) | Input::Resume(_), _) => {}
+            (Input::Drafted(_) | Input::ReadResult(_) | Input::Adopt(_) | Input::Resume(_), _) => {}
             (Input::SnapshotEnded(..) | Input::EntriesEnded(..), _) => {}
             (Input::Vouched(_) | Input::Revive(_) | Input::Persisted, _) => {}
         }
@@ -330,7 +334,7 @@ impl<T> Replica<T> {
 
     /// Whether `replica` is one that the map has put here, and that has yet to get its snapshot.
     fn awaits(&self, replica: ReplicaId, turn: &Turn<'_, T>) -> bool {
-        matches!(self.occupant, Occupant::Vacant(_))
+        matches!(self.occupant, ReplicaState::Vacant(_))
             && turn.placement.own == Some(replica)
             && self.tombstone < Some(replica)
             && turn.world.vouched(turn.group)
@@ -354,7 +358,7 @@ impl<T> Replica<T> {
 
     /// A disk that went back in time may have lost a whole replica.
     fn lost_replica(&self, turn: &Turn<'_, T>) -> Option<ReplicaId> {
-        if !matches!(self.occupant, Occupant::Vacant(_)) {
+        if !matches!(self.occupant, ReplicaState::Vacant(_)) {
             return None;
         }
         let own = turn.placement.own?;
@@ -374,13 +378,13 @@ impl<T> Replica<T> {
     /// Repeats that report when it is due, however many turns come between, and returns when it next is.
     #[cold]
     fn remind(&mut self, turn: &mut Turn<'_, T>) -> Option<Moment> {
-        let Occupant::Vacant(planned) = self.occupant else { return None };
+        let ReplicaState::Vacant(planned) = self.occupant else { return None };
         if planned.is_some_and(|at| at <= turn.now) {
             self.report_empty(turn);
         }
         let planned = planned.filter(|&at| turn.now < at);
         let next = self.lost_replica(turn).map(|_| planned.unwrap_or_else(|| next_reminder(turn)));
-        self.occupant = Occupant::Vacant(next);
+        self.occupant = ReplicaState::Vacant(next);
         next
     }
 
@@ -399,6 +403,6 @@ impl<T> Replica<T> {
         member.abstain_through(turn.world.peer_position(turn.group).term);
         member.wake(&mut turn.effects.spares);
         member.adopt(snapshot, &mut self.writes, turn);
-        (self.occupant, self.vouched) = (Occupant::Member(member), true);
+        (self.occupant, self.vouched) = (ReplicaState::Member(member), true);
     }
 }

@@ -1,6 +1,6 @@
 //! What a replica asks of the spool: the entries that its node keeps on disk for members that lag.
 //!
-//! The spool may lose anything at any time. A laggard then gets a snapshot instead.
+//! The spool may lose anything at any time. A lagging follower then gets a snapshot instead.
 
 use quillmark_model::{Excerpt, ReplicaId};
 

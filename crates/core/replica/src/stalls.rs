@@ -133,11 +133,11 @@ impl Stalls {
         self.lock().latest = Some((group, why, now));
     }
 
-    pub(crate) fn note_giving_way(&self) {
+    pub(crate) fn note_stepping_down(&self) {
         self.lock().has_given_way = true;
     }
 
-    /// Whether a leader here has given way since the last call.
+    /// Whether a leader here has stepped down since the last call.
     pub fn take_giving_way(&self) -> bool {
         mem::take(&mut self.lock().has_given_way)
     }

@@ -1,8 +1,8 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Path, Permit, Placement, Readout, Snapshot,
-    Spares, SpoolTask, Task, permits::Purpose, redirect::redirect_to,
+    Applier, Budget, Context, Delivery, Drafted, Path, Permit, Placement, ReadResult, Snapshot,
+    Spares, SpoolTask, Task, budget::permits::Purpose, redirect::redirect_to,
 };
 use quillmark_ledger::{Adoption, Heading, Lease, Unfinished};
 use quillmark_model::{
@@ -19,7 +19,7 @@ pub enum Input<T> {
     /// What came of an entry on this copy.
     Drafted(Lease<Drafted>),
     /// What came of some reads.
-    Readout(Box<Readout>),
+    ReadResult(Box<ReadResult>),
     /// To be proposed, if this replica leads.
     Adopt(Box<Adoption>),
     /// A message from another replica.
@@ -47,8 +47,8 @@ pub enum Input<T> {
     /// reads.
     Vouched(ReadRound),
     /// This replica's copy is damaged, and must be replaced by a sound one.
-    Condemn(ReplicaId),
-    /// This replica's copy, which was condemned for a failed read, can be read again.
+    Quarantine(ReplicaId),
+    /// This replica's copy, which was quarantined for a failed read, can be read again.
     Resume(ReplicaId),
     /// Most of the group's disks are destroyed, and an operator has chosen this replica to go on.
     Revive(Revival),
@@ -101,7 +101,7 @@ pub struct Effects<T> {
     pub unvouched: Vec<(GroupId, ReadRound)>,
     /// Groups in which this node's peer log position has held up an election.
     pub obstructed: Vec<GroupId>,
-    /// Groups in which two copies have differed, so that this one is to be proved.
+    /// Groups in which two copies have differed, so that this one is to be verified.
     pub contradicted: Vec<GroupId>,
     /// Received copies that were not needed.
     pub discarded: Vec<(GroupId, CopyId)>,
@@ -113,7 +113,7 @@ pub struct Effects<T> {
     pub handovers: u64,
     /// Followers that were found to have forgotten entries.
     pub rewinds: u64,
-    /// Replicas that left the steady path, so that the Raft library's state was rebuilt.
+    /// Replicas that left the fast path, so that the Raft library's state was rebuilt.
     pub rebuilds: u64,
     /// No effect. The caller keeps it from one turn to the next, whichever replica's that is.
     pub spares: Spares<T>,

@@ -2,7 +2,7 @@
 
 use crate::{Handling, Io, Mail, peers::send, snapshots};
 use quillmark_control::Event;
-use quillmark_model::{Body, Data, Envelope, GroupId, Opinion, Urgency};
+use quillmark_model::{Body, Data, Envelope, GroupId, ReportedHash, Urgency};
 use quillmark_replica::{Applier, Beside, Context, Input, Outcome, Task};
 
 /// Runs a group's tasks, and waits whenever `data` does. Returns the size of the replies that they made.
@@ -28,8 +28,10 @@ pub fn apply(
                 io.post([Mail { handling, ..Mail::signal(group, Input::Drafted(drafted)) }]);
             }
             Outcome::Tell(envelope, urgency) => send(io, [(envelope, urgency)]),
-            Outcome::Readout(it) => _ = io.post([Mail::signal(group, Input::Readout(it.into()))]),
-            Outcome::Unreadable(id) => snapshots::condemn(io, group, id),
+            Outcome::ReadResult(it) => {
+                _ = io.post([Mail::signal(group, Input::ReadResult(it.into()))])
+            }
+            Outcome::Unreadable(id) => snapshots::quarantine(io, group, id),
             Outcome::SendSnapshot(order) => io.send_snapshot(group, order),
             Outcome::Enforced(version) => io.tell(Event::Enforced { group, version }),
         }
@@ -37,9 +39,10 @@ pub fn apply(
     reply_bytes
 }
 
-/// Gives an acknowledgement the receipt of the draft that was made during its sync. If that is not
-/// ready, returns the task that sends it afterwards: an acknowledgement never waits for a cold read.
-pub(crate) fn add_receipt(
+/// Gives an acknowledgement the state hash of the draft that was made during its sync. If that is
+/// not ready, returns the task that sends it afterwards: an acknowledgement never waits for a cold
+/// read.
+pub(crate) fn add_state_hash(
     io: &impl Io,
     envelope: &mut Envelope,
     urgency: Urgency,
@@ -48,14 +51,14 @@ pub(crate) fn add_receipt(
     else {
         return None;
     };
-    let covers = |it: &Opinion| it.receipt.position.index >= index;
-    if !envelope.opinion.as_ref().is_some_and(covers) {
+    let covers = |it: &ReportedHash| it.state_hash.position.index >= index;
+    if !envelope.reported_hash.as_ref().is_some_and(covers) {
         io.with_idle_applier(group, |applier, _| {
-            envelope.opinion = applier.opinion(from).or(envelope.opinion);
+            envelope.reported_hash = applier.reported_hash(from).or(envelope.reported_hash);
         });
     }
-    let late = || Task::Tell(Envelope::new(group, from, to, term, Body::Receipt).into(), urgency);
-    (!envelope.opinion.as_ref().is_some_and(covers)).then(|| mail((group, late())))
+    let late = || Task::Tell(Envelope::new(group, from, to, term, Body::StateHash).into(), urgency);
+    (!envelope.reported_hash.as_ref().is_some_and(covers)).then(|| mail((group, late())))
 }
 
 /// Entries are bounded by the node's budget, and so are reads.

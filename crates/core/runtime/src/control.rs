@@ -33,8 +33,9 @@ pub trait ControlIo {
     /// Deletes what was set aside of this node's earlier disk.
     fn drop_set_aside(&mut self);
 
-    /// Condemns this node's copy of the metadata group, if another voter has one to replace it with.
-    fn condemn_metadata(&mut self);
+    /// Quarantines this node's copy of the metadata group, if another voter has one to replace it
+    /// with.
+    fn quarantine_metadata(&mut self);
 }
 
 /// Begins an action. Actions must be given in the order that the control plane made them. Returns
@@ -80,7 +81,7 @@ pub fn carry_out(io: &impl Io, control: &mut impl ControlIo, action: Action) -> 
             io.budget().clock.observe_from(node, incarnation, time)
         }
         Action::Rebuilt => control.drop_set_aside(),
-        Action::CondemnMetadata => control.condemn_metadata(),
+        Action::QuarantineMetadata => control.quarantine_metadata(),
         Action::Stop(reason) => return Some(reason),
     }
     None

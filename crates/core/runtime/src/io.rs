@@ -1,4 +1,4 @@
-//! What the wiring needs from the process that runs it.
+//! What the runtime crate needs from the process that runs it.
 
 use crate::{Job, Payments, Waiter};
 use quillmark_control::{Event, FrameFilter, View};
@@ -32,7 +32,7 @@ pub trait Io {
 
     /// Which code is to run Raft in the next turn.
     fn path(&self) -> Path {
-        Path::Steady
+        Path::Fast
     }
 
     /// The view that was last published. There is none until a map that admits this disk is durable.
@@ -110,8 +110,9 @@ pub trait Io {
     /// Queues tasks for the spool. Orders are carried out by the steps in [`spool`](crate::spool).
     fn spool(&self, tasks: impl IntoIterator<Item = (GroupId, SpoolTask)>);
 
-    /// Has this node's copy proved soon, since it has differed from another. It may be called often.
-    fn prove_soon(&self, group: GroupId);
+    /// Has this node's copy verified soon, since it has differed from another. It may be called
+    /// often.
+    fn verify_soon(&self, group: GroupId);
 
     /// Gives up a received copy that was not needed.
     fn discard(&self, group: GroupId, copy: CopyId);

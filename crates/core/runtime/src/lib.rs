@@ -1,7 +1,7 @@
 //! What connects a node's replicas, log, appliers, peers and control plane.
 //!
 //! These are plain functions over the trait [`Io`], which the server and the simulator each
-//! implement, so the simulator runs the wiring that ships. They hold no state and start no threads.
+//! implement, so the simulator runs the code that ships. They hold no state and start no threads.
 //! Whoever calls them decides on which thread each runs, and when.
 //!
 //! A write passes through them in this order:
@@ -14,15 +14,16 @@
 //! Beside the sync, each entry is drafted in [`apply`], and comes back as mail. So does a read that needs the disk.
 //!
 //! Off to the side are the control plane's [`control`], the [`loading`] of replicas at start-up,
-//! ledger [`time`], [`transactions`], [`cuts`], the [`feed`], [`snapshots`], and the [`custody`] of copies.
+//! ledger [`time`], [`transactions`], [`cuts`], the [`feed`], [`snapshots`], and the
+//! [`export_check`] on copies.
 
 mod appliers;
 mod census;
 mod clients;
 pub mod control;
-pub mod custody;
 pub mod cuts;
 pub mod expiry;
+pub mod export_check;
 pub mod feed;
 mod io;
 pub mod loading;

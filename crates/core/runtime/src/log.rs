@@ -1,6 +1,6 @@
 //! What goes to the log, and what follows once it is durable.
 
-use crate::{AfterSync, Handling, Io, Mail, appliers::add_receipt, peers::send};
+use crate::{AfterSync, Handling, Io, Mail, appliers::add_state_hash, peers::send};
 use quillmark_control::Event;
 use quillmark_model::{Body, Envelope, GroupId, Urgency};
 use quillmark_replica::Input;
@@ -12,7 +12,7 @@ pub fn synced(io: &impl Io, done: &mut Vec<AfterSync>) {
     for waiting in &mut *done {
         if let AfterSync::Replica { then_send, urgency, .. } = waiting {
             for envelope in then_send {
-                if let Some(task) = add_receipt(io, envelope, *urgency) {
+                if let Some(task) = add_state_hash(io, envelope, *urgency) {
                     late.push(task);
                 }
             }

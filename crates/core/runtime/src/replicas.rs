@@ -121,7 +121,7 @@ fn flush_chores<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
         io.tell(Event::Obstructed(group));
     }
     for group in effects.contradicted.drain(..) {
-        io.prove_soon(group);
+        io.verify_soon(group);
     }
     for (group, copy) in effects.discarded.drain(..) {
         io.discard(group, copy);

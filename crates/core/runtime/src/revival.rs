@@ -1,4 +1,4 @@
-//! A node's part in `quillmark cluster recover`. The crate `revival` has the command's.
+//! A node's part in `quillmark cluster recover`. The crate `forced-recovery` has the command's.
 
 use crate::{Io, Mail};
 use quillmark_control::{Event, View};

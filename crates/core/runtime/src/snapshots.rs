@@ -2,13 +2,13 @@
 //!
 //! The sender calls [`check_sender`], sends a [`Header`] and the contents, and at last calls
 //! [`ended`]. The receiver calls [`Header::is_expected`], adds up the contents, and calls
-//! [`Header::deliver`] if they are whole and prove the copy.
+//! [`Header::deliver`] if they are whole and match their checksums.
 
 use crate::{
     Io, Mail,
-    custody::{self, Recipient, Withheld},
+    export_check::{self, ExportRefusal, Recipient},
 };
-use quillmark_integrity::adoption::is_adopted;
+use quillmark_integrity::compat::adoption::is_adopted;
 use quillmark_ledger::{Adoption, Sums};
 use quillmark_model::{
     Applied, CopyId, Data, Ending, GroupId, IncarnationStamp, NodeId, ReplicaId, World,
@@ -48,11 +48,11 @@ pub fn check_sender(
     if applied.replica != order.from {
         return Err("the sender has been replaced");
     }
-    // No receiver can prove such a copy, and only a leader compares it with the others.
+    // No receiver can verify such a copy, and only a leader compares it with the others.
     if order.is_delegated() && !is_adopted(applied) {
         return Err("only a leader sends a copy that is not adopted");
     }
-    custody::check(io, data, group, applied, Recipient::Member).map_err(Withheld::reason)
+    export_check::check(io, data, group, applied, Recipient::Member).map_err(ExportRefusal::reason)
 }
 
 /// The part of [`check_sender`] that needs no copy.
@@ -67,11 +67,11 @@ pub fn ended(io: &impl Io, group: GroupId, to: ReplicaId, how: Ending) {
 }
 
 /// Tells `replica` that its copy is damaged, so that it asks its leader for another.
-pub fn condemn(io: &impl Io, group: GroupId, replica: ReplicaId) {
-    io.post([Mail::signal(group, Input::Condemn(replica))]);
+pub fn quarantine(io: &impl Io, group: GroupId, replica: ReplicaId) {
+    io.post([Mail::signal(group, Input::Quarantine(replica))]);
 }
 
-/// Tells `replica` that its copy, which was condemned for a failed read, can be read again.
+/// Tells `replica` that its copy, which was quarantined for a failed read, can be read again.
 pub fn resume(io: &impl Io, group: GroupId, replica: ReplicaId) {
     io.post([Mail::signal(group, Input::Resume(replica))]);
 }

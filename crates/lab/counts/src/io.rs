@@ -1,4 +1,4 @@
-//! The wiring's I/O, which counts what passes, and in which nothing goes wrong.
+//! The runtime crate's I/O, which counts what passes, and in which nothing goes wrong.
 
 use crate::{
     agenda::{Micros, Step},
@@ -144,7 +144,7 @@ impl Io for Node {
         not_calm("the spool")
     }
 
-    fn prove_soon(&self, _: GroupId) {
+    fn verify_soon(&self, _: GroupId) {
         not_calm("a proof")
     }
 

@@ -1,6 +1,6 @@
 //! Counts the steps that a calm posting or payment takes through the core, the same on any machine.
 //!
-//! Three nodes run the wiring that ships, on one thread and in virtual time, one write at a time.
+//! Three nodes run the code that ships, on one thread and in virtual time, one write at a time.
 //! What stands in for the scheduler, the log, the links and the store is left out of the counts of
 //! allocations and instructions. So are the gateway and the control plane.
 
@@ -42,7 +42,7 @@ pub struct Counts {
     pub mail: u64,
     /// Turns in the apply pool.
     pub applier_turns: u64,
-    /// Parked replicas whose Raft state was rebuilt.
+    /// Quiesced replicas whose Raft state was rebuilt.
     pub rebuilds: u64,
     /// Messages between nodes.
     pub messages: u64,
@@ -63,7 +63,7 @@ struct Shared {
     uncounted: Uncounted,
 }
 
-/// Three nodes, all of whose groups are parked between writes.
+/// Three nodes, all of whose groups are quiesced between writes.
 pub struct Cluster {
     nodes: Vec<Node>,
     shared: Rc<Shared>,

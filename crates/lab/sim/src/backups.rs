@@ -1,7 +1,8 @@
 //! A backup of one group: one reading of a frozen copy, which is confirmed if it adds up.
 
 use crate::{simulation::Simulation, world::Cargo};
-use quillmark_integrity::{Tally, adoption::is_adopted};
+use quillmark_integrity::ChecksumBuilder;
+use quillmark_integrity::compat::adoption::is_adopted;
 use quillmark_model::NodeId;
 
 impl Simulation {
@@ -12,7 +13,7 @@ impl Simulation {
         if self.strikes(node, Cargo::Snapshot) {
             self.damage_reading(node, group, &mut applied, &mut contents);
         }
-        let is_confirmed = Tally::from_iter(&contents).is_fit(&applied, None);
+        let is_confirmed = ChecksumBuilder::from_iter(&contents).is_fit(&applied, None);
         self.counts.note(if is_confirmed { "backups: confirmed" } else { "backups: refused" });
         if is_confirmed {
             self.oracle.check_proved("backup", group, &applied, contents);

@@ -123,8 +123,8 @@ impl Disk {
                 data.destroy(group);
             }
             if applied.is_some() || record.is_some() {
-                let is_condemned = data.has_verdict(group);
-                found.insert(group, Stored { applied, is_condemned, record });
+                let is_quarantined = data.has_verdict(group);
+                found.insert(group, Stored { applied, is_quarantined, record });
             }
         }
         (data, found)

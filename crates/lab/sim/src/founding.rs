@@ -1,4 +1,4 @@
-//! A cluster that has just been founded, for those who drive the wiring by themselves.
+//! A cluster that has just been founded, for those who drive the runtime crate by themselves.
 
 use crate::{event_queue::SECOND, simulation::Simulation};
 use quillmark_control::{FrameFilter, View};

@@ -1,13 +1,10 @@
 //! Groups that were written before there were sums, and the vote by which they get some.
 
 use crate::{event_queue::SECOND, oracle::Heritage, simulation::Simulation, world::Step};
-use quillmark_integrity::{
-    CopyReport,
-    adoption::{Vote, is_adopted, is_outvoted, is_repair, vote},
-    care,
-    confirmation::{Confirmation, by_operator, confirm},
-    mend::acceptance,
-};
+use quillmark_integrity::compat::adoption::{Vote, is_adopted, is_outvoted, is_repair, vote};
+use quillmark_integrity::compat::confirmation::{Confirmation, by_operator, confirm};
+use quillmark_integrity::mend::acceptance;
+use quillmark_integrity::{CopyReport, repair_policy};
 use quillmark_ledger::{Head, Sums};
 use quillmark_model::{Applied, CopyId, GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_runtime::snapshots::adopt;
@@ -36,7 +33,11 @@ impl Simulation {
                 self.wire(node, |io| adopt(io, group, adoption));
                 let own = self.prove_copy(node, group).expect("it has voted");
                 if is_outvoted(&own, adoption) && own.logged > own.index + 1 {
-                    self.later(node, SECOND, Step::Care(group, CopyId(own.copy), care::Step::Stop));
+                    self.later(
+                        node,
+                        SECOND,
+                        Step::Care(group, CopyId(own.copy), repair_policy::Step::Stop),
+                    );
                 }
             }
             Some(Vote::Short | Vote::Early) if self.is_stuck_unmeasured(node, group) => {
@@ -48,7 +49,8 @@ impl Simulation {
         }
     }
 
-    /// Whether copies may have differed on their very first entry, so that none can get a receipt.
+    /// Whether copies may have differed on their very first entry, so that none can get a state
+    /// hash.
     fn is_stuck_unmeasured(&self, leader: NodeId, group: GroupId) -> bool {
         let own = self.describe_copy(leader, group);
         own.is_some_and(|it| !it.has_receipt && it.logged > it.index + 1)
@@ -96,7 +98,7 @@ impl Simulation {
             return Ok(None);
         }
         if Head::of(applied).is_none() {
-            self.prove_soon(node, group);
+            self.verify_soon(node, group);
             return Err(());
         }
         if self.scenario.adopts_late {

@@ -1,7 +1,7 @@
 //! A whole cluster, its faults and its clients, run from a seed in virtual time.
 //!
 //! Everything that decides is the production code: replicas, appliers, the ledger, the control
-//! plane with its liveness and placement, the rules for copies, and the wiring between them.
+//! plane with its liveness and placement, the rules for copies, and the runtime crate between them.
 //! Threads, disks and the network are models.
 //!
 //! A seed is a few *storms* of faults, during which an oracle checks every promise. In the

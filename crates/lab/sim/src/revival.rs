@@ -119,7 +119,7 @@ impl Simulation {
         let data = &self.process(node).data;
         for Survivor { group, is_condemned, .. } in &mut answer.survivors {
             *is_condemned =
-                data.applied(*group).is_some_and(|it| data.is_condemned(*group, it.copy));
+                data.applied(*group).is_some_and(|it| data.is_quarantined(*group, it.copy));
         }
         Some(answer)
     }

@@ -6,7 +6,7 @@ use crate::{scenario::VICTIM, simulation::Simulation};
 use quillmark_integrity::spare::may_surrender;
 use quillmark_model::{Applied, Data, GroupId, NodeId, PeerLogPosition, ReplicaId};
 use quillmark_replica::SnapshotOrder;
-use quillmark_runtime::snapshots::{Header, condemn};
+use quillmark_runtime::snapshots::{Header, quarantine};
 
 impl Simulation {
     /// Whether `node` drops this snapshot, having given up the copy that it would replace.
@@ -31,11 +31,11 @@ impl Simulation {
             .into_iter()
             .filter(|&id| id != own.replica && self.is_sound(group, id));
         assert!(sound.count() >= 2, "a copy of group {group} was given up beside a damaged one");
-        self.process(node).data.condemn(group, own.copy);
+        self.process(node).data.quarantine(group, own.copy);
         self.oracle.copies.note_damage(group, &own);
         self.process(node).data.damage(group);
         self.machine(node).disk.flushed = self.process(node).data.clone();
-        self.wire(node, |io| condemn(io, group, own.replica));
+        self.wire(node, |io| quarantine(io, group, own.replica));
         // The group has two copies just then.
         self.tempt_fate(header.applied.replica.node());
         true
@@ -58,6 +58,7 @@ impl Simulation {
 
     fn sound_copy(&self, replica: ReplicaId, group: GroupId) -> Option<Applied> {
         let data = &self.running(replica.node())?.data;
-        data.applied(group).filter(|it| it.replica == replica && !data.is_condemned(group, it.copy))
+        data.applied(group)
+            .filter(|it| it.replica == replica && !data.is_quarantined(group, it.copy))
     }
 }

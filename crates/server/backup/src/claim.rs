@@ -197,7 +197,7 @@ impl<'a> Claim<'a> {
                 Judgement::Passed => false,
                 Judgement::Ahead | Judgement::TooFarAhead => true,
                 // Any deadline that it would have accepted at first has passed by then.
-                Judgement::Withheld => began.elapsed() < clocks::LONGEST_WAIT,
+                Judgement::ExportRefusal => began.elapsed() < clocks::LONGEST_WAIT,
             };
             let behind = answers.iter().find(|it| it.1.is_some_and(is_awaited));
             let Some((node, _)) = behind else { return Ok(()) };

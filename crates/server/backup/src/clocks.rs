@@ -23,7 +23,7 @@ pub(crate) enum Judgement {
     Ahead,
     TooFarAhead,
     /// The node is busy, as it says while it doubts its own clock.
-    Withheld,
+    ExportRefusal,
 }
 
 /// What each node says, or `None` if it does not answer.
@@ -63,7 +63,7 @@ async fn ask(reader: &Reader, node: u32, deadline_unix_micros: u64) -> Option<Ju
     Some(match reply.refusal().map(|refusal| refusal.reason()) {
         Some(Reason::Expired) => Judgement::Passed,
         Some(Reason::Invalid) => Judgement::TooFarAhead,
-        Some(Reason::Busy) => Judgement::Withheld,
+        Some(Reason::Busy) => Judgement::ExportRefusal,
         _ => Judgement::Ahead,
     })
 }

@@ -249,7 +249,7 @@ impl<S: Source> Reading<S> {
             }
         }
         if !self.call.inspects {
-            self.source.prove_soon(self.group);
+            self.source.verify_soon(self.group);
         }
         Kind::Refuted(revision)
     }

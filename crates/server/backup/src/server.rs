@@ -105,7 +105,7 @@ pub trait Source: Send + Sync + 'static {
     }
 
     /// Hears that a reading of the node's copy has failed its proof.
-    fn prove_soon(&self, group: u64);
+    fn verify_soon(&self, group: u64);
 
     /// Whether `copy` may leave the node now, which a removed or condemned one may not. May block.
     fn may_serve(&self, group: u64, copy: &Self::Copy) -> bool;

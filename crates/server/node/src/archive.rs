@@ -1,8 +1,8 @@
 //! The node as backups, exports and listings see it.
 
-use crate::{Node, copies::report::describe_copy};
+use crate::{Node, integrity::report::describe_copy};
 use quillmark_backup::Source;
-use quillmark_integrity::adoption::is_independent;
+use quillmark_integrity::compat::adoption::is_independent;
 use quillmark_model::{Applied, Data};
 use quillmark_proto::{Credentials, WantedGroup};
 use quillmark_store::SnapshotReader;
@@ -55,8 +55,8 @@ impl Source for Node {
         self.state.engine().has_head_in_memory(group)
     }
 
-    fn prove_soon(&self, group: u64) {
-        quillmark_runtime::Io::prove_soon(self, group);
+    fn verify_soon(&self, group: u64) {
+        quillmark_runtime::Io::verify_soon(self, group);
     }
 
     fn may_serve(&self, group: u64, copy: &SnapshotReader) -> bool {

@@ -1,7 +1,11 @@
 //! The node as its client port sees it.
 
-use crate::admin::{changes, faults, init, moves, now, retention, revival, status};
-use crate::{Node, beginning, copies, feed, path::Waiter};
+use crate::{
+    Node,
+    admin::{changes, faults, init, moves, now, retention, revival, status},
+    beginning, feed, integrity,
+    path::Waiter,
+};
 use quillmark_gateway::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
 use quillmark_model::{Assignment, ReplicaId, World};
 use quillmark_proto::{
@@ -215,15 +219,15 @@ impl Backend for Front {
     }
 
     async fn inspect_copy(&self, request: InspectCopyRequest) -> Result<CopyReport, Status> {
-        copies::report::answer(&self.0, request).await
+        integrity::report::answer(&self.0, request).await
     }
 
     async fn read_records(&self, request: ReadRecordsRequest) -> Result<Records, Status> {
-        copies::borrow::lend(&self.0, request).await
+        integrity::record_repair::lend(&self.0, request).await
     }
 
     async fn mend(&self, request: MendRequest) -> Result<MendReply, Status> {
-        copies::mend::answer(&self.0, request).await
+        integrity::mend::answer(&self.0, request).await
     }
 
     async fn read_membership(&self, request: ReadMembershipRequest) -> Option<ReadMembershipReply> {
@@ -239,7 +243,7 @@ impl Backend for Front {
     }
 
     async fn condemn(&self, request: CondemnRequest) -> Result<(), Status> {
-        copies::marks::condemn(&self.0, request).await
+        integrity::quarantine::condemn(&self.0, request).await
     }
 
     fn inject_fault(&self, request: InjectFaultRequest) -> Result<(), Status> {

@@ -1,7 +1,7 @@
-//! A running node: the threads, sockets and files that the wiring runs on.
+//! A running node: the threads, sockets and files that the runtime crate runs on.
 //!
 //! A write comes in by `backend`, and `path` is the rest of its way. Off to the side are `control`,
-//! which runs the control plane, `snapshots`, `copies`, `feed` and `admin`. `start` puts them
+//! which runs the control plane, `snapshots`, `integrity`, `feed` and `admin`. `start` puts them
 //! together.
 
 mod admin;
@@ -13,12 +13,12 @@ mod calls;
 mod cgroups;
 mod clock;
 mod control;
-mod copies;
 mod cpu_limit;
-mod custody;
 mod error;
+mod export_check;
 mod feed;
 mod gauges;
+mod integrity;
 mod ledger_time;
 mod lending;
 mod loading;
@@ -81,10 +81,10 @@ struct Node {
     transport: Transport,
     frame_filter: Arc<FrameFilter>,
     snapshots: snapshots::Snapshots,
-    copies: copies::Copies,
+    copies: integrity::Copies,
     feed: feed::Feed,
     beginning: beginning::Knowledge,
-    vigil: custody::Vigil,
+    pause_detector: export_check::PauseDetector,
     archive: quillmark_backup::Server,
     manager: Arc<manager::Handle>,
     payments: quillmark_runtime::Payments<quillmark_gateway::Ticket>,

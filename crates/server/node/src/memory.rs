@@ -9,7 +9,7 @@ use std::{fs, path::Path};
 const MIB: u64 = 1 << 20;
 /// Less than this would not hold the threads, the buffers of the network and the least caches.
 pub const MIN_MEMORY: u64 = 256 * MIB;
-/// A parked replica, with its mailboxes and its place in the tables that find it.
+/// A quiesced replica, with its mailboxes and its place in the tables that find it.
 const REPLICA_BYTES: u64 = 2 << 10;
 /// A client's connection with one idle pipeline, and a read of whole groups without its frozen copy.
 const CONNECTION_BYTES: u64 = 64 << 10;

@@ -35,7 +35,7 @@ pub struct Settings {
     pub keeps_hot_groups: bool,
     /// How long a node may be down before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
-    /// How often the scrubber proves each copy, or zero for never.
+    /// How often the scrubber verifies each copy, or zero for never.
     pub scrub_every: Duration,
     /// The directory of certificates, for mutual TLS on both ports.
     pub tls: Option<PathBuf>,

@@ -5,10 +5,10 @@ use crate::{
     backend::Front,
     clock::Clock,
     control::{Control, Driver, Mailbox, Report},
-    copies::{self, Copies, adoption::Adoptions},
     cpu_limit::heavy_threads,
     feed::{self, Feed},
     gauges,
+    integrity::{self, Copies, compat::adoption::Adoptions},
     metrics::Metrics,
     path::{Appliers, ApplyWorker, Lanes, Mailboxes, Peers, Synced, Worker, lane, lanes_among},
     snapshots::{self, Snapshots},
@@ -94,7 +94,7 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     gauges::register(&node, workers.busy());
     node.transport.start(peer_port, Arc::new(Peers(node.clone())))?;
     crate::recorder::start(node.clone())?;
-    copies::start(&node);
+    integrity::start(&node);
     feed::start(&node);
     let (runtime, managing) = (single_threaded("manager")?, node.clone());
     let manage = move || runtime.block_on(crate::manager::run(managing));
@@ -223,7 +223,7 @@ fn assemble(
         copies,
         feed,
         beginning: Default::default(),
-        vigil: Default::default(),
+        pause_detector: Default::default(),
         archive: quillmark_backup::Server::new(bulk_runtime),
         settings,
         identity,
@@ -290,7 +290,7 @@ fn open_store(
             spool_bytes,
             state_file_bytes,
             merges_per_table: 1 + heavy_threads(fit.merges_per_table - 1),
-            shelving: quillmark_integrity::adoption::shelves,
+            shelving: quillmark_integrity::compat::adoption::shelves,
             ..fit
         };
         let (store, recovered) = Store::open(data, options, telemetry.clone())?;

@@ -146,7 +146,7 @@ impl Recovery {
             if let Some(applied) = &stored.applied {
                 record.prune(applied);
                 state.catalogue().drop_lapsed_repair(group, record, applied)?;
-                stored.is_condemned = state.is_condemned(group, applied.copy);
+                stored.is_quarantined = state.is_quarantined(group, applied.copy);
             }
             stored.record = Some(record.clone());
         }

@@ -105,7 +105,7 @@ fn append(to: NodeId, term: u64, data: Bytes) -> Envelope {
         to: ReplicaId::new(to, 1),
         term,
         body,
-        opinion: None,
+        reported_hash: None,
     }
 }
 

@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use quillmark_model::{
-    Body, Entry, EntryKind, Envelope, IncarnationId, IncarnationStamp, NodeId, Opinion, Position,
-    Receipt, ReplicaId, Urgency,
+    Body, Entry, EntryKind, Envelope, IncarnationId, IncarnationStamp, NodeId, Position, ReplicaId,
+    ReportedHash, StateHash, Urgency,
 };
 use quillmark_telemetry::Telemetry;
 use quillmark_tls::{Identity, Role};
@@ -46,7 +46,8 @@ impl Inbound for Arrivals {
 fn of_a_write(from: NodeId, data: &Bytes) -> [(Envelope, Urgency); 3] {
     let position = Position { index: 70_000, term: 3 };
     let entries = vec![Entry { term: 3, kind: EntryKind::Requests, data: data.clone() }];
-    let opinion = Some(Opinion { receipt: Receipt { position, hash: u64::MAX }, is_agreed: true });
+    let reported_hash =
+        Some(ReportedHash { state_hash: StateHash { position, hash: u64::MAX }, is_agreed: true });
     let (from, to) = (ReplicaId::new(from, 1), ReplicaId::new(3 - from, 1));
     let (index, commit, settled) = (70_001, 70_000, 70_000);
     [
@@ -57,7 +58,9 @@ fn of_a_write(from: NodeId, data: &Bytes) -> [(Envelope, Urgency); 3] {
         (Body::AppendAccepted { index }, Urgency::Quiet),
         (Body::Notice { held: position, commit, settled }, Urgency::Lazy),
     ]
-    .map(|(body, urgency)| (Envelope { group: 300_000, from, to, term: 3, body, opinion }, urgency))
+    .map(|(body, urgency)| {
+        (Envelope { group: 300_000, from, to, term: 3, body, reported_hash }, urgency)
+    })
 }
 
 async fn measure(writes: usize, certificates: Option<&Path>) {

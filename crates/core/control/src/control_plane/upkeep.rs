@@ -135,7 +135,7 @@ impl ControlPlane {
             return;
         }
         let any_ticket = PendingId { incarnation: self.settings.incarnation, number: 0 };
-        if self.map_store.is_condemned() {
+        if self.map_store.is_quarantined() {
             return self.map_check.seek((oldest, any_ticket), &self.addresses, now, outbox);
         }
         if is_storing || self.unbootstrapped.as_ref().is_some_and(|it| it.is_retreating(now)) {

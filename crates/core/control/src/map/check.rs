@@ -50,12 +50,13 @@ impl MapCheck {
         let end = map.spans_in(rest).nth(SPANS_PER_PROOF).map(|span| span.groups.start);
         self.next_group = end.filter(|&end| end > start).unwrap_or(0);
         if !map.is_head_sound() || !map.are_spans_sound(start..end.unwrap_or(GroupId::MAX)) {
-            map_store.condemn("fails its proof");
+            map_store.quarantine("fails its proof");
         }
         map_store.check_sum();
     }
 
-    /// Takes in a neighbour's sum. The map here is condemned if more nodes agree on that than on its own.
+    /// Takes in a neighbour's sum. The map here is quarantined if more nodes agree on that than on
+    /// its own.
     pub(crate) fn hear(
         &mut self,
         (from, version, sum): (NodeId, MapVersion, Sum),
@@ -69,7 +70,7 @@ impl MapCheck {
             |sum| self.recent(now).filter(|(_, it)| (it.version, it.sum) == (version, sum)).count();
         if showing(sum) > 1 + showing(own) && map_store.is_sound() {
             self.outvoted = Some(own);
-            map_store.condemn("differs from the neighbours'");
+            map_store.quarantine("differs from the neighbours'");
         }
     }
 

@@ -184,7 +184,7 @@ impl Gossip {
         now: Moment,
     ) {
         if self.transfer.is_none() && head.version() >= map_store.oldest_successor() {
-            let older = map_store.latest().filter(|_| !map_store.is_condemned());
+            let older = map_store.latest().filter(|_| !map_store.is_quarantined());
             let assembly = Assembly::new(head, older.map(Arc::as_ref));
             self.transfer = Some(Transfer::new(source, (assembly, sum), now));
         }

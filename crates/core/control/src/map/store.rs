@@ -50,7 +50,7 @@ enum Standing {
     #[default]
     Sound,
     /// Nothing is built on it or stored from it. It stays published, as most of it is right.
-    Condemned,
+    Quarantined,
     /// The latest map is sound, and must be written whole even if its version is on the disk.
     Replaced,
     Rewriting,
@@ -96,12 +96,13 @@ impl MapStore {
         Ok(store)
     }
 
-    /// Condemns a map that adds up, but not to what was stated. Returns whether it may be built on.
+    /// Quarantines a map that adds up, but not to what was stated. Returns whether it may be built
+    /// on.
     pub(crate) fn check_sum(&mut self) -> bool {
         if self.latest().zip(self.stated).is_some_and(|(map, sum)| map.sum() != sum) {
-            self.condemn("is not the one that was committed");
+            self.quarantine("is not the one that was committed");
         }
-        !self.is_condemned()
+        !self.is_quarantined()
     }
 
     /// Whether nothing but this node's disk says that the map is right.
@@ -142,25 +143,25 @@ impl MapStore {
         self.standing == Standing::Sound
     }
 
-    pub(crate) fn is_condemned(&self) -> bool {
-        self.standing == Standing::Condemned
+    pub(crate) fn is_quarantined(&self) -> bool {
+        self.standing == Standing::Quarantined
     }
 
     /// Has the map replaced by another node's. A mistaken verdict costs only that transfer.
-    pub(crate) fn condemn(&mut self, why: &str) {
-        if mem::replace(&mut self.standing, Standing::Condemned) != Standing::Condemned {
+    pub(crate) fn quarantine(&mut self, why: &str) {
+        if mem::replace(&mut self.standing, Standing::Quarantined) != Standing::Quarantined {
             tracing::error!(version = self.version(), "the map in memory {why}: fetching another");
         }
     }
 
-    /// The oldest version that can take the latest map's place. Edits that a condemned map has not
-    /// stored are committed elsewhere, and will come again.
+    /// The oldest version that can take the latest map's place. Edits that a quarantined map has
+    /// not stored are committed elsewhere, and will come again.
     pub(crate) fn oldest_successor(&self) -> MapVersion {
         match self.standing {
-            Standing::Condemned if self.storing.is_none() && self.rewrite.is_none() => {
+            Standing::Quarantined if self.storing.is_none() && self.rewrite.is_none() => {
                 version_of(self.durable())
             }
-            Standing::Condemned => self.version(),
+            Standing::Quarantined => self.version(),
             _ => self.version() + 1,
         }
     }
@@ -174,7 +175,7 @@ impl MapStore {
     /// Applies a committed delta, if it is the next one.
     pub(crate) fn extend(&mut self, delta: Arc<Delta>) -> bool {
         let Some(latest) = &mut self.latest else { return false };
-        if delta.version() != latest.version() + 1 || self.standing == Standing::Condemned {
+        if delta.version() != latest.version() + 1 || self.standing == Standing::Quarantined {
             return false;
         }
         let is_retired = |it: &NodeRecord| it.standing == NodeState::Retired;
@@ -206,7 +207,7 @@ impl MapStore {
             (self.stated, self.latest) = (Some(map.sum()), Some(map));
             self.recent.clear();
             self.retired_at.clear();
-            if self.is_condemned() {
+            if self.is_quarantined() {
                 (self.standing, self.rewrite) = (Standing::Replaced, None);
             }
         }
@@ -229,7 +230,7 @@ impl MapStore {
         let stored = version_of(self.durable());
         let is_due = match self.standing {
             Standing::Sound => stored != self.version(),
-            Standing::Condemned => false,
+            Standing::Quarantined => false,
             Standing::Replaced | Standing::Rewriting => true,
         };
         if self.storing.is_some() || !is_due {
@@ -238,7 +239,7 @@ impl MapStore {
         let latest = self.latest.clone().expect("a map is known");
         // Whom this node watches, and whether it may go on at all, follows from the head once it is stored.
         if !latest.is_head_sound() {
-            return self.condemn("fails its proof");
+            return self.quarantine("fails its proof");
         }
         let edit = |delta: &Arc<Delta>| {
             records::is_piece_sound(delta, &latest).then(|| self.side.edit(delta, &latest))
@@ -248,7 +249,7 @@ impl MapStore {
             Some(edits) => edits.map(|it| (it.into_iter().flatten().collect(), Some(latest))),
             None => self.continue_rewrite(latest),
         };
-        let Some((values, completed)) = batch else { return self.condemn("fails its proof") };
+        let Some((values, completed)) = batch else { return self.quarantine("fails its proof") };
         if self.standing == Standing::Replaced {
             self.standing = Standing::Rewriting;
         }

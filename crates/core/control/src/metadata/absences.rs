@@ -33,7 +33,7 @@ pub(crate) struct Absences {
     reunited_at: Moment,
 }
 
-/// What most of a node's live neighbours agree on. One node with a bad link condemns nobody.
+/// What most of a node's live neighbours agree on. One node with a bad link quarantines nobody.
 #[derive(Debug, Default)]
 pub(crate) struct Findings {
     pub(crate) down: BTreeSet<NodeId>,

@@ -4,17 +4,20 @@
 //! the newest map known here, and counts only if the metadata group is still at that version. Even a
 //! round that changes nothing checks this, so no verdict ever rests on a stale map.
 
-use crate::map::store::MapStore;
-use crate::message::{Body, MetadataRequest, PendingId};
-use crate::metadata::absences::{Absences, Findings, GATHER, REPORT_LIFE};
-use crate::metadata::job::{Output, Work, attempt_at, round_size};
-use crate::metadata::layout;
-use crate::metadata::layout::{Damaged, Found, Reading, Rewrite};
-use crate::metadata::load_reports::LoadReports;
-use crate::metadata::move_progress::MoveProgress;
-use crate::metadata::space_reports::SpaceReports;
-use crate::outbox::Actions;
-use crate::{Action, Committed, Computed, Job};
+use crate::{
+    Action, Committed, Computed, Job,
+    map::store::MapStore,
+    message::{Body, MetadataRequest, PendingId},
+    metadata::{
+        absences::{Absences, Findings, GATHER, REPORT_LIFE},
+        job::{Output, Work, attempt_at, round_size},
+        layout::{self, Damaged, Found, Reading, Rewrite},
+        load_reports::LoadReports,
+        move_progress::MoveProgress,
+        space_reports::SpaceReports,
+    },
+    outbox::Actions,
+};
 use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, MapVersion, Moment, NodeId, Versions};
 use quillmark_placement::{Answer, Command, Conditions, Delta, Map, Outcome, Refused};
@@ -370,7 +373,7 @@ impl PlacementDriver {
                 };
                 self.request(Step::Round { delta, version, results }, ops, &mut context);
             }
-            (Some(_), Output::Unsound) => context.map_store.condemn("fails its proof"),
+            (Some(_), Output::Unsound) => context.map_store.quarantine("fails its proof"),
             (Some(_), Output::Restored(Err(Damaged))) => self.reject_copy(&mut context),
             (Some(_), Output::Restored(Ok(map))) => {
                 self.has_read_map = true;
@@ -453,7 +456,9 @@ impl PlacementDriver {
             }
             Step::ReadLastEdit => self.caught_up(false, context.now),
             Step::CheckBehind(found) => match layout::deltas_in(done).as_deref() {
-                Ok([]) if !context.map().is_sound() => context.map_store.condemn("fails its proof"),
+                Ok([]) if !context.map().is_sound() => {
+                    context.map_store.quarantine("fails its proof")
+                }
                 Ok([]) => self.rewrite(Rewrite::new(context.map(), found), context),
                 _ => self.reject_copy(context),
             },
@@ -479,7 +484,7 @@ impl PlacementDriver {
     /// Takes nothing from a damaged copy. Another member's, or a neighbour's map, will have the edit.
     fn reject_copy(&mut self, context: &mut PlannerContext) {
         self.has_met_damage = true;
-        context.outbox.push(Action::CondemnMetadata);
+        context.outbox.push(Action::QuarantineMetadata);
         self.step_down(context.node, context.outbox);
         self.next_round = context.now + ROUTINE_INTERVAL;
     }

@@ -381,8 +381,8 @@ impl Cluster {
             Action::Observe(_) | Action::ObserveFrom(..) => {}
             Action::Rebuilt => assert!(!std::mem::replace(&mut process.rebuilt, true)),
             // A learner's copy can replace none.
-            Action::CondemnMetadata if self.learners_metadata.is_some() => {}
-            Action::CondemnMetadata => {
+            Action::QuarantineMetadata if self.learners_metadata.is_some() => {}
+            Action::QuarantineMetadata => {
                 // Another member's copy takes the place of the damaged one.
                 self.metadata = self.sound_metadata.take().expect("no damage was done");
             }

@@ -7,13 +7,13 @@
 //! | 1 | The kind of command, in the highest bit whether it is short of room, and in the next two whether it follows the rules of the second and of the third cluster version |
 //! | 8 | A checksum of all the rest |
 //! | 8 | Its ledger time |
-//! | 24 | The last receipt that its proposer knew two copies to have had, or zeros |
+//! | 24 | The last state hash that its proposer knew two copies to have had, or zeros |
 //! | | The command |
 
 use super::{Batch, Writes};
 use crate::{Adoption, format};
 use bytes::Bytes;
-use quillmark_model::{Entry, EntryKind, LatestObserved, Membership, Position, Receipt};
+use quillmark_model::{Entry, EntryKind, LatestObserved, Membership, Position, StateHash};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MARK: u8 = 0xf3;
@@ -37,8 +37,8 @@ const IS_THIRD: u8 = 0x20;
 /// What a proposer says in every entry, beside its command.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct Heading {
-    /// The last receipt that it knew two copies to have had.
-    pub agreed: Option<Receipt>,
+    /// The last state hash that it knew two copies to have had.
+    pub agreed: Option<StateHash>,
     /// The least ledger time of the entry's writes, and of its group afterwards. 0 if it has none.
     pub time: u64,
     /// Large values that a plain write replaces are then not kept. Only release 0.3.0 proposes it, when short of room.
@@ -181,9 +181,9 @@ impl Command {
         entry.data.first() != Some(&MARK)
     }
 
-    /// The receipt that an entry's proposer knew two copies to have had.
+    /// The state hash that an entry's proposer knew two copies to have had.
     #[inline]
-    pub fn agreed_in(entry: &Entry) -> Option<Receipt> {
+    pub fn agreed_in(entry: &Entry) -> Option<StateHash> {
         entry
             .data
             .first()
@@ -231,7 +231,7 @@ fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
     let (header, body) = data.split_first_chunk::<BODY_AT>()?;
     let words = header[HEADING_AT..].as_chunks().0;
     let [time, index, term, hash] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
-    let agreed = (index != 0).then_some(Receipt { position: Position { index, term }, hash });
+    let agreed = (index != 0).then_some(StateHash { position: Position { index, term }, hash });
     let [is_short, is_second, is_third] =
         [IS_SHORT, IS_SECOND, IS_THIRD].map(|bit| header[KIND_AT] & bit != 0);
     Some((Heading { agreed, time, is_short, is_second, is_third }, body))

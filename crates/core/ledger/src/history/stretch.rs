@@ -65,7 +65,7 @@ impl Stretch {
             let applied = data.applied(group).filter(|it| it.replica == replica)?;
             // Merges may drop what has expired at any moment.
             let head = Head::of(&applied).filter(|it| it.extent.kept_after <= self.after)?;
-            (!data.is_condemned(group, applied.copy)).then_some((applied.copy, head))
+            (!data.is_quarantined(group, applied.copy)).then_some((applied.copy, head))
         };
         let (copy, head) = look()?;
         let mut overlay = Overlay::new(data, (group, copy), &[], false);

@@ -50,7 +50,8 @@ impl Ledger<'_> {
         is_held
     }
 
-    /// Has the receipt cover something that was read, and may leave no trace in a reply or in the sums.
+    /// Has the state hash cover something that was read, and may leave no trace in a reply or in
+    /// the sums.
     fn note_ground(&self, hash: impl FnOnce() -> u64) {
         if self.heading.is_second {
             self.grounds.set(self.grounds.get().wrapping_add(hash()));

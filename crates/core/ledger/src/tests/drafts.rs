@@ -1,9 +1,9 @@
-//! Drafts, sums, receipts and proofs.
+//! Drafts, sums, state hashes and proofs.
 
 use super::*;
 use crate::{Adoption, Draft, Head, Proof, Sums, prove, weight_of};
 use proptest::{collection::vec, prelude::*};
-use quillmark_model::{Entry, Receipt};
+use quillmark_model::{Entry, StateHash};
 
 /// A copy that holds its drafts until it is told to store them.
 struct Copy {
@@ -24,7 +24,7 @@ impl Copy {
         Copy { data: group.data, drafts: Vec::new(), cache: Cache::default() }
     }
 
-    fn draft(&mut self, command: Command) -> (Option<Receipt>, Vec<Reply>) {
+    fn draft(&mut self, command: Command) -> (Option<StateHash>, Vec<Reply>) {
         self.try_draft(&command, true).unwrap()
     }
 
@@ -32,7 +32,7 @@ impl Copy {
         &mut self,
         command: &Command,
         may_wait: bool,
-    ) -> Option<(Option<Receipt>, Vec<Reply>)> {
+    ) -> Option<(Option<StateHash>, Vec<Reply>)> {
         let (stored, mut replies) = (self.data.applied(0).unwrap(), Vec::new());
         let (data, drafts) = (&self.data, &self.drafts[..]);
         let stack = Stack { data, group: 0, stored: &stored, drafts, is_careful: false };
@@ -45,17 +45,17 @@ impl Copy {
         let (draft, findings) =
             desk.draft(index, &entry, |_, it| replies.extend(it.map(EncodedReply::decode)))?;
         self.drafts.push(draft);
-        Some((findings.receipt, replies))
+        Some((findings.state_hash, replies))
     }
 
     fn store(&mut self) {
         self.drafts.drain(..).for_each(|it| self.data.write_packed(0, &it.applied, it.changes()));
     }
 
-    fn write(&mut self, ops: impl Into<Vec<Op>>) -> Option<Receipt> {
-        let (receipt, _) = self.draft(Command::Writes(Batch::new(1, vec![request(ops)])));
+    fn write(&mut self, ops: impl Into<Vec<Op>>) -> Option<StateHash> {
+        let (state_hash, _) = self.draft(Command::Writes(Batch::new(1, vec![request(ops)])));
         self.store();
-        receipt
+        state_hash
     }
 
     fn tamper(&self, key: &str, value: Option<&'static str>) {
@@ -194,7 +194,7 @@ fn no_changed_bit_of_a_head_passes_or_is_built_on() {
 #[test]
 fn no_changed_bit_of_an_entry_passes() {
     let membership = Membership::bootstrap([ReplicaId::new(1, 1)][..].into());
-    let agreed = Some(Receipt { position: Position::BOOTSTRAP, hash: 7 });
+    let agreed = Some(StateHash { position: Position::BOOTSTRAP, hash: 7 });
     let writes = Command::Writes(Batch::new(1, vec![deposit(1, 100)]));
     for command in [writes, Command::Prune(9), Command::Configure(membership)] {
         let good = command.to_entry(

@@ -175,7 +175,7 @@ fn a_log_of_version_0_2_stores_the_same_bytes_and_its_stored_outcomes_are_recall
     {
         assert_eq!(Some(upgraded.apply(unix_micros, vec![write])[0].encode_to_vec()), *first);
     }
-    assert!(upgraded.findings.receipt.is_some(), "nothing was resent");
+    assert!(upgraded.findings.state_hash.is_some(), "nothing was resent");
 }
 
 #[test]

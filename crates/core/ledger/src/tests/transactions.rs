@@ -6,7 +6,7 @@ use crate::{
     Answer, Attempt, Batch, Command, Counted, Heading, Prepare, Role, Seen, Step, Trace, Traced,
     Verdict, Work,
 };
-use quillmark_model::{Change, Data, Entry, Membership, Receipt, ReplicaId};
+use quillmark_model::{Change, Data, Entry, Membership, ReplicaId, StateHash};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
 use std::collections::BTreeMap;
 
@@ -177,7 +177,8 @@ fn a_trace_finds_a_commit_in_a_long_history_or_backlog_in_steps() {
     }
 }
 
-/// The sample has each entry, and then the summary, whose receipt covers all that they have stored and answered.
+/// The sample has each entry, and then the summary, whose state hash covers all that they have
+/// stored and answered.
 #[test]
 fn entries_of_the_second_cluster_version_and_their_results_are_as_in_the_sample() {
     let (mut group, mut lines) = (Group::default(), Vec::new());
@@ -259,15 +260,19 @@ proptest::proptest! {
     }
 }
 
-/// The receipts of `last` on two copies, in each of which `damage` has changed a record.
-fn receipts_after(is_second: bool, damage: [Change; 2], last: &Request) -> [Option<Receipt>; 2] {
+/// The state hashes of `last` on two copies, in each of which `damage` has changed a record.
+fn state_hashes_after(
+    is_second: bool,
+    damage: [Change; 2],
+    last: &Request,
+) -> [Option<StateHash>; 2] {
     damage.map(|change| {
         let heading = Heading { is_second, ..Heading::default() };
         let mut group = Group { heading, ..Group::default() };
         group.step(prepare(1, [Op::put("note", "1")]));
         group.data.write(0, &group.data.applied(0).unwrap(), &[change]);
         group.apply(0, vec![last.clone()]);
-        group.findings.receipt
+        group.findings.state_hash
     })
 }
 
@@ -282,7 +287,7 @@ fn from_the_second_version_on_a_receipt_covers_the_balances_and_the_locks_that_w
         ([lock(None), lock(Some(of_a_reader))], request([Op::get("note"), Op::put("far", "1")])),
     ] {
         for is_second in [false, true] {
-            let [one, other] = receipts_after(is_second, damage.clone(), &last);
+            let [one, other] = state_hashes_after(is_second, damage.clone(), &last);
             assert_eq!(one != other, is_second, "{last:?}");
         }
     }

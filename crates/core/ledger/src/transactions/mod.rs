@@ -2,8 +2,8 @@
 //!
 //! Each group checks its legs, keeps them as an *intent*, and *votes* with its time. The first leg's group
 //! is the *home*, and the first decision in its log stands. Intents, their locks and decisions are keys of
-//! the copy, so snapshots, sums and receipts cover them. The head counts them, so a group that has none
-//! looks nothing up.
+//! the copy, so snapshots, sums and state hashes cover them. The head counts them, so a group that
+//! has none looks nothing up.
 
 mod books;
 mod cohorts;

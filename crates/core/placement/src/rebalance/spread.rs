@@ -1,8 +1,9 @@
 //! Parting hot groups that hold each other back, by having other replicas lead them.
 //!
-//! Measured shares only say whether a handover is of use. Counts say whether it is allowed: the taker
-//! must lead at least two hot groups fewer than the giver. The sum of their squares thus falls each
-//! time, so while the same groups are hot this ends, however the shares swing.
+//! Measured shares only say whether a leadership transfer is of use. Counts say whether it is
+//! allowed: the taker must lead at least two hot groups fewer than the giver. The sum of their
+//! squares thus falls each time, so while the same groups are hot this ends, however the shares
+//! swing.
 
 use crate::{HotGroup, draft::Draft, heat::WHOLE, leader_zones::Favoured};
 use quillmark_model::{GroupId, NodeId};
@@ -55,7 +56,8 @@ impl Draft<'_> {
     }
 
     /// Those of the nodes whose reports agree with the map. A giver goes on naming a group for some
-    /// seconds, so both ends of a handover rest until their reports show what came of it.
+    /// seconds, so both ends of a leadership transfer rest until their reports show what came of
+    /// it.
     fn burdens(&self) -> BTreeMap<NodeId, Burden> {
         let heats = &self.conditions.heats;
         let mut burdens = BTreeMap::new();

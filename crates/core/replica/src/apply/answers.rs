@@ -1,4 +1,4 @@
-//! Replies that wait until a second copy has worked out the same.
+//! Replies that wait until a second replica has computed the same result.
 
 use crate::budget::{Budget, HeldBytes, Holder};
 use quillmark_ledger::{EncodedReply, Oversized, Write};

@@ -1,6 +1,6 @@
-//! Works out an entry, or some reads, on a copy and its drafts.
+//! Evaluates an entry, or some reads, on the stored data and the drafts above it.
 
-use super::{Answer, Beside, DraftOrder, Drafted, Reading, Readout};
+use super::{Answer, Beside, DraftOrder, Drafted, ReadResult, Reading};
 use crate::{Budget, budget::Holder};
 use prost::Message;
 use quillmark_ledger::{Cache, Draft, Lease, Stack};
@@ -57,16 +57,16 @@ pub(super) fn read(
     reach: Reach,
     budget: &Budget,
     unix_micros: &dyn Fn() -> u64,
-) -> Option<Readout> {
+) -> Option<ReadResult> {
     let &Reading { question, position, is_careful, ref requests } = reading;
-    let mut readout = Readout::without_result(question);
+    let mut read_result = ReadResult::without_result(question);
     let count = position.index.checked_sub(stack.stored.position.index);
     let drafts = count.and_then(|count| stack.drafts.get(..count as usize));
     let requests = RequestBatch::decode(requests.clone()).ok().map(|batch| batch.requests);
-    let (Some(drafts), Some(requests)) = (drafts, requests) else { return Some(readout) };
+    let (Some(drafts), Some(requests)) = (drafts, requests) else { return Some(read_result) };
     let stack = Stack { drafts, is_careful: is_careful || stack.is_careful, ..stack };
     if stack.head().position != position || requests.iter().any(|request| request.writes()) {
-        return Some(readout);
+        return Some(read_result);
     }
     let mut cache = Cache::default();
     let mut desk = stack.open(&mut cache);
@@ -75,7 +75,7 @@ pub(super) fn read(
     }
     let is_own = question.leader == stack.stored.replica;
     for (place, request) in requests.iter().enumerate() {
-        let Readout { checksums, answers, .. } = &mut readout;
+        let ReadResult { checksums, answers, .. } = &mut read_result;
         if answers.bytes > READING_BYTES {
             break;
         }
@@ -99,5 +99,5 @@ pub(super) fn read(
             false => answers.bytes += reply.bytes(),
         }
     }
-    Some(readout)
+    Some(read_result)
 }

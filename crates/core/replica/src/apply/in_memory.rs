@@ -3,7 +3,7 @@
 //! None of its tasks may be waiting meanwhile, since they must run in order.
 
 use super::{
-    Applier, Context, DraftOrder, Drafted, MAX_SMALL_WRITE_BYTES, Reach, Reading, Readout,
+    Applier, Context, DraftOrder, Drafted, MAX_SMALL_WRITE_BYTES, Reach, ReadResult, Reading,
     evaluate, index_of, publish, stack,
 };
 use quillmark_ledger::Lease;
@@ -14,11 +14,11 @@ impl Applier {
         &self,
         context: Context<'_>,
         reading: &Reading,
-    ) -> Option<Readout> {
+    ) -> Option<ReadResult> {
         let Context { budget, unix_micros, .. } = context;
         let stack = self.is_ready(context).then(|| stack(context, &self.stored, &self.drafts))?;
-        let readout = evaluate::read(stack, reading, Reach::Memory, budget, unix_micros);
-        readout.filter(|_| self.is_ready(context))
+        let read_result = evaluate::read(stack, reading, Reach::Memory, budget, unix_micros);
+        read_result.filter(|_| self.is_ready(context))
     }
 
     /// Does what [`Task::Draft`](super::Task::Draft) does. `None` if it has done nothing.
@@ -56,8 +56,8 @@ impl Applier {
 
     /// Whether the head is loaded, the copy in service, and its caches trusted.
     fn is_ready(&self, Context { group, data, .. }: Context<'_>) -> bool {
-        !self.is_condemned
+        !self.is_quarantined
             && self.wary_drafts == 0
-            && self.stored.as_ref().is_some_and(|it| !data.is_condemned(group, it.copy))
+            && self.stored.as_ref().is_some_and(|it| !data.is_quarantined(group, it.copy))
     }
 }

@@ -26,14 +26,14 @@ pub enum Task {
     Discard,
     /// Drop the index of outcomes, which the next draft rebuilds.
     DropIndex,
-    /// Have this message sent, with the receipt of the last draft.
+    /// Have this message sent, with the state hash of the last draft.
     Tell(Box<Envelope>, Urgency),
     /// Work out some reads.
     Read(Box<Reading>),
     /// Passed on once the store holds everything before it, and names its receiver as a member.
     SendSnapshot(SnapshotOrder),
     /// Neither use nor send the current copy any more.
-    Condemn,
+    Quarantine,
     /// Use it again, unless there is a verdict on it.
     Resume,
     /// Give up the current copy.
@@ -58,9 +58,10 @@ impl Task {
 pub enum Outcome {
     /// To be returned to the replica as [`Input::Drafted`](crate::Input::Drafted).
     Drafted(Lease<Drafted>),
-    /// To be returned as [`Input::Readout`](crate::Input::Readout).
-    Readout(Readout),
-    /// This replica's copy cannot be read. To be returned as [`Input::Condemn`](crate::Input::Condemn).
+    /// To be returned as [`Input::ReadResult`](crate::Input::ReadResult).
+    ReadResult(ReadResult),
+    /// This replica's copy cannot be read. To be returned as
+    /// [`Input::Quarantine`](crate::Input::Quarantine).
     Unreadable(ReplicaId),
     /// See [`Task::Tell`].
     Tell(Envelope, Urgency),
@@ -75,7 +76,7 @@ impl Outcome {
     pub fn reply_bytes(&self) -> usize {
         match self {
             Outcome::Drafted(drafted) => drafted.answers.bytes,
-            Outcome::Readout(readout) => readout.answers.bytes,
+            Outcome::ReadResult(read_result) => read_result.answers.bytes,
             _ => 0,
         }
     }
@@ -96,7 +97,8 @@ pub struct DraftOrder {
 /// What a draft is made beside. That says how soon its replica needs to hear of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Beside {
-    /// A follower's sync. The acknowledgement takes the receipt from the applier, or else [`Task::Tell`] follows it.
+    /// A follower's sync. The acknowledgement takes the state hash from the applier, or else
+    /// [`Task::Tell`] follows it.
     Sync,
     /// A leader's replication. It counts towards [`Replica::answers_needed`](crate::Replica::answers_needed).
     Replication,
@@ -169,7 +171,7 @@ impl Reading {
 }
 
 /// What came of them on this copy.
-pub struct Readout {
+pub struct ReadResult {
     pub(crate) question: Question,
     /// One for each of the first reads, or none at all if the copy cannot tell. One that was skipped has `None`.
     pub(crate) checksums: Vec<Option<u64>>,
@@ -177,8 +179,8 @@ pub struct Readout {
     pub(crate) answers: Answers,
 }
 
-impl Readout {
-    pub(crate) fn without_result(question: Question) -> Readout {
-        Readout { question, checksums: Vec::new(), answers: Answers::default() }
+impl ReadResult {
+    pub(crate) fn without_result(question: Question) -> ReadResult {
+        ReadResult { question, checksums: Vec::new(), answers: Answers::default() }
     }
 }

@@ -1,18 +1,18 @@
-//! Shows that the steady path does with an event just what the library does.
+//! A differential check, that the fast path does with an event just what the library does.
 
 use super::{
+    fast_path::{Event, FastPath, Output},
     library,
     log::Log,
-    steady::{Event, Output, Steady},
     wire,
 };
 use raft::{Raft, StateRole};
 use std::fmt::Debug;
 
-/// Gives `event` to copies of `steady` and of the library's state, and panics unless they end alike.
+/// Gives `event` to copies of `fast` and of the library's state, and panics unless they end alike.
 #[cold]
-pub(super) fn compare(steady: &Steady, handed: u64, event: Event<'_>) {
-    let mut raft = library::rebuild(steady.clone(), handed);
+pub(super) fn compare(fast: &FastPath, handed: u64, event: Event<'_>) {
+    let mut raft = library::rebuild(fast.clone(), handed);
     library::handle(&mut raft, event.clone());
     raft.commit_apply(handed.min(raft.raft_log.persisted));
     let sent = raft.msgs.drain(..).filter_map(wire::from_raft);
@@ -20,7 +20,7 @@ pub(super) fn compare(steady: &Steady, handed: u64, event: Event<'_>) {
     let rounds = raft.read_states.iter().map(|state| wire::round_of_context(&state.request_ctx));
     let mut expected = Output { messages, confirmed: rounds.collect() };
 
-    let (mut after, mut output) = (steady.clone(), Output::default());
+    let (mut after, mut output) = (fast.clone(), Output::default());
     after.handle(event.clone(), &mut output);
     for Output { messages, .. } in [&mut expected, &mut output] {
         messages.sort_by_key(|it| it.to);

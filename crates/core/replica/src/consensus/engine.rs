@@ -1,13 +1,14 @@
-//! Whichever of the steady path and the library holds a member's state, and what can be read from both.
+//! Whichever of the fast path and the library holds a member's state, and what can be read from
+//! both.
 
-use super::{library, log::Log, spares::Machine, steady::Steady};
+use super::{fast_path::FastPath, library, log::Log, spares::Machine};
 use quillmark_model::{Entries, Entry, HardState, Position, ReplicaId};
 use raft::StateRole;
 use std::mem;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every member is steady")]
 pub(super) enum Engine {
-    Steady(Steady),
+    Fast(FastPath),
     Library(Machine),
 }
 
@@ -30,24 +31,24 @@ impl Engine {
     #[inline(never)]
     pub(super) fn marks(&self) -> Marks {
         match self {
-            Engine::Steady(steady) => Marks {
-                id: steady.id,
-                is_leader: steady.is_leader(),
-                term: steady.term(),
-                last: steady.last(),
-                committed: steady.committed,
-                persisted: steady.persisted,
-                first_unwritten: steady.log.last() + 1,
+            Engine::Fast(fast) => Marks {
+                id: fast.id,
+                is_leader: fast.is_leader(),
+                term: fast.term(),
+                last: fast.last(),
+                committed: fast.committed,
+                persisted: fast.persisted,
+                first_unwritten: fast.log.last() + 1,
             },
             Engine::Library(raft) => library::marks(raft),
         }
     }
 
-    /// The library's state, which is rebuilt if need be, and stays until the member parks.
+    /// The library's state, which is rebuilt if need be, and stays until the member quiesces.
     #[cold]
     pub(super) fn library(&mut self, handed: u64) -> &mut Machine {
-        if let Engine::Steady(steady) = self {
-            let taken = Steady { log: steady.log.take(), ..steady.clone() };
+        if let Engine::Fast(fast) = self {
+            let taken = FastPath { log: fast.log.take(), ..fast.clone() };
             *self = Engine::Library(library::rebuild(taken, handed));
         }
         let Engine::Library(raft) = self else { unreachable!("it has just been rebuilt") };
@@ -57,8 +58,8 @@ impl Engine {
     #[inline]
     pub(super) fn role(&self) -> StateRole {
         match self {
-            Engine::Steady(steady) if steady.is_leader() => StateRole::Leader,
-            Engine::Steady(_) => StateRole::Follower,
+            Engine::Fast(fast) if fast.is_leader() => StateRole::Leader,
+            Engine::Fast(_) => StateRole::Follower,
             Engine::Library(raft) => raft.state,
         }
     }
@@ -66,7 +67,7 @@ impl Engine {
     #[inline]
     pub(super) fn hard_state(&self) -> HardState {
         match self {
-            Engine::Steady(it) => HardState { commit: it.committed, ..it.log.hard_state },
+            Engine::Fast(it) => HardState { commit: it.committed, ..it.log.hard_state },
             Engine::Library(raft) => {
                 let vote = (raft.vote != raft::INVALID_ID).then_some(ReplicaId(raft.vote));
                 HardState { term: raft.term, vote, commit: raft.raft_log.committed }
@@ -78,7 +79,7 @@ impl Engine {
     #[inline]
     pub(super) fn log(&self) -> &Log {
         match self {
-            Engine::Steady(steady) => &steady.log,
+            Engine::Fast(fast) => &fast.log,
             Engine::Library(raft) => raft.store(),
         }
     }
@@ -86,7 +87,7 @@ impl Engine {
     #[inline]
     pub(super) fn log_mut(&mut self) -> &mut Log {
         match self {
-            Engine::Steady(steady) => &mut steady.log,
+            Engine::Fast(fast) => &mut fast.log,
             Engine::Library(raft) => raft.mut_store(),
         }
     }
@@ -94,7 +95,7 @@ impl Engine {
     /// The term of the entry at `index`, or 0 if that is not known.
     pub(super) fn term_at(&self, index: u64) -> u64 {
         match self {
-            Engine::Steady(steady) => steady.term_at(index).unwrap_or(0),
+            Engine::Fast(fast) => fast.term_at(index).unwrap_or(0),
             Engine::Library(raft) => library::term_at(raft, index),
         }
     }
@@ -102,7 +103,7 @@ impl Engine {
     /// One of the entries that have yet to be taken for the disk.
     pub(super) fn unwritten(&self, place: usize) -> Option<Entry> {
         match self {
-            Engine::Steady(steady) => steady.unwritten.get(place).cloned(),
+            Engine::Fast(fast) => fast.unwritten.get(place).cloned(),
             Engine::Library(raft) => library::unwritten(raft, place),
         }
     }
@@ -110,7 +111,7 @@ impl Engine {
     #[inline]
     pub(super) fn any_unwritten(&self, is_it: impl Fn(&Entry) -> bool) -> bool {
         match self {
-            Engine::Steady(steady) => steady.unwritten.iter().any(is_it),
+            Engine::Fast(fast) => fast.unwritten.iter().any(is_it),
             Engine::Library(raft) => library::any_unwritten(raft, &is_it),
         }
     }
@@ -119,7 +120,7 @@ impl Engine {
     #[inline]
     pub(super) fn take_unwritten(&mut self) -> Entries {
         match self {
-            Engine::Steady(steady) => mem::take(&mut steady.unwritten),
+            Engine::Fast(fast) => mem::take(&mut fast.unwritten),
             Engine::Library(raft) => library::take_unwritten(raft),
         }
     }
@@ -127,8 +128,8 @@ impl Engine {
     /// The last entry that a leader knows `member` to hold durably.
     pub(super) fn matched(&self, member: ReplicaId) -> u64 {
         match self {
-            Engine::Steady(it) if member == it.id => it.persisted,
-            Engine::Steady(steady) => steady.follower(member).map_or(0, |it| it.matched),
+            Engine::Fast(it) if member == it.id => it.persisted,
+            Engine::Fast(fast) => fast.follower(member).map_or(0, |it| it.matched),
             Engine::Library(raft) => library::progress(raft, member).0,
         }
     }
@@ -136,10 +137,10 @@ impl Engine {
     /// The next entry that it would send.
     pub(super) fn next_for(&self, member: ReplicaId) -> u64 {
         match self {
-            Engine::Steady(it) if member == it.id => it.persisted + 1,
-            Engine::Steady(steady) => {
-                let probe_at = steady.follower(member).and_then(|it| it.probe_at);
-                probe_at.unwrap_or_else(|| steady.last_index() + 1)
+            Engine::Fast(it) if member == it.id => it.persisted + 1,
+            Engine::Fast(fast) => {
+                let probe_at = fast.follower(member).and_then(|it| it.probe_at);
+                probe_at.unwrap_or_else(|| fast.last_index() + 1)
             }
             Engine::Library(raft) => library::progress(raft, member).1,
         }

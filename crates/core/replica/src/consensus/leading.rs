@@ -1,7 +1,7 @@
 //! What only a leader asks of the Raft library.
 
 use super::{
-    Consensus, engine::Engine, library, membership::decode_membership, steady::Event, wire,
+    Consensus, engine::Engine, fast_path::Event, library, membership::decode_membership, wire,
 };
 use quillmark_ledger::{Command, Heading};
 use quillmark_model::{
@@ -70,7 +70,7 @@ impl Consensus {
     }
 
     /// An append that is accepted by any follower whom the entries in memory can bring up to date.
-    /// It tells the commit index, since a condemned follower goes by that in what it refuses.
+    /// It tells the commit index, since a quarantined follower goes by that in what it refuses.
     pub(crate) fn probe_of_reach(&self) -> Body {
         let previous = self.engine.log().base;
         Body::Append { previous, entries: <_>::default(), commit: self.committed(), settled: 0 }
@@ -134,11 +134,11 @@ impl Consensus {
         self.propose_at(command, Heading::default())
     }
 
-    /// The same, with a ledger time. It fills in the receipt.
+    /// The same, with a ledger time. It fills in the state hash.
     pub(crate) fn propose_at(&mut self, command: &Command, heading: Heading) -> u64 {
         assert!(self.is_leader(), "only a leader proposes");
         self.handle(Event::Propose(
-            command.to_entry(self.term(), Heading { agreed: self.receipt(), ..heading }),
+            command.to_entry(self.term(), Heading { agreed: self.state_hash(), ..heading }),
         ));
         self.last_index()
     }
@@ -184,7 +184,7 @@ impl Consensus {
 
     #[inline]
     pub(crate) fn may_have_confirmed(&self) -> bool {
-        !self.output.confirmed.is_empty() || !self.is_steady()
+        !self.output.confirmed.is_empty() || !self.is_on_fast_path()
     }
 
     /// The rounds that have been confirmed.

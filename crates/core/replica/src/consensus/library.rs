@@ -3,9 +3,9 @@
 use super::{
     APPENDS_IN_FLIGHT,
     engine::Marks,
+    fast_path::{Event, FastPath, Follower, Followers},
     log::Log,
     spares::{self, Machine},
-    steady::{Event, Follower, Followers, Steady},
     wire,
 };
 use quillmark_model::{Entries, Entry, Position, ReplicaId};
@@ -21,11 +21,12 @@ thread_local! {
     static SILENCE: slog::Logger = slog::Logger::root(slog::Discard, slog::o!());
 }
 
-/// What the library would hold had it been given all of `steady`'s events, and entries up to `handed` been taken.
-pub(super) fn rebuild(steady: Steady, handed: u64) -> Machine {
-    let last = steady.last_index();
-    let Steady { id, mut log, unwritten, committed, persisted, leader, followers, unconfirmed } =
-        steady;
+/// What the library would hold had it been given all of `fast`'s events, and entries up to `handed`
+/// been taken.
+pub(super) fn rebuild(fast: FastPath, handed: u64) -> Machine {
+    let last = fast.last_index();
+    let FastPath { id, mut log, unwritten, committed, persisted, leader, followers, unconfirmed } =
+        fast;
     let (applied, first_unwritten) = (handed.min(persisted), log.last() + 1);
     // The library wants a commit index within the log that it starts from.
     let written_commit = log.hard_state.commit;

@@ -1,36 +1,37 @@
-//! Raft: a steady path of our own, and the library for all else. Nothing outside this module names that.
+//! Raft: our own fast path for the usual case, and the library raft-rs for all else.
 //!
-//! It is never ticked. Everything a tick would do is asked for explicitly, by the parts of a member.
+//! Nothing outside this module names the library. It is never ticked: the parts of a member
+//! explicitly ask for everything that a tick would do.
 
 mod comparison;
 mod engine;
+mod fast_path;
 mod leading;
 mod library;
 mod log;
 mod membership;
-mod parking;
+mod quiescence;
 mod revival;
 mod spares;
-mod steady;
 mod wire;
 
 pub use log::memory_of;
 pub use membership::is_loadable;
-pub(crate) use parking::{Buffers, MAX_LENT_ITEMS};
+pub(crate) use quiescence::{Buffers, MAX_LENT_ITEMS};
 
 use crate::{Role, Status, Visit, budget::LogBytes};
 use engine::{Engine, Marks};
+use fast_path::{Event, Output};
 use membership::decode_membership;
 use quillmark_model::{
     Body, Entry, EntryKind, Envelope, Excerpt, HardState, LogSummary, Membership, Position,
-    Receipt, ReplicaId, Tail,
+    ReplicaId, StateHash, Tail,
 };
 use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
 use std::hash::{Hash, Hasher};
-use steady::{Event, Output};
 
 /// How many entries a leader may apply that its followers hold durably and it does not yet.
 const MAX_AHEAD_OF_DISK: u64 = 64;
@@ -40,10 +41,10 @@ const APPENDS_IN_FLIGHT: usize = 32;
 /// Which code runs Raft.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Path {
-    /// The steady path wherever it can, and otherwise the library. A node takes this.
-    Steady,
-    /// The same, and each steady step panics unless the library would have done just that. The concerns that
-    /// a member would skip run too, and panic if they do anything.
+    /// The fast path wherever it can, and otherwise the library. A node takes this.
+    Fast,
+    /// The same, and each fast step panics unless the library would have done just that. The
+    /// concerns that a member would skip run too, and panic if they do anything.
     Compared,
     /// The library.
     Library,
@@ -52,7 +53,7 @@ pub enum Path {
 pub(crate) struct Consensus {
     marks: Marks,
     engine: Engine,
-    /// Of the steady path. It comes before the library's.
+    /// Of the fast path. It comes before the library's.
     output: Output,
     is_compared: bool,
     /// Whether the library's membership has changed since it woke.
@@ -66,13 +67,13 @@ pub(crate) struct Consensus {
 #[derive(Clone, Copy, Hash)]
 struct Agreed {
     index: u64,
-    receipt: Option<Receipt>,
+    state_hash: Option<StateHash>,
 }
 
 impl Hash for Consensus {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let (role, log) = (self.engine.role() as u8, self.engine.log());
-        (self.marks, self.handed, self.agreed, role, self.is_steady(), log.base).hash(state);
+        (self.marks, self.handed, self.agreed, role, self.is_on_fast_path(), log.base).hash(state);
         (self.output.messages.len(), self.output.confirmed.len()).hash(state);
     }
 }
@@ -88,14 +89,14 @@ impl Consensus {
 
     /// Whether it has done without the library since it woke.
     #[inline]
-    pub(crate) fn is_steady(&self) -> bool {
-        matches!(self.engine, Engine::Steady(_))
+    pub(crate) fn is_on_fast_path(&self) -> bool {
+        matches!(self.engine, Engine::Fast(_))
     }
 
     /// Whether it has heard from its leader since it woke, and nothing unusual.
     #[inline]
     pub(crate) fn follows_steadily(&self) -> bool {
-        matches!(&self.engine, Engine::Steady(steady) if steady.leader.is_some())
+        matches!(&self.engine, Engine::Fast(fast) if fast.leader.is_some())
     }
 
     pub(crate) fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
@@ -108,7 +109,7 @@ impl Consensus {
         }
     }
 
-    /// Leaves the steady path, and has the library do `work`.
+    /// Leaves the fast path, and has the library do `work`.
     #[cold]
     fn with_library<R>(&mut self, work: impl FnOnce(&mut spares::Machine) -> R) -> R {
         let result = work(self.engine.library(self.handed));
@@ -120,11 +121,11 @@ impl Consensus {
     #[inline(always)]
     fn handle(&mut self, event: Event<'_>) {
         match &mut self.engine {
-            Engine::Steady(steady) if steady.knows(&event) => {
+            Engine::Fast(fast) if fast.knows(&event) => {
                 if self.is_compared {
-                    comparison::compare(steady, self.handed, event.clone());
+                    comparison::compare(fast, self.handed, event.clone());
                 }
-                steady.handle(event, &mut self.output);
+                fast.handle(event, &mut self.output);
                 self.marks = self.engine.marks();
             }
             _ => self.with_library(move |raft| library::handle(raft, event)),
@@ -196,16 +197,16 @@ impl Consensus {
         self.agreed.index
     }
 
-    /// Its receipt.
+    /// Its state hash.
     #[inline]
-    pub(crate) fn receipt(&self) -> Option<Receipt> {
-        self.agreed.receipt
+    pub(crate) fn state_hash(&self) -> Option<StateHash> {
+        self.agreed.state_hash
     }
 
     #[inline]
-    pub(crate) fn agree(&mut self, index: u64, receipt: Option<Receipt>) {
+    pub(crate) fn agree(&mut self, index: u64, state_hash: Option<StateHash>) {
         assert!(index <= self.handed, "only what is committed is stored");
-        self.agreed = Agreed { index, receipt };
+        self.agreed = Agreed { index, state_hash };
     }
 
     /// The last agreed entry that is also durable here. Later ones stay in memory, since no snapshot has them.
@@ -371,7 +372,7 @@ impl Consensus {
 
     #[inline]
     fn secure(&mut self) {
-        if !self.is_steady() {
+        if !self.is_on_fast_path() {
             let applied = self.applied();
             self.with_library(|raft| raft.commit_apply(applied));
         }
@@ -402,7 +403,7 @@ impl Consensus {
     pub(crate) fn has_unwritten(&self) -> bool {
         let written = &self.engine.log().hard_state;
         self.marks.first_unwritten <= self.last_index()
-            || !self.is_steady()
+            || !self.is_on_fast_path()
                 && (written.term, written.vote) != (self.term(), self.hard_state().vote)
             || self.is_losing_vote() && written.commit < self.committed()
     }
@@ -423,13 +424,14 @@ impl Consensus {
 
     #[inline]
     pub(crate) fn may_have_messages(&self) -> bool {
-        !self.output.messages.is_empty() || !self.is_steady()
+        !self.output.messages.is_empty() || !self.is_on_fast_path()
     }
 
-    /// What it has to send, but for each message's group and opinion, and for what appends say is settled.
+    /// What it has to send, but for each message's group and reported hash, and for what appends
+    /// say is settled.
     #[inline]
     pub(crate) fn messages(&mut self) -> &mut Vec<Envelope> {
-        if !self.is_steady() {
+        if !self.is_on_fast_path() {
             self.take_library_messages();
         }
         &mut self.output.messages

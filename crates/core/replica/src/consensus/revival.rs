@@ -28,7 +28,7 @@ impl Consensus {
             newest_voter: latest.newest_voter.max(self.id().version()),
             ..latest
         };
-        let heading = Heading { agreed: self.receipt(), ..heading };
+        let heading = Heading { agreed: self.state_hash(), ..heading };
         let commands =
             self.reconciliation(unix_micros).into_iter().chain([Command::Configure(alone)]);
         let entries = (self.last_index() + 1..).zip(commands);

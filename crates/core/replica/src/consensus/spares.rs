@@ -1,4 +1,4 @@
-//! The library's state of replicas that have parked, kept for the next to wake.
+//! The library's state of replicas that have quiesced, kept for the next to wake.
 //!
 //! Building it takes dozens of allocations, nearly all for the membership, and whole spans of groups
 //! have the same one. This is only a cache: a spare that has been reset equals a new one.
@@ -34,7 +34,7 @@ struct Spares {
 thread_local! {
     static OWN: RefCell<Spares> = RefCell::default();
 }
-/// Followers wake on one thread and park on others. Nobody ever waits for this lock.
+/// Followers wake on one thread and quiesce on others. Nobody ever waits for this lock.
 static SHARED: LazyLock<Mutex<Spares>> = LazyLock::new(Mutex::default);
 
 /// A spare that was built for this owner and membership. It must be [`reset`].

@@ -106,7 +106,7 @@ pub(super) fn to_raft(envelope: Envelope) -> Option<Message> {
         Body::Behind { .. } | Body::AskIfLeading | Body::NotLeading => return None,
         Body::SendSnapshot { .. } | Body::SnapshotStatus { .. } => return None,
         Body::Announce(_) | Body::Announced { .. } => return None,
-        Body::AskReceipt | Body::Receipt | Body::Read { .. } | Body::ReadChecksums { .. } => {
+        Body::AskStateHash | Body::StateHash | Body::Read { .. } | Body::ReadChecksums { .. } => {
             return None;
         }
     };

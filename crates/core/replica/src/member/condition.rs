@@ -12,7 +12,7 @@ impl<T> Member<T> {
         stopping: &[NodeId],
         now: Moment,
     ) -> Condition {
-        let Member { consensus, lasting, .. } = self;
+        let Member { consensus, kept, .. } = self;
         // One that has yet to wake after a restart will go by this as soon as it does.
         let has_unapplied = !self.is_awake() && consensus.handed() < consensus.committed();
         let committed = has_unapplied.then(|| consensus.summary().committed);
@@ -25,20 +25,20 @@ impl<T> Member<T> {
         if !status.id.is_some_and(is_present) {
             return Condition::NoQuorum;
         }
-        if lasting.is_condemned && status.role == Role::Leader {
+        if kept.is_quarantined && status.role == Role::Leader {
             return Condition::Recovering;
         }
         let others =
             || membership.members().filter(|&id| membership.votes(id) && Some(id) != status.id);
         if status.role == Role::Leader {
-            let followers = &lasting.followers;
+            let followers = &kept.followers;
             let is_caught_up = |id| is_present(id) && followers.is_caught_up(id, now);
             let is_responsive = |id| is_present(id) && followers.is_responsive(id, now);
             // No write is acknowledged while the copies that answer keep differing.
-            if lasting.agreement.as_ref().and_then(|it| it.redraft).is_some_and(|it| it.count > 0) {
+            if kept.cross_check.as_ref().and_then(|it| it.redraft).is_some_and(|it| it.count > 0) {
                 return Condition::NoQuorum;
             }
-            if lasting.stall.as_ref().is_some_and(|it| it.is_overdue(now)) {
+            if kept.stall.as_ref().is_some_and(|it| it.is_overdue(now)) {
                 return Condition::Stalled;
             }
             let stays = |id: ReplicaId| !stopping.contains(&id.node());
@@ -54,9 +54,9 @@ impl<T> Member<T> {
         }
         if last.is_behind(world.peer_position(group).last) {
             Condition::Recovering
-        } else if let Some(leader) = lasting.election.live_leader(world) {
+        } else if let Some(leader) = kept.election.live_leader(world) {
             Condition::Following(leader.node())
-        } else if membership.has_quorum(is_present) && !lasting.election.keeps_failing() {
+        } else if membership.has_quorum(is_present) && !kept.election.keeps_failing() {
             // In joint consensus it takes more than any two. Among five, the survey asks for a third.
             let is_counted = group != METADATA_GROUP
                 && membership.voters.len() > 3

@@ -45,7 +45,7 @@ impl<T> Member<T> {
 
     #[cold]
     fn fingerprint(&self, turn: &Turn<'_, T>) -> u64 {
-        FxBuildHasher.hash_one((&self.consensus, &self.lasting, &self.work, turn.effects.count()))
+        FxBuildHasher.hash_one((&self.consensus, &self.kept, &self.work, turn.effects.count()))
     }
 
     /// Whether its members are just those of a [stable](crate::Placement) group.

@@ -2,8 +2,14 @@
 //!
 //! With one exception in `could_win`, none of this bears on safety. It only decides when to try.
 
+pub(super) mod crash_vector;
+pub(super) mod leader_transfer;
+pub(super) mod step_down;
+
 use super::earliest;
-use crate::{Permit, Placement, Role, Status, Turn, consensus::Consensus, permits::Purpose};
+use crate::{
+    Permit, Placement, Role, Status, Turn, budget::permits::Purpose, consensus::Consensus,
+};
 use quillmark_model::{
     Body, IncarnationId, LeaderEligibility, METADATA_GROUP, Moment, NodeId, Presence, ReplicaId,
     Replicas, Urgency, World,
@@ -209,17 +215,17 @@ impl Election {
             (now, if as_candidate { self.attempts.max(1) } else { 1 });
     }
 
-    /// `laggard` cannot win with its log, so this member need not wait for it. The others learn that
-    /// at the same moment, and would split the vote if they did not still take turns.
+    /// `lagging` cannot win with its log, so this member need not wait for it. The others learn
+    /// that at the same moment, and would split the vote if they did not still take turns.
     pub(super) fn outrank<T>(
         &mut self,
-        laggard: ReplicaId,
+        lagging: ReplicaId,
         consensus: &Consensus,
         turn: &Turn<'_, T>,
     ) {
         self.is_contested = true;
         if self.attempts == 0 || turn.now - self.attempted_at > FIRST_BACKOFF {
-            let others = candidates(consensus, turn).into_iter().filter(|&id| id != laggard);
+            let others = candidates(consensus, turn).into_iter().filter(|&id| id != lagging);
             let rank = others.take_while(|&id| id != consensus.id()).count();
             let at = turn.now + URGENT_STAGGER * rank as u32;
             self.campaign_at = Some(self.campaign_at.map_or(at, |planned| planned.min(at)));

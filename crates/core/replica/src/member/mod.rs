@@ -1,38 +1,18 @@
-//! A replica that has a log and a copy. Each concern owns its own state; this file sets the order they run in.
+//! A replica that has a log and data. Each concern owns its state, and this file sets the order in
+//! which they run.
 
-mod agreement;
-mod answers;
+mod catch_up;
 mod condition;
-mod delegation;
-mod drafting;
 mod due;
 mod election;
 mod followers;
-mod in_place;
-mod intake;
-mod lag;
-mod laggard;
-mod leader_transfer;
-mod learners;
-mod pace;
-mod promises;
-mod prune;
-mod readings;
+mod membership;
+mod memory_release;
+mod read;
 mod receive;
-mod reconfigure;
-mod refill;
-mod repair;
-mod requests;
-mod retention;
 mod roles;
-mod room;
-mod rounds;
-mod senders;
-mod stall;
-mod standstill;
-mod voice;
-mod waiting;
 mod work;
+mod write;
 
 pub use work::Spares;
 
@@ -40,41 +20,42 @@ use crate::{
     Delivery, Revival, Status, Turn, Visit, apply::PREPAID_REPLY_BYTES, consensus::Consensus,
     writes::Writes,
 };
-use agreement::Agreement;
-use delegation::Delegations;
+use catch_up::follower_snapshots::FollowerSnapshots;
+use catch_up::retention::Retention;
 use election::Election;
+use election::crash_vector::CrashVector;
+use election::leader_transfer::LeaderTransfer;
+use election::step_down::Stall;
 use followers::Followers;
-use leader_transfer::LeaderTransfer;
-use pace::Pace;
-use promises::Promises;
 use quillmark_ledger::{Adoption, Lease, RoomToSettle};
 use quillmark_model::{
     Body, Ending, Envelope, IncarnationId, LogRecord, LogSummary, Moment, Position, ReadRound,
-    Receipt, ReplicaId, Urgency,
+    ReplicaId, StateHash, Urgency,
 };
-use retention::Retention;
+use read::batches::{Asking, Outvoted};
 use roles::Standing;
-use rounds::{Asking, Outvoted};
-use stall::Stall;
 use std::mem;
-use work::{Loan, Work};
+use work::{PooledWork, Work};
+use write::cross_check::CrossCheck;
+use write::rate_limit::RateLimit;
 
-/// Between writes it is *parked*: it stays where it is, without its [`work`]. Only a member that is awake takes inputs.
+/// Between writes it is *quiesced*: it stays where it is, without its [`work`]. Only a member that
+/// is awake takes inputs.
 pub(crate) struct Member<T> {
     pub(crate) consensus: Consensus,
-    lasting: Lasting,
-    work: Loan<T>,
+    kept: QuiescedState,
+    work: PooledWork<T>,
 }
 
-/// The parts that survive parking.
+/// The parts that survive quiescing.
 #[derive(Default, Hash)]
-struct Lasting {
+struct QuiescedState {
     election: Election,
     followers: Followers,
-    delegations: Option<Box<Delegations>>,
+    follower_snapshots: Option<Box<FollowerSnapshots>>,
     leader_transfer: LeaderTransfer,
-    promises: Option<Box<Promises>>,
-    pace: Pace,
+    promises: Option<Box<CrashVector>>,
+    rate_limit: RateLimit,
     stall: Option<Box<Stall>>,
     /// When the move that the map wants may begin.
     move_at: Option<Moment>,
@@ -85,37 +66,37 @@ struct Lasting {
     /// What the last entry that was stored has found.
     owed_settling: Option<RoomToSettle>,
     /// The latest that it wakes for a prune.
-    vigil_until: Moment,
+    prune_window_end: Moment,
     /// When a follower that is below its peer log position is to say so.
     seek_at: Option<Moment>,
     /// The last round of reads, or try at one.
     round: u64,
     retention: Retention,
-    agreement: Option<Lease<Agreement>>,
+    cross_check: Option<Lease<CrossCheck>>,
     /// Rises whenever drafts are discarded.
     generation: u32,
-    /// Two guesses at the receipt of a head that was bad at the start. They are offered in turn.
-    salvaged: Option<Box<[Receipt; 2]>>,
+    /// Two guesses at the state hash of a head that was bad at the start. They are offered in turn.
+    salvaged: Option<Box<[StateHash; 2]>>,
     /// Whether its copy is damaged, and waits to be replaced.
-    is_condemned: bool,
+    is_quarantined: bool,
     /// Whether its latest draft or read needed the apply pool, as the next then probably will.
     needs_pool: bool,
 }
 
 impl<T> Member<T> {
-    /// One that is parked.
+    /// One that is quiesced.
     pub(crate) fn new(
         consensus: Consensus,
         leader: Option<(ReplicaId, IncarnationId)>,
     ) -> Member<T> {
-        let lasting = Lasting { election: Election::new(leader), ..Lasting::default() };
-        Member { consensus, lasting, work: Loan::NONE }
+        let kept = QuiescedState { election: Election::new(leader), ..QuiescedState::default() };
+        Member { consensus, kept, work: PooledWork::NONE }
     }
 
-    /// Has one that is parked move on to `term` if it is behind, and cast no vote in that term.
+    /// Has one that is quiesced move on to `term` if it is behind, and cast no vote in that term.
     pub(crate) fn abstain_through(&mut self, term: u64) {
         if self.consensus.term() < term {
-            self.lasting.election = Election::default();
+            self.kept.election = Election::default();
         }
         self.consensus.abstain_through(term);
     }
@@ -130,14 +111,14 @@ impl<T> Member<T> {
         if !self.is_awake() {
             self.work = spares.lend();
             self.consensus.wake(&mut self.work.buffers);
-            self.lasting.followers.borrow_buffer(&mut self.work.spare_followers);
+            self.kept.followers.borrow_buffer(&mut self.work.spare_followers);
         }
     }
 
     #[inline(never)]
-    pub(crate) fn park(&mut self, spares: &mut Spares<T>) {
-        self.consensus.park(&mut self.work.buffers);
-        self.lasting.followers.return_buffer(&mut self.work.spare_followers);
+    pub(crate) fn quiesce(&mut self, spares: &mut Spares<T>) {
+        self.consensus.quiesce(&mut self.work.buffers);
+        self.kept.followers.return_buffer(&mut self.work.spare_followers);
         spares.take_back(&mut self.work);
     }
 
@@ -150,7 +131,7 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn established_leader(&self) -> Option<ReplicaId> {
-        let leader = self.lasting.election.known_leader(self.status());
+        let leader = self.kept.election.known_leader(self.status());
         leader.filter(|_| self.consensus.has_committed_in_term())
     }
 
@@ -161,29 +142,29 @@ impl<T> Member<T> {
     /// Whether no input is expected soon.
     pub(crate) fn is_idle(&self) -> bool {
         let expects_commit = self.consensus.handed() < self.consensus.last_index()
-            && self.lasting.election.has_leader();
-        // A parked leader is known by its followers, so one that has none stays awake.
+            && self.kept.election.has_leader();
+        // A quiesced leader is known by its followers, so one that has none stays awake.
         let is_alone =
             || self.consensus.is_leader() && self.consensus.membership().members().nth(1).is_none();
         !expects_commit
             && self.work.requests.is_empty()
             && !self.work.readings.is_running()
-            && self.lasting.agreement.as_ref().is_none_or(|it| it.outstanding() == 0)
+            && self.kept.cross_check.as_ref().is_none_or(|it| it.outstanding() == 0)
             && !is_alone()
             && !self.consensus.is_campaigning()
-            && !self.lasting.followers.expects_answers()
-            && !self.lasting.leader_transfer.is_under_way()
+            && !self.kept.followers.expects_answers()
+            && !self.kept.leader_transfer.is_under_way()
     }
 
     /// See [`Replica::visit_memory`](crate::Replica::visit_memory).
     pub(crate) fn visit_memory(&self, pointers: usize, visit: &impl Visit) {
         let Some(work) = self.work.get() else { return };
-        self.lasting.agreement.iter().for_each(|it| it.visit_memory(pointers, visit));
+        self.kept.cross_check.iter().for_each(|it| it.visit_memory(pointers, visit));
         self.consensus.visit_memory(pointers, visit);
         match pointers {
             1 => {
                 visit.visit(work);
-                self.lasting.followers.visit_memory(visit);
+                self.kept.followers.visit_memory(visit);
             }
             2 if self.consensus.is_leader() => work.requests.visit_memory(visit),
             _ => {}
@@ -197,7 +178,7 @@ impl<T> Member<T> {
         if self.is_awake() {
             self.work.requests.abandon(0, turn);
         }
-        self.lasting.retention.retire(turn);
+        self.kept.retention.retire(turn);
     }
 
     pub(crate) fn take_adoption(&mut self, adoption: Box<Adoption>) {
@@ -210,14 +191,14 @@ impl<T> Member<T> {
 
     #[cold]
     pub(crate) fn revive(&mut self, revival: Revival, turn: &mut Turn<'_, T>) {
-        let times = (prune::entry_time(&self.lasting.pace, turn), turn.heading(1));
+        let times = (write::prune::entry_time(&self.kept.rate_limit, turn), turn.heading(1));
         if self.consensus.revive(revival, times) {
             // What it proposed as leader is now committed, but on this disk alone.
             self.work.requests.abandon_in_flight(0, turn);
-            self.lasting.election = Election::default();
+            self.kept.election = Election::default();
             // The lost members may have used its new term, and so that entry's position.
-            let agreement = self.lasting.agreement.iter_mut();
-            agreement.for_each(|it| it.forget_opinions_after(revival.last.index));
+            let cross_check = self.kept.cross_check.iter_mut();
+            cross_check.for_each(|it| it.forget_reported_hashes_after(revival.last.index));
         }
     }
 
@@ -230,7 +211,7 @@ impl<T> Member<T> {
     }
 
     pub(crate) fn snapshot_ended(&mut self, to: ReplicaId, how: Ending, turn: &mut Turn<'_, T>) {
-        self.end_delegation(to, how, turn);
+        self.end_follower_snapshot(to, how, turn);
         self.note_snapshot_status(self.id(), to, Some(how), turn);
     }
 
@@ -242,18 +223,18 @@ impl<T> Member<T> {
         turn: &mut Turn<'_, T>,
     ) {
         if self.leads(to)
-            && let Some(laggard) = self.lasting.followers.laggard_mut(to)
+            && let Some(lagging) = self.kept.followers.lagging_follower_mut(to)
         {
-            laggard.note_snapshot_status(sender, ending, &self.consensus, turn);
+            lagging.note_snapshot_status(sender, ending, &self.consensus, turn);
         }
     }
 
     pub(crate) fn entries_ended(&mut self, to: ReplicaId, how: Delivery, turn: &mut Turn<'_, T>) {
         // The leader may have been deposed, or the follower dropped, earlier in this turn.
         if self.leads(to)
-            && let Some(laggard) = self.lasting.followers.laggard_mut(to)
+            && let Some(lagging) = self.kept.followers.lagging_follower_mut(to)
         {
-            laggard.entries_ended(how, &self.consensus, turn);
+            lagging.entries_ended(how, &self.consensus, turn);
         }
     }
 
@@ -270,8 +251,8 @@ impl<T> Member<T> {
             self.if_due(has_committed, turn, |it, turn| it.hand_committed(writes.is_idle(), turn));
             self.work_out(turn);
         }
-        self.if_due(self.lasting.delegations.is_some(), turn, |it, turn| {
-            it.tend_delegations(is_restoring, turn)
+        self.if_due(self.kept.follower_snapshots.is_some(), turn, |it, turn| {
+            it.tend_follower_snapshots(is_restoring, turn)
         });
         if self.work.requests.expire(&mut self.consensus, turn) {
             self.suspect_stall(turn.now);
@@ -284,12 +265,12 @@ impl<T> Member<T> {
         }
         let reviewing = mem::take(&mut self.work.reviewing);
         if self.consensus.is_leader() || self.consensus.is_candidate() {
-            self.lasting.election.stand();
+            self.kept.election.stand();
         }
-        let look_at = if self.lasting.stall.is_some() { self.tend_stall(turn) } else { None };
+        let look_at = if self.kept.stall.is_some() { self.tend_stall(turn) } else { None };
         let is_stable = self.is_stable(turn);
         let is_shaken = self.consensus.is_leader() && {
-            let is_due = !is_stable || self.lasting.is_condemned || self.consensus.is_losing_vote();
+            let is_due = !is_stable || self.kept.is_quarantined || self.consensus.is_losing_vote();
             self.if_due(is_due, turn, Self::resign_if_unfit)
         };
         let timer = if self.consensus.is_leader() {
@@ -297,31 +278,31 @@ impl<T> Member<T> {
         } else {
             self.follow(reviewing, is_stable, writes, turn)
         };
-        let (was_condemned, agreed) = (self.lasting.is_condemned, self.consensus.agreed());
+        let (was_quarantined, agreed) = (self.kept.is_quarantined, self.consensus.agreed());
         if self.consensus.is_leader() && !is_restoring {
             self.work_out(turn);
         }
-        let must_settle = self.lasting.owed_settling.is_some() && self.consensus.agreed() != agreed;
+        let must_settle = self.kept.owed_settling.is_some() && self.consensus.agreed() != agreed;
         let at_once =
-            (self.lasting.is_condemned != was_condemned || must_settle).then_some(turn.now);
-        let ask_at = self.if_due(self.may_lack_receipts(), turn, Self::ask_for_receipts);
+            (self.kept.is_quarantined != was_quarantined || must_settle).then_some(turn.now);
+        let ask_at = self.if_due(self.may_lack_state_hashes(), turn, Self::ask_for_state_hashes);
         let has_output = self.consensus.has_unwritten()
             || self.consensus.may_have_messages()
-            || self.work.owes_receipt;
+            || self.work.owes_state_hash;
         self.if_due(has_output, turn, |it, turn| it.flush(writes, turn));
         self.trim(turn);
         let snapshot_at = self
-            .if_due(self.lasting.is_condemned, turn, |it, turn| it.ask_for_snapshot(writes, turn));
+            .if_due(self.kept.is_quarantined, turn, |it, turn| it.ask_for_snapshot(writes, turn));
         earliest([timer, at_once, ask_at, look_at, self.work.requests.timer(), snapshot_at])
     }
 
     fn tend_rounds(&mut self, turn: &mut Turn<'_, T>) {
         let (consensus, Work { requests, readings, .. }) = (&mut self.consensus, &mut *self.work);
-        let asking = &mut Asking { consensus, readings, number: &mut self.lasting.round };
+        let asking = &mut Asking { consensus, readings, number: &mut self.kept.round };
         match requests.rounds.tend(asking, turn) {
             Ok(..=PREPAID_REPLY_BYTES) => {}
-            Ok(reply_bytes) => self.lasting.pace.spend(reply_bytes, turn),
-            Err(Outvoted) => self.condemn(turn),
+            Ok(reply_bytes) => self.kept.rate_limit.spend(reply_bytes, turn),
+            Err(Outvoted) => self.quarantine(turn),
         }
     }
 
@@ -341,7 +322,7 @@ impl<T> Member<T> {
 
     /// Starts the turn's log write, and sends its messages before or after it as safety requires.
     fn flush(&mut self, writes: &mut Writes, turn: &mut Turn<'_, T>) {
-        let urgency = self.lasting.pace.urgency(turn.now);
+        let urgency = self.kept.rate_limit.urgency(turn.now);
         let unwritten = self.consensus.has_unwritten();
         // A leader's appends promise nothing about its own disk, so they race its sync. Whatever
         // else a replica says rests on everything it has written so far. So do appends in joint
@@ -351,26 +332,27 @@ impl<T> Member<T> {
         // A sole voter leads before its term is durable, and could lead in it again after a crash.
         let may_race = may_race && !self.consensus.membership().has_sole_voter();
         let wait = !may_race && (unwritten || !writes.is_idle());
-        let (mut held, opinion) = (Vec::new(), if wait { self.opinion() } else { None });
-        let spared = self.lasting.election.spared_voters(&self.consensus, turn);
+        let (mut held, reported_hash) =
+            (Vec::new(), if wait { self.reported_hash() } else { None });
+        let spared = self.kept.election.spared_voters(&self.consensus, turn);
         for mut envelope in self.consensus.messages().drain(..) {
             envelope.group = turn.group;
             if let Body::Append { settled, .. } = &mut envelope.body {
-                *settled = self.lasting.retention.settled;
+                *settled = self.kept.retention.settled;
             }
-            self.work.owes_receipt &= !matches!(envelope.body, Body::AppendAccepted { .. });
+            self.work.owes_state_hash &= !matches!(envelope.body, Body::AppendAccepted { .. });
             match envelope.body {
                 Body::Append { .. } if !turn.is_present(envelope.to) => {}
                 Body::RequestVote { leader_transfer: false, .. }
                     if spared.contains(&envelope.to) => {}
-                _ if wait => held.push(Envelope { opinion, ..envelope }),
+                _ if wait => held.push(Envelope { reported_hash, ..envelope }),
                 _ => turn.effects.messages.push((envelope, urgency)),
             }
         }
-        if mem::take(&mut self.work.owes_receipt)
-            && let Some(leader) = self.lasting.election.live_leader(turn.world)
+        if mem::take(&mut self.work.owes_state_hash)
+            && let Some(leader) = self.kept.election.live_leader(turn.world)
         {
-            turn.send(self.id(), leader, self.consensus.term(), Body::Receipt, urgency);
+            turn.send(self.id(), leader, self.consensus.term(), Body::StateHash, urgency);
         }
         if unwritten || !held.is_empty() {
             writes.start(LogRecord::Tail(self.consensus.take_unwritten()), held, urgency, turn);
@@ -383,10 +365,10 @@ impl<T> Member<T> {
     #[inline(never)]
     fn trim(&mut self, turn: &mut Turn<'_, T>) {
         let drafted = self.drafted();
-        let Lasting { election, followers, retention, agreement, is_condemned, .. } =
-            &mut self.lasting;
-        let is_stranded = stranding(election, agreement.as_deref(), *is_condemned);
-        if *is_condemned {
+        let QuiescedState { election, followers, retention, cross_check, is_quarantined, .. } =
+            &mut self.kept;
+        let is_stranded = stranding(election, cross_check.as_deref(), *is_quarantined);
+        if *is_quarantined {
             return retention.hold(&mut self.consensus, is_stranded, turn);
         }
         // It is what the spool held before this turn that counts.
@@ -405,12 +387,13 @@ impl<T> Member<T> {
 
     #[cold]
     fn trim_before_sleep(&mut self, turn: &mut Turn<'_, T>) {
-        // A hot group's leader needs its entries, for a laggard that could not otherwise catch up.
-        let is_hot = self.lasting.pace.urgency(turn.now) == Urgency::Hot;
+        // A hot group's leader needs its entries, for a lagging follower that could not otherwise
+        // catch up.
+        let is_hot = self.kept.rate_limit.urgency(turn.now) == Urgency::Hot;
         if self.is_idle() && !(self.consensus.is_leader() && is_hot) {
             let drafted = self.drafted();
-            let Lasting { election, retention, agreement, .. } = &mut self.lasting;
-            let is_stranded = stranding(election, agreement.as_deref(), false);
+            let QuiescedState { election, retention, cross_check, .. } = &mut self.kept;
+            let is_stranded = stranding(election, cross_check.as_deref(), false);
             retention.trim(&mut self.consensus, |_, _, _| u64::MAX, drafted, is_stranded, turn);
         }
     }
@@ -419,11 +402,11 @@ impl<T> Member<T> {
 /// Tells whether a member's entries may have to wait for any time.
 fn stranding<T>(
     election: &Election,
-    agreement: Option<&Agreement>,
-    is_condemned: bool,
+    cross_check: Option<&CrossCheck>,
+    is_quarantined: bool,
 ) -> impl Fn(&Consensus, &Turn<'_, T>) -> bool {
     move |consensus, turn| match consensus.is_leader() {
-        _ if is_condemned || agreement.is_some_and(Agreement::is_in_doubt) => true,
+        _ if is_quarantined || cross_check.is_some_and(CrossCheck::is_in_doubt) => true,
         true => !consensus.membership().has_quorum(|id| turn.is_present(id)),
         false => !election.has_live_leader(turn),
     }

@@ -1,6 +1,9 @@
 //! What a member does with messages and snapshots from the others.
 
-use super::{Member, agreement::Source, room};
+use super::{
+    Member,
+    write::{cross_check::Source, disk_space},
+};
 use crate::{
     Reading, Snapshot, SnapshotOrder, Task, Turn, apply::Question, consensus::Consensus,
     writes::Writes,
@@ -18,7 +21,7 @@ impl<T> Member<T> {
             && (envelope.to, envelope.term) == (self.id(), self.status().term)
             && !turn.world.shuts_out(turn.group, envelope.from)
         {
-            self.lasting.election.follow(envelope.from, turn.world);
+            self.kept.election.follow(envelope.from, turn.world);
         }
     }
 
@@ -29,28 +32,32 @@ impl<T> Member<T> {
         if !is_heard || !self.consensus.is_plausible(envelope) {
             return;
         }
-        if self.lasting.is_condemned {
+        if self.kept.is_quarantined {
             self.hold_back(envelope, turn);
         }
         let Envelope { from, term, .. } = *envelope;
         // Even a silent replica answers a doubt.
-        if !is_disclaimer && let Some(laggard) = self.lasting.followers.laggard_mut(from) {
-            laggard.hear(turn.now);
+        if !is_disclaimer && let Some(lagging) = self.kept.followers.lagging_follower_mut(from) {
+            lagging.hear(turn.now);
         }
-        if let Some(opinion) = envelope.opinion {
-            self.note_opinion(Source::Member(from), opinion);
+        if let Some(reported_hash) = envelope.reported_hash {
+            self.note_reported_hash(Source::Member(from), reported_hash);
         }
         match &mut envelope.body {
             Body::Append { entries, previous, commit, .. } => {
                 let are_uncommitted = previous.index >= *commit;
-                let retention = &mut self.lasting.retention;
-                let Some(count) =
-                    room::entries_taken(entries, are_uncommitted, &self.consensus, retention, turn)
-                else {
+                let retention = &mut self.kept.retention;
+                let Some(count) = disk_space::entries_taken(
+                    entries,
+                    are_uncommitted,
+                    &self.consensus,
+                    retention,
+                    turn,
+                ) else {
                     return;
                 };
                 entries.truncate(count);
-                self.lasting.pace.note(envelope.cost(), turn.now);
+                self.kept.rate_limit.note(envelope.cost(), turn.now);
             }
             // The entries that this disk has in their place may never have been committed.
             Body::Notice { held, .. } if !self.consensus.reaches(*held) => {
@@ -70,17 +77,17 @@ impl<T> Member<T> {
         let Envelope { from, term, .. } = *envelope;
         match &envelope.body {
             Body::AskIfLeading => return self.answer_if_leading(from, term, turn),
-            Body::AskReceipt => {
-                self.lasting.salvaged.iter_mut().for_each(|guesses| guesses.reverse());
-                return turn.send(self.id(), from, term, Body::Receipt, Urgency::Quiet);
+            Body::AskStateHash => {
+                self.kept.salvaged.iter_mut().for_each(|guesses| guesses.reverse());
+                return turn.send(self.id(), from, term, Body::StateHash, Urgency::Quiet);
             }
-            Body::Receipt if envelope.opinion.is_some_and(|it| !it.is_agreed) => {
-                return self.lasting.followers.announce_again();
+            Body::StateHash if envelope.reported_hash.is_some_and(|it| !it.is_agreed) => {
+                return self.kept.followers.announce_again();
             }
             &Body::Read { number, position, is_careful, ref requests } => {
                 let (question, requests) =
                     (Question { leader: from, term, number }, requests.clone());
-                self.lasting.pace.note(envelope.cost(), turn.now);
+                self.kept.rate_limit.note(envelope.cost(), turn.now);
                 return self
                     .work
                     .readings
@@ -88,8 +95,8 @@ impl<T> Member<T> {
             }
             &Body::ReadChecksums { number, ref checksums } => {
                 let question = Question { leader: self.id(), term, number };
-                if let Some(stall) = &mut self.lasting.stall {
-                    stall.has_other_readout |= !checksums.is_empty();
+                if let Some(stall) = &mut self.kept.stall {
+                    stall.has_other_result |= !checksums.is_empty();
                 }
                 return self.work.requests.rounds.note_other(question, from, checksums.clone());
             }
@@ -102,17 +109,17 @@ impl<T> Member<T> {
             }
             Body::NotLeading if term >= self.consensus.term() => {
                 // One that repeats this cannot win. A voter that has missed its promotion would not show that by standing.
-                if self.lasting.election.live_leader(turn.world).is_none()
+                if self.kept.election.live_leader(turn.world).is_none()
                     && !self.consensus.membership().votes(self.id())
                 {
                     self.ask_for_notice(turn);
                 }
-                return self.lasting.election.disown(from);
+                return self.kept.election.disown(from);
             }
             Body::NotLeading => return,
             Body::RequestVote { leader_transfer: false, .. } if self.is_loyal(from, turn) => return,
             Body::RequestVote { pre_vote: true, last, .. } if self.consensus.is_ahead_of(*last) => {
-                self.lasting.election.outrank(from, &self.consensus, turn);
+                self.kept.election.outrank(from, &self.consensus, turn);
             }
             // A member below its peer log position still asks for votes, since that is what prompts
             // a better log to.
@@ -124,7 +131,7 @@ impl<T> Member<T> {
             }
             Body::Behind { last } if self.matched(from) > 0 => {
                 turn.effects.rewinds += 1;
-                self.lasting.leader_transfer.call_off(from);
+                self.kept.leader_transfer.call_off(from);
                 return self.consensus.rewind(from, *last);
             }
             Body::Behind { last: 0 } if self.seeks_vote_of(from, turn) => {
@@ -134,7 +141,7 @@ impl<T> Member<T> {
             }
             // A voter that has forgotten its promotion cannot ask for votes, and only seeks a leader.
             Body::AppendRejected { index: 0, .. } if !self.consensus.is_leader() => {
-                self.lasting.election.contest();
+                self.kept.election.contest();
             }
             // Either it was overtaken on its way, or the follower has forgotten. A notice finds out.
             Body::AppendRejected { index, hint }
@@ -146,7 +153,7 @@ impl<T> Member<T> {
                     return self.consensus.resend(from);
                 }
             }
-            Body::TimeoutNow if self.lasting.is_condemned => return,
+            Body::TimeoutNow if self.kept.is_quarantined => return,
             Body::TimeoutNow if self.declines_lead_from(from, turn) => return,
             // The library will not campaign while a committed membership is unapplied.
             Body::TimeoutNow => self.hand_committed(false, turn),
@@ -168,7 +175,7 @@ impl<T> Member<T> {
         let term_before = self.consensus.term();
         self.consensus.step(envelope);
 
-        let election = &mut self.lasting.election;
+        let election = &mut self.kept.election;
         if self.consensus.term() != term_before {
             election.new_term(self.consensus.is_candidate(), turn.now);
             turn.effects.elections += u64::from(self.consensus.is_candidate());
@@ -180,7 +187,7 @@ impl<T> Member<T> {
         let voted_for_sender = campaigning && self.consensus.hard_state().vote == Some(from);
         if term == self.consensus.term() && (from_leader || voted_for_sender) {
             election.follow(from, turn.world);
-            self.lasting.retention.settled = self.lasting.retention.settled.max(settled);
+            self.kept.retention.settled = self.kept.retention.settled.max(settled);
         }
     }
 
@@ -189,7 +196,7 @@ impl<T> Member<T> {
     fn declines_lead_from(&self, leader: ReplicaId, turn: &Turn<'_, T>) -> bool {
         turn.world.presence(self.id()).is_some_and(|it| it.is_store_stalled)
             && turn.world.assignment(turn.group).is_some_and(|it| it.wanted.contains(&leader))
-            || self.lasting.stall.as_ref().is_some_and(|it| it.has_just_given_way(turn.now))
+            || self.kept.stall.as_ref().is_some_and(|it| it.has_just_stepped_down(turn.now))
     }
 
     /// How far `replica` has acknowledged, if it is a follower of this one.
@@ -209,7 +216,7 @@ impl<T> Member<T> {
     fn seeks_vote_of(&self, replica: ReplicaId, turn: &Turn<'_, T>) -> bool {
         self.consensus.is_campaigning()
             && self.consensus.membership().votes(replica)
-            && (turn.group == METADATA_GROUP || self.lasting.election.keeps_failing())
+            && (turn.group == METADATA_GROUP || self.kept.election.keeps_failing())
     }
 
     pub(super) fn leads(&self, replica: ReplicaId) -> bool {
@@ -223,8 +230,8 @@ impl<T> Member<T> {
             self.assert_leadership(candidate, turn);
             return true;
         }
-        self.lasting.election.disown(candidate);
-        let Some(leader) = self.lasting.election.live_leader(turn.world) else { return false };
+        self.kept.election.disown(candidate);
+        let Some(leader) = self.kept.election.live_leader(turn.world) else { return false };
         turn.send(self.id(), leader, self.consensus.term(), Body::AskIfLeading, Urgency::Quiet);
         true
     }
@@ -243,7 +250,7 @@ impl<T> Member<T> {
     /// member as far as is known here: a stale leader has missed the newest members' arrival.
     fn assert_leadership(&self, to: ReplicaId, turn: &mut Turn<'_, T>) {
         let notice = if self.consensus.membership().members().any(|member| member == to) {
-            self.consensus.notice(to, self.lasting.retention.settled)
+            self.consensus.notice(to, self.kept.retention.settled)
         } else {
             Body::Notice { held: Position::default(), commit: 0, settled: 0 }
         };
@@ -290,10 +297,10 @@ impl<T> Member<T> {
         if !writes.is_restoring() {
             self.store_for_shelving(turn);
         }
-        (self.lasting.is_condemned, self.lasting.salvaged) = (false, None);
-        self.lasting.forget_drafts();
+        (self.kept.is_quarantined, self.kept.salvaged) = (false, None);
+        self.kept.forget_drafts();
         // As after a restart, the next transaction says what the new copy needs.
-        self.lasting.retention.reserve(0, false, turn);
+        self.kept.retention.reserve(0, false, turn);
         self.work.requests.abandon(snapshot.leader.node(), turn);
         self.consensus =
             Consensus::new(snapshot.applied.clone(), self.consensus.hard_state(), kept);
@@ -311,10 +318,10 @@ impl<T> Member<T> {
         let Snapshot { leader, term, applied, .. } = snapshot;
         let mut held = Vec::new();
         if is_from_leader {
-            self.lasting.election.follow(leader, turn.world);
+            self.kept.election.follow(leader, turn.world);
             let body = Body::AppendAccepted { index: applied.position.index };
             let envelope = Envelope::new(turn.group, self.id(), leader, term, body);
-            held.push(Envelope { opinion: self.opinion(), ..envelope });
+            held.push(Envelope { reported_hash: self.reported_hash(), ..envelope });
         }
         let first_index = applied.position.index + 1;
         let entries = (first_index..).map_while(|index| self.consensus.entry(index)).collect();

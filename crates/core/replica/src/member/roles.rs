@@ -1,15 +1,17 @@
 //! What a leader and a follower each do in a turn.
 
 use super::{
-    Lasting, Member, earliest,
-    election::{self, Demand, Win},
-    leader_transfer::LeaderTransfer,
-    reconfigure::{self, Readiness},
-    rounds::Asking,
+    Member, QuiescedState, earliest,
+    election::{self, Demand, Win, leader_transfer::LeaderTransfer},
+    membership::reconfigure::{self, Readiness},
+    read::batches::Asking,
     work::Work,
 };
 use crate::{
-    Turn, budget::BackgroundTask, permits::Purpose, recovery::next_reminder, writes::Writes,
+    Turn,
+    budget::{BackgroundTask, permits::Purpose},
+    recovery::next_reminder,
+    writes::Writes,
 };
 use quillmark_ledger::Command;
 use quillmark_model::{
@@ -55,12 +57,12 @@ impl<T> Member<T> {
             self.resign(turn);
         } else if self.must_abdicate(turn) {
             self.resign(turn);
-            self.lasting.election.go_last();
+            self.kept.election.go_last();
         } else if is_shaken && (self.must_make_way(turn) || self.is_in_way_of_third_copy(turn))
             || self.is_in_way_of_other_logs(turn)
         {
             self.resign(turn);
-            self.lasting.election.make_way(turn.now);
+            self.kept.election.make_way(turn.now);
         }
         is_shaken
     }
@@ -70,21 +72,21 @@ impl<T> Member<T> {
         Standing { reviewing, is_stable, is_shaken }: Standing,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        let win = self.lasting.election.lead();
+        let win = self.kept.election.lead();
         if is_shaken {
-            self.lasting.followers.suspend_absent(&mut self.consensus, turn);
+            self.kept.followers.suspend_absent(&mut self.consensus, turn);
         }
-        let is_condemned = self.lasting.is_condemned;
+        let is_quarantined = self.kept.is_quarantined;
         let has_quorum = || self.consensus.membership().has_quorum(|id| turn.is_present(id));
-        let fit = !is_condemned && (!is_shaken || turn.is_present(self.id()) && has_quorum());
+        let fit = !is_quarantined && (!is_shaken || turn.is_present(self.id()) && has_quorum());
         let (mut resume, mut move_at, mut prune_at) = (None, None, None);
         if !fit {
             self.turn_clients_away(turn);
-        } else if !self.lasting.leader_transfer.is_under_way() {
+        } else if !self.kept.leader_transfer.is_under_way() {
             if win == Some(Win::Unaided) {
                 self.prune_after_restart(turn);
             }
-            let may_move = !is_stable || self.lasting.move_at.is_some();
+            let may_move = !is_stable || self.kept.move_at.is_some();
             move_at = self.if_due(may_move, turn, |it, turn| it.reconfigure(reviewing, turn));
             prune_at = self.if_due(self.may_prune(), turn, |it, turn| it.prune(turn));
             if let Some(adoption) = self.work.adoption.take() {
@@ -95,21 +97,21 @@ impl<T> Member<T> {
         if win.is_some() {
             self.consensus.rebuild_first_appends();
         }
-        self.prolong_vigil(turn);
+        self.extend_prune_window(turn);
 
-        let urgency = self.lasting.pace.urgency(turn.now);
-        let Lasting { followers, retention, .. } = &mut self.lasting;
+        let urgency = self.kept.rate_limit.urgency(turn.now);
+        let QuiescedState { followers, retention, .. } = &mut self.kept;
         let has = (retention.has_spool(), !self.work.requests.is_empty());
         let retry = followers.tend(&mut self.consensus, reviewing, has, urgency, turn);
         let probe =
-            is_condemned.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
+            is_quarantined.then(|| followers.probe_in_place_of_snapshots(&self.consensus, turn));
         retention.settled = followers.settled(&self.consensus);
-        followers.announce(&self.consensus, retention.settled, (reviewing, is_condemned), turn);
-        let may_stay = is_stable && !is_condemned && turn.placement.prefers(self.id());
-        let is_transferring = !matches!(self.lasting.leader_transfer, LeaderTransfer::None);
+        followers.announce(&self.consensus, retention.settled, (reviewing, is_quarantined), turn);
+        let may_stay = is_stable && !is_quarantined && turn.placement.prefers(self.id());
+        let is_transferring = !matches!(self.kept.leader_transfer, LeaderTransfer::None);
         let transfer_at = self
             .if_due(is_transferring || !may_stay, turn, |it, turn| it.tend_transfer(urgency, turn));
-        if self.work.permit.is_some() && !self.lasting.leader_transfer.is_under_way() {
+        if self.work.permit.is_some() && !self.kept.leader_transfer.is_under_way() {
             // An election is over once its entry has committed. One that a client waits for needs no permit.
             let is_over = self.consensus.has_committed_in_term() || !self.work.requests.is_empty();
             self.work.permit.take_if(|it| is_over || it.purpose() != Purpose::Elect);
@@ -118,10 +120,10 @@ impl<T> Member<T> {
     }
 
     fn serve(&mut self, turn: &mut Turn<'_, T>) -> Option<Moment> {
-        let Lasting { pace, round: number, followers, retention, .. } = &mut self.lasting;
+        let QuiescedState { rate_limit, round: number, followers, retention, .. } = &mut self.kept;
         let (consensus, Work { requests, readings, .. }) = (&mut self.consensus, &mut *self.work);
         let asking = &mut Asking { consensus, readings, number };
-        requests.serve(asking, pace, followers, retention, turn)
+        requests.serve(asking, rate_limit, followers, retention, turn)
     }
 
     #[cold]
@@ -135,12 +137,12 @@ impl<T> Member<T> {
 
     fn tend_transfer(&mut self, urgency: Urgency, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let in_flight = self.work.requests.is_in_flight(turn.now);
-        let Lasting { followers, leader_transfer, is_condemned, .. } = &mut self.lasting;
+        let QuiescedState { followers, leader_transfer, is_quarantined, .. } = &mut self.kept;
         let permit = &mut self.work.permit;
         leader_transfer.tend(
             &self.consensus,
             followers,
-            (*is_condemned, in_flight),
+            (*is_quarantined, in_flight),
             urgency,
             permit,
             turn,
@@ -157,15 +159,15 @@ impl<T> Member<T> {
         // Finding a peer log position takes a long search, and a leader that is in touch needs no
         // seeking.
         let must_seek =
-            self.lasting.seek_at.is_some() || reviewing || !self.consensus.follows_steadily();
+            self.kept.seek_at.is_some() || reviewing || !self.consensus.follows_steadily();
         let seek_at = if must_seek { self.seek_leader(reviewing, turn) } else { None };
-        self.lasting.followers.clear();
-        self.lasting.leader_transfer = LeaderTransfer::default();
-        self.lasting.move_at = None;
-        self.lasting.prune_at = None;
+        self.kept.followers.clear();
+        self.kept.leader_transfer = LeaderTransfer::default();
+        self.kept.move_at = None;
+        self.kept.prune_at = None;
         let is_asked = mem::take(&mut self.work.has_turned_away) || !self.work.requests.is_empty();
         let is_content = is_stable
-            && self.lasting.election.is_content(&turn.placement)
+            && self.kept.election.is_content(&turn.placement)
             && !self.consensus.is_campaigning();
         let timer = self.if_due(is_asked || !is_content, turn, |it, turn| {
             let demand = if is_asked { Demand::Waiting } else { Demand::None };
@@ -173,7 +175,7 @@ impl<T> Member<T> {
         });
         self.work.permit.take_if(|it| {
             let is_trying =
-                self.consensus.is_campaigning() && self.lasting.election.is_first_attempt();
+                self.consensus.is_campaigning() && self.kept.election.is_first_attempt();
             !is_trying || it.purpose() != Purpose::Elect
         });
         earliest([timer, seek_at])
@@ -185,7 +187,7 @@ impl<T> Member<T> {
         writes: &Writes,
         turn: &mut Turn<'_, T>,
     ) -> Option<Moment> {
-        let election = &mut self.lasting.election;
+        let election = &mut self.kept.election;
         let timer = election.tend(
             &mut self.consensus,
             demand,
@@ -200,7 +202,7 @@ impl<T> Member<T> {
             }
             self.drop_unwanted_replies();
         }
-        if timer.is_some() && self.lasting.election.is_hopeless(&self.consensus, turn) {
+        if timer.is_some() && self.kept.election.is_hopeless(&self.consensus, turn) {
             self.drop_index_if_scarce(turn);
         }
         timer
@@ -213,7 +215,7 @@ impl<T> Member<T> {
     #[inline(never)]
     fn seek_leader(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
         let (id, world) = (self.id(), turn.world);
-        let seek_at = self.lasting.seek_at.take();
+        let seek_at = self.kept.seek_at.take();
         let presence = world.presence(id)?;
         if !self.consensus.last().is_behind(world.peer_position(turn.group).last) {
             return None;
@@ -223,8 +225,8 @@ impl<T> Member<T> {
         if is_due || reviewing && presence.leader_eligibility == LeaderEligibility::Unwilling {
             self.ask_for_notice(turn)?;
         }
-        self.lasting.seek_at = Some(if is_due { next_reminder(turn) } else { seek_at });
-        self.lasting.seek_at
+        self.kept.seek_at = Some(if is_due { next_reminder(turn) } else { seek_at });
+        self.kept.seek_at
     }
 
     /// Tells the members that are present that it has no leader. `None` if it may not speak, or knows of none.
@@ -251,10 +253,11 @@ impl<T> Member<T> {
     }
 
     /// A node that has begun to limp gives up all its leaderships at once, and its followers know that from its
-    /// heartbeat. This only bears that out, so no handover waits for the node that is slow.
+    /// heartbeat. This only bears that out, so no leadership transfer waits for the node that is
+    /// slow.
     fn must_abdicate(&self, turn: &Turn<'_, T>) -> bool {
         turn.limps(self.id())
-            && !self.lasting.election.is_despite_limp()
+            && !self.kept.election.is_despite_limp()
             && !self.consensus.membership().has_sole_voter()
             && !self.work.requests.is_in_flight(turn.now)
     }
@@ -264,7 +267,7 @@ impl<T> Member<T> {
         let membership = self.consensus.membership();
         // A member that has restarted is present, but says nothing while it waits for one that it misses.
         let is_silent = |id| {
-            (self.work.requests.rounds.is_unheard(turn.now) || self.lasting.followers.is_mute(id))
+            (self.work.requests.rounds.is_unheard(turn.now) || self.kept.followers.is_mute(id))
                 && turn
                     .world
                     .presence(id)
@@ -288,14 +291,14 @@ impl<T> Member<T> {
             && membership.members().any(|it| membership.votes(it) && !is_present(it))
     }
 
-    /// Whether a client waits, and no copy is in service but a laggard's, which this leader cannot supply.
-    /// Another member may still have the entries that it lacks.
+    /// Whether a client waits, and no copy is in service but a lagging follower's, which this
+    /// leader cannot supply. Another member may still have the entries that it lacks.
     fn is_in_way_of_other_logs(&self, turn: &Turn<'_, T>) -> bool {
         let (id, membership) = (self.id(), self.consensus.membership());
         let is_at_hand = |&it: &ReplicaId| it != id && membership.votes(it) && turn.is_present(it);
         let others = || membership.members().filter(is_at_hand);
         let has_nothing = |other| self.consensus.presumed_matched(other) == 0;
-        self.lasting.is_condemned
+        self.kept.is_quarantined
             && !self.work.requests.is_empty()
             && others().any(has_nothing)
             && others().any(|it| self.is_unsupplied(it))
@@ -304,7 +307,7 @@ impl<T> Member<T> {
 
     /// One that says it has nothing is damaged itself, and may resume with all its log.
     fn is_unsupplied(&self, member: ReplicaId) -> bool {
-        self.lasting.followers.is_mute(member)
+        self.kept.followers.is_mute(member)
             && self.consensus.is_beyond_reach(member)
             && self.consensus.presumed_matched(member) > 0
     }
@@ -321,7 +324,7 @@ impl<T> Member<T> {
                     turn.is_present(it) && turn.world.sees_any_incarnation(it.node(), third.node())
                 })
         };
-        let redraft = self.lasting.agreement.as_ref().and_then(|it| it.redraft);
+        let redraft = self.kept.cross_check.as_ref().and_then(|it| it.redraft);
         redraft.is_some_and(|it| it.count >= VAIN_REDRAFTS)
             && self.consensus.has_committed_in_term()
             && others().any(is_only_cut_off)
@@ -337,7 +340,7 @@ impl<T> Member<T> {
 
     /// Takes the next step towards the replicas that the map wants, or says when it will begin to.
     fn reconfigure(&mut self, reviewing: bool, turn: &mut Turn<'_, T>) -> Option<Moment> {
-        let booked = self.lasting.move_at.take();
+        let booked = self.kept.move_at.take();
         let assignment = turn.world.assignment(turn.group)?;
         let epoch = assignment.moving?;
         let current = self.consensus.membership();
@@ -345,7 +348,7 @@ impl<T> Member<T> {
             let at = booked.unwrap_or_else(|| {
                 turn.budget.book_background_task(BackgroundTask::Move, turn.now)
             });
-            self.lasting.move_at = Some(at);
+            self.kept.move_at = Some(at);
             if turn.now < at {
                 return Some(at);
             }
@@ -356,7 +359,7 @@ impl<T> Member<T> {
             }
         } else if self.consensus.may_reconfigure() {
             let keeps_up =
-                |id| self.lasting.followers.time_to_catch_up(id, &self.consensus, turn).is_some();
+                |id| self.kept.followers.time_to_catch_up(id, &self.consensus, turn).is_some();
             let ready = |id| id == self.id() || (turn.is_present(id) && keeps_up(id));
             let step = |is_stuck: &dyn Fn(ReplicaId) -> bool| {
                 let progress = |id| match ready(id) {
@@ -380,9 +383,8 @@ impl<T> Member<T> {
                 let at = booked.unwrap_or(turn.now + PATIENCE);
                 let due = step(&|id| is_held_up(id, turn)).filter(|_| turn.now >= at);
                 let Some(next) = due else {
-                    self.lasting.move_at =
-                        Some(if turn.now < at { at } else { turn.now + PATIENCE });
-                    return self.lasting.move_at;
+                    self.kept.move_at = Some(if turn.now < at { at } else { turn.now + PATIENCE });
+                    return self.kept.move_at;
                 };
                 self.consensus.propose_membership(&next, turn.upkeep_heading(1));
             }

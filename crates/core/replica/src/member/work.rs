@@ -1,6 +1,10 @@
 //! What a member needs only while it is awake. It borrows that from its worker's pool.
 
-use super::{agreement::Agreement, followers::Followers, readings::Readings, requests::Requests};
+use super::{
+    followers::Followers,
+    read::local_reads::LocalReads,
+    write::{cross_check::CrossCheck, requests::Requests},
+};
 use crate::{Drafted, Permit, Visit, consensus::Buffers};
 use quillmark_ledger::{Adoption, Draft, Lease};
 use quillmark_model::MapVersion;
@@ -15,16 +19,16 @@ const MAX_SPARES: usize = 1024;
 
 pub(super) struct Work<T> {
     pub(super) requests: Requests<T>,
-    pub(super) readings: Readings,
+    pub(super) readings: LocalReads,
     /// The cost of its applier's work in this turn.
     pub(super) spent: usize,
-    /// Whether it has a receipt that its leader may need, and has not been sent.
-    pub(super) owes_receipt: bool,
+    /// Whether it has a state hash that its leader may need, and has not been sent.
+    pub(super) owes_state_hash: bool,
     /// To be proposed. If this is lost, whoever asked for it asks again.
     pub(super) adoption: Option<Box<Adoption>>,
     /// Whether the world has changed since the last turn.
     pub(super) reviewing: bool,
-    /// For an election that it has begun by itself, or for a handover.
+    /// For an election that it has begun by itself, or for a leadership transfer.
     pub(super) permit: Option<Permit>,
     /// Whether a client has been refused for lack of memory since this member last acted as a follower.
     pub(super) has_turned_away: bool,
@@ -40,10 +44,10 @@ pub(super) struct Work<T> {
 }
 
 /// The pool of one worker. Its replicas borrow from it as they wake, so that a write allocates little.
-pub struct Spares<T>(Vec<Loan<T>>);
+pub struct Spares<T>(Vec<PooledWork<T>>);
 
-/// A member's [`Work`], which it lacks while it is parked.
-pub(super) struct Loan<T>(Option<Box<Work<T>>>);
+/// A member's [`Work`], which it lacks while it is quiesced.
+pub(super) struct PooledWork<T>(Option<Box<Work<T>>>);
 
 impl<T> Default for Spares<T> {
     fn default() -> Self {
@@ -55,23 +59,23 @@ impl<T> Spares<T> {
     /// Shows `visit` what the next member to wake for a write will borrow, here and from this thread's
     /// other pools. Those pools are deep under load, and what lies in them is in no cache.
     pub fn visit_memory(&self, visit: &impl Visit) {
-        let mut next = self.0.iter().rev().filter_map(Loan::get);
+        let mut next = self.0.iter().rev().filter_map(PooledWork::get);
         next.next().inspect(|work| work.buffers.visit_room(visit));
         next.next().inspect(|&work| visit.visit(work));
-        Lease::<Agreement>::visit_next(visit);
+        Lease::<CrossCheck>::visit_next(visit);
         Lease::<Drafted>::visit_next(visit);
         Lease::<Draft>::visit_next(visit);
     }
 
     #[inline]
-    pub(super) fn lend(&mut self) -> Loan<T> {
+    pub(super) fn lend(&mut self) -> PooledWork<T> {
         self.0.pop().unwrap_or_else(Work::allocate)
     }
 
     #[inline]
-    pub(super) fn take_back(&mut self, loan: &mut Loan<T>) {
+    pub(super) fn take_back(&mut self, loan: &mut PooledWork<T>) {
         loan.reset();
-        let spare = Loan(loan.0.take());
+        let spare = PooledWork(loan.0.take());
         if self.0.len() < MAX_SPARES {
             self.0.push(spare);
         }
@@ -80,12 +84,12 @@ impl<T> Spares<T> {
 
 impl<T> Work<T> {
     #[cold]
-    fn allocate() -> Loan<T> {
-        Loan(Some(Box::new(Work {
+    fn allocate() -> PooledWork<T> {
+        PooledWork(Some(Box::new(Work {
             requests: Requests::default(),
-            readings: Readings::default(),
+            readings: LocalReads::default(),
             spent: 0,
-            owes_receipt: false,
+            owes_state_hash: false,
             adoption: None,
             reviewing: false,
             permit: None,
@@ -105,7 +109,7 @@ impl<T> Work<T> {
             requests,
             readings,
             spent,
-            owes_receipt,
+            owes_state_hash,
             adoption,
             reviewing,
             permit,
@@ -118,28 +122,29 @@ impl<T> Work<T> {
         } = self;
         requests.reset();
         readings.reset();
-        (*spent, *owes_receipt, *reviewing, *has_turned_away, *until_settled) = Default::default();
+        (*spent, *owes_state_hash, *reviewing, *has_turned_away, *until_settled) =
+            Default::default();
         (*adoption, *permit, *backdate, *reported) = Default::default();
     }
 }
 
-impl<T> Hash for Loan<T> {
+impl<T> Hash for PooledWork<T> {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.requests, &self.readings, self.spent, self.owes_receipt).hash(state);
+        (&self.requests, &self.readings, self.spent, self.owes_state_hash).hash(state);
         (self.adoption.is_some(), &self.permit, self.reviewing).hash(state);
         (self.has_turned_away, self.backdate, self.until_settled, self.reported).hash(state);
     }
 }
 
-impl<T> Loan<T> {
-    pub(super) const NONE: Loan<T> = Loan(None);
+impl<T> PooledWork<T> {
+    pub(super) const NONE: PooledWork<T> = PooledWork(None);
 
     pub(super) fn get(&self) -> Option<&Work<T>> {
         self.0.as_deref()
     }
 }
 
-impl<T> Deref for Loan<T> {
+impl<T> Deref for PooledWork<T> {
     type Target = Work<T>;
 
     #[inline]
@@ -148,7 +153,7 @@ impl<T> Deref for Loan<T> {
     }
 }
 
-impl<T> DerefMut for Loan<T> {
+impl<T> DerefMut for PooledWork<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut Work<T> {
         self.0.as_deref_mut().expect("the member is awake")

@@ -6,7 +6,9 @@ use crate::{
     scrubbing::{assert_all_alike, settle},
 };
 use quillmark_ledger::{Adoption, Proof, Sums, prove};
-use quillmark_model::{Body, Condition, CopyId, Data, Envelope, IncarnationId, NodeId, Opinion};
+use quillmark_model::{
+    Body, Condition, CopyId, Data, Envelope, IncarnationId, NodeId, ReportedHash,
+};
 use quillmark_proto::{Op, Request, refusal::Reason, reply::Outcome};
 use quillmark_replica::{Input, Limits, Revival, Role};
 use std::{mem, time::Duration};
@@ -75,12 +77,12 @@ pub(crate) fn stored(group: &mut Group, node: NodeId) -> u64 {
     group.node(node).data.applied(0).unwrap().position.index
 }
 
-/// Delivers what passes, but no follower's receipt reaches node 1.
-fn deliver_without_receipts(group: &mut Group, passes: impl Fn(&Envelope) -> bool) {
+/// Delivers what passes, but no follower's state hash reaches node 1.
+fn deliver_without_state_hashes(group: &mut Group, passes: impl Fn(&Envelope) -> bool) {
     while let Some(envelope) = group.in_flight.pop_front() {
-        let opinion = envelope.opinion.filter(|_| envelope.to != id(1));
+        let reported_hash = envelope.reported_hash.filter(|_| envelope.to != id(1));
         if passes(&envelope) {
-            group.receive(Envelope { opinion, ..envelope });
+            group.receive(Envelope { reported_hash, ..envelope });
         }
     }
 }
@@ -164,7 +166,7 @@ fn two_copies_that_differ_go_on_once_the_one_that_fails_its_proof_is_replaced() 
         let sound = 3 - damaged;
         assert_eq!(proof(&mut group, sound), Proof::Sound);
         assert!(matches!(proof(&mut group, damaged), Proof::Damaged(_)));
-        group.turn(damaged, Some(Input::Condemn(id(damaged))));
+        group.turn(damaged, Some(Input::Quarantine(id(damaged))));
         assert_eq!(settle(&mut group, |node| node != 3), [(sound, damaged)]);
         debit(&mut group, 7, amount);
         group.deliver(|it| it.to != id(3));
@@ -208,12 +210,12 @@ fn a_trusted_follower_outvotes_its_leader_though_a_later_entry_has_reached_it() 
     let adoption = Adoption { trusted: Some(id(2)), ..adoption };
     group.turn(1, Some(Input::Adopt(adoption.into())));
     for _ in 0..3 {
-        deliver_without_receipts(&mut group, |it| it.to != id(3));
+        deliver_without_state_hashes(&mut group, |it| it.to != id(3));
         group.wait(A_WHILE);
     }
     assert_eq!(proof(&mut group, 2), Proof::Sound);
     debit(&mut group, 8, 1);
-    deliver_without_receipts(&mut group, |it| it.to != id(3));
+    deliver_without_state_hashes(&mut group, |it| it.to != id(3));
     let transfers: Vec<_> = (0..3).flat_map(|_| settle(&mut group, |it| it != 3)).collect();
     assert_eq!(transfers, [(2, 1)]);
 }
@@ -223,7 +225,7 @@ fn a_receipt_that_needs_the_disk_follows_its_acknowledgement_unasked() {
     let mut group = with_a_balance_of_100();
     (1..=3).for_each(|node| group.node(node).data.set_cached(false));
     debit(&mut group, 7, 1);
-    group.deliver(|it| it.body != Body::AskReceipt);
+    group.deliver(|it| it.body != Body::AskStateHash);
     assert_eq!(told(&mut group), [DONE]);
     assert_all_alike(&mut group);
 }
@@ -233,7 +235,7 @@ fn lost_receipts_are_asked_for_again_however_many_writes_follow() {
     let mut group = with_a_balance_of_100();
     for _ in 0..50 {
         debit(&mut group, 0, 1);
-        deliver_without_receipts(&mut group, |_| true);
+        deliver_without_state_hashes(&mut group, |_| true);
     }
     assert!(group.replies.is_empty());
     group.wait(Duration::from_secs(1));
@@ -247,7 +249,7 @@ fn a_write_without_a_second_receipt_is_not_stored_and_ends_at_its_deadline() {
     let before = stored(&mut group, 1);
     debit(&mut group, 7, 1);
     for _ in 0..6 {
-        deliver_without_receipts(&mut group, |_| true);
+        deliver_without_state_hashes(&mut group, |_| true);
         assert!(group.replies.is_empty());
         group.wait(A_WHILE);
     }
@@ -259,7 +261,7 @@ fn a_write_is_answered_though_its_only_other_holder_restarts() {
     let mut group = with_a_balance_of_100();
     debit(&mut group, 7, 1);
     // Node 3 is present, and says nothing.
-    deliver_without_receipts(&mut group, |it| it.to != id(3));
+    deliver_without_state_hashes(&mut group, |it| it.to != id(3));
     group.restart(2);
     for _ in 0..2 {
         group.wait(A_WHILE / 5);
@@ -325,15 +327,15 @@ fn a_leader_transfer_waits_for_a_second_receipt_but_not_for_long() {
     for (is_stuck, expected) in [(false, DONE), (true, UNKNOWN)] {
         let mut group = with_a_balance_of_100();
         debit(&mut group, 7, 1);
-        deliver_without_receipts(&mut group, |_| true);
+        deliver_without_state_hashes(&mut group, |_| true);
         group.publish([2, 1, 3].map(id));
         group.review();
-        deliver_without_receipts(&mut group, |_| true);
+        deliver_without_state_hashes(&mut group, |_| true);
         assert_eq!(group.status(1).role, Role::Leader);
         for _ in 0..50 {
             group.wait(A_WHILE / 50);
             match is_stuck {
-                true => deliver_without_receipts(&mut group, |_| true),
+                true => deliver_without_state_hashes(&mut group, |_| true),
                 false => group.deliver_all(),
             }
         }
@@ -386,12 +388,14 @@ fn a_survivor_is_not_contradicted_by_the_receipt_of_an_entry_that_was_lost() {
     // The others go on into the next term, and one late message tells of their first entry there.
     group.receive(envelope(1, 2, peer_position.term, Body::TimeoutNow));
     let withheld = group.deliver(|it| it.to != id(3));
-    let mut opinions = withheld.iter().filter_map(|it| it.opinion);
-    let receipt =
-        opinions.find(|it| it.receipt.position.term > peer_position.term).unwrap().receipt;
-    let opinion = Some(Opinion { receipt, is_agreed: true });
+    let mut reported_hashes = withheld.iter().filter_map(|it| it.reported_hash);
+    let state_hash = reported_hashes
+        .find(|it| it.state_hash.position.term > peer_position.term)
+        .unwrap()
+        .state_hash;
+    let reported_hash = Some(ReportedHash { state_hash, is_agreed: true });
     let late = Body::ReadChecksums { number: 0, checksums: <_>::default() };
-    group.receive(Envelope { opinion, ..envelope(2, 3, peer_position.term, late) });
+    group.receive(Envelope { reported_hash, ..envelope(2, 3, peer_position.term, late) });
 
     (group.incarnations[1], group.incarnations[2]) = (None, None);
     group.turn(

@@ -94,7 +94,7 @@ fn a_snapshot_ends_what_was_reserved_for_the_old_copys_intents() {
     let mut group = Group::new();
     take_step(&mut group, prepare(&["payee"]));
     pass(&mut group, 2);
-    group.turn(2, Some(Input::Condemn(crate::fixture::id(2))));
+    group.turn(2, Some(Input::Quarantine(crate::fixture::id(2))));
     take_step(&mut group, Step::Resolve(ATTEMPT, None));
     pass(&mut group, 2);
     assert_eq!(group.node(1).budget.reserved_disk_bytes(), 0);

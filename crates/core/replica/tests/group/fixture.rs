@@ -172,7 +172,7 @@ impl Node {
         Node {
             replica: Replica::new(Stored {
                 applied: data.applied(GROUP),
-                is_condemned: data.has_verdict(GROUP),
+                is_quarantined: data.has_verdict(GROUP),
                 record: record.clone(),
             }),
             applier: RefCell::default(),
@@ -337,9 +337,9 @@ impl Group {
         }
     }
 
-    /// The messages on their way, without their senders' opinions.
+    /// The messages on their way, without their senders' reported hashes.
     pub(crate) fn sent(&self) -> Vec<Envelope> {
-        self.in_flight.iter().map(|it| Envelope { opinion: None, ..it.clone() }).collect()
+        self.in_flight.iter().map(|it| Envelope { reported_hash: None, ..it.clone() }).collect()
     }
 
     pub(crate) fn deliver_all(&mut self) {
@@ -425,9 +425,11 @@ impl Group {
         let context = Context { group: GROUP, data: &own.data, budget, unix_micros };
         own.applier.get_mut().turn(context, tasks, &mut |outcome| match outcome {
             Outcome::Drafted(drafted) => returned.push(Input::Drafted(drafted)),
-            Outcome::Readout(readout) => returned.push(Input::Readout(readout.into())),
+            Outcome::ReadResult(read_result) => {
+                returned.push(Input::ReadResult(read_result.into()))
+            }
             Outcome::SendSnapshot(order) => self.orders.push(order),
-            Outcome::Unreadable(replica) => returned.push(Input::Condemn(replica)),
+            Outcome::Unreadable(replica) => returned.push(Input::Quarantine(replica)),
             Outcome::Tell(envelope, _) => self.in_flight.push_back(envelope),
             Outcome::Enforced(_) => {}
         });
@@ -452,13 +454,14 @@ impl Group {
                 None => own.record = Some(record),
             }
             let applier = own.applier.get_mut();
-            let with_receipt = |it: Envelope| match it.body {
-                Body::AppendAccepted { .. } => {
-                    Envelope { opinion: applier.opinion(it.from).or(it.opinion), ..it }
-                }
+            let with_state_hash = |it: Envelope| match it.body {
+                Body::AppendAccepted { .. } => Envelope {
+                    reported_hash: applier.reported_hash(it.from).or(it.reported_hash),
+                    ..it
+                },
                 _ => it,
             };
-            let then_send: Vec<_> = then_send.into_iter().map(with_receipt).collect();
+            let then_send: Vec<_> = then_send.into_iter().map(with_state_hash).collect();
             self.in_flight.extend(then_send);
             self.turn(node, Some(Input::Persisted));
         }

@@ -79,7 +79,7 @@ fn with_a_member_away_a_read_that_differs_waits_for_the_bad_copy_to_be_replaced(
     get(&mut group, &["balance"]);
     settle(&mut group, |node| node != 3);
     assert!(group.replies.is_empty() && group.proofs.contains(&1) && group.proofs.contains(&2));
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     assert_eq!(settle(&mut group, |node| node != 3), [(1, 2)]);
     assert_eq!(told(&mut group), [Ok("100".into())]);
 }
@@ -159,10 +159,10 @@ fn a_read_whose_deadline_passes_behind_other_reads_is_not_run() {
 
 #[test]
 fn a_read_is_answered_though_the_only_follower_that_can_check_it_is_slow() {
-    for is_condemned in [false, true] {
+    for is_quarantined in [false, true] {
         let mut group = with_damage(2, "101");
-        if is_condemned {
-            group.turn(2, Some(Input::Condemn(id(2))));
+        if is_quarantined {
+            group.turn(2, Some(Input::Quarantine(id(2))));
             group.deliver_all();
         }
         get(&mut group, &["balance"]);
@@ -170,12 +170,12 @@ fn a_read_is_answered_though_the_only_follower_that_can_check_it_is_slow() {
         let is_slow =
             |it: &Envelope| it.from == id(3) && matches!(it.body, Body::ReadChecksums { .. });
         let mut on_the_way = VecDeque::from(vec![Vec::new(); 5]);
-        for _ in 0..if is_condemned { 6 } else { 40 } {
+        for _ in 0..if is_quarantined { 6 } else { 40 } {
             on_the_way.push_back(group.deliver(|it| !is_slow(it)));
             on_the_way.pop_front().into_iter().flatten().for_each(|it| group.receive(it));
             group.wait(A_WHILE / 50);
         }
-        assert_eq!(told(&mut group), [Ok("100".into())], "{is_condemned}");
+        assert_eq!(told(&mut group), [Ok("100".into())], "{is_quarantined}");
     }
 }
 

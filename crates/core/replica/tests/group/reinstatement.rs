@@ -1,4 +1,4 @@
-//! A copy that is put back in service while it lags behind one that stays condemned.
+//! A copy that is put back in service while it lags behind one that stays quarantined.
 
 use crate::{
     fixture::{Group, id, written_once},
@@ -7,11 +7,11 @@ use crate::{
 use quillmark_model::{CopyId, Data, Ending, NodeId};
 use quillmark_replica::{Input, Role};
 
-/// Node 2 is condemned, and misses three acknowledged writes. Then node 1 is too, and node 3 is lost.
-/// Neither verdict is stored yet, so a restart does what reinstating would.
+/// Node 2 is quarantined, and misses three acknowledged writes. Then node 1 is too, and node 3 is
+/// lost. Neither verdict is stored yet, so a restart does what reinstating would.
 fn with_two_condemned_copies() -> Group {
     let mut group = written_once();
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     for _ in 0..3 {
         group.write(1);
         group.deliver_all();
@@ -19,7 +19,7 @@ fn with_two_condemned_copies() -> Group {
     assert_eq!(group.versions(), [2, 3, 4].map(Some));
     group.incarnations[3] = None;
     group.orders.clear();
-    group.turn(1, Some(Input::Condemn(id(1))));
+    group.turn(1, Some(Input::Quarantine(id(1))));
     group.turn(1, Some(Input::SnapshotEnded(id(2), Ending::Final)));
     group
 }
@@ -54,7 +54,7 @@ fn a_reinstated_copy_gets_the_writes_that_it_lacks_from_a_condemned_members_log(
 fn a_reinstated_copy_does_not_serve_without_writes_that_only_a_condemned_copy_holds() {
     let mut group = with_two_condemned_copies();
     let unjudged = group.node(1).data.clone();
-    group.node(1).data.condemn(0, CopyId::BOOTSTRAP);
+    group.node(1).data.quarantine(0, CopyId::BOOTSTRAP);
     restart(&mut group, 1);
     restart(&mut group, 2);
     assert_eq!(served_version(&mut group), None);

@@ -28,7 +28,7 @@ fn the_learner_of_a_sole_voter_stores_nothing_on_its_own_word() {
     group.turn(1, Some(Input::Adopt(adoption.into())));
     while let Some(envelope) = group.in_flight.pop_front() {
         if is_up(envelope.to.node()) {
-            group.receive(Envelope { opinion: None, ..envelope });
+            group.receive(Envelope { reported_hash: None, ..envelope });
         }
     }
     assert_eq!((group.status(4).applied, stored(&mut group, 4)), (before + 1, before));
@@ -49,8 +49,8 @@ fn a_follower_that_catches_up_drafts_only_a_little_ahead_of_its_disk() {
     group.wait(A_WHILE);
     group.deliver_all();
     assert_eq!(group.peer_position_from(3).last.index, before + 200);
-    group.receive(envelope(1, 3, 1, Body::AskReceipt));
-    let drafted = group.in_flight.back().unwrap().opinion.unwrap().receipt.position.index;
+    group.receive(envelope(1, 3, 1, Body::AskStateHash));
+    let drafted = group.in_flight.back().unwrap().reported_hash.unwrap().state_hash.position.index;
     assert!(drafted <= before + 64, "it has stacked {} drafts", drafted - before);
 
     group.node(3).stalled = false;
@@ -62,10 +62,10 @@ fn a_follower_that_catches_up_drafts_only_a_little_ahead_of_its_disk() {
 #[test]
 fn late_news_of_a_damaged_copy_does_not_condemn_the_one_that_replaces_it() {
     let mut group = with_damage(2, "101");
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     group.deliver_all();
     let snapshot = group.take_snapshot();
-    group.turn(2, [Input::Snapshot(snapshot.into()), Input::Condemn(id(2))]);
+    group.turn(2, [Input::Snapshot(snapshot.into()), Input::Quarantine(id(2))]);
     assert_eq!(settle(&mut group, |_| true), []);
     debit(&mut group, 7, 101);
     group.deliver(|it| it.to != id(3));
@@ -86,7 +86,7 @@ fn a_copy_that_resumes_is_second_copy_again_though_no_snapshot_can_be_sent() {
             group.wait(A_WHILE / 50);
         }
     };
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     fail_snapshots(&mut group);
     group.turn(2, Some(Input::Resume(id(2))));
     group.in_flight.clear();

@@ -39,7 +39,7 @@ pub(crate) fn assert_all_alike(group: &mut Group) {
 fn an_idle_follower_that_is_condemned_gets_its_leaders_copy() {
     let mut group = written_once();
     group.node(2).data.discard(0, CopyId::BOOTSTRAP);
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     assert_eq!(settle(&mut group, |_| true), [(1, 2)]);
     assert_all_alike(&mut group);
 }
@@ -48,7 +48,7 @@ fn an_idle_follower_that_is_condemned_gets_its_leaders_copy() {
 fn a_condemned_leader_serves_nothing_and_sends_its_copy_to_nobody() {
     let mut group = written_once();
     group.node(1).data.discard(0, CopyId::BOOTSTRAP);
-    group.turn(1, Some(Input::Condemn(id(1))));
+    group.turn(1, Some(Input::Quarantine(id(1))));
     group.read(1);
     group.move_away(3);
     let transfers = settle(&mut group, |_| true);
@@ -107,7 +107,7 @@ fn with_no_readable_copy() -> Group {
     (1..=3).for_each(|node| group.node(node).data.set_unreadable(0, true));
     group.write(1);
     assert_eq!(settle(&mut group, |_| true), []);
-    (1..=3).for_each(|node| group.turn(node, Some(Input::Condemn(id(node)))));
+    (1..=3).for_each(|node| group.turn(node, Some(Input::Quarantine(id(node)))));
     assert_eq!(group.versions(), [None]);
     group
 }
@@ -125,7 +125,7 @@ fn assert_serves_both_writes(group: &mut Group) {
 #[test]
 fn a_group_with_no_readable_copy_goes_on_from_any_that_can_be_read_again() {
     for resumed in [&[1][..], &[2], &[3], &[1, 2], &[1, 3], &[2, 3], &[1, 2, 3]] {
-        // The condemned pass the lead round, so this has each of them hold it.
+        // The quarantined pass the lead round, so this has each of them hold it.
         for pause in 0..40 {
             let mut group = with_no_readable_copy();
             for _ in 0..pause {
@@ -141,7 +141,7 @@ fn a_group_with_no_readable_copy_goes_on_from_any_that_can_be_read_again() {
 #[test]
 fn a_copy_with_a_verdict_on_it_is_not_resumed() {
     let mut group = with_no_readable_copy();
-    group.node(1).data.condemn(0, CopyId::BOOTSTRAP);
+    group.node(1).data.quarantine(0, CopyId::BOOTSTRAP);
     group.node(1).data.discard(0, CopyId::BOOTSTRAP);
     (1..=2).for_each(|node| group.turn(node, Some(Input::Resume(id(node)))));
     assert_serves_both_writes(&mut group);
@@ -151,7 +151,7 @@ fn a_copy_with_a_verdict_on_it_is_not_resumed() {
 fn a_copy_that_is_condemned_by_late_news_can_be_resumed_again() {
     let mut group = with_no_readable_copy();
     group.turn(2, Some(Input::Resume(id(2))));
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     assert!(group.node(2).data.is_unreadable(0));
     group.turn(2, Some(Input::Resume(id(2))));
     assert_serves_both_writes(&mut group);
@@ -166,21 +166,21 @@ fn a_condemned_member_is_repaired_while_the_third_is_away() {
         // The second holds an entry that the leader does not know to be committed.
         group.write(1);
         group.deliver(|it| it.to == id(2));
-        group.turn(condemned, Some(Input::Condemn(id(condemned))));
+        group.turn(condemned, Some(Input::Quarantine(id(condemned))));
         group.write(1);
         assert_eq!(settle(&mut group, |node| node != 3), [(3 - condemned, condemned)]);
         assert_eq!(contents(&mut group, 1), contents(&mut group, 2));
     }
 }
 
-/// Node 3 has missed three writes and is condemned, and then node 2 has taken over from node 1.
+/// Node 3 has missed three writes and is quarantined, and then node 2 has taken over from node 1.
 fn condemned_laggard_of_a_new_leader() -> Group {
     let mut group = written_once();
     for _ in 0..3 {
         group.write(1);
         group.deliver(|it| it.to != id(3));
     }
-    group.turn(3, Some(Input::Condemn(id(3))));
+    group.turn(3, Some(Input::Quarantine(id(3))));
     group.in_flight.clear();
     // While all seem present, the new leader has those entries in memory.
     let term = group.status(2).term;
@@ -219,7 +219,7 @@ fn a_condemned_leader_and_a_condemned_laggard_wait_quietly_for_the_third() {
     group.wait(A_WHILE);
     group.deliver(|it| is_up(it.to.node()) && is_up(it.from.node()));
     assert_eq!(group.status(2).role, Role::Leader);
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     group.orders.clear();
     for _ in 0..50 {
         group.deliver(|it| {
@@ -245,14 +245,14 @@ fn two_unreadable_copies_are_replaced_from_the_third() {
 #[test]
 fn a_snapshot_that_lacks_an_acknowledged_entry_replaces_no_copy() {
     let mut group = written_once();
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     group.deliver_all();
     let old = group.take_snapshot();
     group.deliver_snapshot(old.clone());
     group.write(1);
     group.deliver_all();
     let peer_position = group.peer_position_from(2);
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     group
         .deliver_snapshot(Snapshot { applied: Applied { copy: CopyId(99), ..old.applied }, ..old });
     assert_eq!(group.peer_position_from(2), peer_position);
@@ -262,7 +262,7 @@ fn a_snapshot_that_lacks_an_acknowledged_entry_replaces_no_copy() {
 #[test]
 fn a_verdict_does_not_pass_to_a_later_replica_on_the_same_node() {
     let mut group = written_once();
-    group.turn(1, Some(Input::Condemn(ReplicaId::new(1, 0))));
+    group.turn(1, Some(Input::Quarantine(ReplicaId::new(1, 0))));
     assert_eq!(settle(&mut group, |_| true), []);
 }
 
@@ -270,7 +270,7 @@ fn a_verdict_does_not_pass_to_a_later_replica_on_the_same_node() {
 fn a_restart_does_not_lift_a_stored_verdict() {
     let mut group = written_once();
     group.node(2).data.discard(0, CopyId::BOOTSTRAP);
-    group.node(2).data.condemn(0, CopyId::BOOTSTRAP);
+    group.node(2).data.quarantine(0, CopyId::BOOTSTRAP);
     group.restart(2);
     group.review();
     assert_eq!(settle(&mut group, |_| true), [(1, 2)]);
@@ -281,7 +281,7 @@ fn a_restart_does_not_lift_a_stored_verdict() {
 fn a_restart_just_after_a_repair_keeps_the_new_copy() {
     let mut group = written_once();
     group.node(2).data.discard(0, CopyId::BOOTSTRAP);
-    group.turn(2, Some(Input::Condemn(id(2))));
+    group.turn(2, Some(Input::Quarantine(id(2))));
     group.deliver_all();
     let snapshot = group.take_snapshot();
     let flushed = group.node(2).data.clone();
@@ -317,7 +317,7 @@ fn group_without_room() -> Group {
     Group::with_limits(Limits { group_log_bytes: 0, retained_bytes: 0, ..Limits::default() })
 }
 
-/// Node 1 is condemned, and node 3 goes away. The other two must serve `writes` versions again.
+/// Node 1 is quarantined, and node 3 goes away. The other two must serve `writes` versions again.
 fn assert_mended_by_the_second(mut group: Group, writes: u64) {
     group.incarnations[3] = None;
     group.review();
@@ -340,7 +340,7 @@ fn a_condemned_leader_finds_out_that_a_follower_has_what_it_never_acknowledged()
     group.incarnations[2] = None;
     group.review();
     group.in_flight.clear();
-    group.turn(1, Some(Input::Condemn(id(1))));
+    group.turn(1, Some(Input::Quarantine(id(1))));
     group.incarnations[2] = Some(IncarnationId(0));
     assert_mended_by_the_second(group, 3);
 }
@@ -351,7 +351,7 @@ fn a_condemned_member_keeps_the_entries_that_it_could_not_apply() {
     for _ in 0..3 {
         group.write(1);
     }
-    group.turn(1, Some(Input::Condemn(id(1))));
+    group.turn(1, Some(Input::Quarantine(id(1))));
     group.node(1).data.damage(0);
     group.deliver(|it| it.to != id(2) && it.body != Body::TimeoutNow);
     assert_mended_by_the_second(group, 3);
@@ -360,7 +360,7 @@ fn a_condemned_member_keeps_the_entries_that_it_could_not_apply() {
 #[test]
 fn a_condemned_leader_turns_to_another_successor_if_the_first_stays_silent() {
     let mut group = written_once();
-    group.turn(1, Some(Input::Condemn(id(1))));
+    group.turn(1, Some(Input::Quarantine(id(1))));
     let transfers: Vec<_> = (0..3).flat_map(|_| settle(&mut group, |node| node != 2)).collect();
     assert_eq!(transfers, [(3, 1)]);
 }
@@ -371,7 +371,7 @@ fn the_only_sound_copy_takes_the_lead_however_slow_its_links_are() {
     for (keeper, millis) in [(2, 150), (3, 150), (2, 400), (3, 400)] {
         let mut group = written_once();
         for node in (1..=3).filter(|&node| node != keeper) {
-            group.turn(node, Some(Input::Condemn(id(node))));
+            group.turn(node, Some(Input::Quarantine(id(node))));
         }
         let mut on_the_way = VecDeque::new();
         for _ in 0..6000 {

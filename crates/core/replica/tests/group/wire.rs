@@ -8,8 +8,8 @@ use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, sample::select};
 use quillmark_ledger::Command;
 use quillmark_model::{
-    Body, Data, Ending, Entry, EntryKind, Envelope, Membership, NodeId, Opinion, Position, Receipt,
-    ReplicaId,
+    Body, Data, Ending, Entry, EntryKind, Envelope, Membership, NodeId, Position, ReplicaId,
+    ReportedHash, StateHash,
 };
 use std::time::Duration;
 
@@ -72,8 +72,8 @@ fn body() -> impl Strategy<Value = Body> {
             .prop_map(|(to, least, is_urgent)| Body::SendSnapshot { to: id(to), least, is_urgent }),
         1 => (1..6u32, select(&[None, Some(Ending::Final), Some(Ending::Resumable)][..]))
             .prop_map(|(to, ending)| Body::SnapshotStatus { to: id(to), ending }),
-        1 => Just(Body::AskReceipt),
-        1 => Just(Body::Receipt),
+        1 => Just(Body::AskStateHash),
+        1 => Just(Body::StateHash),
         1 => Just(Body::TimeoutNow),
         1 => Just(Body::AskIfLeading),
         1 => Just(Body::NotLeading),
@@ -82,13 +82,15 @@ fn body() -> impl Strategy<Value = Body> {
 
 fn forgery() -> impl Strategy<Value = Envelope> {
     let stranger = proptest::option::weighted(0.05, number().prop_map(ReplicaId));
-    let opinion = (position(), any::<(u64, bool)>()).prop_map(|(position, (hash, is_agreed))| {
-        Opinion { receipt: Receipt { position, hash }, is_agreed }
-    });
-    let parts = (1..5u32, 1..5u32, number(), body(), stranger, proptest::option::of(opinion));
-    parts.prop_map(|(from, to, term, body, stranger, opinion)| {
+    let reported_hash =
+        (position(), any::<(u64, bool)>()).prop_map(|(position, (hash, is_agreed))| ReportedHash {
+            state_hash: StateHash { position, hash },
+            is_agreed,
+        });
+    let parts = (1..5u32, 1..5u32, number(), body(), stranger, proptest::option::of(reported_hash));
+    parts.prop_map(|(from, to, term, body, stranger, reported_hash)| {
         let envelope = envelope(from, to, term, body);
-        Envelope { from: stranger.unwrap_or(envelope.from), opinion, ..envelope }
+        Envelope { from: stranger.unwrap_or(envelope.from), reported_hash, ..envelope }
     })
 }
 

@@ -150,7 +150,8 @@ fn answer(model: &Model, s: &State, requester: usize, responder: usize) -> Answe
     }
     let unless = |variant, value| if model.is(variant) { 0 } else { value };
     Answer {
-        // A parked replica reports the term on its disk, though it may have been told of a higher.
+        // A quiesced replica reports the term on its disk, though it may have been told of a
+        // higher.
         term: unless(NoTermFloor, me.disk.term),
         floor: unless(NoLogFloor, floor(model, s, responder)),
         newest_voter: unless(NoNewestVoter, Membership::newest_voter(&me.disk.log, model)),

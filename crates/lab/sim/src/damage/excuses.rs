@@ -4,7 +4,8 @@
 //! Soundness is judged by the oracle's own ledger, and never by a proof.
 
 use crate::simulation::Simulation;
-use quillmark_integrity::{adoption::is_adopted, describe};
+use quillmark_integrity::compat::adoption::is_adopted;
+use quillmark_integrity::describe;
 use quillmark_model::{Applied, Data, GroupId, NodeId, Position, ReplicaId};
 
 impl Simulation {

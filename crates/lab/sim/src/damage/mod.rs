@@ -9,7 +9,7 @@ use crate::{event_queue::Micros, simulation::Simulation, world::Damage};
 use quillmark_integrity::describe;
 use quillmark_ledger::Flaw;
 use quillmark_model::{Data, GroupId, NodeId};
-use quillmark_runtime::snapshots::{condemn, resume};
+use quillmark_runtime::snapshots::{quarantine, resume};
 
 impl Simulation {
     pub(crate) fn inflict_damage(&mut self, node: NodeId, until: Micros) {
@@ -31,8 +31,8 @@ impl Simulation {
             }
             _ => false,
         };
-        // A dispute needs an operator, so it has seeds of its own. Nothing covers a head that has no receipt.
-        // An operator's word holds only for a copy as they saw it.
+        // A dispute needs an operator, so it has seeds of its own. Nothing covers a head that has
+        // no state hash. An operator's word holds only for a copy as they saw it.
         if (is_spared || self.damages.accepted.contains_key(&group)) && !report.is_adopted {
             return;
         }
@@ -54,7 +54,7 @@ impl Simulation {
             Damage::Condemn | Damage::Resume if self.view_of(replica).is_none() => {}
             Damage::Condemn => {
                 self.process(node).data.set_unreadable(group, true);
-                self.wire(node, |io| condemn(io, group, replica));
+                self.wire(node, |io| quarantine(io, group, replica));
             }
             Damage::Resume => self.wire(node, |io| resume(io, group, replica)),
             Damage::Transit(_) => unreachable!("that is no damage to a copy"),

@@ -54,7 +54,7 @@ impl Simulation {
         }
     }
 
-    /// That of a group which has never been written has no receipt, and is left alone.
+    /// That of a group which has never been written has no state hash, and is left alone.
     pub(super) fn garble_head(&mut self, applied: &mut Applied) {
         let Applied { position, membership, summary, .. } = applied;
         match self.rng.within(0..8) {

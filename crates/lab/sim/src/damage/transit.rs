@@ -4,8 +4,8 @@ use crate::{
     simulation::Simulation,
     world::{Cargo, Contents, Damage, Packet, Transfer},
 };
-use quillmark_integrity::adoption::is_adopted;
-use quillmark_model::{Applied, Body, Envelope, GroupId, NodeId, Opinion};
+use quillmark_integrity::compat::adoption::is_adopted;
+use quillmark_model::{Applied, Body, Envelope, GroupId, NodeId, ReportedHash};
 use std::mem;
 
 impl Simulation {
@@ -43,20 +43,20 @@ impl Simulation {
             let place = self.rng.within(0..entries.len() as u64) as usize;
             entries[place].data = self.garbled(&entries[place].data);
         }
-        if let Some(Opinion { receipt, is_agreed }) = &mut envelope.opinion
-            && self.strikes(from, Cargo::Receipt)
+        if let Some(ReportedHash { state_hash, is_agreed }) = &mut envelope.reported_hash
+            && self.strikes(from, Cargo::StateHash)
         {
             match self.rng.within(0..6) {
                 0 => *is_agreed = !*is_agreed,
-                1 => receipt.position.index ^= 1 << self.rng.within(0..8),
-                _ => receipt.hash ^= 1 << self.rng.within(0..64),
+                1 => state_hash.position.index ^= 1 << self.rng.within(0..8),
+                _ => state_hash.hash ^= 1 << self.rng.within(0..64),
             }
         }
         match &mut envelope.body {
-            Body::Read { requests, .. } if self.strikes(from, Cargo::Receipt) => {
+            Body::Read { requests, .. } if self.strikes(from, Cargo::StateHash) => {
                 *requests = self.garbled(requests)
             }
-            Body::ReadChecksums { checksums, .. } if self.strikes(from, Cargo::Receipt) => {
+            Body::ReadChecksums { checksums, .. } if self.strikes(from, Cargo::StateHash) => {
                 checksums.iter_mut().flatten().for_each(|it| *it ^= 1 << self.rng.within(0..64));
             }
             _ => {}

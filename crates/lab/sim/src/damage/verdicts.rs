@@ -2,7 +2,7 @@
 
 use crate::{scenario::VICTIM, simulation::Simulation};
 use quillmark_model::{Applied, Data, GroupId, Position, ReplicaId};
-use quillmark_runtime::snapshots::condemn;
+use quillmark_runtime::snapshots::quarantine;
 
 impl Simulation {
     pub(crate) fn damage_some_copy(&mut self) {
@@ -19,8 +19,8 @@ impl Simulation {
         }
         if self.rng.percent(50) && self.view_of(applied.replica).is_some() {
             self.counts.note("copies: condemned");
-            self.process(VICTIM).data.condemn(group, applied.copy);
-            self.wire(VICTIM, |io| condemn(io, group, applied.replica));
+            self.process(VICTIM).data.quarantine(group, applied.copy);
+            self.wire(VICTIM, |io| quarantine(io, group, applied.replica));
         }
     }
 
@@ -68,6 +68,6 @@ impl Simulation {
         let data = &self.running(VICTIM)?.data;
         // A copy that has only been stopped can resume, and so excuses nothing.
         let is_for_good = !self.scenario.has_damage() || data.has_verdict(group);
-        data.applied(group).filter(|it| is_for_good && data.is_condemned(group, it.copy))
+        data.applied(group).filter(|it| is_for_good && data.is_quarantined(group, it.copy))
     }
 }

@@ -7,13 +7,10 @@ use crate::{
     simulation::Simulation,
     world::{Care, Step},
 };
-use quillmark_integrity::{
-    CopyReport, Standing,
-    care::{self, Prospects},
-    has_failed,
-};
+use quillmark_integrity::repair_policy::Prospects;
+use quillmark_integrity::{CopyReport, Standing, has_failed, repair_policy};
 use quillmark_model::{CopyId, Data, GroupId, NodeId};
-use quillmark_runtime::snapshots::{condemn, resume};
+use quillmark_runtime::snapshots::{quarantine, resume};
 use std::time::Duration;
 
 const ROUND: Micros = SECOND;
@@ -46,7 +43,7 @@ impl Simulation {
         self.later(node, delay, Step::Scrub);
     }
 
-    pub(crate) fn prove_soon(&mut self, node: NodeId, group: GroupId) {
+    pub(crate) fn verify_soon(&mut self, node: NodeId, group: GroupId) {
         assert!(self.scenario.has_damage(), "two copies of group {group} differ, with no damage");
         let delay = self.rng.duration(MILLISECOND..SECOND);
         self.later(node, delay, Step::Prove(group));
@@ -70,10 +67,16 @@ impl Simulation {
         let can_take_snapshot = care.resumed_at.is_none_or(|at| now - at > REPRIEVE);
         let waited = Duration::from_micros(care.stopped_at.map_or(0, |at| now - at)) * HASTE;
         let rule = |own: &CopyReport, others: &[CopyReport]| {
-            let has_waited_in_vain = waited > care::patience(others);
-            care::next_step(own, others, Prospects { can_take_snapshot, has_waited_in_vain })
+            let has_waited_in_vain = waited > repair_policy::patience(others);
+            repair_policy::next_step(
+                own,
+                others,
+                Prospects { can_take_snapshot, has_waited_in_vain },
+            )
         };
-        if let Some(step) = self.rule_on(node, group, rule).filter(|&it| it != care::Step::Rest) {
+        if let Some(step) =
+            self.rule_on(node, group, rule).filter(|&it| it != repair_policy::Step::Rest)
+        {
             let delay = self.rng.duration(100..500 * MILLISECOND);
             self.later(node, delay, Step::Care(group, CopyId(own.copy), step));
         }
@@ -84,7 +87,7 @@ impl Simulation {
         node: NodeId,
         group: GroupId,
         copy: CopyId,
-        step: care::Step,
+        step: repair_policy::Step,
     ) {
         let Some(applied) = self.process(node).data.applied(group).filter(|it| it.copy == copy)
         else {
@@ -92,20 +95,20 @@ impl Simulation {
         };
         trace!(self, "node {node} cares for its copy of group {}: {step:?}", group as i64);
         match step {
-            care::Step::Rest => {}
-            care::Step::Stop => {
+            repair_policy::Step::Rest => {}
+            repair_policy::Step::Stop => {
                 self.counts.note("copies: stopped");
                 self.process(node).data.set_unreadable(group, true);
-                self.wire(node, |io| condemn(io, group, applied.replica));
+                self.wire(node, |io| quarantine(io, group, applied.replica));
             }
-            care::Step::Resume => {
+            repair_policy::Step::Resume => {
                 self.counts.note("copies: resumed");
                 let now = self.event_queue.now();
                 let care = self.care_of(node, group, copy);
                 (care.stopped_at, care.resumed_at) = (None, Some(now));
                 self.wire(node, |io| resume(io, group, applied.replica));
             }
-            care::Step::Borrow => self.borrow_records(node, group),
+            repair_policy::Step::Borrow => self.borrow_records(node, group),
         }
     }
 

@@ -52,8 +52,8 @@ impl ControlIo for &Host<'_> {
 
     fn drop_set_aside(&mut self) {}
 
-    fn condemn_metadata(&mut self) {
-        self.simulation().prove_soon(self.node, METADATA_GROUP);
+    fn quarantine_metadata(&mut self) {
+        self.simulation().verify_soon(self.node, METADATA_GROUP);
     }
 }
 

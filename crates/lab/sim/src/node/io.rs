@@ -1,4 +1,4 @@
-//! The wiring's I/O, done in virtual time.
+//! The runtime crate's I/O, done in virtual time.
 
 use crate::{
     event_queue::MILLISECOND,
@@ -29,7 +29,7 @@ pub(crate) struct Host<'a> {
 }
 
 impl Simulation {
-    /// Calls the wiring on a running node.
+    /// Calls the runtime crate on a running node.
     pub(crate) fn wire<R>(&mut self, node: NodeId, call: impl FnOnce(&Host<'_>) -> R) -> R {
         let budget = self.process(node).budget.clone();
         let frame_filter = self.process(node).frame_filter.clone();
@@ -72,12 +72,13 @@ impl Io for Host<'_> {
         self.simulation().clocks(self.node).1
     }
 
-    /// A replica may be made to leave the steady path at any point. It draws no number, so that a seed keeps its faults.
+    /// A replica may be made to leave the fast path at any point. It draws no number, so that a
+    /// seed keeps its faults.
     fn path(&self) -> Path {
         match self.now().0 % 16 {
             0 => Path::Library,
             1..8 => Path::Compared,
-            _ => Path::Steady,
+            _ => Path::Fast,
         }
     }
 
@@ -182,8 +183,8 @@ impl Io for Host<'_> {
         }
     }
 
-    fn prove_soon(&self, group: GroupId) {
-        self.simulation().prove_soon(self.node, group);
+    fn verify_soon(&self, group: GroupId) {
+        self.simulation().verify_soon(self.node, group);
     }
 
     fn discard(&self, group: GroupId, copy: CopyId) {

@@ -1,6 +1,6 @@
 //! A node's threads, each as a step that takes no time but may wait any time to run.
 //!
-//! The steps call the same wiring as the real node does. `io` is how it reaches back.
+//! The steps call the same runtime code as the real node does. `io` is how it reaches back.
 
 mod appliers;
 mod care;

@@ -3,12 +3,12 @@
 use crate::{simulation::Simulation, world::Contents};
 use bytes::Bytes;
 use quillmark_integrity::{
-    CopyReport, Ruling, Standing, Tally, Unproved, adoption_in, describe, has_failed,
+    ChecksumBuilder, CopyReport, Ruling, Standing, Unverified, adoption_in, describe, has_failed,
     mend::{Loan, Search},
 };
 use quillmark_model::{Applied, CopyId, Cutoffs, Data, GroupId, NodeId, ReplicaId, World};
 use quillmark_replica::Role;
-use quillmark_runtime::snapshots::{condemn, resume};
+use quillmark_runtime::snapshots::{quarantine, resume};
 use std::collections::BTreeSet;
 
 impl Simulation {
@@ -26,7 +26,7 @@ impl Simulation {
         loop {
             let unproved = match rule(&own, &others) {
                 Ok(answer) => return Some(answer),
-                Err(Unproved(replicas)) => replicas,
+                Err(Unverified(replicas)) => replicas,
             };
             for report in others.iter_mut().chain([&mut own]) {
                 let replica = ReplicaId(report.replica);
@@ -72,7 +72,7 @@ impl Simulation {
     pub(crate) fn prove_copy(&mut self, node: NodeId, group: GroupId) -> Option<CopyReport> {
         let mut report = self.describe_copy(node, group)?;
         let (applied, contents) = self.read_copy(node, group)?;
-        Tally::from_iter(&contents).conclude(&applied, &mut report);
+        ChecksumBuilder::from_iter(&contents).conclude(&applied, &mut report);
         let has_failed = has_failed(&report);
         self.counts.note(if has_failed { "proofs: failed" } else { "proofs: passed" });
         self.care_of(node, group, CopyId(report.copy)).has_failed = has_failed;
@@ -112,7 +112,7 @@ impl Simulation {
             let changes = Vec::from_iter(loans.into_iter().map(|it| (it.key.into(), it.lent)));
             self.process(node).data.write(group, &applied, &changes);
             // No draft may outlast that.
-            self.wire(node, |io| [condemn, resume].map(|tell| tell(io, group, applied.replica)));
+            self.wire(node, |io| [quarantine, resume].map(|tell| tell(io, group, applied.replica)));
             self.prove_copy(node, group);
         }
     }

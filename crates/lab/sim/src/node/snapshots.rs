@@ -5,10 +5,10 @@ use crate::{
     simulation::Simulation,
     world::{Event, Packet, Step, Transfer},
 };
-use quillmark_integrity::Tally;
+use quillmark_integrity::ChecksumBuilder;
 use quillmark_model::{Applied, CopyId, Data, Ending, GroupId, NodeId, ReplicaId};
 use quillmark_replica::SnapshotOrder;
-use quillmark_runtime::snapshots::{Header, INSTALL_ALLOWANCE, check_sender, condemn, ended};
+use quillmark_runtime::snapshots::{Header, INSTALL_ALLOWANCE, check_sender, ended, quarantine};
 use std::mem;
 
 impl Simulation {
@@ -16,7 +16,7 @@ impl Simulation {
         let duration = self.rng.duration(100..500 * MILLISECOND);
         let mut ending = Ending::Final;
         if self.process(node).data.is_unreadable(group) {
-            self.wire(node, |io| condemn(io, group, order.from));
+            self.wire(node, |io| quarantine(io, group, order.from));
         } else if let Some(applied) = self.process(node).data.applied(group)
             && self.may_send(node, group, order, &applied)
             && let Ok(surplus) = self.confirm_snapshot(node, group, &applied, order.to)
@@ -91,7 +91,7 @@ impl Simulation {
             return;
         }
         let (group, position) = (header.group, header.applied.position);
-        if !Tally::from_iter(&contents).is_fit(&header.applied, header.surplus) {
+        if !ChecksumBuilder::from_iter(&contents).is_fit(&header.applied, header.surplus) {
             trace!(self, "node {node} refuses a snapshot of group {}", group as i64);
             self.counts.note("replicas: snapshots refused");
             let sender = header.applied.replica.node();
@@ -103,7 +103,7 @@ impl Simulation {
             );
             self.event_queue.after(MILLISECOND, end);
             if self.running(sender).is_some() {
-                self.prove_soon(sender, group);
+                self.verify_soon(sender, group);
             }
             return;
         }

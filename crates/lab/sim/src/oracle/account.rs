@@ -5,19 +5,19 @@ use quillmark_proto::{Aborted, Done, Entry, Op, OpResult, Reply, aborted::Reason
 
 pub(crate) const NAME: &str = "account";
 const BALANCE: &str = "balance";
-const RECEIPT: &str = "receipt";
+const STATE_HASH: &str = "receipt";
 
-/// The balance and the last receipt at each version after 0.
+/// The balance and the last state hash at each version after 0.
 #[derive(Default)]
 pub(super) struct Account(Vec<(i64, Bytes)>);
 
-/// Changes the balance unless that would overdraw it, and leaves a receipt.
-pub(super) fn deposit_ops(amount: i64, receipt: Bytes) -> [Op; 2] {
-    [Op::add(BALANCE, amount, Some(0)), Op::put(RECEIPT, receipt)]
+/// Changes the balance unless that would overdraw it, and leaves a state hash.
+pub(super) fn deposit_ops(amount: i64, state_hash: Bytes) -> [Op; 2] {
+    [Op::add(BALANCE, amount, Some(0)), Op::put(STATE_HASH, state_hash)]
 }
 
 pub(super) fn read_ops() -> [Op; 2] {
-    [Op::get(BALANCE), Op::get(RECEIPT)]
+    [Op::get(BALANCE), Op::get(STATE_HASH)]
 }
 
 pub(super) fn scan_ops() -> [Op; 2] {
@@ -29,12 +29,12 @@ impl Account {
         self.0.len() as u64
     }
 
-    /// The size of the receipt that a deposit would replace.
+    /// The size of the state hash that a deposit would replace.
     pub(super) fn replaced_by(&self, amount: i64) -> usize {
         self.0.last().filter(|it| it.0 + amount >= 0).map_or(0, |it| it.1.len())
     }
 
-    pub(super) fn deposit(&mut self, amount: i64, receipt: Bytes) -> Reply {
+    pub(super) fn deposit(&mut self, amount: i64, state_hash: Bytes) -> Reply {
         let before = self.0.last().map(|&(balance, _)| balance);
         let balance = before.unwrap_or(0) + amount;
         if balance < 0 {
@@ -42,22 +42,23 @@ impl Account {
             let outcome = Some(Outcome::Aborted(Aborted { reason, op: 0, current, leg: 0 }));
             return Reply { tag: 0, outcome, version: self.version(), time: 0 };
         }
-        self.0.push((balance, receipt));
+        self.0.push((balance, state_hash));
         done([Some(text(balance)), None], self.version())
     }
 
     /// The answer to a read at `version`, if there has been such a version.
     pub(super) fn read(&self, version: u64) -> Option<Reply> {
         let Some(place) = version.checked_sub(1) else { return Some(done([None, None], 0)) };
-        let (balance, receipt) = self.0.get(place as usize)?;
-        Some(done([Some(text(*balance)), Some(receipt.clone())], version))
+        let (balance, state_hash) = self.0.get(place as usize)?;
+        Some(done([Some(text(*balance)), Some(state_hash.clone())], version))
     }
 
     /// The same for a scan.
     pub(super) fn scan(&self, version: u64) -> Option<Reply> {
         let mut reply = self.read(version)?;
         if let Some(Outcome::Done(Done { results })) = &mut reply.outcome {
-            let found = [(BALANCE, results[0].value.clone()), (RECEIPT, results[1].value.take())];
+            let found =
+                [(BALANCE, results[0].value.clone()), (STATE_HASH, results[1].value.take())];
             let entry =
                 |(key, value): (&'static str, _)| Some(Entry { key: key.into(), value: value? });
             results[1].entries = found.into_iter().filter_map(entry).collect();

@@ -117,9 +117,9 @@ impl History {
     }
 
     /// The group has had this deposit before its log begins.
-    pub(super) fn begin_with(&mut self, group: GroupId, amount: i64, receipt: Bytes) {
+    pub(super) fn begin_with(&mut self, group: GroupId, amount: i64, state_hash: Bytes) {
         let state = self.groups.entry(group).or_default();
-        state.newest_told = state.account.deposit(amount, receipt).version;
+        state.newest_told = state.account.deposit(amount, state_hash).version;
         state.versions.insert(0, state.newest_told);
     }
 
@@ -151,7 +151,7 @@ impl History {
         self.attempts.push(Attempt { operation: id, ..Attempt::default() });
         let read_ops = if self.is_scan(id) { account::scan_ops } else { account::read_ops };
         let ops = deposit.map_or_else(read_ops, |deposit| {
-            account::deposit_ops(deposit.amount, receipt(id, deposit))
+            account::deposit_ops(deposit.amount, state_hash(id, deposit))
         });
         let mut request = Request { deadline_unix_micros: deadline, ..request(ops, attempt) };
         if deposit.is_some_and(|deposit| deposit.has_id) {
@@ -287,7 +287,7 @@ impl History {
 }
 
 impl Group {
-    /// `None` if the receipt that it would move to history needs more `room`.
+    /// `None` if the state hash that it would move to history needs more `room`.
     fn run(
         &mut self,
         id: OperationId,
@@ -309,13 +309,13 @@ impl Group {
         if self.account.replaced_by(deposit.amount) > FREELY_REPLACED + room {
             return None;
         }
-        record.outcome = Some(self.account.deposit(deposit.amount, receipt(id, deposit)));
+        record.outcome = Some(self.account.deposit(deposit.amount, state_hash(id, deposit)));
         self.remembered.extend(deposit.has_id.then_some((deadline, id)));
         Some(Fate::Ran)
     }
 }
 
-fn receipt(id: OperationId, deposit: Deposit) -> Bytes {
+fn state_hash(id: OperationId, deposit: Deposit) -> Bytes {
     [&id.to_be_bytes()[..], &vec![0; deposit.padding]].concat().into()
 }
 

@@ -14,7 +14,7 @@ use quillmark_integrity::Standing;
 use quillmark_ledger::Flaw;
 use quillmark_model::{Body, Data, NodeId, section};
 use quillmark_replica::{Limits, Task};
-use quillmark_runtime::snapshots::condemn;
+use quillmark_runtime::snapshots::quarantine;
 
 const FLAWS: [Option<Flaw>; 5] =
     [None, Some(Flaw::Filter), Some(Flaw::Cache), Some(Flaw::OneRead), Some(Flaw::OneWrite)];
@@ -202,8 +202,8 @@ fn a_sound_laggard_gets_an_entry_that_only_a_follower_with_a_bad_copy_still_has(
         simulation.run_for(5 * SECOND);
         for node in [follower, leader] {
             let applied = simulation.process(node).data.applied(0).unwrap();
-            simulation.process(node).data.condemn(0, applied.copy);
-            simulation.wire(node, |io| condemn(io, 0, applied.replica));
+            simulation.process(node).data.quarantine(0, applied.copy);
+            simulation.wire(node, |io| quarantine(io, 0, applied.replica));
         }
         simulation.network.filters.clear();
         assert!(simulation.takes_write(0, 0, SERVICE_TIMEOUT), "the group does not serve");

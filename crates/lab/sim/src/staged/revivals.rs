@@ -11,7 +11,7 @@ use crate::{
 use quillmark_forced_recovery::{Obstacle, Recovery, Step};
 use quillmark_model::{Body, Data, GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::{Change, Command};
-use quillmark_runtime::snapshots::condemn;
+use quillmark_runtime::snapshots::quarantine;
 
 impl Simulation {
     pub(super) fn recover_once(&mut self) {
@@ -327,7 +327,7 @@ fn a_learner_that_alone_holds_the_last_write_is_not_passed_over() {
         simulation.run_for(20 * MILLISECOND);
         simulation.network.filters.clear();
         simulation.withhold(group, move |it| [1, laggard].contains(&it.to.node()));
-        // Nothing later may be committed while the write awaits its second receipt.
+        // Nothing later may be committed while the write awaits its second state hash.
         simulation.stop_before(group, holder, |it| {
             it.outgoing.is_empty() && it.voters.iter().any(|id| id.node() == 1)
         });
@@ -407,9 +407,9 @@ fn recover_names_a_condemned_survivor_though_a_sound_one_has_a_shorter_log() {
         assert!(simulation.takes_write(group, 0, SECOND));
         simulation.run_for(if seed % 2 == 0 { SECOND } else { 20 * SECOND });
         let applied = simulation.process(holder).data.applied(group).unwrap();
-        simulation.process(holder).data.condemn(group, applied.copy);
+        simulation.process(holder).data.quarantine(group, applied.copy);
         simulation.lose(&[leader, leaver]);
-        simulation.wire(holder, |io| condemn(io, group, applied.replica));
+        simulation.wire(holder, |io| quarantine(io, group, applied.replica));
         simulation.run_for(SECOND);
         simulation.network.filters.clear();
         simulation.recover_once();

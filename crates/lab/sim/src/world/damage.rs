@@ -24,7 +24,7 @@ pub(crate) enum Damage {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cargo {
     Entry,
-    Receipt,
+    StateHash,
     Snapshot,
 }
 
@@ -42,7 +42,7 @@ impl Damage {
         Damage::Head,
         Damage::Spool,
         Damage::Transit(Cargo::Entry),
-        Damage::Transit(Cargo::Receipt),
+        Damage::Transit(Cargo::StateHash),
         Damage::Transit(Cargo::Snapshot),
         Damage::Condemn,
         Damage::Resume,
@@ -58,7 +58,7 @@ impl Damage {
             Damage::Head => "damage: a head",
             Damage::Spool => "damage: an entry in the spool",
             Damage::Transit(Cargo::Entry) => "damage: an entry on its way",
-            Damage::Transit(Cargo::Receipt) => "damage: a receipt on its way",
+            Damage::Transit(Cargo::StateHash) => "damage: a receipt on its way",
             Damage::Transit(Cargo::Snapshot) => "damage: a snapshot on its way",
             Damage::Condemn => "damage: an order to condemn",
             Damage::Resume => "damage: an order to resume",

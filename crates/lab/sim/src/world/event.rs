@@ -67,7 +67,7 @@ pub(crate) enum Step {
     Scrub,
     Expire,
     Prove(GroupId),
-    Care(GroupId, CopyId, quillmark_integrity::care::Step),
+    Care(GroupId, CopyId, quillmark_integrity::repair_policy::Step),
     /// After SIGTERM: exit if nothing is led here any more, or if this time has come.
     Leave(Micros),
 }

@@ -39,7 +39,7 @@ impl Seat {
 
     pub(crate) fn note_handed(&mut self, task: &Task) {
         match task {
-            Task::Condemn => self.knows_of_damage = true,
+            Task::Quarantine => self.knows_of_damage = true,
             Task::Install(_) | Task::Destroy => {
                 (self.entrusted, self.knows_of_damage) = (Position::default(), false);
             }

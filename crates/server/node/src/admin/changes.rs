@@ -87,7 +87,7 @@ pub(crate) async fn expire(node: &Node, through: u64) -> Result<(), Status> {
     let ChangeReply { map_version } = commit(node, Change::ExpireHistory(through).into()).await?;
     // So that its caller is not then told otherwise by this node.
     let has_it = || node.view.load().as_ref().is_some_and(|it| it.map().version() >= map_version);
-    crate::copies::comes_true(MAP_TIMEOUT, has_it).await;
+    crate::integrity::comes_true(MAP_TIMEOUT, has_it).await;
     Ok(())
 }
 

@@ -27,7 +27,7 @@ pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Su
             page.next = Some(survivor.group);
             break;
         }
-        survivor.is_condemned = node.state.marks().holds_condemned(survivor.group);
+        survivor.is_condemned = node.state.marks().holds_quarantined(survivor.group);
         room = room.map(|room| add_intents(node, &mut survivor, room));
         page.survivors.push(survivor);
     }
@@ -81,7 +81,7 @@ pub(crate) fn revive(node: &Node, mut order: ReviveRequest) -> Result<(), Status
              command of the nodes' own release",
         ));
     }
-    order.without_metadata &= node.state.marks().holds_condemned(METADATA_GROUP);
+    order.without_metadata &= node.state.marks().holds_quarantined(METADATA_GROUP);
     if node.loaded.load(Relaxed) {
         revival::revive(node, order, |group| log_of(node, group));
     }

@@ -76,7 +76,7 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
         _ => {
             let condition =
                 node.replicas.inspect(group, |it| it.condition(group, &*view, stopping, now))?;
-            let is_bad = node.state.marks().holds_condemned(group);
+            let is_bad = node.state.marks().holds_quarantined(group);
             Some(if is_bad { condition.with_bad_copy() } else { condition })
         }
     };
@@ -97,7 +97,7 @@ pub(crate) fn census(node: &Node, stopping: &[NodeId]) -> Census {
     census.notices.extend(view.is_slow_to_read().then(|| "its disk is slow to read".into()));
     census.notices.extend(space::notices(node, &view));
     census.notices.extend(crate::ledger_time::notice(node));
-    census.notices.extend(crate::copies::notices(node));
+    census.notices.extend(crate::integrity::notices(node));
     let damaged =
         [node.state.marks().groups_marked(Mark::Damaged), node.copies.adoptions.disputed()];
     let damaged = quillmark_health::set_of(damaged.concat());

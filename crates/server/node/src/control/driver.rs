@@ -6,10 +6,9 @@ use super::{
     handle::{Answer, Mail, Mailbox, Report},
     set_aside::SetAside,
 };
-use crate::background_throttle::BackgroundThrottle;
-use crate::lending::Lender;
-use crate::space::SpaceGauge;
-use crate::{Node, loading};
+use crate::{
+    Node, background_throttle::BackgroundThrottle, lending::Lender, loading, space::SpaceGauge,
+};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_control::{
@@ -130,13 +129,13 @@ impl Driver {
         if let Some(space) = self.space.measure(&self.node) {
             self.handle(Event::Space(space));
         }
-        let hot_work = self.node.budget.bookings.take();
+        let hot_work = self.node.budget.hot_usage.take();
         if !self.node.settings.keeps_hot_groups {
             self.handle(Event::HotWork(hot_work));
         }
         self.handle(Event::Tick);
         self.redial_the_unheard();
-        self.node.vigil.note_tick(self.node.clock.now());
+        self.node.pause_detector.note_tick(self.node.clock.now());
         self.set_aside.make_way(&self.node, &self.store, &self.control_plane);
         self.throttle.adjust(&self.node);
         self.lender.review(&self.node);
@@ -230,9 +229,9 @@ impl ControlIo for Driver {
         self.store.drop_set_aside();
     }
 
-    fn condemn_metadata(&mut self) {
+    fn quarantine_metadata(&mut self) {
         tracing::error!("a record in this node's copy of the metadata group is damaged");
-        self.node.copies.prove_soon(quillmark_model::METADATA_GROUP);
+        self.node.copies.verify_soon(quillmark_model::METADATA_GROUP);
     }
 }
 

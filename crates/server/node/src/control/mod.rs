@@ -1,9 +1,9 @@
 //! The control plane's thread, and the other threads' handle on it.
 
 mod client_ports;
-mod currency;
 mod driver;
 mod handle;
+mod map_freshness;
 mod set_aside;
 
 pub(crate) use client_ports::ClientPorts;

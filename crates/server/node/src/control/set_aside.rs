@@ -1,6 +1,6 @@
 //! Gives up the data that was set aside early, if the rebuild needs its space.
 
-use crate::{Node, copies::spare};
+use crate::{Node, integrity::spare};
 use futures::FutureExt;
 use quillmark_control::ControlPlane;
 use quillmark_model::GroupId;

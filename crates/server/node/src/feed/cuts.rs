@@ -1,7 +1,7 @@
 //! Finds the groups that a cut can read without a barrier.
 
 use super::{answers::answer, decode, encode};
-use crate::{Node, copies::peers};
+use crate::{Node, integrity::peers};
 use futures::future::join_all;
 use quillmark_feed::{Answer, Question, Report, is_closed};
 use quillmark_model::{Data, GroupId, ReplicaId, World};

@@ -1,4 +1,4 @@
-//! The wiring's I/O, done with real clocks, queues, sockets and files.
+//! The runtime crate's I/O, done with real clocks, queues, sockets and files.
 
 use super::{Awaited, Waiter, output};
 use crate::{
@@ -167,8 +167,8 @@ impl Io for Node {
         }
     }
 
-    fn prove_soon(&self, group: GroupId) {
-        self.copies.prove_soon(group);
+    fn verify_soon(&self, group: GroupId) {
+        self.copies.verify_soon(group);
     }
 
     fn discard(&self, group: GroupId, copy: CopyId) {

@@ -1,4 +1,5 @@
-//! The threads that a write passes through. Each calls the wiring, which reaches the next by `io`.
+//! The threads that a write passes through. Each calls the runtime crate, which reaches the next by
+//! `io`.
 //!
 //! ```text
 //! lane -+-> the log's thread -> synced -+-> lane (-> appliers, if it must wait)

@@ -106,7 +106,7 @@ impl Handler for Worker {
             Some((wait, count)) if *wait == (inbox.hot(), inbox.waited()) => *count += 1,
             _ => self.waits.push(((inbox.hot(), inbox.waited()), 1)),
         }
-        if replica.is_parked() {
+        if replica.is_quiesced() {
             self.effects.spares.visit_memory(&Prefetch);
         }
         self.inputs.extend(&mut *inbox);

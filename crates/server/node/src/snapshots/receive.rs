@@ -10,7 +10,8 @@ use super::{
 };
 use crate::Node;
 use bytes::Bytes;
-use quillmark_integrity::{Tally, adoption::is_adopted};
+use quillmark_integrity::ChecksumBuilder;
+use quillmark_integrity::compat::adoption::is_adopted;
 use quillmark_model::NodeId;
 use quillmark_runtime::snapshots::Header;
 use quillmark_store::Staging;
@@ -154,6 +155,6 @@ fn add_up(tally: &[u8], records: &[(&[u8], &[u8])]) -> Vec<u8> {
     frame::encode(&tally).into()
 }
 
-fn tally_in(bytes: &[u8]) -> Tally {
+fn tally_in(bytes: &[u8]) -> ChecksumBuilder {
     frame::decode(bytes).unwrap_or_default()
 }

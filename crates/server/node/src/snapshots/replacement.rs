@@ -56,7 +56,7 @@ impl Replacement {
         let is_surrendered = |it: Applied| {
             it.replica == to && node.state.marks().mark(group, it.copy) == Some(Mark::Surrendered)
         };
-        let is_of_surrendered = node.state.marks().holds_condemned(group)
+        let is_of_surrendered = node.state.marks().holds_quarantined(group)
             && block_in_place(|| node.state.applied(group)).is_some_and(is_surrendered);
         let is_too_soon = node.snapshots.shortage.has_remains(&node.state, group);
         let terms = Terms { is_of_surrendered, is_too_soon, is_excluded };

@@ -10,17 +10,15 @@ use super::{
 };
 use crate::{
     Node,
-    copies::{confirmation, marks},
+    integrity::{compat::confirmation, quarantine},
 };
 use bytes::Bytes;
 use quillmark_integrity::Standing;
 use quillmark_model::{Applied, Ending, GroupId, ReplicaId, World};
 use quillmark_replica::{Delivery, Role, SnapshotOrder, Status};
-use quillmark_runtime::{
-    Io,
-    custody::{self, Recipient},
-    snapshots::{Header, check_receiver, check_sender},
-};
+use quillmark_runtime::export_check::Recipient;
+use quillmark_runtime::snapshots::{Header, check_receiver, check_sender};
+use quillmark_runtime::{Io, export_check};
 use quillmark_store::SnapshotReader;
 use std::{
     io, iter,
@@ -74,7 +72,7 @@ pub(super) async fn send_snapshot(
         sent = sending.run(node, group, order, channel).await;
     }
     if sent.as_ref().is_ok_and(|answer| *answer == frame::REFUSED) {
-        node.copies.prove_soon(group);
+        node.copies.verify_soon(group);
         return Err(io::Error::other("the receiver found that it does not add up"));
     }
     let through = sending.reader.applied().position.index;
@@ -113,7 +111,7 @@ async fn check_and_freeze(
 
 fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: io::Error) -> io::Error {
     tracing::error!(group, %error, "this node's copy cannot be read: check the disk");
-    block_in_place(|| marks::note_damage(node, group, applied.copy));
+    block_in_place(|| quarantine::note_damage(node, group, applied.copy));
     error
 }
 
@@ -203,7 +201,7 @@ fn check_copy(
     if node.snapshots.are_withheld.load(Relaxed) {
         return Err(io::Error::other("a fault was injected"));
     }
-    if marks::standing(node, group, applied.copy) == Standing::Damaged {
+    if quarantine::standing(node, group, applied.copy) == Standing::Damaged {
         return Err(io::Error::other("its copy has failed its proof"));
     }
     reading_head(&node.state, group, || check_sender(node, &node.state, group, order, applied))
@@ -212,7 +210,8 @@ fn check_copy(
 
 /// Whether the copy that `applied` describes could ever be sent.
 fn is_worth_keeping(node: &Node, group: GroupId, applied: &Applied) -> bool {
-    block_in_place(|| custody::check(node, &node.state, group, applied, Recipient::Member)).is_ok()
+    block_in_place(|| export_check::check(node, &node.state, group, applied, Recipient::Member))
+        .is_ok()
 }
 
 async fn until_unwanted(node: &Node, group: GroupId, order: SnapshotOrder) -> &'static str {

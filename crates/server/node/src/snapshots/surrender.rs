@@ -5,7 +5,7 @@
 //! its log and its vote, like any whose copy is condemned.
 
 use super::frame;
-use crate::{Node, copies::spare};
+use crate::{Node, integrity::spare};
 use quillmark_placement::Command;
 use quillmark_replica::SnapshotOrder;
 use quillmark_runtime::snapshots::Header;

@@ -196,7 +196,7 @@ impl Data for State {
         }
     }
 
-    fn is_condemned(&self, group: GroupId, copy: CopyId) -> bool {
+    fn is_quarantined(&self, group: GroupId, copy: CopyId) -> bool {
         self.is_unreadable(group) || self.marks().is_held(group, copy)
     }
 

@@ -72,7 +72,7 @@ fn a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced
 
     let node = Node::open(&directory);
     assert!(
-        node.recovered.groups[&1].is_condemned
+        node.recovered.groups[&1].is_quarantined
             && node.state.marks().mark(1, copy) == Some(Mark::Surrendered)
     );
     let replacement = node.stage(2, 1);
@@ -81,7 +81,7 @@ fn a_surrendered_copy_gives_its_space_back_and_is_condemned_until_it_is_replaced
     drop(node);
 
     let node = Node::open(&directory);
-    assert!(!node.recovered.groups[&1].is_condemned && !node.state.marks().holds_condemned(1));
+    assert!(!node.recovered.groups[&1].is_quarantined && !node.state.marks().holds_quarantined(1));
     assert_eq!(node.contents(1, replacement.copy), node.contents(2, copy));
 }
 
@@ -103,7 +103,7 @@ fn a_surrendered_copy_gets_no_further_than_was_allowed() {
 
     let node = Node::open(&directory);
     assert_eq!(node.state.applied(1), Some(applied(2)));
-    assert!(!node.recovered.groups[&2].is_condemned && node.contents(2, copy).len() == 100);
+    assert!(!node.recovered.groups[&2].is_quarantined && node.contents(2, copy).len() == 100);
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn a_surrender_that_comes_after_the_replacement_condemns_nothing() {
     node.fill(1, 100);
     node.state.install(1, &node.stage(1, 1));
     assert!(!node.state.marks().surrender(1, &applied(2), || ()));
-    assert!(!node.state.marks().holds_condemned(1));
+    assert!(!node.state.marks().holds_quarantined(1));
 }
 
 #[test]
@@ -128,13 +128,13 @@ fn a_stopped_copy_gets_no_further_until_its_mark_is_lifted_and_its_applier_has_r
     let stop = || node.state.marks().amend_mark(1, copy, |_| Some(Mark::Stopped));
     assert!(stop() && !takes_a_write(3) && node.state.marks().troubled_groups().contains(&1));
     node.state.set_unreadable(1, false);
-    assert!(node.state.is_condemned(1, copy) && !takes_a_write(3));
+    assert!(node.state.is_quarantined(1, copy) && !takes_a_write(3));
 
     node.state.marks().amend_mark(1, copy, |_| None);
-    assert!(node.state.is_condemned(1, copy) && !takes_a_write(3));
+    assert!(node.state.is_quarantined(1, copy) && !takes_a_write(3));
     node.state.set_unreadable(1, false);
     assert!(takes_a_write(3) && node.state.marks().troubled_groups().is_empty());
 
     node.state.install(1, &node.stage(1, 1));
-    assert!(!stop() && !node.state.marks().holds_condemned(1));
+    assert!(!stop() && !node.state.marks().holds_quarantined(1));
 }

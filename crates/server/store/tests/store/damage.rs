@@ -9,11 +9,11 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf};
 use tempfile::{TempDir, tempdir};
 
-/// A closed store whose group 1 has entries `2..=last`. A power cut has taken its receipt, so
+/// A closed store whose group 1 has entries `2..=last`. A power cut has taken its state hash, so
 /// damage has to show in some other way.
 fn store_with(last: u64, bytes: usize) -> TempDir {
     let directory = killed_store_with(last, bytes);
-    fs::remove_file(receipt(&directory)).unwrap();
+    fs::remove_file(state_hash(&directory)).unwrap();
     directory
 }
 
@@ -24,7 +24,7 @@ fn killed_store_with(last: u64, bytes: usize) -> TempDir {
     directory
 }
 
-fn receipt(directory: &TempDir) -> PathBuf {
+fn state_hash(directory: &TempDir) -> PathBuf {
     directory.path().join("log/0/receipt")
 }
 
@@ -64,14 +64,14 @@ fn a_power_cut_loses_only_the_write_that_it_tears() {
         // A start moves no file, so what a commit overwrites can be noted beforehand.
         let read = |file: PathBuf| (file.clone(), fs::read(file).unwrap());
         let mut before = BTreeMap::from_iter(log_files(&directory).into_iter().map(read));
-        let noted = fs::read(receipt(&directory)).unwrap();
+        let noted = fs::read(state_hash(&directory)).unwrap();
         // Its contents are like no other entry's, not even one that was torn.
         let (name, bytes) = (1_000_000 + round, random.random_range(0..8000).max(15));
         let record = Tail { entries: tail(name, bytes).entries, ..tail(last + 1, 0) };
         let node = Node::open_with(&directory, Options { checkpoint_bytes: u64::MAX, ..small() });
         node.unwrap().sync(Write::Record(1, LogRecord::Tail(record)));
         // The sync never returned.
-        fs::write(receipt(&directory), noted).unwrap();
+        fs::write(state_hash(&directory), noted).unwrap();
         let (file, _) = commit_of(&directory, name, bytes);
         if tear(&file, before.remove(&file).unwrap_or_default(), &mut random) {
             torn += 1;
@@ -91,14 +91,14 @@ fn a_crash_while_changing_files_loses_nothing() {
         let node = Node::open(&directory);
         let (full, mut noted) = (commit_of(&directory, last, 10_000).0, Vec::new());
         while commit_of(&directory, last, 10_000).0 == full {
-            noted = fs::read(receipt(&directory)).unwrap();
+            noted = fs::read(state_hash(&directory)).unwrap();
             last += 1;
             node.append(1, last, 10_000);
         }
         drop(node);
         // The spare got its name, but none of what was written to it.
         fs::write(commit_of(&directory, last, 10_000).0, spare).unwrap();
-        fs::write(receipt(&directory), noted).unwrap();
+        fs::write(state_hash(&directory), noted).unwrap();
         last -= 1;
         assert_eq!(Node::open(&directory).recovered_tail(1).entries.len() as u64, last - 1);
     }
@@ -160,10 +160,10 @@ fn any_damage_to_the_last_entry_is_reported_unless_the_power_failed_too() {
 #[test]
 fn a_damaged_receipt_condemns_nothing() {
     let directory = killed_store_with(6, 15);
-    let noted = fs::read(receipt(&directory)).unwrap();
+    let noted = fs::read(state_hash(&directory)).unwrap();
     for offset in 0..noted.len() {
-        fs::write(receipt(&directory), &noted).unwrap();
-        flip_byte(&receipt(&directory), offset);
+        fs::write(state_hash(&directory), &noted).unwrap();
+        flip_byte(&state_hash(&directory), offset);
         assert_eq!(Node::open(&directory).recovered_tail(1).entries.len(), 5);
     }
 }
@@ -175,7 +175,7 @@ fn a_damaged_last_entry_is_reported_if_it_was_applied() {
     node.state.write(1, &applied(6), &[]);
     node.flush();
     drop(node);
-    fs::remove_file(receipt(&directory)).unwrap();
+    fs::remove_file(state_hash(&directory)).unwrap();
     let (file, bytes) = commit_of(&directory, 6, 15);
     flip_byte(&file, bytes.end - 15);
     assert_damaged(&directory);

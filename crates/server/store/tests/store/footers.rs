@@ -61,7 +61,7 @@ fn a_bad_footer_costs_neither_the_log_nor_other_copies_and_goes_with_its_own() {
     assert_eq!(node.contents(1, CopyId::BOOTSTRAP), contents);
     let copy = node.stage(1, 3);
     node.state.install(3, &copy);
-    assert!(node.contents(3, copy.copy) == contents && !node.state.marks().holds_condemned(3));
+    assert!(node.contents(3, copy.copy) == contents && !node.state.marks().holds_quarantined(3));
 }
 
 type Contents = Vec<(Vec<u8>, Vec<u8>)>;
@@ -98,7 +98,9 @@ fn assert_holds(node: &Node, group: GroupId, copy: CopyId, contents: &Contents) 
         true
     });
     assert!(read.unwrap() && frozen == *contents && backwards == *contents, "group {group}");
-    assert!(node.contents(group, copy) == *contents && !node.state.marks().holds_condemned(group));
+    assert!(
+        node.contents(group, copy) == *contents && !node.state.marks().holds_quarantined(group)
+    );
 }
 
 #[test]
@@ -166,7 +168,7 @@ fn a_new_copy_that_cannot_be_scanned_does_not_pass_for_sound() {
     let node = Node::open(&directory);
     node.contents(2, CopyId::BOOTSTRAP);
     node.state.install(6, &new);
-    let is_marked = node.state.marks().holds_condemned(6);
+    let is_marked = node.state.marks().holds_quarantined(6);
     node.contents(6, new.copy);
     assert!(node.state.is_unreadable(6), "the block was not read");
     assert!(is_marked);

@@ -48,10 +48,10 @@ impl Earlier {
         self.0.get(&file.metadata().unwrap().ino()).cloned().unwrap_or_default()
     }
 
-    /// The commit's file, had the commit never reached it. The receipt is put back too.
+    /// The commit's file, had the commit never reached it. The state hash is put back too.
     fn without(&self, Written { file, bytes, .. }: &Written) -> Vec<u8> {
-        let receipt = file.with_file_name("receipt");
-        fs::write(&receipt, self.contents(&receipt)).unwrap();
+        let state_hash = file.with_file_name("receipt");
+        fs::write(&state_hash, self.contents(&state_hash)).unwrap();
         let (mut before, mut now) = (self.contents(file), fs::read(file).unwrap());
         before.resize(now.len(), 0);
         now[bytes.clone()].copy_from_slice(&before[bytes.clone()]);

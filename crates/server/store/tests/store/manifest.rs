@@ -151,7 +151,7 @@ fn a_state_store_from_before_a_verdict_is_reported() {
     node.state.engine().after_logged_flush(move || sender.send(()).unwrap());
     stored.recv_timeout(TIMEOUT).unwrap();
     drop(node);
-    assert!(Node::open(copy_of(&directory).path()).recovered.groups[&1].is_condemned);
+    assert!(Node::open(copy_of(&directory).path()).recovered.groups[&1].is_quarantined);
     copy_tree(before.path().join("state"), directory.path().join("state"));
     assert_damaged(&directory);
 }

@@ -122,14 +122,14 @@ fn a_mark_outlives_a_restart_but_not_its_copy() {
     }
     node.state.install(2, &node.stage(1, 2));
     node.state.marks().amend_mark(3, CopyId::BOOTSTRAP, |_| Some(Mark::Damaged));
-    assert!(node.state.is_condemned(3, CopyId::BOOTSTRAP));
+    assert!(node.state.is_quarantined(3, CopyId::BOOTSTRAP));
     node.flush();
     drop(node);
 
     node = Node::open(&directory);
-    let found = [1, 2, 3].map(|group| node.recovered.groups[&group].is_condemned);
+    let found = [1, 2, 3].map(|group| node.recovered.groups[&group].is_quarantined);
     assert_eq!(found, [true, false, false]);
-    assert!(node.state.is_condemned(1, CopyId::BOOTSTRAP));
+    assert!(node.state.is_quarantined(1, CopyId::BOOTSTRAP));
     let marks = [1, 2, 3].map(|group| node.state.marks().mark(group, CopyId::BOOTSTRAP));
     assert_eq!(marks, [Some(Mark::Stopped), None, Some(Mark::Damaged)]);
 }

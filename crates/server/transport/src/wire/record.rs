@@ -1,8 +1,8 @@
 //! An envelope as bytes.
 //!
 //! ```text
-//! record  = group:u64 from:u64 to:u64 term:u64 kind:u8 standing:u8 opinion? body
-//! opinion = index:u64 term:u64 hash:u64                          unless `standing` is 0
+//! record  = group:u64 from:u64 to:u64 term:u64 kind:u8 standing:u8 hash? body
+//! hash    = index:u64 term:u64 hash:u64                          unless `standing` is 0
 //! body    = index:u64 term:u64 commit:u64 settled:u64 entry*     an append
 //!         | index:u64 term:u64 commit:u64 settled:u64            a notice
 //!         | index:u64                                            an acknowledgement
@@ -15,7 +15,7 @@
 use super::{ITEM_LIMIT, Violation, class::PREFIX, rope::Rope};
 use bytes::{BufMut, BytesMut};
 use quillmark_model::{
-    Body, Entries, Entry, EntryKind, Envelope, Opinion, Position, Receipt, ReplicaId,
+    Body, Entries, Entry, EntryKind, Envelope, Position, ReplicaId, ReportedHash, StateHash,
 };
 use quillmark_proto::shared_copy;
 
@@ -24,7 +24,7 @@ const APPEND: u8 = 1;
 const ACCEPTED: u8 = 2;
 const NOTICE: u8 = 3;
 
-const NO_OPINION: u8 = 0;
+const NO_REPORTED_HASH: u8 = 0;
 const OF_DRAFT: u8 = 1;
 const AGREED: u8 = 2;
 
@@ -32,14 +32,16 @@ const ENTRY_HEADER: usize = 13;
 
 /// Appends the record, behind its length. False if it is too large.
 pub(crate) fn encode(envelope: &Envelope, rope: &mut Rope) -> bool {
-    let Envelope { group, from, to, term, body, opinion } = envelope;
+    let Envelope { group, from, to, term, body, reported_hash } = envelope;
     let out = rope.end();
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX]);
     let mut begin = |kind| {
         put(out, [*group, from.0, to.0, *term]);
-        let Some(Opinion { receipt: Receipt { position, hash }, is_agreed }) = *opinion else {
-            return out.extend_from_slice(&[kind, NO_OPINION]);
+        let Some(ReportedHash { state_hash: StateHash { position, hash }, is_agreed }) =
+            *reported_hash
+        else {
+            return out.extend_from_slice(&[kind, NO_REPORTED_HASH]);
         };
         out.extend_from_slice(&[kind, if is_agreed { AGREED } else { OF_DRAFT }]);
         put(out, [position.index, position.term, hash]);
@@ -92,12 +94,12 @@ pub(crate) fn decode(record: &[u8]) -> Result<Envelope, Violation> {
 fn read(rest: &mut &[u8]) -> Option<Envelope> {
     let [group, from, to, term] = words(rest)?;
     let [kind, standing] = take(rest)?;
-    let opinion = match standing {
-        NO_OPINION => None,
+    let reported_hash = match standing {
+        NO_REPORTED_HASH => None,
         OF_DRAFT | AGREED => {
             let [index, term, hash] = words(rest)?;
-            let receipt = Receipt { position: Position { index, term }, hash };
-            Some(Opinion { receipt, is_agreed: standing == AGREED })
+            let state_hash = StateHash { position: Position { index, term }, hash };
+            Some(ReportedHash { state_hash, is_agreed: standing == AGREED })
         }
         _ => return None,
     };
@@ -123,7 +125,7 @@ fn read(rest: &mut &[u8]) -> Option<Envelope> {
         _ => return None,
     };
     let (from, to) = (ReplicaId(from), ReplicaId(to));
-    rest.is_empty().then_some(Envelope { group, from, to, term, body, opinion })
+    rest.is_empty().then_some(Envelope { group, from, to, term, body, reported_hash })
 }
 
 fn read_entry(rest: &mut &[u8]) -> Option<Entry> {

@@ -33,7 +33,7 @@ fn append(class: Class, term: u64, size: usize) -> Envelope {
         settled: 1,
     };
     let (from, to) = (ReplicaId::new(1, 1), ReplicaId::new(2, 1));
-    Envelope { group: class as u64, from, to, term, body, opinion: None }
+    Envelope { group: class as u64, from, to, term, body, reported_hash: None }
 }
 
 fn queue(outbox: &mut Outbox, messages: &[Envelope]) -> u64 {

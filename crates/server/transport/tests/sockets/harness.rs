@@ -147,7 +147,7 @@ pub(crate) fn message(group: u64, number: u64, size: usize) -> Envelope {
         to: ReplicaId::new(2, 1),
         term: number,
         body,
-        opinion: None,
+        reported_hash: None,
     }
 }
 

@@ -18,7 +18,7 @@ fn market_with_two_wrong_balances(seed: u64) -> Simulation {
     let mut nodes = simulation.nodes_of(1);
     let leader = nodes[0];
     nodes.rotate_left(seed as usize % 3);
-    // A sound follower would have the leader draft again, if its receipt came first.
+    // A sound follower would have the leader draft again, if its state hash came first.
     let sound = nodes[2];
     simulation.withhold(1, move |it| it.from.node() == sound && sound != leader);
     for (node, value) in nodes.into_iter().zip([None, Some("1000".into())]) {

@@ -113,7 +113,7 @@ impl Marks {
     }
 
     /// Whether the group's current copy is out of service. It never waits.
-    pub fn holds_condemned(&self, group: GroupId) -> bool {
+    pub fn holds_quarantined(&self, group: GroupId) -> bool {
         self.ask(|known| {
             known.unreadable.contains(&group) || known.held.range(copies_of(group)).next().is_some()
         })
@@ -223,7 +223,7 @@ impl Marks {
             let mark = Mark::ALL.into_iter().find(|&it| Key::Mark(group, copy, it).encode() == key);
             match groups.get_mut(&group) {
                 Some(stored) if stored.applied.as_ref().is_some_and(|it| it.copy == copy) => {
-                    stored.is_condemned |= mark.is_some_and(Mark::stops);
+                    stored.is_quarantined |= mark.is_some_and(Mark::stops);
                     self.set(group, copy, mark.max(self.mark(group, copy)));
                 }
                 _ => self.delete_marks(group, copy),

@@ -5,7 +5,7 @@ use super::*;
 use crate::wire::hello::Purpose;
 use expect_test::expect_file;
 use quillmark_model::{
-    Announcement, Checkpoint, Ending, IncarnationId, Opinion, Receipt, ReplicaId, Versions,
+    Announcement, Checkpoint, Ending, IncarnationId, ReplicaId, ReportedHash, StateHash, Versions,
 };
 
 fn every_message() -> Vec<Envelope> {
@@ -27,8 +27,8 @@ fn every_message() -> Vec<Envelope> {
         Body::TimeoutNow,
         Body::AskIfLeading,
         Body::NotLeading,
-        Body::AskReceipt,
-        Body::Receipt,
+        Body::AskStateHash,
+        Body::StateHash,
         Body::Read { number: 13, position: late, is_careful: true, requests: "data".into() },
         Body::ReadChecksums { number: 14, checksums: vec![Some(15), None] },
         Body::SendSnapshot { to: ReplicaId::new(4, 2), least: 17, is_urgent: true },
@@ -41,8 +41,9 @@ fn every_message() -> Vec<Envelope> {
         })),
         Body::Announced { holder: IncarnationId(23), serial: 24, time: 25 },
     ];
-    let opinion = Some(Opinion { receipt: Receipt { position: late, hash: 16 }, is_agreed: true });
-    bodies.map(|body| Envelope { body, opinion, ..append(Class::Quiet, 3, 0) }).into()
+    let reported_hash =
+        Some(ReportedHash { state_hash: StateHash { position: late, hash: 16 }, is_agreed: true });
+    bodies.map(|body| Envelope { body, reported_hash, ..append(Class::Quiet, 3, 0) }).into()
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! A repair that a release of directory format 5 left in the log, though it had deleted the new copy.
 
-use crate::state::catalogue::Catalogue;
-use crate::state::catalogue::staging::Arrivals;
 use crate::{
     OpenError,
-    state::{Key, Mark, record::setting},
+    state::{
+        Key, Mark,
+        catalogue::{Catalogue, staging::Arrivals},
+        record::setting,
+    },
 };
 use quillmark_model::{Applied, GroupId, LogRecord};
 
@@ -93,7 +95,7 @@ mod tests {
             for _ in 0..3 {
                 let stored = incarnation(&|_| ()).unwrap();
                 let Some(LogRecord::Tail(tail)) = stored.record else { panic!() };
-                assert_eq!((tail.restore.is_some(), stored.is_condemned), (is_kept, !is_kept));
+                assert_eq!((tail.restore.is_some(), stored.is_quarantined), (is_kept, !is_kept));
             }
         }
     }
