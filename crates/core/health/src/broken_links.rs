@@ -9,7 +9,7 @@ use roaring::{MultiOps, RoaringTreemap};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Each such pair, the lower node first. One end's word is enough. Nodes that are stopping are left out.
-pub(crate) fn cut_links(censuses: &BTreeMap<NodeId, Census>) -> BTreeSet<[NodeId; 2]> {
+pub(crate) fn broken_links(censuses: &BTreeMap<NodeId, Census>) -> BTreeSet<[NodeId; 2]> {
     let pairs = censuses.iter().flat_map(|(&node, census)| {
         census.unheard.iter().map(move |&other| [node.min(other), node.max(other)])
     });
@@ -19,7 +19,7 @@ pub(crate) fn cut_links(censuses: &BTreeMap<NodeId, Census>) -> BTreeSet<[NodeId
 
 /// The groups that a stop may leave with no voter that reaches all the others.
 pub(crate) fn divided(censuses: &BTreeMap<NodeId, Census>) -> RoaringTreemap {
-    let links = cut_links(censuses);
+    let links = broken_links(censuses);
     if links.is_empty() {
         return RoaringTreemap::new();
     }

@@ -4,7 +4,7 @@ use crate::{
     Verdict,
     broken_links::divided,
     census::decode,
-    notices::notices,
+    notices::{MAX_EXAMPLES, notices},
     regressions::{regressions, silenced},
     verdict::list,
 };
@@ -14,8 +14,6 @@ use quillmark_proto::{Census, ClusterHealth};
 use roaring::{MultiOps, RoaringTreemap};
 use std::collections::BTreeMap;
 
-/// How many groups and reasons a report spells out. Its counts are of all.
-pub(crate) const MAX_EXAMPLES: usize = 8;
 /// A move can change a group's leader twice, and each change can spoil a look or two that overlap.
 const MAX_LOOKS: usize = 4;
 

@@ -16,7 +16,8 @@ use std::time::Duration;
 pub struct Prospects {
     /// Whether a snapshot could be taken. There may be no room, or none may have come the last time.
     pub can_take_snapshot: bool,
-    /// Whether the copy has been stopped for longer than its [`patience`], and no snapshot is arriving.
+    /// Whether the copy has been stopped for longer than its [`time_limit`], and no snapshot is
+    /// arriving.
     pub has_waited_in_vain: bool,
 }
 
@@ -61,7 +62,7 @@ pub fn next_step(own: &CopyReport, others: &[CopyReport], prospects: Prospects) 
 ///
 /// Only a leader orders one, and there may be many to send. A copy that does not come to lead soon may have
 /// lost its vote without knowing, and the group may have no other in service.
-pub fn patience(others: &[CopyReport]) -> Duration {
+pub fn time_limit(others: &[CopyReport]) -> Duration {
     let has_sender = others.iter().any(|it| it.leads && is_serving_voter(it));
     Duration::from_secs(if has_sender { 60 } else { 5 })
 }
@@ -134,7 +135,7 @@ mod tests {
     fn it_waits_long_only_for_a_leader_that_is_in_service() {
         let leader = CopyReport { leads: true, ..copy(2) };
         let all = [leader.clone(), standing(Standing::Stopped, leader), copy(2)];
-        assert_eq!(all.map(|it| patience(&[it]).as_secs()), [60, 5, 5]);
+        assert_eq!(all.map(|it| time_limit(&[it]).as_secs()), [60, 5, 5]);
     }
 
     #[test]

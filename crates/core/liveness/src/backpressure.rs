@@ -1,6 +1,6 @@
 //! Whether the state store keeps up with the log, as judged by its own node.
 
-use crate::eligibility::SLOW_FACTOR;
+use crate::SLOW_FACTOR;
 use quillmark_model::{Backpressure, Moment};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,7 +20,8 @@ const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// Reports come at least with each heartbeat, so the samples cover about 5 s. Shorter reads cannot be timed.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
 const SAMPLES: usize = 50;
-/// Neighbours wait for a node by what it says of its disk, and slower reads must earn it no more patience.
+/// Neighbours wait for a node by what it says of its disk, and slower reads must not lengthen that
+/// wait.
 const SLOWEST_READ: Duration = Duration::from_millis(500);
 
 /// Tells one read from all others: its thread, and its number there.

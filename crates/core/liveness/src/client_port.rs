@@ -7,7 +7,7 @@ use quillmark_model::{Moment, NodeId};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How far apart two complaints must be, with no call between them.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(crate) struct ClientPort {
@@ -23,7 +23,7 @@ pub(crate) struct ClientPort {
 impl ClientPort {
     pub(crate) fn hear_complaint(&mut self, from: NodeId, now: Moment) {
         self.complainers.insert(from);
-        self.is_unreachable |= now - *self.missed_since.get_or_insert(now) >= PATIENCE;
+        self.is_unreachable |= now - *self.missed_since.get_or_insert(now) >= TIMEOUT;
     }
 
     pub(crate) fn is_worse_than_that_of(&self, node: NodeId) -> bool {

@@ -1,8 +1,8 @@
 //! A node's own judgement of whether it is eligible to lead.
 
-use crate::client_port::ClientPort;
-use crate::gray_failure::GrayFailureDetector;
-use crate::{ReadTimes, SETTLING};
+use crate::{
+    ReadTimes, SETTLING, SLOW_FACTOR, client_port::ClientPort, gray_failure::GrayFailureDetector,
+};
 use quillmark_model::{LeaderEligibility, Moment};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -16,8 +16,6 @@ const STALL_SYNCS: u32 = 3;
 pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(10);
 /// Syncs faster than this are never slow, however fast the peers' are.
 const SLOW_SYNC: Duration = Duration::from_millis(8);
-/// How many times the peers' median a slow sync takes. If all disks are slow, none gives way.
-pub(crate) const SLOW_FACTOR: u32 = 3;
 /// How long syncs or reads must stay slow before leaderships are given up.
 const SLOW_FOR: Duration = Duration::from_secs(2);
 /// How long they must then stay good. Giving up load makes a disk look better, so this is long.

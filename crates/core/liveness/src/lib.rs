@@ -33,5 +33,8 @@ use std::time::Duration;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a peer may be silent before it is suspected.
 pub const SUSPICION: Duration = Duration::from_millis(500);
+/// How many times the peers' median a slow sync takes. If all disks are slow, none gives way.
+const SLOW_FACTOR: u32 = 3;
+
 /// How long a node that has come back is handed no leaderships.
 pub const SETTLING: Duration = Duration::from_secs(3);

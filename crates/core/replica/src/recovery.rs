@@ -8,10 +8,9 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_model::{
-    Applied, Bootstrap, CopyId, Entries, HardState, LogRecord, Membership, Moment, Position,
-    ReplicaId, Stored,
+    Applied, Bootstrap, CopyId, Entries, HardState, LogRecord, Membership, Position, ReplicaId,
+    Stored,
 };
-use std::time::Duration;
 
 #[expect(clippy::large_enum_variant, reason = "it is matched at once, and never kept")]
 pub(crate) enum Recovered<T> {
@@ -109,12 +108,6 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
         quiesced.quarantine(turn);
     }
     Recovered::Member(quiesced)
-}
-
-/// When a replica that still lacks what it may have forgotten is to remind its leader. Most are only
-/// waiting their turn to catch up, so that is seldom, and spread over the groups.
-pub(crate) fn next_reminder<T>(turn: &Turn<'_, T>) -> Moment {
-    turn.now + Duration::from_millis(20_000 + turn.group % 10_000)
 }
 
 /// Whether the store has already taken up `restore`, or something later.

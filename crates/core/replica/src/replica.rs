@@ -3,8 +3,8 @@
 use crate::{
     Input, Role, Snapshot, Status, Turn, Visit,
     consensus::Consensus,
-    member::Member,
-    recovery::{Recovered, next_reminder, recover},
+    member::{Member, next_reminder},
+    recovery::{Recovered, recover},
     redirect,
     writes::Writes,
 };

@@ -11,7 +11,7 @@ use std::{
 };
 
 /// A leader waits at least this long for its work to get any further.
-const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+const LEAST_TIMEOUT: Duration = Duration::from_secs(5);
 /// And for this many of the slowest syncs. An entry may need two on each of two nodes, and be resent.
 const PATIENT_SYNCS: u32 = 10;
 /// And for this many round trips. It reports a stall halfway, and an entry may take two and a resend.
@@ -22,7 +22,7 @@ const PATIENT_WAITS: u32 = 4;
 const OVERLOAD_WAITS: usize = 32;
 const OVERLOAD_WINDOW: Duration = Duration::from_secs(10);
 /// Some of its thousands of groups then wait far longer than the rest, as their messages are shed and resent.
-const OVERLOAD_PATIENCE: Duration = Duration::from_secs(30);
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// For how long a wait counts, and an operator is told of a stall.
 const MEMORY: Duration = Duration::from_secs(20);
 /// Thousands of groups may doubt the same links, each at its own moment.
@@ -81,12 +81,12 @@ impl Stalls {
     }
 
     /// How long work that needs `nodes` may get no further, before slowness no longer explains it.
-    pub(crate) fn patience(&self, nodes: impl Iterator<Item = NodeId>, now: Moment) -> Duration {
+    pub(crate) fn time_limit(&self, nodes: impl Iterator<Item = NodeId>, now: Moment) -> Duration {
         let for_node = |node| {
             (self.sync_of(node) * PATIENT_SYNCS).max(self.round_trip_to(node) * PATIENT_ROUND_TRIPS)
         };
         let slowest = nodes.map(for_node).max().unwrap_or_default();
-        let least = if self.is_overloaded(now) { OVERLOAD_PATIENCE } else { LEAST_PATIENCE };
+        let least = if self.is_overloaded(now) { OVERLOAD_TIMEOUT } else { LEAST_TIMEOUT };
         least.max(slowest).max(self.lock().recent_wait(now) * PATIENT_WAITS)
     }
 
@@ -174,11 +174,11 @@ mod tests {
     #[test]
     fn many_short_waits_that_end_show_an_overload_until_they_stop() {
         let stalls = Stalls::default();
-        let patience = |micros| stalls.patience(std::iter::empty(), Moment(micros)).as_secs();
+        let time_limit = |micros| stalls.time_limit(std::iter::empty(), Moment(micros)).as_secs();
         (0..3).for_each(|_| stalls.note_wait(Duration::from_millis(300), Moment(0)));
-        assert_eq!(patience(0), 5);
+        assert_eq!(time_limit(0), 5);
         (0..100).for_each(|_| stalls.note_wait(Duration::from_millis(300), Moment(0)));
-        assert_eq!([9_000_000, 11_000_000].map(patience), [30, 5]);
+        assert_eq!([9_000_000, 11_000_000].map(time_limit), [30, 5]);
     }
 
     #[test]
@@ -187,7 +187,7 @@ mod tests {
         for (second, wait) in [(0, 4), (10, 3), (11, 2), (12, 1)] {
             stalls.note_wait(Duration::from_secs(wait), at(second));
         }
-        let patience = |second| stalls.patience(std::iter::empty(), at(second)).as_secs();
-        assert_eq!([13, 30, 60].map(patience), [16, 12, 5]);
+        let time_limit = |second| stalls.time_limit(std::iter::empty(), at(second)).as_secs();
+        assert_eq!([13, 30, 60].map(time_limit), [16, 12, 5]);
     }
 }

@@ -21,19 +21,19 @@ use std::{ops::Range, time::Duration};
 pub const ERRAND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A replica, as seen between its turns.
-pub struct Glimpse {
+pub struct ReplicaStatus {
     id: ReplicaId,
     term: u64,
     /// Only a leader's is taken.
     log: Option<LogSummary>,
 }
 
-impl Glimpse {
+impl ReplicaStatus {
     /// `None` if the group's place is vacant.
-    pub fn of<T>(replica: &Replica<T>) -> Option<Glimpse> {
+    pub fn of<T>(replica: &Replica<T>) -> Option<ReplicaStatus> {
         let status = replica.status();
         let log = (status.role == Role::Leader).then(|| replica.summary()).flatten();
-        Some(Glimpse { id: status.id?, term: status.term, log })
+        Some(ReplicaStatus { id: status.id?, term: status.term, log })
     }
 }
 
@@ -105,11 +105,11 @@ fn close(io: &impl Io, time: u64) -> u64 {
 /// Answers a question that asks for a report, unless this node may have forgotten a time. The
 /// [`loading`](crate::loading) must be over.
 ///
-/// `glimpse` must wait for a turn that is under way. `head_of` reads the state store.
+/// `replica_status` must wait for a turn that is under way. `head_of` reads the state store.
 pub fn report(
     io: &impl Io,
     question: &Question,
-    glimpse: impl Fn(GroupId) -> Option<Glimpse>,
+    replica_status: impl Fn(GroupId) -> Option<ReplicaStatus>,
     head_of: impl Fn(GroupId) -> Option<Applied>,
 ) -> Option<Report> {
     let (&Question::Poll(Poll { heard, .. }) | &Question::Close { heard, .. }) = question else {
@@ -136,7 +136,7 @@ pub fn report(
         has_more_news,
     };
     let look = |group| {
-        let (stance, is_lasting) = glimpse(group).map_or((Stance::Absent, true), |it| {
+        let (stance, is_lasting) = replica_status(group).map_or((Stance::Absent, true), |it| {
             stance(it, view.peer_position(group).term, || head_of(group))
         });
         if !is_lasting {
@@ -158,7 +158,7 @@ pub fn report(
 
 /// Also whether that can change only in a turn. A head may be stored after the last.
 fn stance(
-    Glimpse { id, term, log }: Glimpse,
+    ReplicaStatus { id, term, log }: ReplicaStatus,
     peer_position: u64,
     head: impl FnOnce() -> Option<Applied>,
 ) -> (Stance, bool) {

@@ -153,8 +153,8 @@ pub trait Backend: Send + Sync + 'static {
         async { Ok(()) }
     }
 
-    /// Whether the node has stored, within `patience`, that a time which it has reached is past.
-    fn store_time(&self, _time: u64, _patience: Duration) -> impl Future<Output = bool> + Send {
+    /// Whether the node has stored, within `time_limit`, that a time which it has reached is past.
+    fn store_time(&self, _time: u64, _time_limit: Duration) -> impl Future<Output = bool> + Send {
         async { true }
     }
 

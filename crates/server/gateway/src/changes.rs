@@ -64,8 +64,11 @@ impl<B: Backend> Changes for AdminService<B> {
         let (pool, evicted) = (self.feed_memory.clone(), CancellationToken::new());
         let token = evicted.clone();
         let room: Room = Arc::new(move |bytes| {
-            let (lease, bytes) = (pool.lease(owner, &token), pool.limit().min(bytes as u64));
-            lease.try_take_turn(bytes, Instant::now(), TURN).then(|| Box::new(lease) as _)
+            let (reservation, bytes) =
+                (pool.reserve(owner, &token), pool.limit().min(bytes as u64));
+            reservation
+                .try_take_turn(bytes, Instant::now(), TURN)
+                .then(|| Box::new(reservation) as _)
         });
         let batches = caller.confine_feed(self.backend.follow(request, room)?);
         let status = Status::unavailable("this stream had to give way to another consumer's");

@@ -1,12 +1,12 @@
-//! Shares out the places for `ReadGroups` calls and for listings, and the memory for frozen copies.
+//! Shares out the slots for `ReadGroups` calls and for listings, and the memory for frozen copies.
 
 use crate::{
     Options, Pieces, Room,
     connection::caller::Caller,
     shared::{
-        claim::Claim,
         eviction::until_evicted,
-        pool::{Lease, Pool},
+        pool::{Pool, Reservation},
+        reserved_part::ReservedPart,
     },
 };
 use std::sync::Arc;
@@ -24,9 +24,9 @@ pub(crate) struct GroupReads {
 }
 
 /// One call's share.
-pub(crate) struct Place {
-    _place: Lease,
-    frozen: Arc<Lease>,
+pub(crate) struct Slot {
+    _place: Reservation,
+    frozen: Arc<Reservation>,
     /// No copy counts as more. So any can be sent, with small ones beside it, but not two such.
     largest_copy: usize,
     evicted: CancellationToken,
@@ -38,29 +38,29 @@ impl GroupReads {
         GroupReads { places, frozen, listings: Pool::new(LISTINGS) }
     }
 
-    /// Runs a listing, unless it finds no place, or loses it.
+    /// Runs a listing, unless it finds no slot, or loses it.
     pub(crate) async fn list<F: Future>(&self, caller: &Caller, listing: F) -> Option<F::Output> {
         let evicted = CancellationToken::new();
-        let place = self.listings.lease(caller.owner(), &evicted);
+        let place = self.listings.reserve(caller.owner(), &evicted);
         if place.try_grow(1) { evicted.run_until_cancelled(listing).await } else { None }
     }
 
-    pub(crate) fn enter(&self, caller: &Caller) -> Option<Place> {
+    pub(crate) fn enter(&self, caller: &Caller) -> Option<Slot> {
         let (weight, evicted) =
             (if caller.is_admin() { 1 } else { CLIENT_WEIGHT }, CancellationToken::new());
         let [place, frozen] = [&self.places, &self.frozen]
-            .map(|it| it.weighted_lease(caller.owner(), weight, &evicted));
+            .map(|it| it.weighted_reservation(caller.owner(), weight, &evicted));
         let largest_copy = (self.frozen.limit() / 8 * 5) as usize;
         let has_place = place.try_grow(1);
-        has_place.then(|| Place { _place: place, frozen: Arc::new(frozen), largest_copy, evicted })
+        has_place.then(|| Slot { _place: place, frozen: Arc::new(frozen), largest_copy, evicted })
     }
 }
 
-impl Place {
+impl Slot {
     pub(crate) fn room(&self) -> Room {
         let (frozen, largest_copy) = (self.frozen.clone(), self.largest_copy);
         Arc::new(move |bytes| {
-            let claim = Claim::on(frozen.clone());
+            let claim = ReservedPart::on(frozen.clone());
             claim.try_grow(bytes.min(largest_copy)).then(|| Box::new(claim) as _)
         })
     }

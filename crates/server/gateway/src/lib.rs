@@ -5,7 +5,7 @@
 //!                      +-> admin, archive, changes, monitoring
 //! ```
 //!
-//! `seat` decides which thread does this for each connection.
+//! `thread_assignment` decides which thread does this for each connection.
 //!
 //! The node is reached only through [`Backend`], so all of this is tested without one.
 
@@ -26,12 +26,12 @@ mod peers;
 mod replies;
 mod requests;
 mod shared;
-mod strangers;
 mod tenancy;
+mod wrong_cluster;
 
 pub use admission::Credits;
 pub use backend::{Admitted, Backend, ChangeBatches, Pieces, Removals, Room};
-pub use connection::seat::{Lanes, run_ready_connections};
+pub use connection::thread_assignment::{Lanes, run_ready_connections};
 pub use monitoring::{process::resident_bytes, slow::slow_request_json};
 pub use node_calls::{NodeCalls, Question, WithoutRoute};
 pub use now::TimestampService;

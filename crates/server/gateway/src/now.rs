@@ -19,10 +19,10 @@ const STORING_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a round waits for nodes that it can do without.
 const GRACE: Duration = Duration::from_millis(300);
 /// A round can fail in a sound cluster, on a slow first connection or a new map. Others follow for this long.
-const PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long `Now` waits for the groups of a silent node to fail over.
-const FAILOVER_PATIENCE: Duration = Duration::from_secs(5);
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A time that a majority of every group has stored.
 #[derive(Clone)]
@@ -75,7 +75,7 @@ impl<B: Backend> TimestampService<B> {
         let began = Instant::now();
         let is_taken = |answers: Vec<_>| ready(self.backend.confirms_hold(&answers));
         while !is_taken(self.ask(&self.backend.members(), request.clone(), is_taken).await).await {
-            if began.elapsed() >= PATIENCE {
+            if began.elapsed() >= RETRY_PERIOD {
                 return Err(Status::unavailable(
                     "most nodes of the metadata group have not taken the hold",
                 ));
@@ -109,7 +109,7 @@ impl<B: Backend> TimestampService<B> {
             voters_of.sort_unstable();
             voters_of.dedup();
             if has_asked_for_voters || voters_of.is_empty() {
-                if began.elapsed() >= PATIENCE {
+                if began.elapsed() >= RETRY_PERIOD {
                     return Err(Status::unavailable("a majority of some group has not answered"));
                 }
                 sleep(RETRY_PAUSE).await;
@@ -144,7 +144,7 @@ impl<B: Backend> TimestampService<B> {
         while !asking.silent.is_empty()
             && self.narrow(&nodes, &answers, asking.clone()).await.is_err()
         {
-            if began.elapsed() >= FAILOVER_PATIENCE {
+            if began.elapsed() >= FAILOVER_TIMEOUT {
                 return Err(Status::unavailable(
                     "a node is silent, and some of its groups have no other leader yet",
                 ));
@@ -211,8 +211,8 @@ impl<B: Backend> TimestampService<B> {
                 this.pass(request.heard).await.ok()?;
                 return spawn_blocking(move || this.backend.latest_observed(request)).await.ok()?;
             }
-            let patience = if request.heard == 0 { TIMEOUT } else { STORING_TIMEOUT };
-            this.calls.ask(node, request, patience).await
+            let time_limit = if request.heard == 0 { TIMEOUT } else { STORING_TIMEOUT };
+            this.calls.ask(node, request, time_limit).await
         })
     }
 }

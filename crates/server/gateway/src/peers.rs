@@ -133,9 +133,9 @@ impl Peers {
     ) -> Option<Arc<Peer>> {
         let peer = self.find(node, address)?;
         if peer.heard.lock().is_none_or(|heard| heard.elapsed() > FRESH) {
-            let (mut probe, patience) =
+            let (mut probe, time_limit) =
                 (Box::pin(peer.probe()), *peer.round_trip.lock() + PROBE_TIMEOUT);
-            let Ok(answer) = timeout(time.min(patience), &mut probe).await else {
+            let Ok(answer) = timeout(time.min(time_limit), &mut probe).await else {
                 if !peer.is_being_measured.swap(true, Relaxed) {
                     tokio::spawn(peer.measure_after(probe));
                 }

@@ -20,9 +20,9 @@ use quillmark_time::Purpose;
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
 
-pub(crate) struct Front(pub(crate) Arc<Node>);
+pub(crate) struct NodeBackend(pub(crate) Arc<Node>);
 
-impl Backend for Front {
+impl Backend for NodeBackend {
     fn submit(&self, batch: impl Iterator<Item = Admitted>) {
         self.note_call();
         // The ticket keeps the tag, so it need not take room in the log.
@@ -162,8 +162,8 @@ impl Backend for Front {
         crate::ledger_time::reach(&self.0, time).await
     }
 
-    async fn store_time(&self, time: u64, patience: Duration) -> bool {
-        crate::ledger_time::store(&self.0, time, patience).await
+    async fn store_time(&self, time: u64, time_limit: Duration) -> bool {
+        crate::ledger_time::store(&self.0, time, time_limit).await
     }
 
     fn latest_observed(&self, request: GetHorizonRequest) -> Option<NodeHorizon> {

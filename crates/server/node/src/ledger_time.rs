@@ -33,14 +33,14 @@ pub(crate) async fn reach(node: &Node, named: u64) -> Result<(), Status> {
 
 /// Waits until no later incarnation can begin below a time that has been reached. Returns whether
 /// that is so.
-pub(crate) async fn store(node: &Node, time: u64, patience: Duration) -> bool {
+pub(crate) async fn store(node: &Node, time: u64, time_limit: Duration) -> bool {
     let stored = async {
         while !has_stored(node, time)? {
             sleep(PAUSE).await;
         }
         Some(())
     };
-    timeout(patience, stored).await.is_ok_and(|it| it.is_some())
+    timeout(time_limit, stored).await.is_ok_and(|it| it.is_some())
 }
 
 pub(crate) fn notice(node: &Node) -> Option<String> {

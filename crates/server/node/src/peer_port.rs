@@ -23,9 +23,9 @@ const DETOUR_TIME: Duration = Duration::from_secs(5);
 const STREAMS_PER_NODE: usize = 4;
 
 #[derive(Default)]
-pub(crate) struct Detours(Mutex<FxHashMap<(NodeId, &'static str), Arc<Detour>>>);
+pub(crate) struct PeerPortCalls(Mutex<FxHashMap<(NodeId, &'static str), Arc<PeerPortStream>>>);
 
-struct Detour {
+struct PeerPortStream {
     until: Instant,
     places: Semaphore,
     idle: Mutex<Vec<Bulk>>,
@@ -36,7 +36,7 @@ pub(crate) async fn ask<Q: Question>(
     node: &Node,
     other: NodeId,
     question: Q,
-    patience: Duration,
+    time_limit: Duration,
 ) -> Option<Q::Answer> {
     let (detours, key) = (&node.calls.detours.0, (other, Q::PATH));
     detours.lock().retain(|_, it| Instant::now() < it.until);
@@ -45,18 +45,18 @@ pub(crate) async fn ask<Q: Question>(
     let detour = match known {
         Some(detour) => detour,
         None if !is_linked || node.polls().reaches(other).await => {
-            return node.polls().ask(other, question, patience).await;
+            return node.polls().ask(other, question, time_limit).await;
         }
         None => {
             let (until, places) = (Instant::now() + DETOUR_TIME, Semaphore::new(STREAMS_PER_NODE));
-            let new = Arc::new(Detour { until, places, idle: Mutex::default() });
+            let new = Arc::new(PeerPortStream { until, places, idle: Mutex::default() });
             detours.lock().entry(key).or_insert(new).clone()
         }
     };
-    timeout(patience, detour.ask(node, other, question)).await.ok()?
+    timeout(time_limit, detour.ask(node, other, question)).await.ok()?
 }
 
-impl Detour {
+impl PeerPortStream {
     async fn ask<Q: Question>(&self, node: &Node, other: NodeId, question: Q) -> Option<Q::Answer> {
         let _place = self.places.acquire().await;
         let idle = self.idle.lock().pop();

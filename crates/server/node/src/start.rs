@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Node, Settings,
-    backend::Front,
+    backend::NodeBackend,
     clock::Clock,
     control::{Control, Driver, Mailbox, Report},
     cpu_limit::heavy_threads,
@@ -120,7 +120,8 @@ pub fn run(settings: Settings) -> Result<(), Error> {
             lanes: node.lanes.of_gateway.clone(),
             ..usual
         };
-        let (front, telemetry) = (Arc::new(Front(node.clone())), node.metrics.telemetry.clone());
+        let (front, telemetry) =
+            (Arc::new(NodeBackend(node.clone())), node.metrics.telemetry.clone());
         let (close, closed) = oneshot::channel::<()>();
         let ports = quillmark_gateway::Ports {
             clients: client_port.try_into()?,

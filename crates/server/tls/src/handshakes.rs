@@ -4,7 +4,7 @@
 //! they have one thread, which displaces no other, and can take no more than that from the node. Hosts
 //! take turns on it, so that one which floods a port keeps only itself waiting.
 
-use crate::lobby::host_of;
+use crate::handshake_queue::host_of;
 use quillmark_priority::Priority;
 use std::{
     collections::BTreeMap,

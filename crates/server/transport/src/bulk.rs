@@ -19,12 +19,12 @@ const MAX_UNSENT_BYTES: usize = 32 << 10;
 
 /// When a stream stops waiting for its other end.
 #[derive(Clone)]
-pub(crate) struct Patience {
+pub(crate) struct Timeouts {
     pub(crate) timeout: Duration,
     pub(crate) hung_up: Option<CancellationToken>,
 }
 
-impl Patience {
+impl Timeouts {
     pub(crate) async fn unless_hung_up<T>(
         &self,
         work: impl Future<Output = io::Result<T>>,
@@ -50,14 +50,14 @@ pub struct BulkSender {
     stream: WriteHalf<Stream>,
     framer: Framer,
     unsent: BytesMut,
-    patience: Patience,
+    patience: Timeouts,
 }
 
 /// The half that receives.
 pub struct BulkReceiver {
     stream: ReadHalf<Stream>,
     deframer: Deframer,
-    patience: Patience,
+    patience: Timeouts,
     bytes_received: Counter,
     /// An incoming stream counts against the node's limit for as long as it lives.
     _slot: Option<OwnedSemaphorePermit>,
@@ -70,7 +70,7 @@ impl Bulk {
 
     pub(crate) fn new(
         stream: Stream,
-        patience: Patience,
+        patience: Timeouts,
         bytes_received: Counter,
         slot: Option<OwnedSemaphorePermit>,
     ) -> Bulk {

@@ -1,7 +1,9 @@
 //! Opens connections, from either end, and establishes who is at the other.
 
 use crate::{
-    Options, revocation,
+    Options,
+    duplex::Duplex,
+    revocation,
     shared::Shared,
     wire::{
         Violation,
@@ -16,7 +18,7 @@ use quillmark_tls::{Holder, Identity, Role, audit, shake_hands};
 use socket2::SockRef;
 use std::{io, time::Duration};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     time::{MissedTickBehavior, interval, timeout},
 };
@@ -27,22 +29,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 /// The most unsent bytes that a link leaves in its socket, where nothing can overtake them.
 const UNSENT_LIMIT: u32 = 16 << 10;
-
-pub(crate) trait Duplex: AsyncRead + AsyncWrite + Unpin + Send + Sync {
-    fn socket(&mut self) -> &mut TcpStream;
-}
-
-impl Duplex for TcpStream {
-    fn socket(&mut self) -> &mut TcpStream {
-        self
-    }
-}
-
-impl Duplex for TlsStream<TcpStream> {
-    fn socket(&mut self) -> &mut TcpStream {
-        self.get_mut().0
-    }
-}
 
 /// A connection, plain or encrypted.
 pub(crate) type Stream = Box<dyn Duplex>;

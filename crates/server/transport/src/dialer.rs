@@ -168,7 +168,7 @@ async fn write_frames<R>(
         while link.fill(writer, shared) {
             turn.spend(write().await??).await;
         }
-        let _lent = link.loan.offer(writer);
+        let _lent = link.direct_writer.offer(writer);
         is_idle = timeout(shared.options.idle_timeout, link.flushed()).await.is_err();
     }
 }

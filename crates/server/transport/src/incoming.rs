@@ -2,14 +2,14 @@
 
 use crate::{
     Bulk,
-    bulk::Patience,
+    bulk::Timeouts,
     connection::{Stream, adopt, identify, say},
     outgoing::{ReturnPath, Writer},
     reader::read_frames,
     shared::Shared,
     wire::hello::{Hello, Purpose},
 };
-use quillmark_tls::{Guest, Lobby};
+use quillmark_tls::{HandshakeQueue, PendingConnection};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -40,7 +40,7 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
         .map(Semaphore::new)
         .map(Arc::new);
     let acceptor = Acceptor { shared, bulk_slots, side_slots, feed_slots };
-    let lobby = Lobby::default();
+    let handshake_queue = HandshakeQueue::default();
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -50,14 +50,15 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
                 continue;
             }
         };
-        if slots.available_permits() == 0 && !lobby.evict_one() {
+        if slots.available_permits() == 0 && !handshake_queue.evict_one() {
             acceptor.shared.metrics.refusals.add(1);
             continue;
         }
         let slot = slots.clone().acquire_owned().await.expect("it is never closed");
-        let (acceptor, guest) = (acceptor.clone(), lobby.enter(address.ip()));
+        let (acceptor, pending_connection) =
+            (acceptor.clone(), handshake_queue.enter(address.ip()));
         tokio::spawn(async move {
-            if let Err(error) = acceptor.serve(socket, guest).await {
+            if let Err(error) = acceptor.serve(socket, pending_connection).await {
                 let refused = matches!(
                     error.kind(),
                     io::ErrorKind::InvalidData | io::ErrorKind::ResourceBusy
@@ -71,9 +72,13 @@ pub(crate) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
 }
 
 impl Acceptor {
-    async fn serve(&self, socket: TcpStream, guest: Guest) -> io::Result<()> {
+    async fn serve(
+        &self,
+        socket: TcpStream,
+        pending_connection: PendingConnection,
+    ) -> io::Result<()> {
         let options = &self.shared.options;
-        let identified = guest.prove(identify(socket, &self.shared));
+        let identified = pending_connection.prove(identify(socket, &self.shared));
         let (mut stream, hello) = timeout(options.handshake_timeout, identified).await???;
         let slots = match hello.purpose {
             // The node keeps only one stream of steps from each peer.
@@ -97,7 +102,7 @@ impl Acceptor {
             Purpose::Bulk | Purpose::Steps | Purpose::Feed => {
                 let bulk = Bulk::new(
                     stream,
-                    Patience { timeout: options.bulk_timeout, hung_up: None },
+                    Timeouts { timeout: options.bulk_timeout, hung_up: None },
                     self.shared.metrics.bytes_received.clone(),
                     slot,
                 );

@@ -17,6 +17,7 @@
 mod bulk;
 mod connection;
 mod dialer;
+mod duplex;
 mod inbound;
 mod incoming;
 mod metrics;

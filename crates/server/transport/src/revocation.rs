@@ -1,6 +1,6 @@
 //! Ends a connection once the certificate at its other end is no longer good.
 
-use crate::connection::Duplex;
+use crate::duplex::Duplex;
 use quillmark_tls::{Holder, Identity, audit};
 use socket2::Socket;
 use std::{

@@ -2,7 +2,7 @@
 
 use crate::{
     Bulk, Inbound, Options,
-    bulk::Patience,
+    bulk::Timeouts,
     connection::dial,
     dialer, incoming,
     metrics::Metrics,
@@ -234,7 +234,7 @@ impl Transport {
         })?;
         let hello = Hello { purpose, from: self.0.node, to };
         let hung_up = (purpose == Purpose::Bulk).then(|| link.next_hang_up());
-        let patience = Patience { timeout: self.0.options.bulk_timeout, hung_up };
+        let patience = Timeouts { timeout: self.0.options.bulk_timeout, hung_up };
         let stream = patience.unless_hung_up(dial(&link.address, hello, &self.0)).await?;
         Ok(Bulk::new(stream, patience, self.0.metrics.bytes_received.clone(), None))
     }

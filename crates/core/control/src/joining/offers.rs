@@ -11,7 +11,7 @@ use std::{
 };
 
 /// For so long, a map that does not match the file waits for word of another cluster.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// A cluster that has been silent for this long no longer counts.
 const MEMORY: Duration = Duration::from_secs(60);
 
@@ -57,6 +57,6 @@ impl Offers {
         let members = head.nodes().iter().filter(|(id, it)| **id != own && !it.is_gone());
         let has_most = 2 * found.count() > others.count().min(members.count());
         let is_known = file.node(own).as_ref().is_some_and(matches);
-        is_alone && now - heard.first >= PATIENCE && (is_known || has_most)
+        is_alone && now - heard.first >= TIMEOUT && (is_known || has_most)
     }
 }

@@ -8,9 +8,9 @@ use quillmark_model::{MapVersion, Moment, NodeId};
 use quillmark_placement::{Conditions, Map};
 use std::{collections::BTreeMap, mem, time::Duration};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// A move takes about 15 syncs in a row, so it is given this many of the slowest besides.
-const PATIENCE_SYNCS: u32 = 40;
+const TIMEOUT_SYNCS: u32 = 40;
 /// A node whose data has grown by this much may be taking a large copy.
 const GROWTH_BYTES: u64 = 16 << 20;
 
@@ -43,7 +43,7 @@ impl MoveProgress {
     ) {
         let faults = conditions.down.len() + conditions.cut_links.len();
         // A fault that has just ended may have been the cause.
-        if faults < self.faults || now - self.looked_at > REPORT_LIFE + sync * PATIENCE_SYNCS {
+        if faults < self.faults || now - self.looked_at > REPORT_LIFE + sync * TIMEOUT_SYNCS {
             *self = MoveProgress::default();
         }
         (self.faults, self.looked_at) = (faults, now);
@@ -60,7 +60,7 @@ impl MoveProgress {
         let known = |epoch| self.metadata.filter(|it| it.0 == epoch).unwrap_or((epoch, now));
         self.metadata = map.metadata().moving.map(known);
 
-        let is_stuck = |since: Moment| now - since >= PATIENCE + sync * PATIENCE_SYNCS;
+        let is_stuck = |since: Moment| now - since >= TIMEOUT + sync * TIMEOUT_SYNCS;
         let stuck = self.targets.iter().filter(|(_, progress)| is_stuck(progress.at));
         conditions.stuck = stuck.map(|(&node, _)| node).collect();
         conditions.is_metadata_stuck = self.metadata.is_some_and(|(_, since)| is_stuck(since));

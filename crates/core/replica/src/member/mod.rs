@@ -14,6 +14,7 @@ mod roles;
 mod work;
 mod write;
 
+pub(crate) use roles::next_reminder;
 pub use work::Spares;
 
 use crate::{

@@ -10,7 +10,6 @@ use super::{
 use crate::{
     Turn,
     budget::{BackgroundTask, permits::Purpose},
-    recovery::next_reminder,
     writes::Writes,
 };
 use quillmark_ledger::Command;
@@ -21,21 +20,21 @@ use std::{mem, time::Duration};
 
 /// How long the metadata group waits for a newcomer to catch up before it replaces an absent voter all
 /// the same. That voter cannot be fenced until then.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// Ample for a newcomer to that group to catch up.
 const CATCH_UP_SYNCS: u32 = 20;
 /// A copy that still differs after so many more drafts, and nearly two seconds, will go on differing.
 const VAIN_REDRAFTS: u8 = 3;
 
-/// Whether a newcomer that has not caught up within [`PATIENCE`] has a reason that may last: it waits for
-/// another disk, or its node is in trouble and slow syncs do not explain the delay.
+/// Whether a newcomer that has not caught up within [`TIMEOUT`] has a reason that may last: it
+/// waits for another disk, or its node is in trouble and slow syncs do not explain the delay.
 fn is_held_up<T>(id: ReplicaId, turn: &Turn<'_, T>) -> bool {
     turn.world.is_waiting(id.node())
         || turn
             .world
             .presence(id)
             .is_some_and(|it| it.leader_eligibility == LeaderEligibility::Unwilling)
-            && turn.budget.stalls.sync_of(id.node()) * CATCH_UP_SYNCS < PATIENCE
+            && turn.budget.stalls.sync_of(id.node()) * CATCH_UP_SYNCS < TIMEOUT
 }
 
 /// How a leader stands in this turn.
@@ -47,6 +46,12 @@ pub(super) struct Standing {
     pub(super) is_stable: bool,
     /// Whether it is not [well followed](Member::is_well_followed).
     pub(super) is_shaken: bool,
+}
+
+/// When a replica that still lacks what it may have forgotten is to remind its leader. Most are
+/// only waiting their turn to catch up, so that is seldom, and spread over the groups.
+pub(crate) fn next_reminder<T>(turn: &Turn<'_, T>) -> Moment {
+    turn.now + Duration::from_millis(20_000 + turn.group % 10_000)
 }
 
 impl<T> Member<T> {
@@ -380,10 +385,10 @@ impl<T> Member<T> {
                 self.consensus.propose_membership(&next, turn.upkeep_heading(1));
             } else if turn.group == METADATA_GROUP && step(&|_| true).is_some() {
                 // One that is merely slow will catch up, and until then the absent voter counts for more.
-                let at = booked.unwrap_or(turn.now + PATIENCE);
+                let at = booked.unwrap_or(turn.now + TIMEOUT);
                 let due = step(&|id| is_held_up(id, turn)).filter(|_| turn.now >= at);
                 let Some(next) = due else {
-                    self.kept.move_at = Some(if turn.now < at { at } else { turn.now + PATIENCE });
+                    self.kept.move_at = Some(if turn.now < at { at } else { turn.now + TIMEOUT });
                     return self.kept.move_at;
                 };
                 self.consensus.propose_membership(&next, turn.upkeep_heading(1));

@@ -67,7 +67,7 @@ impl Simulation {
         let can_take_snapshot = care.resumed_at.is_none_or(|at| now - at > REPRIEVE);
         let waited = Duration::from_micros(care.stopped_at.map_or(0, |at| now - at)) * HASTE;
         let rule = |own: &CopyReport, others: &[CopyReport]| {
-            let has_waited_in_vain = waited > repair_policy::patience(others);
+            let has_waited_in_vain = waited > repair_policy::time_limit(others);
             repair_policy::next_step(
                 own,
                 others,

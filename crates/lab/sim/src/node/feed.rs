@@ -8,7 +8,7 @@ use crate::{
 use quillmark_feed::{Answer, Call, Question, Refused, Report, read_in_bulk};
 use quillmark_ledger::Errand;
 use quillmark_model::{Data, GroupId, NodeId};
-use quillmark_runtime::feed::{self as wiring, Glimpse};
+use quillmark_runtime::feed::{self as wiring, ReplicaStatus};
 
 impl Simulation {
     pub(crate) fn receive_question(
@@ -46,9 +46,10 @@ impl Simulation {
         }
         self.reach_time(node, question.heard());
         self.wire(node, |io| {
-            let glimpse =
-                |group| Glimpse::of(&io.simulation().process(node).replicas.get(&group)?.replica);
-            wiring::report(io, question, glimpse, |group| {
+            let replica_status = |group| {
+                ReplicaStatus::of(&io.simulation().process(node).replicas.get(&group)?.replica)
+            };
+            wiring::report(io, question, replica_status, |group| {
                 io.simulation().process(node).data.applied(group)
             })
         })

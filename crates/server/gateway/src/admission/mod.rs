@@ -4,15 +4,15 @@
 //! a limit first: busy groups, then the connections with the most in flight, and only then everyone.
 //! The groups that ask for least are let in on any connection, and payments to hot groups give way to all quiet requests.
 
+mod concurrency_limit;
 mod demand;
 mod heat;
 mod holdings;
 mod hot_groups;
-mod lightness;
+mod low_rate_exemption;
 mod occupancy;
-mod precedence;
-mod pressure;
 mod probing;
+mod shedding_order;
 #[cfg(test)]
 mod tests;
 mod weight;
@@ -24,10 +24,10 @@ use demand::Demand;
 use heat::Heat;
 use holdings::Holdings;
 use hot_groups::{HotGroups, Share};
-use lightness::Lightness;
+use low_rate_exemption::LowRateExemption;
 use occupancy::Occupancy;
-use precedence::Precedence;
 use quillmark_proto::{GroupWindow, HotSpot};
+use shedding_order::SheddingOrder;
 use std::time::{Duration, Instant};
 use window::Window;
 
@@ -134,8 +134,8 @@ pub(crate) struct Admission {
     /// What this node's payments ask of the groups of their further legs, wherever those are led.
     leg_heat: Heat,
     demand: Demand,
-    lightness: Lightness,
-    precedence: Precedence,
+    exemption: LowRateExemption,
+    shedding_order: SheddingOrder,
     /// It goes by quiet requests, and binds all.
     window: Window,
     /// It goes by payments, and binds only those. They wait for other groups, so their delay must not shut out the rest.
@@ -155,8 +155,8 @@ impl Admission {
             heat: Heat::new(now),
             leg_heat: Heat::new(now),
             demand: Demand::new(now),
-            lightness: Lightness::new(now),
-            precedence: Precedence::new(now),
+            exemption: LowRateExemption::new(now),
+            shedding_order: SheddingOrder::new(now),
             window: Window::new(credits.widest_window(), credits.target_delay, now),
             payment_window: Window::new(credits.widest_window(), PAYMENT_DELAY, now),
             occupancy: Occupancy::new(now),
@@ -197,8 +197,8 @@ impl Admission {
         let hot = heat > MAX_QUIET_HEAT;
         let heat = heat.max(leg_heat);
         let is_quiet = heat <= MAX_QUIET_HEAT;
-        let goes_first = is_quiet && self.precedence.add(charge);
-        let light = self.lightness.add(heat) && !hot || goes_first;
+        let goes_first = is_quiet && self.shedding_order.add(charge);
+        let light = self.exemption.add(heat) && !hot || goes_first;
         let share = hot.then(|| self.share(group, connection));
         let payment_window = (leg_heat > 0.0).then(|| self.payment_window.size());
         let size = self.window().min(payment_window.unwrap_or(u64::MAX));
@@ -225,7 +225,7 @@ impl Admission {
             self.hot_groups.add(group, connection, charge.into());
         }
         if leg_heat > MAX_QUIET_HEAT {
-            self.precedence.note_payment(charge);
+            self.shedding_order.note_payment(charge);
         }
         self.connection_places.add(connection, places);
         Ok(Grant {
@@ -247,9 +247,9 @@ impl Admission {
         self.group_bytes.remove(group, charge.into());
         self.connection_places.remove(connection, places);
         self.occupancy.remove(generation, places);
-        self.lightness.note_answer();
+        self.exemption.note_answer();
         if is_quiet {
-            self.precedence.note_answer(charge);
+            self.shedding_order.note_answer(charge);
         }
         if hot {
             // It queued behind its own group, which says nothing about the node.
@@ -293,14 +293,14 @@ impl Admission {
         self.demand.advance(now);
         self.heat.advance(now);
         self.hot_groups.advance(now);
-        self.lightness.advance(now);
-        self.precedence.advance(now);
+        self.exemption.advance(now);
+        self.shedding_order.advance(now);
     }
 
     fn share(&self, group: u64, connection: u64) -> Share {
         let Credits { hot_bytes, group_bytes, .. } = self.credits;
         let pool = self.hot_groups.pool(hot_bytes);
-        let share = self.hot_groups.group_share(self.window.pressure.scale(pool), group);
+        let share = self.hot_groups.group_share(self.window.concurrency_limit.scale(pool), group);
         let limit = share.min(group_bytes + (pool - hot_bytes));
         self.hot_groups.share(group, connection, self.group_bytes.of(group), limit)
     }

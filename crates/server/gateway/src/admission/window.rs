@@ -1,29 +1,29 @@
 //! How many requests heavy users may fill the node to, going by the delay of one kind of request.
 
 use super::{
-    pressure::{MIN_ALLOWANCE, Pressure},
+    concurrency_limit::{ConcurrencyLimit, MIN_ALLOWANCE},
     probing::Probing,
 };
 use std::time::{Duration, Instant};
 
 pub(super) struct Window {
     widest: u64,
-    pub(super) pressure: Pressure,
+    pub(super) concurrency_limit: ConcurrencyLimit,
     probing: Probing,
 }
 
 impl Window {
     pub(super) fn new(widest: u64, target_delay: Duration, now: Instant) -> Window {
         let probing = Probing::new((widest as f64 * MIN_ALLOWANCE) as u64, now);
-        Window { widest, pressure: Pressure::new(target_delay, now), probing }
+        Window { widest, concurrency_limit: ConcurrencyLimit::new(target_delay, now), probing }
     }
 
     pub(super) fn size(&self) -> u64 {
-        self.pressure.scale(self.widest).max(self.probing.least_window()).max(1)
+        self.concurrency_limit.scale(self.widest).max(self.probing.least_window()).max(1)
     }
 
     pub(super) fn observe(&mut self, delay: Duration) {
-        self.pressure.observe(delay);
+        self.concurrency_limit.observe(delay);
         self.probing.observe(delay);
     }
 
@@ -33,7 +33,7 @@ impl Window {
     }
 
     pub(super) fn advance(&mut self, now: Instant) {
-        self.pressure.advance(now);
+        self.concurrency_limit.advance(now);
         self.probing.advance(now);
     }
 }

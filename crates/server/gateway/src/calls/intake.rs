@@ -11,7 +11,7 @@ use crate::{
         ingress::invalid,
         wire::{Field, take_field},
     },
-    shared::{Shared, claim::Claim},
+    shared::{Shared, reserved_part::ReservedPart},
 };
 use axum::{body::Body, extract::Request, response::Response};
 use bytes::Bytes;
@@ -59,7 +59,7 @@ pub(super) async fn check<F: Future<Output = Response>>(
 ) -> Response {
     let (head, body) = call.into_parts();
     let caller: &Caller = head.extensions.get().expect("the listener names the caller");
-    let claim: &Arc<Claim> = head.extensions.get().expect("every call is counted");
+    let claim: &Arc<ReservedPart> = head.extensions.get().expect("every call is counted");
     let path = head.uri.path();
     if head.headers.get("grpc-encoding").is_some_and(|it| it != "identity") {
         let mut status = shared.refuse(invalid(UNCOMPRESSED));
@@ -82,7 +82,7 @@ pub(super) async fn check<F: Future<Output = Response>>(
         }
         Content::Stream(body)
     } else {
-        let mut messages = Messages::new(body, caller.roll_call.clone());
+        let mut messages = Messages::new(body, caller.cancellation_check.clone());
         match only_message(shared, &mut messages, path, caller, claim).await {
             Ok(message) => Content::Message(message),
             Err(status) => return turn_down(messages.into_body(), claim, status).await,
@@ -96,7 +96,7 @@ async fn only_message(
     messages: &mut Messages,
     path: &str,
     caller: &Caller,
-    claim: &Claim,
+    claim: &ReservedPart,
 ) -> Result<Bytes, Status> {
     // Nothing runs of a call whose framing is wrong, and its caller is to know that.
     let unreadable = |status: Status| match status.code() {

@@ -3,7 +3,7 @@
 //! Tonic's own makes room for a message before anyone can object, and keeps the largest buffer
 //! that a stream has ever needed.
 
-use crate::connection::roll_call::RollCall;
+use crate::connection::cancellation_check::CancellationCheck;
 use axum::{
     body::{Body, BodyDataStream},
     http::{HeaderMap, header::CONTENT_TYPE},
@@ -25,13 +25,13 @@ pub(crate) struct Messages {
     chunks: BodyDataStream,
     /// Of the latest chunk.
     rest: Bytes,
-    connection: RollCall,
+    connection: CancellationCheck,
     /// Of all that the connection has received, how much cannot be waiting here.
     accounted_for: u64,
 }
 
 impl Messages {
-    pub(crate) fn new(body: Body, connection: RollCall) -> Messages {
+    pub(crate) fn new(body: Body, connection: CancellationCheck) -> Messages {
         Messages {
             chunks: body.into_data_stream(),
             rest: Bytes::new(),

@@ -2,8 +2,8 @@
 
 use crate::{
     calls::turn_down,
-    connection::{PIPELINE_PATH, caller::Caller, cross_site::is_grpc, places::Pass},
-    shared::{Shared, claim::Claim, pool::Lease},
+    connection::{PIPELINE_PATH, caller::Caller, cross_site::is_grpc, slots::Pass},
+    shared::{Shared, pool::Reservation, reserved_part::ReservedPart},
 };
 use axum::{
     body::{Body, HttpBody},
@@ -35,15 +35,15 @@ const SURVEYS: [&str; 4] = [
     "/quillmark.v1.Admin/GetHealth",
 ];
 
-/// Gives the call a [`Claim`], among its extensions, which lasts until its reply has left.
+/// Gives the call a [`ReservedPart`], among its extensions, which lasts until its reply has left.
 pub(crate) async fn count<F: Future<Output = Response>>(
     shared: &Shared,
     mut call: Request,
     next: impl FnOnce(Request) -> F,
 ) -> Response {
-    let (lease, pass): (Arc<Lease>, Pass) =
+    let (reservation, pass): (Arc<Reservation>, Pass) =
         call.extensions_mut().remove().expect("the listener gives a lease");
-    let claim = Arc::new(Claim::on(lease));
+    let claim = Arc::new(ReservedPart::on(reservation));
     let header = |(name, value): (&HeaderName, &HeaderValue)| {
         HEADER_BYTES + name.as_str().len() + value.len()
     };
@@ -70,7 +70,7 @@ pub(crate) async fn count<F: Future<Output = Response>>(
 
 struct Counted {
     body: Body,
-    claim: Arc<Claim>,
+    claim: Arc<ReservedPart>,
 }
 
 impl HttpBody for Counted {
@@ -97,12 +97,12 @@ impl HttpBody for Counted {
 /// HTTP/2 drops this when it has sent the last of its bytes, which may be long after the call has ended.
 struct Piece {
     data: Bytes,
-    _claim: Claim,
-    _of_call: Arc<Claim>,
+    _claim: ReservedPart,
+    _of_call: Arc<ReservedPart>,
 }
 
 impl Piece {
-    fn counted(data: Bytes, call: &Arc<Claim>) -> Bytes {
+    fn counted(data: Bytes, call: &Arc<ReservedPart>) -> Bytes {
         let claim = call.another();
         claim.set(PIECE_BYTES + data.len());
         Bytes::from_owner(Piece { data, _claim: claim, _of_call: call.clone() })

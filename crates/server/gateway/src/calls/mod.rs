@@ -1,8 +1,8 @@
 //! What every call passes: the check of its role, and the count of the memory that it holds.
 //!
-//! Each connection has a lease on one pool of memory. Once half of that is taken, the heaviest
-//! callers are refused as busy whatever can still be refused. If it runs out all the same, the
-//! heaviest connection is closed, since nothing else frees what HTTP/2 holds for it.
+//! Each connection has a reservation on one pool of memory. Once half of that is taken, the
+//! heaviest callers are refused as busy whatever can still be refused. If it runs out all the same,
+//! the heaviest connection is closed, since nothing else frees what HTTP/2 holds for it.
 
 pub(crate) mod intake;
 pub(crate) mod messages;
@@ -11,8 +11,8 @@ pub(crate) mod meter;
 use crate::{
     Backend,
     connection::cross_site::guard_calls,
-    shared::{Shared, claim::Claim},
-    strangers::turn_away,
+    shared::{Shared, reserved_part::ReservedPart},
+    wrong_cluster::turn_away,
 };
 use axum::{
     Router,
@@ -64,7 +64,7 @@ pub(crate) async fn check_routed<B: Backend>(
 
 /// Answers a call whose request is thrown away. Answering before that has ended would reset the
 /// stream, and HTTP/2 ends a connection on which too much arrives for streams that were reset.
-async fn turn_down(body: Body, claim: &Claim, status: Status) -> Response {
+async fn turn_down(body: Body, claim: &ReservedPart, status: Status) -> Response {
     let lingering = claim.another();
     lingering.set(LINGER_BYTES);
     let mut chunks = body.into_data_stream();

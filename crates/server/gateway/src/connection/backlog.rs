@@ -7,7 +7,7 @@
 //! Even that refusal takes a task, and the reading of the request. So once the node has many calls
 //! waiting, a connection that has some is refused further ones as they arrive, unread.
 
-use crate::shared::{Shared, claim::Claim, pool::Lease};
+use crate::shared::{Shared, pool::Reservation, reserved_part::ReservedPart};
 use quillmark_proto::Refusal;
 use std::{
     sync::Arc,
@@ -36,7 +36,7 @@ pub(crate) struct Backlog {
     shared: Arc<Shared>,
     waiting: Waiting,
     places: Arc<Semaphore>,
-    memory: Arc<Lease>,
+    memory: Arc<Reservation>,
 }
 
 /// How long a call was behind others of its connection.
@@ -44,7 +44,7 @@ pub(crate) struct Backlog {
 pub(crate) struct Waited(Duration);
 
 impl Backlog {
-    pub(crate) fn new(shared: Arc<Shared>, memory: Arc<Lease>) -> Backlog {
+    pub(crate) fn new(shared: Arc<Shared>, memory: Arc<Reservation>) -> Backlog {
         let places = Arc::new(Semaphore::new(CALLS_PER_ROUND));
         Backlog { shared, waiting: Waiting::default(), places, memory }
     }
@@ -62,7 +62,7 @@ impl Backlog {
     /// Takes a call as it arrives, and ends when that may begin.
     pub(crate) fn join(&self) -> impl Future<Output = Waited> + use<> {
         let place = self.places.clone().try_acquire_owned().map_err(|_| {
-            let claim = Claim::on(self.memory.clone());
+            let claim = ReservedPart::on(self.memory.clone());
             claim.set(WAITING_BYTES);
             let held = (claim, self.waiting.clone(), self.shared.waiting.clone());
             (self.places.clone(), Instant::now(), held)

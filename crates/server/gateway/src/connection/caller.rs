@@ -1,6 +1,8 @@
 //! Who is on the other end of a connection.
 
-use crate::{access::Access, connection::roll_call::RollCall, shared::pool::Owner};
+use crate::{
+    access::Access, connection::cancellation_check::CancellationCheck, shared::pool::Owner,
+};
 use quillmark_tls::{Holder, Permission, Role, audit};
 use std::{
     fmt::{Debug, Display},
@@ -18,7 +20,7 @@ pub(crate) struct Caller {
     pub(crate) round_trip: Duration,
     /// The call had reached this machine by then.
     pub(crate) arrived_unix_micros: u64,
-    pub(crate) roll_call: RollCall,
+    pub(crate) cancellation_check: CancellationCheck,
     /// On a plain port there is none, and every caller is an admin.
     pub(crate) holder: Option<Arc<Holder>>,
 }

@@ -6,10 +6,10 @@
 use crate::connection::{
     EXECUTE_PATH, Failure, STREAMS_PER_CONNECTION,
     backlog::Backlog,
-    directness::note_indirect,
+    cancellation_check::CancellationCheck,
     inflow::{self, Gatherer},
-    roll_call::RollCall,
-    seat::Seat,
+    proxy_detection::note_indirect,
+    thread_assignment::ThreadAssignment,
 };
 use axum::{
     body::{Body, HttpBody},
@@ -40,8 +40,8 @@ pub(super) struct Http2 {
     pub(super) stream_window: u32,
     /// For the answer to a PING.
     pub(super) stall_timeout: Duration,
-    pub(super) seat: Seat,
-    pub(super) roll_call: RollCall,
+    pub(super) assignment: ThreadAssignment,
+    pub(super) cancellation_check: CancellationCheck,
 }
 
 impl Http2 {
@@ -88,14 +88,14 @@ impl Http2 {
             // An answer before the end of its request would reset the stream.
             if head.uri.path() == EXECUTE_PATH && backlog.is_full() && gatherer.has_all() {
                 let mut refusal = backlog.refuse().into_http();
-                if !self.roll_call.is_direct() {
+                if !self.cancellation_check.is_direct() {
                     note_indirect(refusal.headers_mut());
                 }
                 _ = reply.send_response(refusal, true);
                 continue;
             }
             let response = call(Request::from_parts(head, Body::new(body)));
-            self.seat.detach(answer(gatherer, response, reply));
+            self.assignment.detach(answer(gatherer, response, reply));
         }
     }
 
@@ -104,12 +104,12 @@ impl Http2 {
         loop {
             sleep(PING_INTERVAL).await;
             let (mut answer, mut before) =
-                (pin!(pings.ping(Ping::opaque())), self.roll_call.received());
+                (pin!(pings.ping(Ping::opaque())), self.cancellation_check.received());
             while timeout(self.stall_timeout, &mut answer).await.is_err() {
-                if self.roll_call.received() == before {
+                if self.cancellation_check.received() == before {
                     return;
                 }
-                before = self.roll_call.received();
+                before = self.cancellation_check.received();
             }
         }
     }

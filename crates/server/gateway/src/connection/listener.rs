@@ -3,21 +3,26 @@
 use crate::{
     Options,
     calls::{Service, meter},
-    connection::absence::LOOK_INTERVAL,
-    connection::backlog::Backlog,
-    connection::caller::Caller,
-    connection::directness::note_indirect,
-    connection::places::Places,
-    connection::roll_call::RollCall,
-    connection::round_trip::{age_of_new, is_empty},
-    connection::seat::{CALL_STAY, Seat, Socket},
-    connection::{EXECUTE_PATH, Failure, PIPELINE_PATH, frames::PREFACE, http1, http2::Http2},
+    connection::{
+        EXECUTE_PATH, Failure, PIPELINE_PATH,
+        backlog::Backlog,
+        caller::Caller,
+        cancellation_check::CancellationCheck,
+        frames::PREFACE,
+        http1,
+        http2::Http2,
+        proxy_detection::note_indirect,
+        round_trip::{age_of_new, is_empty},
+        slots::Slots,
+        thread_assignment::{CALL_STAY, Socket, ThreadAssignment},
+        unread_time::LOOK_INTERVAL,
+    },
     shared::Shared,
 };
 use axum::extract::Request;
 use futures::task::AtomicWaker;
 use quillmark_telemetry::Counter;
-use quillmark_tls::{Guest, Identity, Lobby, audit, shake_hands};
+use quillmark_tls::{HandshakeQueue, Identity, PendingConnection, audit, shake_hands};
 use std::{
     convert::Infallible,
     future::{pending, poll_fn},
@@ -68,8 +73,8 @@ pub(crate) async fn accept(
         tls: options.tls.clone(),
         stall_timeout: options.stall_timeout,
         closing,
-        places: Arc::new(Places::new(options)),
-        lobby: Lobby::default(),
+        slots: Arc::new(Slots::new(options)),
+        handshake_queue: HandshakeQueue::default(),
         refused: refused.clone(),
         evicted: telemetry.counter(
             "client_connections_evicted_total",
@@ -77,7 +82,7 @@ pub(crate) async fn accept(
         ),
         shared,
     };
-    let (mut connections, lobby) = (JoinSet::new(), &server.lobby);
+    let (mut connections, handshake_queue) = (JoinSet::new(), &server.handshake_queue);
     let (mut runtimes, own_runtime) = (options.runtimes.iter().cycle(), Handle::current());
     for id in 0.. {
         open.set(connections.len() as u64);
@@ -88,7 +93,7 @@ pub(crate) async fn accept(
             accepted = listener.accept() => accepted,
         };
         match accepted {
-            Ok(_) if connections.len() >= options.connections && !lobby.evict_one() => {
+            Ok(_) if connections.len() >= options.connections && !handshake_queue.evict_one() => {
                 refused.add(1)
             }
             Ok((socket, address)) => {
@@ -96,27 +101,29 @@ pub(crate) async fn accept(
                     refused.add(1);
                     connections.join_next().await;
                 }
-                let guest = options.tls.is_some().then(|| lobby.enter(address.ip()));
+                let pending_connection =
+                    options.tls.is_some().then(|| handshake_queue.enter(address.ip()));
                 let server = server.clone();
                 let home = runtimes.next().unwrap_or(&own_runtime).clone();
-                let seat = Seat::new(home, options.lanes.clone());
+                let assignment = ThreadAssignment::new(home, options.lanes.clone());
                 let round_trip = crate::connection::round_trip::of_handshake(&socket);
                 let caller = Caller {
                     connection: id,
                     address,
                     round_trip,
                     arrived_unix_micros: 0,
-                    roll_call: RollCall::default(),
+                    cancellation_check: CancellationCheck::default(),
                     holder: None,
                 };
-                let (socket, its_seat) = (socket.into_std(), seat.clone());
+                let (socket, its_seat) = (socket.into_std(), assignment.clone());
                 let serve = async move {
-                    let served = async { server.greet(socket?, caller, guest, its_seat).await };
+                    let served =
+                        async { server.greet(socket?, caller, pending_connection, its_seat).await };
                     if let Err(error) = served.await {
                         tracing::debug!(%address, %error, "a client's connection failed");
                     }
                 };
-                connections.spawn(seat.spawn(serve));
+                connections.spawn(assignment.spawn(serve));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client's connection");
@@ -135,8 +142,8 @@ struct Server {
     tls: Option<Identity>,
     stall_timeout: Duration,
     closing: CancellationToken,
-    places: Arc<Places>,
-    lobby: Lobby,
+    slots: Arc<Slots>,
+    handshake_queue: HandshakeQueue,
     refused: Counter,
     evicted: Counter,
     shared: Arc<Shared>,
@@ -147,16 +154,16 @@ impl Server {
         &self,
         socket: net::TcpStream,
         mut caller: Caller,
-        guest: Option<Guest>,
-        seat: Seat,
+        pending_connection: Option<PendingConnection>,
+        assignment: ThreadAssignment,
     ) -> Result<(), Failure> {
         socket.set_nodelay(true)?;
         let descriptor = socket.as_raw_fd();
         let now = Instant::now();
         let mut opened = now.checked_sub(age_of_new(descriptor)).unwrap_or(now);
-        let socket = Socket::new(socket, seat.clone())?;
-        let Some((identity, guest)) = self.tls.as_ref().zip(guest) else {
-            return self.converse(socket, descriptor, opened, caller, seat).await;
+        let socket = Socket::new(socket, assignment.clone())?;
+        let Some((identity, pending_connection)) = self.tls.as_ref().zip(pending_connection) else {
+            return self.converse(socket, descriptor, opened, caller, assignment).await;
         };
         let (from, tls) = (caller.address, TlsAcceptor::from(identity.http_server_config()));
         let mut accept = tls.accept(socket);
@@ -176,13 +183,14 @@ impl Server {
                 never = looks => match never {},
             }
         };
-        let (stream, opened) = timeout(self.stall_timeout, guest.prove(handshake)).await??;
+        let (stream, opened) =
+            timeout(self.stall_timeout, pending_connection.prove(handshake)).await??;
         let stream = stream.inspect_err(|error| audit::handshake_failure("client", from, error))?;
         let holder = identity.admit(stream.get_ref().1.peer_certificates());
         let holder = Arc::new(holder.inspect_err(|why| audit::refusal("client", from, why))?);
         caller.holder = Some(holder.clone());
         tokio::select! {
-            ended = self.converse(stream, descriptor, opened, caller, seat) => ended,
+            ended = self.converse(stream, descriptor, opened, caller, assignment) => ended,
             why = identity.lapse_of(&holder) => {
                 audit::refusal("client", from, why);
                 Ok(())
@@ -196,28 +204,31 @@ impl Server {
         descriptor: RawFd,
         opened: Instant,
         caller: Caller,
-        seat: Seat,
+        assignment: ThreadAssignment,
     ) -> Result<(), Failure> {
         let evicted = CancellationToken::new();
-        let (guest, place) =
-            (self.lobby.enter(caller.address.ip()), self.places.of(&caller, evicted.clone()));
-        let memory = Arc::new(self.shared.calls.lease(caller.owner(), &evicted));
-        let stream = caller.roll_call.attend(stream, descriptor, opened, caller.round_trip);
+        let (pending_connection, slot) = (
+            self.handshake_queue.enter(caller.address.ip()),
+            self.slots.of(&caller, evicted.clone()),
+        );
+        let memory = Arc::new(self.shared.calls.reserve(caller.owner(), &evicted));
+        let stream =
+            caller.cancellation_check.attend(stream, descriptor, opened, caller.round_trip);
         let (used, backlog) =
             (AtomicBool::new(false), Backlog::new(self.shared.clone(), memory.clone()));
         let call = |mut request: Request| {
             used.store(true, Relaxed);
-            let arrived_unix_micros = caller.roll_call.last_arrival((self.clock)());
+            let arrived_unix_micros = caller.cancellation_check.last_arrival((self.clock)());
             request.extensions_mut().insert(Caller { arrived_unix_micros, ..caller.clone() });
-            let pass = place.admit(&request);
+            let pass = slot.admit(&request);
             request.extensions_mut().insert((memory.clone(), pass));
             if request.uri().path() == PIPELINE_PATH {
-                request.extensions_mut().insert(seat.clone());
+                request.extensions_mut().insert(assignment.clone());
             } else {
-                seat.go_home(CALL_STAY);
+                assignment.go_home(CALL_STAY);
             }
             let wait = (request.uri().path() == EXECUTE_PATH).then(|| backlog.join());
-            let is_indirect = wait.is_some() && !caller.roll_call.is_direct();
+            let is_indirect = wait.is_some() && !caller.cancellation_check.is_direct();
             let (routes, shared) = (self.routes.clone(), self.shared.clone());
             async move {
                 if let Some(wait) = wait {
@@ -242,14 +253,14 @@ impl Server {
             tokio::select! {
                 () = self.closing.cancelled() => {}
                 () = never_used => {}
-                () = place.refused.cancelled() => self.refused.add(1),
+                () = slot.refused.cancelled() => self.refused.add(1),
             }
         };
         let http2 = Http2 {
             stream_window: self.shared.stream_window as u32,
             stall_timeout: self.stall_timeout,
-            seat: seat.clone(),
-            roll_call: caller.roll_call.clone(),
+            assignment: assignment.clone(),
+            cancellation_check: caller.cancellation_check.clone(),
         };
         let served = pin!(async {
             let (mut stream, mut stop) =
@@ -266,7 +277,7 @@ impl Server {
         let served = async {
             tokio::select! {
                 biased;
-                Err(turned_out) = guest.prove(place.taken.cancelled()) => Err(turned_out.into()),
+                Err(turned_out) = pending_connection.prove(slot.taken.cancelled()) => Err(turned_out.into()),
                 ended = served => ended,
             }
         };

@@ -1,20 +1,20 @@
 //! Accepting connections, and choosing the thread that serves each.
 
-mod absence;
-mod answers;
 pub(crate) mod backlog;
 pub(crate) mod caller;
+pub(crate) mod cancellation_check;
 pub(crate) mod cross_site;
-mod directness;
 mod frames;
 mod http1;
 mod http2;
 mod inflow;
 pub(crate) mod listener;
-pub(crate) mod places;
-pub(crate) mod roll_call;
+mod ping_ack;
+mod proxy_detection;
 pub(crate) mod round_trip;
-pub(crate) mod seat;
+pub(crate) mod slots;
+pub(crate) mod thread_assignment;
+mod unread_time;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 

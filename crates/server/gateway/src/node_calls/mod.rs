@@ -25,7 +25,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
 use tonic::{Request, Status, client::Grpc, codegen::http::uri::PathAndQuery};
 
-/// How long a detour is used, before the direct way is tried again.
+/// How long a relay route is used, before the direct way is tried again.
 const DETOUR_TIME: Duration = Duration::from_secs(5);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause after a search that has found none.
@@ -39,7 +39,7 @@ pub struct NodeCalls<B> {
     backend: Arc<B>,
     peers: Arc<Peers>,
     without_route: WithoutRoute,
-    detours: Mutex<FxHashMap<u32, Arc<Detour>>>,
+    relay_routes: Mutex<FxHashMap<u32, Arc<RelayRoute>>>,
 }
 
 /// What becomes of a call whose node answers no probe in time, on any route.
@@ -52,14 +52,14 @@ pub enum WithoutRoute {
 }
 
 #[derive(Default)]
-struct Detour {
+struct RelayRoute {
     /// What the last search found, and until when that counts.
     found: Mutex<Option<(Option<Route>, Instant)>>,
     /// How many searches have failed. It is held throughout one, so that calls share it.
     failures: tokio::sync::Mutex<usize>,
 }
 
-impl Detour {
+impl RelayRoute {
     fn recent(&self) -> Option<Option<Route>> {
         self.found.lock().clone().filter(|(_, until)| Instant::now() < *until).map(|it| it.0)
     }
@@ -75,20 +75,26 @@ impl<B: Backend> NodeCalls<B> {
     }
 
     pub(crate) fn sharing(backend: Arc<B>, peers: Arc<Peers>) -> Self {
-        NodeCalls { backend, peers, without_route: WithoutRoute::Fail, detours: Mutex::default() }
+        NodeCalls {
+            backend,
+            peers,
+            without_route: WithoutRoute::Fail,
+            relay_routes: Mutex::default(),
+        }
     }
 
-    /// `None` unless `node` answers, within `patience` of when a route was found. It is asked at most once.
+    /// `None` unless `node` answers, within `time_limit` of when a route was found. It is asked at
+    /// most once.
     pub async fn ask<Q: Question>(
         &self,
         node: u32,
         question: Q,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Option<Q::Answer> {
         let (first, route) = self.route_to(node).await?;
         let (path, message) = (Q::PATH.into(), question.encode_to_vec().into());
         let call = RelayRequest { ahead: route[1..].to_vec(), path, message };
-        let reply = timeout(patience, send(&first, call)).await.ok().flatten();
+        let reply = timeout(time_limit, send(&first, call)).await.ok().flatten();
         if reply.is_none() {
             self.forget(node, &route);
         }
@@ -102,11 +108,11 @@ impl<B: Backend> NodeCalls<B> {
 
     /// The relays by which `node` was last reached. It never waits: a search that is due serves later calls.
     pub(crate) fn last_relays_to(self: &Arc<Self>, node: u32) -> Option<Relays> {
-        let detour = self.detours.lock().entry(node).or_default().clone();
+        let detour = self.relay_routes.lock().entry(node).or_default().clone();
         let last = detour.found.lock().clone();
         if detour.recent().is_none() && detour.failures.try_lock().is_ok() {
             let calls = self.clone();
-            tokio::spawn(async move { calls.find_detour(node, &detour).await });
+            tokio::spawn(async move { calls.find_relay_route(node, &detour).await });
         }
         Some(Relays::along(&last?.0?))
     }
@@ -154,14 +160,14 @@ impl<B: Backend> NodeCalls<B> {
         if Some(node) == self.backend.id() {
             return Some((self.peers.find(node, address)?, vec![node]));
         }
-        let detour = self.detours.lock().entry(node).or_default().clone();
+        let detour = self.relay_routes.lock().entry(node).or_default().clone();
         if let Some(found) = self.enter(node, detour.recent().flatten()).await {
             return Some(found);
         }
         if let Some(peer) = self.reach(node).await {
             return Some((peer, vec![node]));
         }
-        if let Some(found) = self.enter(node, self.find_detour(node, &detour).await).await {
+        if let Some(found) = self.enter(node, self.find_relay_route(node, &detour).await).await {
             return Some(found);
         }
         match self.without_route {
@@ -182,12 +188,12 @@ impl<B: Backend> NodeCalls<B> {
     }
 
     fn forget(&self, node: u32, route: &Route) {
-        if let Some(detour) = self.detours.lock().get(&node) {
+        if let Some(detour) = self.relay_routes.lock().get(&node) {
             detour.found.lock().take_if(|(known, _)| known.as_ref() == Some(route));
         }
     }
 
-    async fn find_detour(&self, node: u32, detour: &Detour) -> Option<Route> {
+    async fn find_relay_route(&self, node: u32, detour: &RelayRoute) -> Option<Route> {
         let mut failures = detour.failures.lock().await;
         if let Some(found) = detour.recent() {
             return found;

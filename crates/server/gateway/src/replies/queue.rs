@@ -136,7 +136,7 @@ impl ReplyQueue {
             }
             reason
         });
-        self.shared.tally.refused(reasons);
+        self.shared.counters.refused(reasons);
         if bytes > 0 {
             contents.unread_since.get_or_insert_with(Instant::now);
         }

@@ -125,7 +125,7 @@ fn deliver(closing: &mut Vec<Closing>, now: Instant) {
     }
     drop(admission);
     let answers = closing.iter().map(|it| &it.answer);
-    shared.tally.paid(answers.filter(|it| it.payment_arrived.is_some()).map(|it| &it.reply));
+    shared.counters.paid(answers.filter(|it| it.payment_arrived.is_some()).map(|it| &it.reply));
     // The slowest may never leave, since their clients have given up.
     closing.iter_mut().for_each(|it| it.answer.note_if_slow(&shared.telemetry.recorder, now));
     let (mut rest, mut senders) = (closing.drain(..), SmallVec::<[Waker; 16]>::new());

@@ -6,13 +6,15 @@ use crate::{
     node_calls::Relays,
     peers::{FORWARDED_HEADER, Onward},
     replies::{queue::SMALL_REPLY_BYTES, ticket::Destination},
-    requests::deadline::CallDeadline,
-    requests::ingress::{self, expired, invalid},
-    requests::outline::Outline,
-    requests::redirect_policy::{RedirectPolicy, Step, unknown},
-    requests::search_room::Search,
-    requests::service::LedgerService,
-    shared::claim::Claim,
+    requests::{
+        deadline::CallDeadline,
+        forwarding_queue::Search,
+        ingress::{self, expired, invalid},
+        outline::Outline,
+        redirect_policy::{RedirectPolicy, Step, unknown},
+        service::LedgerService,
+    },
+    shared::reserved_part::ReservedPart,
 };
 use bytes::Bytes;
 use prost::Message;
@@ -43,7 +45,7 @@ pub(crate) async fn run<B: Backend>(
     ledger: &LedgerService<B>,
     call: tonic::Request<Bytes>,
 ) -> Result<Reply, Status> {
-    let claim: &Arc<Claim> = call.extensions().get().expect("every call is counted");
+    let claim: &Arc<ReservedPart> = call.extensions().get().expect("every call is counted");
     let caller = Caller::of(&call);
     let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
     let is_relay = call.metadata().contains_key(RELAY_HEADER);
@@ -65,7 +67,10 @@ pub(crate) async fn run<B: Backend>(
     }
     // A forwarder's is not, since that node may be cut off from the clocks that would correct its own.
     let is_exact = outline.deadline_unix_micros != 0;
-    if outline.writes && !is_exact && timeout(allowed, caller.roll_call.take()).await.is_err() {
+    if outline.writes
+        && !is_exact
+        && timeout(allowed, caller.cancellation_check.take()).await.is_err()
+    {
         return Err(ledger.shared.refuse(expired()));
     }
     // The server drops a call that has been cancelled, but looks only while the call is waiting.
@@ -78,7 +83,8 @@ pub(crate) async fn run<B: Backend>(
             Err(ledger.shared.refuse(refusal))
         }
         Reply { outcome: Some(Outcome::Refusal(mut refusal)), tag, version, time } => {
-            refusal.indirect = !caller.roll_call.is_direct() && !refusal.holds_for_every_copy();
+            refusal.indirect =
+                !caller.cancellation_check.is_direct() && !refusal.holds_for_every_copy();
             Ok(Reply { tag, version, time, ..refusal.into() })
         }
         // Only a read can truthfully be refused after it has run.
@@ -88,7 +94,7 @@ pub(crate) async fn run<B: Backend>(
 }
 
 /// It is counted for good as it is encoded.
-fn fits(reply: &Reply, claim: &Claim) -> bool {
+fn fits(reply: &Reply, claim: &ReservedPart) -> bool {
     let bytes = reply.encoded_len();
     bytes <= SMALL_REPLY_BYTES || claim.another().try_grow(bytes)
 }
@@ -105,7 +111,8 @@ impl<B: Backend> Call<'_, B> {
     /// If this node is a relay, `further` has those that come after it.
     async fn find_leader(&self, further: Option<Relays>) -> Reply {
         let (charge, placed) = (self.outline.weight().charge, || (self.group(), self.holders()));
-        let Some(place) = self.ledger.search_room.enter(self.caller.owner(), charge, placed) else {
+        let Some(place) = self.ledger.forwarding_queue.enter(self.caller.owner(), charge, placed)
+        else {
             // Calls stuck on other groups must not keep this one from a leader that is right here.
             return cut_short(self.try_here().await);
         };
@@ -121,8 +128,8 @@ impl<B: Backend> Call<'_, B> {
     /// Asks no node twice, and stops at the first that may have run the request.
     async fn relay(&self, further: Relays) -> Reply {
         // Its sender tries again, but cannot say how long earlier copies went unanswered.
-        let patience = RedirectPolicy::new(&self.request).patience();
-        let patience = patience.map(|least| least.max(self.time_left() / 2));
+        let time_limit = RedirectPolicy::new(&self.request).time_limit();
+        let time_limit = time_limit.map(|least| least.max(self.time_left() / 2));
         let (mut reply, mut tried) = (self.try_here().await, vec![0]);
         while let Some(refusal) = reply.refusal() {
             if refusal.reason() == Reason::OutcomeUnknown {
@@ -143,7 +150,7 @@ impl<B: Backend> Call<'_, B> {
             };
             tried.push(node);
             reply = match self.ledger.backend.client_address(node) {
-                Some(address) => self.try_at(node, address, patience, onward).await,
+                Some(address) => self.try_at(node, address, time_limit, onward).await,
                 None => Refusal::not_leader(0).into(),
             };
         }
@@ -155,7 +162,8 @@ impl<B: Backend> Call<'_, B> {
         let relay_at = Instant::now() + RELAY_AFTER;
         let mut reply = self.try_here().await;
         let (mut last, mut guesses, mut relays, mut is_relayed) = (0, 0, 0, false);
-        let fate = LazyLock::new(|| self.ledger.search_room.queue(self.group(), self.holders()));
+        let quota =
+            LazyLock::new(|| self.ledger.forwarding_queue.queue(self.group(), self.holders()));
         let (mut turn, mut gone_round) = (None, BTreeSet::new());
         loop {
             let (node, after) = match redirect_policy.next(reply, self.time_left()) {
@@ -168,7 +176,7 @@ impl<B: Backend> Call<'_, B> {
             // A turn lasts through the pause that follows it, which bounds the rate of attempts too.
             drop(turn.take());
             if let Some(time) = redirect_policy.time_to_queue(self.time_left()) {
-                turn = timeout(time, fate.turn()).await.ok();
+                turn = timeout(time, quota.turn()).await.ok();
                 if turn.is_none() {
                     reply = Refusal::not_leader(node).into();
                     continue;
@@ -189,9 +197,9 @@ impl<B: Backend> Call<'_, B> {
                 .map_or((node, onward), |(relay, further)| (relay, Onward::Through(further)));
             last = node;
             let address = if node == 0 { None } else { self.ledger.backend.client_address(node) };
-            let (began, patience) = (Instant::now(), redirect_policy.patience());
+            let (began, time_limit) = (Instant::now(), redirect_policy.time_limit());
             reply = match address {
-                Some(address) => self.try_at(node, address, patience, onward).await,
+                Some(address) => self.try_at(node, address, time_limit, onward).await,
                 None => self.try_here().await,
             };
             redirect_policy.took(began.elapsed());
@@ -262,7 +270,7 @@ impl<B: Backend> Call<'_, B> {
         &self,
         node: u32,
         address: String,
-        patience: Option<Duration>,
+        time_limit: Option<Duration>,
         onward: Onward,
     ) -> Reply {
         let LedgerService { peers, backend, .. } = self.ledger;
@@ -272,8 +280,8 @@ impl<B: Backend> Call<'_, B> {
         };
         let time = self.time_left() + GRACE;
         let deadline = (self.request.deadline_unix_micros, time);
-        let time = patience.map_or(time, |patience| time.min(patience));
-        self.ledger.shared.tally.forwarded.add(1);
+        let time = time_limit.map_or(time, |time_limit| time.min(time_limit));
+        self.ledger.shared.counters.forwarded.add(1);
         let deadline_unix_micros = self.outline.deadline_unix_micros;
         let as_it_came = Request { deadline_unix_micros, ..self.request.clone() };
         let reply = timeout(time, peer.forward(as_it_came, deadline, onward)).await;

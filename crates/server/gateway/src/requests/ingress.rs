@@ -98,7 +98,7 @@ pub(crate) fn check(
     if request.request_id.is_empty()
         && outline.writes
         && !allows_writes_without_id
-        && !caller.roll_call.is_direct()
+        && !caller.cancellation_check.is_direct()
     {
         return Err(invalid(limits::Invalid::IndirectWithoutId));
     }
@@ -173,7 +173,7 @@ impl<B: Backend> LedgerService<B> {
             self.backend.note_round_trip(round_trip);
         }
         self.shared
-            .tally
+            .counters
             .shed(verdicts.iter().filter_map(|verdict| Some(verdict.as_ref().err()?.limit)));
         verdicts
     }
@@ -198,7 +198,7 @@ impl<B: Backend> LedgerService<B> {
         first.ticket.expect_replies(batch.len());
         let (hot, now) = (first.ticket.hot(), Instant::now());
         batch.iter_mut().for_each(|it| it.ticket.trace().note_submission(now));
-        self.shared.tally.admitted.add(batch.len() as u64);
+        self.shared.counters.admitted.add(batch.len() as u64);
         self.backend.submit(batch.drain(..));
         self.shared.telemetry.record(Stage::Connection, hot, now - arrived);
         self.shared.telemetry.record(Stage::Admission, hot, now.elapsed());

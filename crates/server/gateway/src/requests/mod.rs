@@ -2,13 +2,13 @@
 
 pub(crate) mod deadline;
 pub(crate) mod execute;
-mod fates;
+mod forwarding_queue;
 pub(crate) mod ingress;
 pub(crate) mod outline;
 pub(crate) mod pipeline;
 pub(crate) mod redirect_policy;
+mod replica_set_quota;
 mod routes;
-mod search_room;
 pub(crate) mod service;
 mod stalls;
 pub(crate) mod wire;

@@ -4,17 +4,20 @@ use crate::{
     Backend,
     admission::Refused,
     calls::messages::{Messages, PREFIX_BYTES},
-    connection::caller::Caller,
-    connection::seat::{HEAVY_STAY, Seat},
-    replies::queue::ReplyQueue,
-    replies::{answer::Answer, ticket::Destination},
-    requests::deadline::CallDeadline,
-    requests::ingress::{self, Few, Now, expired, invalid},
-    requests::outline::Outline,
-    requests::service::LedgerService,
-    requests::stalls::Stalls,
-    requests::wire,
-    shared::claim::Claim,
+    connection::{
+        caller::Caller,
+        thread_assignment::{HEAVY_STAY, ThreadAssignment},
+    },
+    replies::{answer::Answer, queue::ReplyQueue, ticket::Destination},
+    requests::{
+        deadline::CallDeadline,
+        ingress::{self, Few, Now, expired, invalid},
+        outline::Outline,
+        service::LedgerService,
+        stalls::Stalls,
+        wire,
+    },
+    shared::reserved_part::ReservedPart,
 };
 use axum::body::Body;
 use bytes::Bytes;
@@ -45,7 +48,8 @@ const SLICE_BYTES: usize = 128 << 10;
 /// The work of a request apart from its bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 1 << 9;
 
-/// After this, a client that has not answered a roll call is taken to have filled its window.
+/// After this, a client that has not answered a cancellation check is taken to have filled its
+/// window.
 const PROMPT_ANSWER: Duration = Duration::from_millis(100);
 
 pub(crate) fn open<B: Backend>(
@@ -53,18 +57,19 @@ pub(crate) fn open<B: Backend>(
     call: tonic::Request<Body>,
 ) -> Result<impl Stream<Item = Result<Bytes, Status>>, Status> {
     let (caller, evicted) = (Caller::of(&call).clone(), CancellationToken::new());
-    let seat: Seat = call.extensions().get().cloned().expect("the listener names the seat");
-    let claim: &Arc<Claim> = call.extensions().get().expect("every call is counted");
-    let place = ledger.pipelines.lease(caller.owner(), &evicted);
+    let assignment: ThreadAssignment =
+        call.extensions().get().cloned().expect("the listener names the seat");
+    let claim: &Arc<ReservedPart> = call.extensions().get().expect("every call is counted");
+    let place = ledger.pipelines.reserve(caller.owner(), &evicted);
     if !place.try_grow(1) {
-        seat.go_home(HEAVY_STAY);
+        assignment.go_home(HEAVY_STAY);
         let message = "this node has too many pipelines open".into();
         return Err(ledger.shared.refuse(Refusal { message, ..Refusal::busy(1_000_000) }));
     };
     let replies = Arc::new(ReplyQueue::new(ledger.shared.clone()));
     let reader = Reader {
         caller: caller.clone(),
-        seat: seat.clone(),
+        assignment: assignment.clone(),
         arrived: Instant::now(),
         is_oversized: false,
         deadline: CallDeadline::of(&call),
@@ -76,8 +81,8 @@ pub(crate) fn open<B: Backend>(
         batch: claim.another(),
         backlog: claim.another(),
     };
-    let reading =
-        seat.spawn(reader.run(Messages::new(call.into_inner(), caller.roll_call), evicted));
+    let reading = assignment
+        .spawn(reader.run(Messages::new(call.into_inner(), caller.cancellation_check), evicted));
     let mut outflow = replies.outflow();
     Ok(stream::poll_fn(move |cx| {
         let _kept_while_the_client_listens = (&place, &reading);
@@ -89,7 +94,7 @@ struct Reader<B> {
     ledger: Arc<LedgerService<B>>,
     replies: Arc<ReplyQueue>,
     caller: Caller,
-    seat: Seat,
+    assignment: ThreadAssignment,
     /// Of the batch being read.
     arrived: Instant,
     is_oversized: bool,
@@ -100,8 +105,8 @@ struct Reader<B> {
     /// Gathered for a slice, so that a flood does not wake the sender for each one.
     refusals: Vec<Answer>,
     /// The memory of the batch being read, and of what HTTP/2 holds behind it.
-    batch: Claim,
-    backlog: Claim,
+    batch: ReservedPart,
+    backlog: ReservedPart,
 }
 
 impl<B: Backend> Reader<B> {
@@ -120,7 +125,7 @@ impl<B: Backend> Reader<B> {
     /// An error here is no refusal: it says nothing about the requests of the stream.
     async fn read(&mut self, mut batches: Messages) -> Result<(), Status> {
         if matches!(self.deadline, CallDeadline::Relative(_)) {
-            let mut answered = pin!(self.caller.roll_call.take());
+            let mut answered = pin!(self.caller.cancellation_check.take());
             if timeout(PROMPT_ANSWER, &mut answered).await.is_err() {
                 self.backlog.set(self.ledger.shared.stream_window);
                 answered.await;
@@ -134,7 +139,7 @@ impl<B: Backend> Reader<B> {
         while let Some(batch) = self.next_batch(&mut batches).await? {
             self.arrived = Instant::now();
             let now = self.ledger.backend.unix_micros();
-            let arrival = self.caller.roll_call.last_arrival(now);
+            let arrival = self.caller.cancellation_check.last_arrival(now);
             let stalled = self.stalls.take(PREFIX_BYTES + batch.len());
             self.stalls.note_backlog(arrival, batches.unread(self.ledger.shared.stream_window));
             self.deadline = of_call.or_default(stalled.map_or(arrival, |it| it.min(arrival)));
@@ -229,9 +234,9 @@ impl<B: Backend> Reader<B> {
             }
         }
         if classes[0].len() == requests.len() {
-            self.seat.note_quiet(requests.len() * REQUEST_OVERHEAD_BYTES, self.arrived);
+            self.assignment.note_quiet(requests.len() * REQUEST_OVERHEAD_BYTES, self.arrived);
         } else {
-            self.seat.go_home(HEAVY_STAY);
+            self.assignment.go_home(HEAVY_STAY);
         }
         for class in classes.iter_mut().filter(|class| !class.is_empty()) {
             let valid = class.drain(..).filter_map(|(grant, request)| {
@@ -259,7 +264,8 @@ impl<B: Backend> Reader<B> {
         self.work = 0;
         self.backlog.set(batches.backlog().min(window));
         tokio::task::yield_now().await;
-        let arrival = self.caller.roll_call.last_arrival(self.ledger.backend.unix_micros());
+        let arrival =
+            self.caller.cancellation_check.last_arrival(self.ledger.backend.unix_micros());
         self.stalls.note_backlog(arrival, batches.unread(window));
         while self.replies.is_full() {
             self.backlog.set(window);

@@ -9,7 +9,7 @@ const PROMPT_ATTEMPTS: u32 = 2;
 const BRIEF_ATTEMPTS: u32 = 6;
 const MAX_PAUSE: Duration = Duration::from_millis(50);
 /// A request that is safe to repeat first gives up on another node after this long: it may be paused.
-const FIRST_PATIENCE: Duration = Duration::from_millis(750);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(750);
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Step {
@@ -30,15 +30,15 @@ pub(crate) struct RedirectPolicy {
     attempts: u32,
     max_attempts: u32,
     /// It doubles whenever a copy goes unanswered, since the leader may only be slow.
-    patience: Duration,
+    time_limit: Duration,
 }
 
 impl RedirectPolicy {
     pub(crate) fn new(request: &Request) -> RedirectPolicy {
         let repeatable = !request.writes() || !request.request_id.is_empty();
-        let (writes, patience) = (request.writes(), FIRST_PATIENCE);
+        let (writes, time_limit) = (request.writes(), FIRST_TIMEOUT);
         let (attempts, max_attempts) = (0, u32::MAX);
-        RedirectPolicy { repeatable, writes, in_doubt: false, attempts, max_attempts, patience }
+        RedirectPolicy { repeatable, writes, in_doubt: false, attempts, max_attempts, time_limit }
     }
 
     /// For a call that may find a leader, but has no room to wait for one.
@@ -47,8 +47,8 @@ impl RedirectPolicy {
     }
 
     /// How long to wait for another node's answer, if not until the deadline.
-    pub(crate) fn patience(&self) -> Option<Duration> {
-        self.repeatable.then_some(self.patience)
+    pub(crate) fn time_limit(&self) -> Option<Duration> {
+        self.repeatable.then_some(self.time_limit)
     }
 
     /// If the next attempt is beyond a brief search, how much of `time_left` it may wait for its turn.
@@ -58,8 +58,8 @@ impl RedirectPolicy {
 
     /// Notes that an attempt has taken this long.
     pub(crate) fn took(&mut self, time: Duration) {
-        if time >= self.patience {
-            self.patience *= 2;
+        if time >= self.time_limit {
+            self.time_limit *= 2;
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::{
     Backend, NodeCalls, Options,
     peers::Peers,
-    requests::search_room::SearchRoom,
+    requests::forwarding_queue::ForwardingQueue,
     shared::{Shared, pool::Pool},
 };
 use std::sync::Arc;
@@ -15,7 +15,7 @@ pub(crate) struct LedgerService<B> {
     pub(crate) peers: Arc<Peers>,
     pub(super) calls: Arc<NodeCalls<B>>,
     pub(crate) pipelines: Arc<Pool>,
-    pub(super) search_room: SearchRoom,
+    pub(super) forwarding_queue: ForwardingQueue,
     pub(super) allows_writes_without_id: bool,
     pub(crate) closing: CancellationToken,
 }
@@ -35,7 +35,7 @@ impl<B: Backend> LedgerService<B> {
             peers,
             calls,
             pipelines: Pool::new(options.pipelines as u64),
-            search_room: SearchRoom::new(options.credits.node_bytes),
+            forwarding_queue: ForwardingQueue::new(options.credits.node_bytes),
             allows_writes_without_id: options.allows_writes_without_id,
             closing,
         }

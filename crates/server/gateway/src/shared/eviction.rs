@@ -1,4 +1,4 @@
-//! Ends a stream whose lease has been evicted.
+//! Ends a stream whose reservation has been evicted.
 
 use futures::{
     StreamExt,

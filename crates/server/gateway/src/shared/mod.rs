@@ -1,21 +1,21 @@
 //! What all connections share: the credits, the counters, and the budgets of memory.
 
-pub(crate) mod claim;
+mod counters;
 pub(crate) mod eviction;
 pub(crate) mod pool;
-mod tally;
+pub(crate) mod reserved_part;
 pub(crate) mod unsent;
 
 use crate::{
     Options, access::Access, admission::Admission, connection::backlog::Waiting,
     connection::caller::Caller,
 };
+use counters::Counters;
 use parking_lot::Mutex;
 use pool::Pool;
 use quillmark_proto::{RELAY_HEADER, Refusal, refusal::Reason};
 use quillmark_telemetry::Telemetry;
 use std::{sync::Arc, time::Instant};
-use tally::Tally;
 use tonic::Status;
 use unsent::Unsent;
 
@@ -29,9 +29,9 @@ const MEMORY_RETRY_MICROS: u32 = 100_000;
 pub(crate) struct Shared {
     pub(crate) admission: Arc<Mutex<Admission>>,
     pub(crate) telemetry: Arc<Telemetry>,
-    pub(crate) tally: Tally,
+    pub(crate) counters: Counters,
     pub(crate) unsent: Unsent,
-    /// Bytes, with a lease for each connection.
+    /// Bytes, with a reservation for each connection.
     pub(crate) calls: Arc<Pool>,
     /// The `Execute` calls in the backlogs of all connections.
     pub(crate) waiting: Waiting,
@@ -65,7 +65,7 @@ impl Shared {
             waiting: Waiting::default(),
             stream_window: window as usize,
             admission,
-            tally: Tally::new(&telemetry),
+            counters: Counters::new(&telemetry),
             unsent: Unsent::new(options.unsent_bytes, &telemetry),
             telemetry,
         })
@@ -73,7 +73,7 @@ impl Shared {
 
     /// Counts a refusal that ends a call, and turns it into the call's status.
     pub(crate) fn refuse(&self, refusal: Refusal) -> Status {
-        self.tally.refused([refusal.reason()]);
+        self.counters.refused([refusal.reason()]);
         refusal.into()
     }
 
@@ -82,7 +82,7 @@ impl Shared {
         self.refuse(Refusal { message, ..Refusal::busy(MEMORY_RETRY_MICROS) })
     }
 
-    /// Other nodes have places here, so the caller may still go through one of them.
+    /// Other nodes have slots here, so the caller may still go through one of them.
     pub(crate) fn no_place(&self) -> Status {
         let mut status =
             self.refuse(Refusal::new(Reason::Busy, "this node has as many clients as it may"));

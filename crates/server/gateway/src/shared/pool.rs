@@ -1,4 +1,5 @@
-//! Something that callers share, of which whoever holds the most gives way first.
+//! A shared resource with hierarchical fair sharing: the caller that holds the most is evicted
+//! first.
 //!
 //! Holdings are summed by certificate, within that by host, and within that by connection. So a
 //! caller gains nothing by spreading over connections, and those that share a certificate, or a
@@ -27,7 +28,7 @@ pub(crate) struct Pool {
     ample: u64,
     limit: u64,
     root: Mutex<Branch>,
-    leases: AtomicU64,
+    reservations: AtomicU64,
 }
 
 #[derive(Default)]
@@ -36,14 +37,14 @@ struct Branch {
     /// How many times its holdings count against those of its siblings.
     weight: u64,
     branches: FxHashMap<u64, Branch>,
-    /// Only a lease has one.
+    /// Only a reservation has one.
     evicted: Option<CancellationToken>,
-    /// From then on, a lease gives way without a margin.
+    /// From then on, a reservation gives way without a margin.
     turn_ends: Option<Instant>,
 }
 
 /// What one call or connection holds of a pool. It loses all of that at once, or none.
-pub(crate) struct Lease {
+pub(crate) struct Reservation {
     pool: Arc<Pool>,
     path: [u64; 4],
 }
@@ -55,7 +56,12 @@ impl Pool {
 
     /// The heaviest callers are refused the last `reserve`, so that they seldom have to be evicted.
     pub(crate) fn with_reserve(limit: u64, reserve: u64) -> Arc<Pool> {
-        Arc::new(Pool { ample: limit - reserve, limit, root: Mutex::default(), leases: 0.into() })
+        Arc::new(Pool {
+            ample: limit - reserve,
+            limit,
+            root: Mutex::default(),
+            reservations: 0.into(),
+        })
     }
 
     pub(crate) fn limit(&self) -> u64 {
@@ -71,43 +77,48 @@ impl Pool {
         self.ample.saturating_sub(self.held())
     }
 
-    /// An empty lease. When `evicted` is cancelled, its owner must let go of all that it covers.
-    pub(crate) fn lease(self: &Arc<Pool>, owner: Owner, evicted: &CancellationToken) -> Lease {
-        self.weighted_lease(owner, 1, evicted)
+    /// An empty reservation. When `evicted` is cancelled, its owner must let go of all that it
+    /// covers.
+    pub(crate) fn reserve(
+        self: &Arc<Pool>,
+        owner: Owner,
+        evicted: &CancellationToken,
+    ) -> Reservation {
+        self.weighted_reservation(owner, 1, evicted)
     }
 
     /// The same, for a certificate whose holdings count `weight` times.
-    pub(crate) fn weighted_lease(
+    pub(crate) fn weighted_reservation(
         self: &Arc<Pool>,
         [certificate, host, connection]: Owner,
         weight: u64,
         evicted: &CancellationToken,
-    ) -> Lease {
-        let path = [certificate, host, connection, self.leases.fetch_add(1, Relaxed)];
+    ) -> Reservation {
+        let path = [certificate, host, connection, self.reservations.fetch_add(1, Relaxed)];
         let mut root = self.root.lock();
         let leaf = path.iter().fold(&mut *root, |branch, key| {
             branch.branches.entry(*key).or_insert_with(|| Branch { weight, ..Branch::default() })
         });
         leaf.evicted = Some(evicted.clone());
-        Lease { pool: self.clone(), path }
+        Reservation { pool: self.clone(), path }
     }
 
-    /// A lease of `amount`, for a pool whose leases are never evicted. The reserve is only for callers
-    /// that hold much less than another.
-    pub(crate) fn try_lease(self: &Arc<Pool>, owner: Owner, amount: u64) -> Option<Lease> {
-        let lease = self.lease(owner, &CancellationToken::new());
+    /// A reservation of `amount`, for a pool whose reservations are never evicted. The reserve is
+    /// only for callers that hold much less than another.
+    pub(crate) fn try_reserve(self: &Arc<Pool>, owner: Owner, amount: u64) -> Option<Reservation> {
+        let reservation = self.reserve(owner, &CancellationToken::new());
         let mut root = self.root.lock();
         let held = root.held + amount;
         let is_granted = held <= self.limit
-            && (held <= self.ample || root.heavier_than(&lease.path, amount).is_some())
-            && root.change(&lease.path, amount as i64);
-        // Dropping the lease takes the lock.
+            && (held <= self.ample || root.heavier_than(&reservation.path, amount).is_some())
+            && root.change(&reservation.path, amount as i64);
+        // Dropping the reservation takes the lock.
         drop(root);
-        is_granted.then_some(lease)
+        is_granted.then_some(reservation)
     }
 }
 
-impl Lease {
+impl Reservation {
     /// Takes more, if need be from callers that hold much more than this one then would.
     pub(crate) fn try_grow(&self, amount: u64) -> bool {
         let (Pool { ample, limit, .. }, mut root) = (&*self.pool, self.pool.root.lock());
@@ -123,7 +134,7 @@ impl Lease {
     }
 
     /// The same, for a turn of some `length`. It also takes from any caller that holds more than this one
-    /// does, if that has had its turn. The oldest lease goes first.
+    /// does, if that has had its turn. The oldest reservation goes first.
     pub(crate) fn try_take_turn(&self, amount: u64, now: Instant, length: Duration) -> bool {
         while !self.try_grow(amount) {
             let mut root = self.pool.root.lock();
@@ -138,12 +149,13 @@ impl Lease {
         leaf.map(|it| it.turn_ends = Some(now + length)).is_some()
     }
 
-    /// Takes what cannot be refused. Whoever then holds the most may be evicted, even this lease.
+    /// Takes what cannot be refused. Whoever then holds the most may be evicted, even this
+    /// reservation.
     pub(crate) fn grow(&self, amount: u64) {
         let mut root = self.pool.root.lock();
         root.change(&self.path, amount as i64);
         while root.held > self.pool.limit {
-            let heaviest = root.heaviest_lease();
+            let heaviest = root.heaviest_reservation();
             root.evict(&heaviest);
         }
     }
@@ -153,14 +165,14 @@ impl Lease {
     }
 }
 
-impl Drop for Lease {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.pool.root.lock().remove(&self.path);
     }
 }
 
 impl Branch {
-    /// False if the lease has been evicted.
+    /// False if the reservation has been evicted.
     fn change(&mut self, path: &[u64], by: i64) -> bool {
         let is_there = path.split_first().is_none_or(|(key, rest)| {
             self.branches.get_mut(key).is_some_and(|branch| branch.change(rest, by))
@@ -173,32 +185,36 @@ impl Branch {
 
     fn remove(&mut self, path: &[u64]) -> Option<Branch> {
         let (key, rest) = path.split_first()?;
-        let lease = match rest {
+        let reservation = match rest {
             [] => self.branches.remove(key)?,
             _ => self.branches.get_mut(key)?.remove(rest)?,
         };
         if self.branches.get(key).is_some_and(|branch| branch.branches.is_empty()) {
             self.branches.remove(key);
         }
-        self.held -= lease.held;
-        Some(lease)
+        self.held -= reservation.held;
+        Some(reservation)
     }
 
     fn evict(&mut self, path: &[u64]) {
-        self.remove(path).and_then(|lease| lease.evicted).expect("it names a lease").cancel();
+        self.remove(path)
+            .and_then(|reservation| reservation.evicted)
+            .expect("it names a lease")
+            .cancel();
     }
 
-    /// Of equal connections or leases, the oldest.
+    /// Of equal connections or reservations, the oldest.
     fn heaviest(&self) -> Option<(&u64, &Branch)> {
         self.branches.iter().max_by_key(|(key, it)| (it.held * it.weight, Reverse(*key)))
     }
 
-    fn heaviest_lease(&self) -> Vec<u64> {
+    fn heaviest_reservation(&self) -> Vec<u64> {
         let way = std::iter::successors(self.heaviest(), |(_, branch)| branch.heaviest());
         way.map(|(key, _)| *key).collect()
     }
 
-    /// Among callers that hold more than the one at `path`, the lease whose turn ends first, and when.
+    /// Among callers that hold more than the one at `path`, the reservation whose turn ends first,
+    /// and when.
     fn oldest_above(&self, path: &[u64]) -> Option<(Instant, Vec<u64>)> {
         let own = path.first().and_then(|key| self.branches.get(key)).map_or(0, |it| it.held);
         let below = self.branches.iter().filter_map(|(key, branch)| {
@@ -212,14 +228,14 @@ impl Branch {
         below.chain(self.turn_ends.map(|it| (it, Vec::new()))).min()
     }
 
-    /// A lease that must give way if the one at `path` wants `amount` more. It is never of the same
-    /// connection.
+    /// A reservation that must give way if the one at `path` wants `amount` more. It is never of
+    /// the same connection.
     fn heavier_than(&self, path: &[u64], amount: u64) -> Option<Vec<u64>> {
         let (key, rest) = path.split_first().filter(|(_, rest)| !rest.is_empty())?;
         let (own, (other_key, other)) = (self.branches.get(key)?, self.heaviest()?);
         let wanted = ((own.held + amount) * own.weight).max(1);
         Some(match other.held * other.weight >= MARGIN * wanted {
-            true => [vec![*other_key], other.heaviest_lease()].concat(),
+            true => [vec![*other_key], other.heaviest_reservation()].concat(),
             false => [vec![*key], own.heavier_than(rest, amount)?].concat(),
         })
     }
@@ -229,10 +245,14 @@ impl Branch {
 mod tests {
     use super::*;
 
-    fn take(pool: &Arc<Pool>, owner: Owner, amount: u64) -> Option<(Lease, CancellationToken)> {
+    fn take(
+        pool: &Arc<Pool>,
+        owner: Owner,
+        amount: u64,
+    ) -> Option<(Reservation, CancellationToken)> {
         let evicted = CancellationToken::new();
-        let lease = pool.lease(owner, &evicted);
-        lease.try_grow(amount).then_some((lease, evicted))
+        let reservation = pool.reserve(owner, &evicted);
+        reservation.try_grow(amount).then_some((reservation, evicted))
     }
 
     #[test]
@@ -264,8 +284,10 @@ mod tests {
         let (pool, began) = (Pool::new(2), Instant::now());
         let enter = |owner, second| {
             let (evicted, now) = (CancellationToken::new(), began + Duration::from_secs(second));
-            let lease = pool.lease(owner, &evicted);
-            lease.try_take_turn(1, now, Duration::from_secs(60)).then_some((lease, evicted))
+            let reservation = pool.reserve(owner, &evicted);
+            reservation
+                .try_take_turn(1, now, Duration::from_secs(60))
+                .then_some((reservation, evicted))
         };
         let (first, second) = (enter([1, 1, 1], 0).unwrap(), enter([2, 1, 2], 1).unwrap());
         assert!(enter([3, 1, 3], 59).is_none() && enter([2, 1, 2], 99).is_none());
@@ -277,8 +299,8 @@ mod tests {
     #[test]
     fn without_eviction_the_reserve_goes_to_light_callers_and_the_limit_holds() {
         let pool = Pool::with_reserve(12, 4);
-        let heavy: Vec<_> = (0..99).filter_map(|_| pool.try_lease([1, 1, 0], 1)).collect();
-        let light: Vec<_> = (1..99).filter_map(|it| pool.try_lease([1, 1, it], 1)).collect();
+        let heavy: Vec<_> = (0..99).filter_map(|_| pool.try_reserve([1, 1, 0], 1)).collect();
+        let light: Vec<_> = (1..99).filter_map(|it| pool.try_reserve([1, 1, it], 1)).collect();
         assert_eq!((heavy.len(), light.len(), pool.held()), (8, 4, 12));
         drop((heavy, light));
         assert!(pool.root.lock().branches.is_empty());

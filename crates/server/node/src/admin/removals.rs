@@ -19,7 +19,7 @@ use tokio::{
 
 const POLL: Duration = Duration::from_millis(50);
 /// How long the link to a node has to bring its ack, before that is called for too. Only a call is relayed.
-const LINK_PATIENCE: Duration = Duration::from_millis(500);
+const LINK_TIMEOUT: Duration = Duration::from_millis(500);
 const ACK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn watch(
@@ -50,7 +50,7 @@ async fn follow(node: Arc<Node>, source: NodeId) {
         if fetch.try_join_next().is_some() {
             waiting_since = Instant::now();
         }
-        if fetch.is_empty() && waiting_since.elapsed() >= LINK_PATIENCE {
+        if fetch.is_empty() && waiting_since.elapsed() >= LINK_TIMEOUT {
             fetch.spawn(fetch_ack(node.clone(), source));
         }
         sleep(POLL).await;

@@ -31,7 +31,7 @@ use tokio::{
 use tonic::Status;
 
 /// How long a cut or a stream waits, before its caller had better ask another node.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Knowledge {
@@ -131,18 +131,18 @@ pub(crate) fn time(node: &Node) -> u64 {
 }
 
 /// The same once it holds for this node's groups, or even `for_all`.
-async fn await_time(node: &Node, for_all: bool, patience: Duration) -> Option<u64> {
+async fn await_time(node: &Node, for_all: bool, time_limit: Duration) -> Option<u64> {
     let is_enough =
         |it: Found| Some(it.recoveries) == recoveries(node) && (it.has_asked || !for_all);
     let mut found = node.beginning.found.subscribe();
     let found =
-        *timeout(patience, found.wait_for(|it| it.is_some_and(is_enough))).await.ok()?.ok()?;
+        *timeout(time_limit, found.wait_for(|it| it.is_some_and(is_enough))).await.ok()?.ok()?;
     found.map(|it| it.beginning.time())
 }
 
 /// The same for the whole ledger.
 pub(crate) async fn agreed_time(node: &Node) -> Result<u64, Status> {
-    await_time(node, true, PATIENCE)
+    await_time(node, true, TIMEOUT)
         .await
         .ok_or_else(|| Status::unavailable("this node is not ready"))
 }

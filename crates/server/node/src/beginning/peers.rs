@@ -9,7 +9,7 @@ use std::{pin::pin, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long cuts and the feed wait for a node that does not answer.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
@@ -26,7 +26,7 @@ pub(super) async fn ask_all(node: &Node, recoveries: u32, then: impl FnOnce()) {
         join_all(others.map(|other| hear(node, other, recoveries))).await;
         update(node, |it| it.beginning.conclude());
     });
-    let is_late = timeout(PATIENCE, &mut all).await.is_err();
+    let is_late = timeout(TIMEOUT, &mut all).await.is_err();
     update(node, |it| it.has_asked = true);
     then();
     if is_late {

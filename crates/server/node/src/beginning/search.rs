@@ -15,7 +15,7 @@ const READING_BYTES: usize = 16 << 20;
 /// What a copy counts as at least.
 const COPY_BYTES: usize = 16 << 10;
 /// A copy that is not there so long after its replica was loaded has been removed meanwhile.
-const INSTALL_PATIENCE: Duration = Duration::from_secs(10);
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(5);
 
 /// The heads of the node's copies, and the entries that they may lack.
@@ -59,7 +59,7 @@ impl Material {
         for &(group, replaced) in &self.arriving {
             while block_in_place(|| node.state.applied(group)).map(|it| it.copy) == replaced {
                 if node.loaded.load(Relaxed)
-                    && loaded_at.get_or_insert_with(Instant::now).elapsed() > INSTALL_PATIENCE
+                    && loaded_at.get_or_insert_with(Instant::now).elapsed() > INSTALL_TIMEOUT
                 {
                     return;
                 }

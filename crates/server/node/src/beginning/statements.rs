@@ -10,7 +10,7 @@ use quillmark_proto::{Op, Refusal, Reply, Request, Statement, op::Kind, refusal:
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_MICROS: u32 = 100_000;
 
 /// Gives back a request that the beginning has no bearing on. Any other is answered from here.
@@ -35,11 +35,11 @@ pub(crate) fn screen(node: &Arc<Node>, admitted: Admitted) -> Option<Admitted> {
 }
 
 async fn answer(node: &Node, group: GroupId, request: Request, asked: Statement) -> Reply {
-    let Some(first) = await_time(node, false, PATIENCE).await else {
+    let Some(first) = await_time(node, false, TIMEOUT).await else {
         return Refusal::busy(RETRY_MICROS).into();
     };
     // The others may know better, as just after a restore.
-    let first = await_time(node, first > 0, PATIENCE).await.unwrap_or(first);
+    let first = await_time(node, first > 0, TIMEOUT).await.unwrap_or(first);
     if [asked.after, asked.through].iter().any(|it| (1..first).contains(it)) {
         return Refusal::new(Reason::TooOld, too_old(first)).into();
     }

@@ -7,7 +7,8 @@ use super::{
     set_aside::SetAside,
 };
 use crate::{
-    Node, background_throttle::BackgroundThrottle, lending::Lender, loading, space::SpaceGauge,
+    Node, background_throttle::BackgroundThrottle, loading, memory_balloon::Balloon,
+    space::SpaceGauge,
 };
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
@@ -33,7 +34,7 @@ pub(crate) struct Driver {
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     throttle: BackgroundThrottle,
-    lender: Lender,
+    lender: Balloon,
     redials: Redials,
     set_aside: SetAside,
     gauge: BackpressureGauge,
@@ -46,7 +47,7 @@ impl Driver {
     pub(crate) fn new(node: Arc<Node>, store: Arc<Store>, control_plane: ControlPlane) -> Driver {
         Driver {
             throttle: BackgroundThrottle::new(node.settings.hot_bytes_per_second.is_some()),
-            lender: Lender::default(),
+            lender: Balloon::default(),
             node,
             store,
             control_plane,

@@ -1,6 +1,6 @@
 //! Counts the age of history, on the node that leads the metadata group.
 
-use crate::{Node, backend::Front};
+use crate::{Node, backend::NodeBackend};
 use quillmark_gateway::TimestampService;
 use quillmark_placement::Command;
 use quillmark_replica::Role;
@@ -12,8 +12,11 @@ use tokio::time::sleep;
 const TICK: Duration = Duration::from_millis(250);
 
 pub(super) async fn run(node: Arc<Node>) {
-    let timestamp_service =
-        TimestampService::new(Arc::new(Front(node.clone())), node.calls().clone(), Purpose::Mark);
+    let timestamp_service = TimestampService::new(
+        Arc::new(NodeBackend(node.clone())),
+        node.calls().clone(),
+        Purpose::Mark,
+    );
     let leads = |group| node.replicas.inspect(group, |it| it.status().role) == Some(Role::Leader);
     loop {
         sleep(TICK).await;

@@ -6,7 +6,7 @@ use quillmark_feed::{Answer, Question, Report, read_in_bulk};
 use quillmark_ledger::{Errand, Stretch};
 use quillmark_model::{Data, GroupId};
 use quillmark_proto::{FeedMessage, limits::LISTED_MESSAGES};
-use quillmark_runtime::feed::{self as wiring, Glimpse};
+use quillmark_runtime::feed::{self as wiring, ReplicaStatus};
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 use tokio::{sync::oneshot, task::spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
@@ -83,8 +83,8 @@ async fn report(node: Arc<Node>, question: Question) -> Option<Answer> {
 
 /// May block.
 fn report_now(node: &Node, question: &Question) -> Option<Report> {
-    let glimpse = |group| node.replicas.inspect(group, Glimpse::of)?;
-    wiring::report(node, question, glimpse, |group| node.state.applied(group))
+    let replica_status = |group| node.replicas.inspect(group, ReplicaStatus::of)?;
+    wiring::report(node, question, replica_status, |group| node.state.applied(group))
 }
 
 async fn read(

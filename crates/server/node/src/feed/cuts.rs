@@ -14,7 +14,7 @@ use tokio::{task::block_in_place, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 /// After this, barriers are the quicker way.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Those of `groups` whose copies here are members', and have all that they will ever have up to `time`.
 pub(crate) async fn closed(
@@ -32,10 +32,10 @@ pub(crate) async fn closed(
             holders.entry(id.node()).or_insert((id, Vec::new())).1.push(group);
         }
     }
-    // A node that is silent would cost every batch its whole patience.
+    // A node that is silent would cost every batch its whole timeout.
     holders.retain(|&holder, (id, _)| holder == node.settings.id || view.hears(*id));
     let asked = holders.into_values().map(|(id, groups)| async move {
-        let report = timeout(PATIENCE, ask(node, id, groups, time)).await;
+        let report = timeout(TIMEOUT, ask(node, id, groups, time)).await;
         Some((id.node(), report.ok()??))
     });
     let reports = join_all(asked).await.into_iter().flatten().collect();
@@ -64,5 +64,5 @@ async fn ask(node: &Node, holder: ReplicaId, groups: Vec<GroupId>, heard: u64) -
 
 /// Waits for a while until the node's stored timestamp bound is past `time`.
 pub(super) async fn await_closing(node: &Node, time: u64) {
-    crate::ledger_time::store(node, time, PATIENCE).await;
+    crate::ledger_time::store(node, time, TIMEOUT).await;
 }

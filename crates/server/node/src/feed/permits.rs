@@ -12,7 +12,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// A majority is enough, but the others have this long to add what only they know.
 const FOR_ALL_ANSWERS: Duration = Duration::from_millis(250);
 const POLL: Duration = Duration::from_millis(10);
@@ -31,7 +31,7 @@ impl Permits {
         let ((permit, nodes), began) = (Permit::ask(node)?, Instant::now());
         let permit = latest.insert(permit);
         let mut calls = FuturesUnordered::from_iter(nodes.into_iter().map(|id| held_at(node, id)));
-        while began.elapsed() < PATIENCE {
+        while began.elapsed() < TIMEOUT {
             tokio::select! {
                 Some(Some((disk, held))) = calls.next() => permit.hear(disk, held),
                 () = sleep(POLL) => {}
@@ -50,7 +50,7 @@ async fn held_at(node: &Node, id: NodeId) -> Option<(Disk, Held)> {
     if id == node.settings.id {
         return Some((Disk { node: id, id: node.disk }, node.budget.holds.held(node.clock.now())));
     }
-    let answer = node.calls().ask(id, GetHorizonRequest::default(), PATIENCE).await?;
+    let answer = node.calls().ask(id, GetHorizonRequest::default(), TIMEOUT).await?;
     Some((Disk { node: id, id: DiskId(answer.disk?.id) }, held_in(&answer)))
 }
 

@@ -8,7 +8,7 @@ use quillmark_placement::Change;
 use std::time::Duration;
 use tonic::Status;
 
-const LEAP_PATIENCE: Duration = Duration::from_secs(10);
+const LEAP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Voids the feed's cursors. Only then may the copy be accepted.
 pub(super) async fn begin(node: &Node, group: GroupId) -> Result<(), Status> {
@@ -48,7 +48,7 @@ async fn record(node: &Node, group: GroupId, change: Change) -> Result<(), Statu
     if map.is_metadata_destroyed() {
         node.control.tell(Event::Leap { from: map.version(), is_last: true });
         let counted = || node.view.load().as_ref().map(|it| it.map().retention().recoveries);
-        let has_risen = comes_true(LEAP_PATIENCE, || counted() > Some(map.retention().recoveries));
+        let has_risen = comes_true(LEAP_TIMEOUT, || counted() > Some(map.retention().recoveries));
         return has_risen
             .await
             .then_some(())

@@ -30,7 +30,7 @@ use tonic::Status;
 /// Ample time to see that a copy is catching up.
 const OBSERVATION: Duration = Duration::from_secs(3);
 /// How long the group is given to find a leader, and to take an adoption.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_millis(500);
 
 pub(crate) async fn answer(node: &Arc<Node>, request: MendRequest) -> Result<MendReply, Status> {
@@ -102,7 +102,7 @@ async fn mend(node: &Node, group: GroupId, step: Step) -> Result<MendReply, Stat
         (before, own) = (prove().await?, prove().await?);
     }
     // The leader has the copies verified once more.
-    let until = Instant::now() + PATIENCE + 2 * began.elapsed();
+    let until = Instant::now() + TIMEOUT + 2 * began.elapsed();
     let has_taken = own.copy == survey.own.copy && accept(node, group, before, own, until).await;
     let own = prove().await?;
     let is_accepted = has_taken && own.copy == survey.own.copy && own.finding() == Finding::Sound;

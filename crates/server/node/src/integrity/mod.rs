@@ -110,9 +110,9 @@ async fn in_background<T: Send + 'static>(
     outcome.map_err(|_| Status::unavailable("the node is stopping"))?
 }
 
-/// Whether `condition` holds within `patience`.
-pub(crate) async fn comes_true(patience: Duration, mut condition: impl FnMut() -> bool) -> bool {
-    let until = Instant::now() + patience;
+/// Whether `condition` holds within `time_limit`.
+pub(crate) async fn comes_true(time_limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let until = Instant::now() + time_limit;
     while !condition() {
         if Instant::now() >= until {
             return false;

@@ -6,7 +6,7 @@ use super::{
     verification::{self, Pace},
 };
 use crate::Node;
-use quillmark_integrity::repair_policy::{Prospects, Step, next_step, patience};
+use quillmark_integrity::repair_policy::{Prospects, Step, next_step, time_limit};
 use quillmark_integrity::{CopyReport, Standing, Unverified, has_failed};
 use quillmark_model::{GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_runtime::snapshots;
@@ -150,11 +150,11 @@ impl Case {
             return None;
         }
         let mut survey = Survey::beside(node, group, own).await;
-        let patience = patience(&survey.others);
+        let time_limit = time_limit(&survey.others);
         let prospects = Prospects {
             can_take_snapshot: Instant::now() >= self.next_stop
                 && block_in_place(|| has_room(node, group)),
-            has_waited_in_vain: self.hopeful_at.elapsed() >= patience,
+            has_waited_in_vain: self.hopeful_at.elapsed() >= time_limit,
         };
         // Its own verifications are paced, so those are made here.
         let rule = |own: &CopyReport, others: &[_]| match next_step(own, others, prospects) {
@@ -181,7 +181,7 @@ impl Case {
             Step::Stop => block_in_place(|| quarantine::stop(node, group, own)),
             Step::Resume => {
                 if prospects.has_waited_in_vain {
-                    self.next_stop = Instant::now() + patience * REPRIEVE_FACTOR;
+                    self.next_stop = Instant::now() + time_limit * REPRIEVE_FACTOR;
                 }
                 block_in_place(|| quarantine::resume(node, group, own, has_failed(own)));
             }

@@ -22,7 +22,7 @@ use tokio::{
 /// The least time between two dials of one node.
 const DIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long steps wait for a dial before they take the main link.
-const DIAL_PATIENCE: Duration = Duration::from_millis(100);
+const DIAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// The pause between dials from then on.
 const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 /// The pause after a link has stalled, since the next may stall too.
@@ -154,7 +154,7 @@ async fn dial(
         }
     };
     let detour = async {
-        _ = timeout(DIAL_PATIENCE, failed.notified()).await;
+        _ = timeout(DIAL_TIMEOUT, failed.notified()).await;
         loop {
             let frame = timeout(IDLE_TIMEOUT, outbox.next_frame()).await??;
             outbox.note_detoured();

@@ -4,7 +4,10 @@
 //! links, and serves the calm alone. A quiet write meets no other thread on its way through a node, except
 //! the one that syncs it.
 
-use super::{Worker, beat::Beat, cores::Escape, crowding::Crowding, synced::announce};
+use super::{
+    Worker, core_migration::CoreMigration, crowding::Crowding, poll_interval::PollInterval,
+    synced::announce,
+};
 use crate::Node;
 use quillmark_gateway::run_ready_connections;
 use quillmark_priority::Priority;
@@ -13,7 +16,8 @@ use quillmark_scheduler::Lane;
 use std::{mem, sync::Arc, thread, time::Instant};
 use tokio::task::yield_now;
 
-/// Deferred turns may overrun a beat by one part in this many of the time that they have waited.
+/// Deferred turns may overrun a poll interval by one part in this many of the time that they have
+/// waited.
 const WAIT_PER_OVERRUN: u32 = 12;
 
 /// Must be a task of the runtime that its sockets run on, which has no other thread.
@@ -23,8 +27,8 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
     _ = nix::sys::prctl::set_timerslack(1);
     let (node, index) = (&*node, lane.adopt_thread());
     let port = node.lanes.port(index);
-    let (mut beat, mut escape, mut crowding) =
-        (Beat::default(), Escape::default(), Crowding::new());
+    let (mut interval, mut escape, mut crowding) =
+        (PollInterval::default(), CoreMigration::default(), Crowding::new());
     let (recorder, mut meter, mut due) = (node.recorder(), Meter::new(Stage::Lane), Instant::now());
     loop {
         // Has the runtime look for sockets that are ready, and run their tasks. That is a round's only such look.
@@ -46,7 +50,7 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
 
         let written = Instant::now();
         let crowding = crowding.at(written);
-        let end_of_beat = began + beat.next(written - began, crowding);
+        let end_of_beat = began + interval.next(written - began, crowding);
         escape.note_round(written - began);
         let ended = run_deferred(node, &mut lane, index, end_of_beat).await;
         node.lanes.note_round(node, index, began..ended, crowding);
@@ -57,8 +61,8 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
     }
 }
 
-/// Fills the rest of a beat with turns that no client waits for. So they lengthen short rounds, and not
-/// long ones. Returns when it ended.
+/// Fills the rest of a poll interval with turns that no client waits for. So they lengthen short
+/// rounds, and not long ones. Returns when it ended.
 async fn run_deferred(
     node: &Node,
     lane: &mut Lane<Worker>,

@@ -9,8 +9,7 @@
 //! A hot group's turns are on the other `workers`.
 
 mod appliers;
-mod beat;
-mod cores;
+mod core_migration;
 mod crowding;
 mod io;
 pub(crate) mod lane;
@@ -18,6 +17,7 @@ mod lanes;
 mod mailboxes;
 mod output;
 mod peers;
+mod poll_interval;
 mod port;
 mod priority;
 mod synced;

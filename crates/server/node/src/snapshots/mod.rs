@@ -2,6 +2,7 @@
 //! It has threads and connections of its own, and a bounded rate.
 
 mod channels;
+mod drop_for_space;
 mod entries;
 mod frame;
 mod outbox;
@@ -13,7 +14,6 @@ mod resumption;
 mod send;
 mod senders;
 mod shortage;
-mod surrender;
 
 pub(crate) use outbox::Order;
 pub(crate) use partials::await_resumption;
@@ -58,7 +58,7 @@ pub(crate) struct Snapshots {
     /// Of snapshots that a full disk is taking.
     replacing_bytes: AtomicU64,
     shortage: shortage::Shortage,
-    measuring: surrender::Measuring,
+    measuring: drop_for_space::Measuring,
     sending: Pacers,
     receiving: Pacers,
     catching_up: CatchUpPacer,

@@ -2,7 +2,7 @@
 
 use super::{
     resumption::{Partial, RESUME_POLL, RESUME_TIMEOUT},
-    shortage::PATIENCE,
+    shortage::TIMEOUT,
 };
 use crate::Node;
 use parking_lot::Mutex;
@@ -93,7 +93,7 @@ impl Drop for Claim {
             let mut had_room_at = broken_at;
             while is_worth_keeping().is_some()
                 && broken_at.elapsed() < RESUME_TIMEOUT
-                && had_room_at.elapsed() < PATIENCE
+                && had_room_at.elapsed() < TIMEOUT
             {
                 tokio::time::sleep(RESUME_POLL).await;
                 if !node.state.disk_space().is_full {

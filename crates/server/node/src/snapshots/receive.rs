@@ -2,11 +2,12 @@
 //! once it is whole, adds up, and is durable.
 
 use super::{
-    blocking_if, entries,
+    blocking_if,
+    drop_for_space::{self, Received},
+    entries,
     frame::{self, LastKey, Opening},
     partials::Claim,
     replacement::Replacement,
-    surrender::{self, Received},
 };
 use crate::Node;
 use bytes::Bytes;
@@ -91,7 +92,7 @@ async fn receive_snapshot(
             let has_given_way = turn.map(|turn| turn.end(node)).is_some();
             let read = Received { bytes: received + chunk.len(), is_all: chunk == frame::END };
             let is_measurable = !is_resumed && !replacement.terms.is_of_surrendered;
-            if is_measurable && surrender::make_room(node, &header, read, stream).await? {
+            if is_measurable && drop_for_space::make_room(node, &header, read, stream).await? {
                 return Ok(frame::AGAIN);
             } else if has_given_way {
                 shortage.exclude(header.group, received as u64, began);

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 /// How long room is awaited, and then the turn to give way. A sender waits for longer than both.
-pub(super) const PATIENCE: Duration = Duration::from_secs(4);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(4);
 const TURN_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(20);
 /// One that has given way is kept out for this long, or so many times as long as it had taken.
@@ -91,5 +91,5 @@ async fn comes_true(mut condition: impl FnMut() -> bool) -> bool {
             sleep(POLL).await;
         }
     };
-    timeout(PATIENCE, poll).await.is_ok()
+    timeout(TIMEOUT, poll).await.is_ok()
 }

@@ -1,6 +1,6 @@
 //! What callers and a link's task share: the outbox, and whether the task knows of it.
 
-use super::{loan::Loan, writer::Writer};
+use super::{direct_writer::DirectWriter, writer::Writer};
 use crate::{
     metrics::Metrics,
     shared::Shared,
@@ -32,7 +32,7 @@ pub(crate) struct Link {
     pub(crate) purpose: Purpose,
     /// Of a main link, the hot link to the same address, and then that of each lane after the first.
     sides: Vec<Arc<Link>>,
-    pub(crate) loan: Loan,
+    pub(crate) direct_writer: DirectWriter,
     state: Mutex<State>,
     wake_task: Notify,
     /// Ends the present connection.
@@ -59,14 +59,15 @@ struct State {
 impl Link {
     pub(crate) fn new(peer: NodeId, address: String, lanes: usize) -> Link {
         let link = |purpose, sides| {
-            let (loan, state, wake_task, may_hold_lazy, is_connected, misses) = Default::default();
+            let (direct_writer, state, wake_task, may_hold_lazy, is_connected, misses) =
+                Default::default();
             let address = address.clone();
             Link {
                 peer,
                 address,
                 purpose,
                 sides,
-                loan,
+                direct_writer,
                 state,
                 wake_task,
                 hang_up: Notify::new(),
@@ -138,7 +139,7 @@ impl Link {
     /// Writes what is due on this thread, if that needs no waiting. If false, a [`flush`](Self::flush) must follow.
     #[must_use]
     pub(crate) fn try_write(&self, now: Instant, shared: &Shared) -> bool {
-        self.loan.borrow(now, |writer| {
+        self.direct_writer.borrow(now, |writer| {
             let mut written = 0;
             while written < FLUSH_BYTES {
                 if !self.fill(writer, shared) {

@@ -1,7 +1,7 @@
 //! The sending side of a link. Callers fill its outbox, and a flush or its task, in `dialer`, writes the frames.
 
+mod direct_writer;
 mod link;
-mod loan;
 mod return_path;
 mod writer;
 

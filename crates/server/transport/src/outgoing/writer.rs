@@ -6,7 +6,7 @@ use crate::{
     wire::{
         class::Class,
         frame::{Framer, HEADER},
-        outbox::{Outbox, Parcel},
+        outbox::{MessageBatch, Outbox},
     },
 };
 use parking_lot::Mutex;
@@ -33,15 +33,15 @@ struct State {
     frame: Vec<u8>,
     /// How much of it the stream has taken.
     written: usize,
-    parcels: Vec<Parcel>,
+    batches: Vec<MessageBatch>,
     /// What [`Writer::try_write`] met, for the next write to report.
     failure: Option<io::Error>,
 }
 
 impl Writer {
     pub(crate) fn new(stream: WriteHalf<Stream>) -> Writer {
-        let (framer, frame, written, parcels, failure) = Default::default();
-        Writer(Arc::new(Mutex::new(State { stream, framer, frame, written, parcels, failure })))
+        let (framer, frame, written, batches, failure) = Default::default();
+        Writer(Arc::new(Mutex::new(State { stream, framer, frame, written, batches, failure })))
     }
 
     /// Writes a frame that holds nothing but the stamp.
@@ -53,10 +53,10 @@ impl Writer {
 
     /// Starts a frame. This is the only step that needs the link's lock.
     pub(super) fn fill(&self, outbox: &mut Outbox) {
-        let State { frame, parcels, .. } = &mut *self.0.lock();
+        let State { frame, batches, .. } = &mut *self.0.lock();
         assert!(frame.is_empty(), "the last frame is unfinished");
         frame.extend([0; HEADER]);
-        outbox.cut(frame, parcels);
+        outbox.cut(frame, batches);
     }
 
     /// Completes the frame with the stamp.
@@ -104,7 +104,7 @@ impl State {
         let now = Instant::now();
         metrics.frames_sent.add(1);
         metrics.bytes_sent.add(self.frame.len() as u64);
-        for Parcel { class, items, queued, .. } in self.parcels.drain(..) {
+        for MessageBatch { class, items, queued, .. } in self.batches.drain(..) {
             let sent =
                 if class.carries_control() { &metrics.notes_sent } else { &metrics.messages_sent };
             sent.add(items);

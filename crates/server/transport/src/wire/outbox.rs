@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 /// Items of one class that were queued together.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Parcel {
+pub(crate) struct MessageBatch {
     pub(crate) class: Class,
     pub(crate) items: u64,
     pub(crate) queued: Instant,
@@ -18,7 +18,7 @@ pub(crate) struct Parcel {
 #[derive(Default)]
 struct Queue {
     bytes: Rope,
-    parcels: VecDeque<Parcel>,
+    batches: VecDeque<MessageBatch>,
     /// How many bytes have left.
     gone: usize,
 }
@@ -59,21 +59,23 @@ impl Outbox {
         now: Instant,
         put: impl FnOnce(&mut Rope) -> bool,
     ) -> bool {
-        let Queue { bytes, parcels, gone } = &mut self.queues[class as usize];
-        if bytes.len() + parcels.len() * size_of::<Parcel>() >= class.capacity() || !put(bytes) {
+        let Queue { bytes, batches, gone } = &mut self.queues[class as usize];
+        if bytes.len() + batches.len() * size_of::<MessageBatch>() >= class.capacity()
+            || !put(bytes)
+        {
             return false;
         }
         let end = *gone + bytes.len();
-        match parcels.back_mut() {
+        match batches.back_mut() {
             Some(last) if last.queued == now => (last.items, last.end) = (last.items + 1, end),
-            _ => parcels.push_back(Parcel { class, items: 1, queued: now, end }),
+            _ => batches.push_back(MessageBatch { class, items: 1, queued: now, end }),
         }
         self.is_due |= class != Class::Lazy;
         true
     }
 
     pub(crate) fn holds(&self, class: Class) -> bool {
-        !self.queues[class as usize].parcels.is_empty()
+        !self.queues[class as usize].batches.is_empty()
     }
 
     /// Makes the lazy messages now waiting reason enough for a frame.
@@ -86,19 +88,19 @@ impl Outbox {
         self.is_due
     }
 
-    /// Appends the next piece of every class to `out`, and each parcel that ends to `ended`.
-    pub(crate) fn cut(&mut self, out: &mut Vec<u8>, ended: &mut Vec<Parcel>) {
+    /// Appends the next piece of every class to `out`, and each batch that ends to `ended`.
+    pub(crate) fn cut(&mut self, out: &mut Vec<u8>, ended: &mut Vec<MessageBatch>) {
         self.has_leftovers = false;
-        for (class, Queue { bytes, parcels, gone }) in Class::ALL.into_iter().zip(&mut self.queues)
+        for (class, Queue { bytes, batches, gone }) in Class::ALL.into_iter().zip(&mut self.queues)
         {
             let length = bytes.len().min(class.share());
             out.extend(u16::try_from(length).expect("shares are small").to_le_bytes());
             bytes.cut(length, out);
             *gone += length;
-            while let Some(parcel) = parcels.pop_front_if(|parcel| parcel.end <= *gone) {
-                ended.push(parcel);
+            while let Some(batch) = batches.pop_front_if(|batch| batch.end <= *gone) {
+                ended.push(batch);
             }
-            self.has_leftovers |= !parcels.is_empty();
+            self.has_leftovers |= !batches.is_empty();
         }
         // What is left may be the second half of a lazy message, or the start of a long backlog.
         self.is_due = self.has_leftovers;
@@ -110,6 +112,6 @@ impl Outbox {
     }
 
     pub(crate) fn items(&self) -> u64 {
-        self.queues.iter().flat_map(|queue| &queue.parcels).map(|parcel| parcel.items).sum()
+        self.queues.iter().flat_map(|queue| &queue.batches).map(|batch| batch.items).sum()
     }
 }

@@ -79,7 +79,7 @@ impl LeaderTransfer {
         let may_stay = consensus.membership().voters.contains(&id)
             && turn.world.presence(id)?.leader_eligibility != LeaderEligibility::Unwilling;
         let until = match self {
-            LeaderTransfer::None => turn.now + learners::patience(consensus, followers),
+            LeaderTransfer::None => turn.now + learners::time_limit(consensus, followers),
             LeaderTransfer::Hesitating { until } => until,
             _ => return None,
         };

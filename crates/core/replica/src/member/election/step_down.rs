@@ -17,7 +17,8 @@ const NOTABLE_WAIT: Duration = Duration::from_millis(100);
 const AFTERMATH: Duration = Duration::from_secs(5);
 /// After so long without a wait, the earlier ones are forgotten.
 const MEMORY: Duration = Duration::from_secs(60);
-/// Work that is merely slow under every leader must end, so patience doubles each time that it runs out.
+/// Work that is merely slow under every leader must end, so the timeout doubles each time that it
+/// runs out.
 const MAX_DOUBLINGS: u8 = 10;
 
 /// The waits of one leader. A group that answers promptly has none.
@@ -134,14 +135,14 @@ impl<T> Member<T> {
         }
     }
 
-    /// Halfway through its patience a leader reports the stall, and tries new connections.
+    /// Halfway through its timeout a leader reports the stall, and tries new connections.
     fn judge_waits(&mut self, stall: &mut Stall, turn: &mut Turn<'_, T>) {
         let stalls = &turn.budget.stalls;
-        let patience = || {
+        let time_limit = || {
             let nodes = self.consensus.membership().members().map(ReplicaId::node);
-            stalls.patience(nodes, turn.now)
+            stalls.time_limit(nodes, turn.now)
         };
-        let is_overdue = stall.waited() > LONGEST_STEP && stall.waited() >= patience() / 2;
+        let is_overdue = stall.waited() > LONGEST_STEP && stall.waited() >= time_limit() / 2;
         let was_overdue = mem::replace(&mut stall.is_overdue, is_overdue);
         if !is_overdue || !stall.is_waiting {
             return;
@@ -151,7 +152,7 @@ impl<T> Member<T> {
         if !was_overdue {
             voters.iter().for_each(|id| stalls.doubt_links_to(id.node(), turn.now));
         }
-        if stall.waited() >= patience() * (1 << stall.doublings)
+        if stall.waited() >= time_limit() * (1 << stall.doublings)
             && self.could_do_without(&voters, turn)
             && !self.is_left_to_handover(turn)
         {

@@ -53,9 +53,9 @@ impl<T> ReadBatches<T> {
         self.0.iter().find(|it| !it.is_confirmed).map(|it| it.id)
     }
 
-    /// Whether a round began less than `patience` ago, or still lacks its quorum.
-    pub(crate) fn has_recent(&self, patience: Duration, now: Moment) -> bool {
-        self.0.iter().any(|it| !it.is_confirmed || now - it.began < patience)
+    /// Whether a round began less than `time_limit` ago, or still lacks its quorum.
+    pub(crate) fn has_recent(&self, time_limit: Duration, now: Moment) -> bool {
+        self.0.iter().any(|it| !it.is_confirmed || now - it.began < time_limit)
     }
 
     pub(crate) fn begin(

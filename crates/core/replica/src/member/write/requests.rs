@@ -43,7 +43,7 @@ const INSPECTION_INTERVAL: Duration = Duration::from_millis(200);
 /// Entries that may be drafted and not yet stored.
 const UNSTORED: u64 = 16;
 /// A leader transfer waits no longer for a second copy, since it may be the cure for a store that is stuck.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Requests<T> {
     queue: VecDeque<Waiting<T>>,
@@ -137,8 +137,8 @@ impl<T> Requests<T> {
     }
 
     pub(crate) fn is_in_flight(&self, now: Moment) -> bool {
-        let is_recent = |it: &Proposal<T>| it.committed_at.is_none_or(|at| now - at < PATIENCE);
-        self.proposals.back().is_some_and(is_recent) || self.rounds.has_recent(PATIENCE, now)
+        let is_recent = |it: &Proposal<T>| it.committed_at.is_none_or(|at| now - at < TIMEOUT);
+        self.proposals.back().is_some_and(is_recent) || self.rounds.has_recent(TIMEOUT, now)
     }
 
     pub(crate) fn has_proposals(&self) -> bool {

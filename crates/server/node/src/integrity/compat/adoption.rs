@@ -214,11 +214,11 @@ pub(in crate::integrity) async fn propose(
     node: &Node,
     group: GroupId,
     adoption: Adoption,
-    patience: Duration,
+    time_limit: Duration,
 ) -> bool {
     snapshots::adopt(node, group, adoption);
     let head = || Head::of(&block_in_place(|| node.state.applied(group))?);
-    comes_true(patience, || head().is_some_and(|it| it.adoptions > adoption.after)).await
+    comes_true(time_limit, || head().is_some_and(|it| it.adoptions > adoption.after)).await
 }
 
 #[cfg(test)]

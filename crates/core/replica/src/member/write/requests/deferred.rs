@@ -16,7 +16,7 @@ use std::{mem, time::Duration};
 /// Nothing tells a group that another has freed memory.
 const POLL: Duration = Duration::from_millis(10);
 /// How long a leg waits behind an earlier transaction. The earliest waits twice that, and so outlasts any deadlock between nodes.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Deferred<T> {
     pub(super) leg: Waiting<T>,
@@ -45,8 +45,9 @@ impl<T> Requests<T> {
         self.poll_at = turn.now + POLL;
         for Deferred { mut leg, place, since } in mem::take(&mut self.deferred) {
             let right = place.ask(turn.now);
-            let patience = if matches!(right, Err(true)) { PATIENCE } else { 2 * PATIENCE };
-            if turn.now - since >= patience || leg.request.deadline_unix_micros <= turn.unix_micros
+            let time_limit = if matches!(right, Err(true)) { TIMEOUT } else { 2 * TIMEOUT };
+            if turn.now - since >= time_limit
+                || leg.request.deadline_unix_micros <= turn.unix_micros
             {
                 let message = "other transactions that move large values go first".into();
                 turn.refuse(leg.ticket, Refusal { message, ..Refusal::busy(100_000) });

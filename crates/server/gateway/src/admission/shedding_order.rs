@@ -9,7 +9,7 @@ const INTERVAL: Duration = Duration::from_millis(20);
 /// The time in which both sums fall to 1/e.
 const MEMORY: Duration = Duration::from_millis(640);
 
-pub(super) struct Precedence {
+pub(super) struct SheddingOrder {
     since: Instant,
     /// The charges of the payments to hot groups that were let in.
     payments: i64,
@@ -17,9 +17,9 @@ pub(super) struct Precedence {
     unanswered: i64,
 }
 
-impl Precedence {
-    pub(super) fn new(since: Instant) -> Precedence {
-        Precedence { since, payments: 0, unanswered: 0 }
+impl SheddingOrder {
+    pub(super) fn new(since: Instant) -> SheddingOrder {
+        SheddingOrder { since, payments: 0, unanswered: 0 }
     }
 
     pub(super) fn advance(&mut self, now: Instant) {
@@ -27,7 +27,7 @@ impl Precedence {
             let kept = (-(now - self.since).div_duration_f64(MEMORY)).exp();
             let [payments, unanswered] =
                 [self.payments, self.unanswered].map(|sum| (sum as f64 * kept) as i64);
-            *self = Precedence { since: now, payments, unanswered };
+            *self = SheddingOrder { since: now, payments, unanswered };
         }
     }
 

@@ -12,13 +12,13 @@ const LONG_ROUND: Duration = Duration::from_millis(2);
 
 /// Moves the calling thread off a core on which its rounds are long.
 #[derive(Default)]
-pub(super) struct Escape {
+pub(super) struct CoreMigration {
     long_rounds: u32,
 }
 
-impl Escape {
+impl CoreMigration {
     pub(super) fn note_round(&mut self, length: Duration) {
-        if self.is_due(length) && Escape::leave_core().is_ok() {
+        if self.is_due(length) && CoreMigration::leave_core().is_ok() {
             // It has been put on any other core. Waking puts it on an idle one.
             thread::sleep(Duration::from_micros(1));
         }
@@ -46,7 +46,7 @@ mod tests {
 
     #[test]
     fn a_lane_leaves_at_its_first_long_round_and_ever_more_seldom_in_overload() {
-        let mut escape = Escape::default();
+        let mut escape = CoreMigration::default();
         for _ in 0..2 {
             assert!(!escape.is_due(LONG_ROUND / 2));
             let moves = (1..=100).filter(|_| escape.is_due(2 * LONG_ROUND));
@@ -68,7 +68,7 @@ mod tests {
                 let mut only = CpuSet::new();
                 only.set(core).unwrap();
                 sched_setaffinity(Pid::from_raw(0), &only).unwrap();
-                assert_eq!(Escape::leave_core().is_ok(), before > 1);
+                assert_eq!(CoreMigration::leave_core().is_ok(), before > 1);
                 assert_eq!(cores().contains(&core), before == 1);
                 // It may also keep off the disk's core.
                 assert!((before.saturating_sub(2)..before).contains(&cores().len()) || before == 1);

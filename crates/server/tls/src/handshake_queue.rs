@@ -11,45 +11,45 @@ use tokio::sync::oneshot;
 
 /// One port's connections that have yet to prove who they are.
 #[derive(Clone, Default)]
-pub struct Lobby(Arc<Mutex<Guests>>);
+pub struct HandshakeQueue(Arc<Mutex<PendingConnections>>);
 
 #[derive(Default)]
-struct Guests {
+struct PendingConnections {
     arrivals: u64,
-    /// In the order of their arrival. Dropping a sender turns its guest out.
+    /// In the order of their arrival. Dropping a sender turns its pending connection out.
     by_host: HashMap<IpAddr, BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
-/// A place in a [`Lobby`].
-pub struct Guest {
-    lobby: Lobby,
+/// A place in a [`HandshakeQueue`].
+pub struct PendingConnection {
+    handshake_queue: HandshakeQueue,
     host: IpAddr,
     arrival: u64,
     eviction: oneshot::Receiver<()>,
 }
 
-impl Lobby {
+impl HandshakeQueue {
     /// A connection has come from this address.
-    pub fn enter(&self, from: IpAddr) -> Guest {
+    pub fn enter(&self, from: IpAddr) -> PendingConnection {
         let host = host_of(from);
-        let (mut guests, (place, eviction)) = (self.guests(), oneshot::channel());
-        guests.arrivals += 1;
-        let arrival = guests.arrivals;
-        guests.by_host.entry(host).or_default().insert(arrival, place);
-        Guest { lobby: self.clone(), host, arrival, eviction }
+        let (mut connections, (place, eviction)) = (self.connections(), oneshot::channel());
+        connections.arrivals += 1;
+        let arrival = connections.arrivals;
+        connections.by_host.entry(host).or_default().insert(arrival, place);
+        PendingConnection { handshake_queue: self.clone(), host, arrival, eviction }
     }
 
-    /// Turns out the oldest guest of the host that has most, unless there is none.
+    /// Turns out the oldest pending connection of the host that has most, unless there is none.
     pub fn evict_one(&self) -> bool {
-        let mut guests = self.guests();
-        let oldest = guests
+        let mut connections = self.connections();
+        let oldest = connections
             .by_host
             .iter()
             .filter_map(|(&host, its)| Some((its.len(), Reverse(*its.first_key_value()?.0), host)));
-        oldest.max().is_some_and(|(_, Reverse(arrival), host)| guests.remove(host, arrival))
+        oldest.max().is_some_and(|(_, Reverse(arrival), host)| connections.remove(host, arrival))
     }
 
-    fn guests(&self) -> MutexGuard<'_, Guests> {
+    fn connections(&self) -> MutexGuard<'_, PendingConnections> {
         self.0.lock().expect("no panic is survived")
     }
 }
@@ -62,7 +62,7 @@ pub(crate) fn host_of(address: IpAddr) -> IpAddr {
     }
 }
 
-impl Guests {
+impl PendingConnections {
     fn remove(&mut self, host: IpAddr, arrival: u64) -> bool {
         let Some(its) = self.by_host.get_mut(&host) else { return false };
         let was_there = its.remove(&arrival).is_some();
@@ -73,22 +73,23 @@ impl Guests {
     }
 }
 
-impl Guest {
-    /// Leaves the lobby with the outcome of `proof`. A guest that was evicted always fails.
+impl PendingConnection {
+    /// Leaves the handshake queue with the outcome of `proof`. A pending connection that was
+    /// evicted always fails.
     pub async fn prove<T>(mut self, proof: impl Future<Output = T>) -> io::Result<T> {
         let outcome = tokio::select! {
             biased;
             _ = &mut self.eviction => None,
             outcome = proof => Some(outcome),
         };
-        let kept_its_place = self.lobby.guests().remove(self.host, self.arrival);
+        let kept_its_place = self.handshake_queue.connections().remove(self.host, self.arrival);
         outcome.filter(|_| kept_its_place).ok_or(io::ErrorKind::ResourceBusy.into())
     }
 }
 
-impl Drop for Guest {
+impl Drop for PendingConnection {
     fn drop(&mut self) {
-        self.lobby.guests().remove(self.host, self.arrival);
+        self.handshake_queue.connections().remove(self.host, self.arrival);
     }
 }
 
@@ -98,13 +99,14 @@ mod tests {
 
     #[tokio::test]
     async fn the_oldest_guest_of_the_host_with_most_gives_way() {
-        let lobby = Lobby::default();
-        let guests = ["192.0.2.1", "2001:db8::1", "2001:db8::2"];
-        let guests = guests.map(|address| lobby.enter(address.parse().unwrap()));
-        assert!(lobby.evict_one());
-        for (guest, stays) in guests.into_iter().zip([true, false, true]) {
-            assert_eq!(guest.prove(async {}).await.is_ok(), stays);
+        let handshake_queue = HandshakeQueue::default();
+        let connections = ["192.0.2.1", "2001:db8::1", "2001:db8::2"];
+        let connections =
+            connections.map(|address| handshake_queue.enter(address.parse().unwrap()));
+        assert!(handshake_queue.evict_one());
+        for (pending_connection, stays) in connections.into_iter().zip([true, false, true]) {
+            assert_eq!(pending_connection.prove(async {}).await.is_ok(), stays);
         }
-        assert!(!lobby.evict_one());
+        assert!(!handshake_queue.evict_one());
     }
 }

@@ -50,11 +50,11 @@ impl MemoryLimit {
 }
 
 #[derive(Default)]
-pub(crate) struct Lender {
+pub(crate) struct Balloon {
     loan: u64,
 }
 
-impl Lender {
+impl Balloon {
     /// Call it at least ten times a second.
     pub(crate) fn review(&mut self, node: &Node) {
         let (limit, tables) = (&node.settings.memory, node.state.tables());

@@ -5,7 +5,7 @@ use quillmark_proto::{Reply, refusal::Reason};
 use quillmark_recorder::Outcome;
 use quillmark_telemetry::{Counter, Series, Telemetry};
 
-pub(crate) struct Tally {
+pub(crate) struct Counters {
     pub(crate) admitted: Counter,
     pub(crate) forwarded: Counter,
     refusals: [Counter; 7],
@@ -15,8 +15,8 @@ pub(crate) struct Tally {
     payments: [Counter; 4],
 }
 
-impl Tally {
-    pub(crate) fn new(telemetry: &Telemetry) -> Tally {
+impl Counters {
+    pub(crate) fn new(telemetry: &Telemetry) -> Counters {
         let refusals = |reason| {
             let series = Series::labelled("refusals_total", "reason", reason);
             telemetry.counter(series, "Requests answered with a refusal")
@@ -30,7 +30,7 @@ impl Tally {
             telemetry
                 .counter(series, "Answers to admitted payments. One that is resent counts again")
         };
-        Tally {
+        Counters {
             payments: ["committed", "declined", "refused", "unknown"].map(payments),
             admitted: telemetry.counter("requests_admitted_total", "Requests let in"),
             forwarded: telemetry.counter("requests_forwarded_total", "Calls sent on to a leader"),

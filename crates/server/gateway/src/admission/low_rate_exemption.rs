@@ -13,7 +13,7 @@ const MEMORY: u64 = 32;
 /// Two for each doubling of heat. Hotter groups are all in the last.
 const CLASSES: usize = 16;
 
-pub(super) struct Lightness {
+pub(super) struct LowRateExemption {
     since: Instant,
     /// Requests since then by class, refused ones included.
     asked: [u64; CLASSES],
@@ -24,9 +24,15 @@ pub(super) struct Lightness {
     light_classes: usize,
 }
 
-impl Lightness {
-    pub(super) fn new(since: Instant) -> Lightness {
-        Lightness { since, asked: [0; CLASSES], answered: 0, usually_answered: 0, light_classes: 0 }
+impl LowRateExemption {
+    pub(super) fn new(since: Instant) -> LowRateExemption {
+        LowRateExemption {
+            since,
+            asked: [0; CLASSES],
+            answered: 0,
+            usually_answered: 0,
+            light_classes: 0,
+        }
     }
 
     pub(super) fn advance(&mut self, now: Instant) {
@@ -37,10 +43,10 @@ impl Lightness {
                 asked += count;
                 asked * 4 <= capacity * 3
             });
-            *self = Lightness {
+            *self = LowRateExemption {
                 light_classes: fitting.count(),
                 usually_answered,
-                ..Lightness::new(now)
+                ..LowRateExemption::new(now)
             };
         }
     }

@@ -2,15 +2,15 @@
 //!
 //! A gRPC timeout is relative, so a call that was held up looks like a fresh one. But a client
 //! cancels a call whose time has run out. So once a PING that left after the call came has been
-//! answered, and [what that answer overtook](super::answers) has come too, any such cancellation has
-//! been read. The HTTP/2 server does not show the order of frames, so this is done beneath it.
+//! answered, and [what that answer overtook](super::ping_ack) has come too, any such cancellation
+//! has been read. The HTTP/2 server does not show the order of frames, so this is done beneath it.
 
 use crate::connection::{
-    absence::Absence,
-    answers::{Answers, Progress},
-    directness::Opening,
     frames::{Frames, PING_BYTES, PREFACE, queued_on},
+    ping_ack::{Answers, Progress},
+    proxy_detection::Opening,
     round_trip::{is_empty, since_last_data},
+    unread_time::UnreadTime,
 };
 use futures::task::AtomicWaker;
 use std::{
@@ -41,9 +41,9 @@ const BRIEF: Duration = Duration::from_millis(10);
 /// After so many frames, the streams' tasks get a turn in which to take them from the server.
 const FRAMES_IN_A_ROW: usize = 1_024;
 
-/// One connection's roll calls. Only one is under way at a time, and calls share it.
+/// One connection's cancellation checks. Only one is under way at a time, and calls share it.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct RollCall(Arc<Shared>);
+pub(crate) struct CancellationCheck(Arc<Shared>);
 
 #[derive(Debug)]
 struct Epoch(Instant);
@@ -69,7 +69,7 @@ struct Shared {
     received: AtomicU64,
 }
 
-impl RollCall {
+impl CancellationCheck {
     /// Waits until all that the client had sent or queued by now has been acted on.
     pub(crate) async fn take(&self) {
         if !self.0.is_http2.load(SeqCst) {
@@ -96,7 +96,7 @@ impl RollCall {
         now.saturating_sub(age.max(0) as u64)
     }
 
-    /// Whether the connection is known to be [direct](super::directness).
+    /// Whether the connection is known to be [direct](super::proxy_detection).
     pub(crate) fn is_direct(&self) -> bool {
         self.0.is_direct.load(SeqCst)
     }
@@ -114,9 +114,9 @@ impl RollCall {
         socket: RawFd,
         opened: Instant,
         round_trip: Duration,
-    ) -> Attended<S> {
-        let absence = Absence::new(opened);
-        Attended {
+    ) -> CheckedSocket<S> {
+        let unread_time = UnreadTime::new(opened);
+        CheckedSocket {
             stream,
             socket,
             shared: self.0.clone(),
@@ -128,13 +128,13 @@ impl RollCall {
             answers: Answers::new(round_trip),
             frames_in_a_row: 0,
             last_fresh: None,
-            alarm: Box::pin(sleep(absence.wait())),
-            absence,
+            alarm: Box::pin(sleep(unread_time.wait())),
+            unread_time,
         }
     }
 }
 
-pub(crate) struct Attended<S> {
+pub(crate) struct CheckedSocket<S> {
     stream: S,
     socket: RawFd,
     shared: Arc<Shared>,
@@ -149,27 +149,27 @@ pub(crate) struct Attended<S> {
     frames_in_a_row: usize,
     /// When bytes were last read that had only just come.
     last_fresh: Option<Instant>,
-    absence: Absence,
+    unread_time: UnreadTime,
     /// For the next look at the socket.
     alarm: Pin<Box<Sleep>>,
 }
 
-impl<S> Attended<S> {
+impl<S> CheckedSocket<S> {
     fn note_lag(&mut self) {
         let now = Instant::now();
         let is_brief = self.last_fresh.is_some_and(|last| now - last < BRIEF);
         let lag = if is_brief { Duration::ZERO } else { since_last_data(self.socket) };
         self.last_fresh = lag.is_zero().then_some(now);
-        let lag = self.absence.look(now).map_or(lag, |since| lag.max(now - since));
+        let lag = self.unread_time.look(now).map_or(lag, |since| lag.max(now - since));
         let read_at = (now - self.shared.epoch.0).as_micros() as i64;
         self.shared.arrival_micros.store(read_at - lag.as_micros() as i64, SeqCst);
     }
 
     /// A read has found nothing. That may only mean that the runtime has yet to hear of it.
     fn note_silence(&mut self, context: &mut Context<'_>) {
-        if self.absence.look(Instant::now()).is_some() && is_empty(self.socket) {
-            self.absence.end();
-            self.alarm.set(sleep(self.absence.wait()));
+        if self.unread_time.look(Instant::now()).is_some() && is_empty(self.socket) {
+            self.unread_time.end();
+            self.alarm.set(sleep(self.unread_time.wait()));
         }
         self.heed_alarm(context);
     }
@@ -177,9 +177,9 @@ impl<S> Attended<S> {
     /// Sees that the task is woken for its next look.
     fn heed_alarm(&mut self, context: &mut Context<'_>) {
         while self.alarm.as_mut().poll(context).is_ready() {
-            self.absence.wake();
+            self.unread_time.wake();
             // A new one belongs to the runtime that now serves the connection.
-            self.alarm.set(sleep(self.absence.wait()));
+            self.alarm.set(sleep(self.unread_time.wait()));
         }
     }
 
@@ -215,7 +215,7 @@ impl<S> Attended<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> Attended<S> {
+impl<S: AsyncWrite + Unpin> CheckedSocket<S> {
     fn poll_unsent(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.unsent.is_empty() {
             match ready!(Pin::new(&mut self.stream).poll_write(context, self.unsent))? {
@@ -238,7 +238,7 @@ impl<S: AsyncWrite + Unpin> Attended<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for CheckedSocket<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -254,9 +254,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
             return Poll::Pending;
         }
         let before = buffer.filled().len();
-        if self.absence.is_resting() {
+        if self.unread_time.is_resting() {
             self.heed_alarm(context);
-            if self.absence.is_resting() {
+            if self.unread_time.is_resting() {
                 return Poll::Pending;
             }
         }
@@ -272,7 +272,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Attended<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Attended<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for CheckedSocket<S> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,

@@ -1,4 +1,4 @@
-//! Keeps the calls for groups that have stopped from crowding out those for others.
+//! Bulkheads, which keep the calls for groups that have stopped from crowding out those for others.
 //!
 //! No node knows which groups have stopped. But a group stops either by itself, or with all those
 //! that are on the same nodes. So the calls that share a group, or its holders, share a limit.
@@ -40,18 +40,18 @@ struct Share {
 }
 
 #[derive(Default)]
-pub(crate) struct Fates(Mutex<FxHashMap<Key, Share>>);
+pub(crate) struct ReplicaSetQuotas(Mutex<FxHashMap<Key, Share>>);
 
 /// One call's part in the shares of its group and of its holders.
-pub(crate) struct Fate<'a> {
-    fates: &'a Fates,
+pub(crate) struct QuotaShare<'a> {
+    quotas: &'a ReplicaSetQuotas,
     shares: [(Key, Arc<Semaphore>); 2],
     bytes: u64,
 }
 
-impl Fates {
+impl ReplicaSetQuotas {
     /// For a call that takes `bytes` of some room.
-    pub(crate) fn join(&self, group: u64, mut holders: Vec<u32>, bytes: u64) -> Fate<'_> {
+    pub(crate) fn join(&self, group: u64, mut holders: Vec<u32>, bytes: u64) -> QuotaShare<'_> {
         holders.sort_unstable();
         let mut all = self.0.lock();
         let shares = [Key::Group(group), Key::Holders(holders)].map(|key| {
@@ -63,14 +63,14 @@ impl Fates {
             (share.calls, share.bytes) = (share.calls + 1, share.bytes + bytes);
             (key, share.attempts.clone())
         });
-        Fate { fates: self, shares, bytes }
+        QuotaShare { quotas: self, shares, bytes }
     }
 }
 
-impl Fate<'_> {
+impl QuotaShare<'_> {
     /// Whether the other calls of its shares leave it its room, of which so much is then `free`.
     pub(crate) fn fits(&self, free: u64) -> bool {
-        let all = self.fates.0.lock();
+        let all = self.quotas.0.lock();
         self.shares.iter().all(|(key, _)| all[key].bytes - self.bytes <= key.most_bytes(free))
     }
 
@@ -81,9 +81,9 @@ impl Fate<'_> {
     }
 }
 
-impl Drop for Fate<'_> {
+impl Drop for QuotaShare<'_> {
     fn drop(&mut self) {
-        let mut all = self.fates.0.lock();
+        let mut all = self.quotas.0.lock();
         for (key, _) in &self.shares {
             let share = all.get_mut(key).expect("it has joined");
             (share.calls, share.bytes) = (share.calls - 1, share.bytes - self.bytes);
@@ -101,14 +101,14 @@ mod tests {
 
     #[test]
     fn calls_that_keep_trying_leave_turns_to_other_groups_and_to_other_holders() {
-        let fates = Fates::default();
+        let quotas = ReplicaSetQuotas::default();
         let groups = [(0, [1, 2]), (1, [2, 1]), (2, [1, 2]), (3, [1, 2]), (4, [1, 2]), (5, [1, 3])];
-        let calls = groups.map(|(group, on)| [(); 20].map(|()| fates.join(group, on.to_vec(), 0)));
+        let calls = groups.map(|(group, on)| [(); 20].map(|()| quotas.join(group, on.to_vec(), 0)));
         let turns = calls.each_ref().map(|calls| {
             calls.iter().filter_map(|it| it.turn().now_or_never()).collect::<Vec<_>>()
         });
         assert_eq!(turns.map(|it| it.len()), [16, 16, 16, 16, 0, 16]);
         drop(calls);
-        assert!(fates.0.lock().is_empty());
+        assert!(quotas.0.lock().is_empty());
     }
 }

@@ -15,17 +15,17 @@ const RESTS: u8 = 4;
 const REST: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
-pub(super) struct Absence {
+pub(super) struct UnreadTime {
     looked: Instant,
     /// When it began, until all that came during it has been read.
     since: Option<Instant>,
     rests_left: u8,
 }
 
-impl Absence {
+impl UnreadTime {
     /// Nothing can have come before `opened`.
-    pub(super) fn new(opened: Instant) -> Absence {
-        Absence { looked: opened, since: None, rests_left: 0 }
+    pub(super) fn new(opened: Instant) -> UnreadTime {
+        UnreadTime { looked: opened, since: None, rests_left: 0 }
     }
 
     /// Notes a look. Returns when the absence began, if what it finds may have come during one.
@@ -46,7 +46,7 @@ impl Absence {
         self.rests_left > 0
     }
 
-    /// The time that [`Absence::wait`] gave has passed.
+    /// The time that [`UnreadTime::wait`] gave has passed.
     pub(super) fn wake(&mut self) {
         self.rests_left = self.rests_left.saturating_sub(1);
     }
@@ -65,11 +65,11 @@ mod tests {
     fn an_absence_lasts_from_the_look_before_a_gap_until_the_socket_is_empty() {
         let opened = Instant::now();
         let at = |millis| opened + Duration::from_millis(millis);
-        let mut absence = Absence::new(opened);
-        let looks = [900, 1_800, 3_000, 3_001, 9_000].map(|millis| absence.look(at(millis)));
+        let mut unread_time = UnreadTime::new(opened);
+        let looks = [900, 1_800, 3_000, 3_001, 9_000].map(|millis| unread_time.look(at(millis)));
         assert_eq!(looks, [None, None, Some(at(1_800)), Some(at(1_800)), Some(at(1_800))]);
-        absence.end();
-        assert_eq!(absence.look(at(9_010)), None);
-        assert_eq!(absence.look(at(11_000)), Some(at(9_010)));
+        unread_time.end();
+        assert_eq!(unread_time.look(at(9_010)), None);
+        assert_eq!(unread_time.look(at(11_000)), Some(at(9_010)));
     }
 }

@@ -1,7 +1,8 @@
-//! Shrinks the node's limits while its delay stays high, and restores them when it falls.
+//! An adaptive concurrency limit: it shrinks while the node's delay stays high, and grows back when
+//! that falls.
 //!
-//! It limits how much is in flight, not the rate, and only down to a minimum, which `probing` raises
-//! on a node that is slow without being crowded.
+//! It limits how much is in flight, not the rate, and only down to a minimum, which `probing`
+//! raises on a node that is slow without being crowded.
 
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ const SHRINK: f64 = 0.75;
 const GROW: f64 = 1.1;
 pub(super) const MIN_ALLOWANCE: f64 = 0.0625;
 
-pub(super) struct Pressure {
+pub(super) struct ConcurrencyLimit {
     target: Duration,
     began: Instant,
     samples: u64,
@@ -22,9 +23,16 @@ pub(super) struct Pressure {
     allowance: f64,
 }
 
-impl Pressure {
-    pub(super) fn new(target: Duration, began: Instant) -> Pressure {
-        Pressure { target, began, samples: 0, slow_samples: 0, slow_intervals: 0, allowance: 1.0 }
+impl ConcurrencyLimit {
+    pub(super) fn new(target: Duration, began: Instant) -> ConcurrencyLimit {
+        ConcurrencyLimit {
+            target,
+            began,
+            samples: 0,
+            slow_samples: 0,
+            slow_intervals: 0,
+            allowance: 1.0,
+        }
     }
 
     pub(super) fn observe(&mut self, delay: Duration) {

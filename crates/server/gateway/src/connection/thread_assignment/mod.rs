@@ -33,12 +33,12 @@ pub(crate) const HEAVY_STAY: Duration = Duration::from_secs(1);
 pub(crate) const CALL_STAY: Duration = Duration::from_millis(50);
 
 /// The number of the lane that serves a connection, or [`HOME`].
-type Place = u8;
-const HOME: Place = Place::MAX;
+type Thread = u8;
+const HOME: Thread = Thread::MAX;
 
-/// One connection's place.
+/// Which thread serves one connection.
 #[derive(Clone)]
-pub(crate) struct Seat(Arc<Shared>);
+pub(crate) struct ThreadAssignment(Arc<Shared>);
 
 struct Shared {
     home: Handle,
@@ -49,11 +49,17 @@ struct Shared {
     stays_until: Mutex<Instant>,
 }
 
-impl Seat {
+impl ThreadAssignment {
     /// It starts at home, so that handshakes happen there.
-    pub(crate) fn new(home: Handle, lanes: Arc<Lanes>) -> Seat {
+    pub(crate) fn new(home: Handle, lanes: Arc<Lanes>) -> ThreadAssignment {
         let (place, stays_until) = (HOME.into(), Mutex::new(Instant::now()));
-        Seat(Arc::new(Shared { home, lanes, place, dealt_among: 0.into(), stays_until }))
+        ThreadAssignment(Arc::new(Shared {
+            home,
+            lanes,
+            place,
+            dealt_among: 0.into(),
+            stays_until,
+        }))
     }
 
     /// Notes quiet requests on a stream, and goes to a lane if it may.
@@ -66,7 +72,7 @@ impl Seat {
                 return;
             }
             dealt_among.store(open as u8, Relaxed);
-            place.store(lanes.deal(open) as Place, Relaxed);
+            place.store(lanes.deal(open) as Thread, Relaxed);
         }
         self.charge(work_bytes);
     }
@@ -118,11 +124,11 @@ impl Seat {
         }
     }
 
-    fn place(&self) -> Place {
+    fn place(&self) -> Thread {
         self.0.place.load(Relaxed)
     }
 
-    fn runtime(&self, place: Place) -> &Handle {
+    fn runtime(&self, place: Thread) -> &Handle {
         if place == HOME { &self.0.home } else { self.0.lanes.runtime(place.into()) }
     }
 }
@@ -141,14 +147,14 @@ mod tests {
         };
         let (home, runtimes) = (start("home"), [start("first"), start("second")]);
         let lanes = Arc::new(Lanes::new(runtimes.iter().map(|it| it.handle().clone())));
-        let seat = Seat::new(home.handle().clone(), lanes.clone());
+        let assignment = ThreadAssignment::new(home.handle().clone(), lanes.clone());
         let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
         let mut client = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let accepted = listener.accept().unwrap().0;
         accepted.set_nonblocking(true).unwrap();
-        let mut socket = Socket::new(accepted, seat.clone()).unwrap();
+        let mut socket = Socket::new(accepted, assignment.clone()).unwrap();
         let (tell, mut heard) = mpsc::unbounded_channel();
-        let _reading = seat.spawn(async move {
+        let _reading = assignment.spawn(async move {
             while let Ok(byte) = socket.read_u8().await {
                 _ = tell.send((byte, thread::current().name().unwrap().to_owned()));
                 // A task moves between polls, and one poll would read on for as long as bytes are there.
@@ -168,20 +174,20 @@ mod tests {
         let much_later = Instant::now() + Duration::from_secs(3600);
 
         assert_served_by("home");
-        seat.note_quiet(100, much_later);
+        assignment.note_quiet(100, much_later);
         assert_served_by("first");
-        seat.note_quiet(1 << 30, much_later);
+        assignment.note_quiet(1 << 30, much_later);
         assert_served_by("home");
-        seat.note_quiet(100, much_later);
+        assignment.note_quiet(100, much_later);
         assert_served_by("first");
         lanes.deal(1);
         for (open, thread) in [(2, "second"), (2, "second"), (1, "first")] {
             lanes.set_open(open);
-            seat.note_quiet(100, much_later);
+            assignment.note_quiet(100, much_later);
             assert_served_by(thread);
         }
-        seat.go_home(Duration::from_secs(7200));
-        seat.note_quiet(100, much_later);
+        assignment.go_home(Duration::from_secs(7200));
+        assignment.note_quiet(100, much_later);
         assert_served_by("home");
     }
 }

@@ -1,6 +1,6 @@
 //! A socket that is watched by whichever runtime serves its connection.
 
-use super::{HOME, Place, Seat};
+use super::{HOME, Thread, ThreadAssignment};
 use std::{
     io::{self, IoSlice},
     net,
@@ -12,25 +12,25 @@ use tokio::{
     net::TcpStream,
 };
 
-/// It also charges its seat for the bytes that pass.
+/// It also charges its thread assignment for the bytes that pass.
 pub(crate) struct Socket {
     /// Empty only after a move has failed.
     stream: Option<TcpStream>,
-    place: Place,
-    seat: Seat,
+    place: Thread,
+    assignment: ThreadAssignment,
 }
 
 impl Socket {
-    pub(crate) fn new(stream: net::TcpStream, seat: Seat) -> io::Result<Socket> {
-        let _context = seat.runtime(HOME).enter();
+    pub(crate) fn new(stream: net::TcpStream, assignment: ThreadAssignment) -> io::Result<Socket> {
+        let _context = assignment.runtime(HOME).enter();
         let stream = Some(TcpStream::from_std(stream)?);
-        Ok(Socket { stream, place: HOME, seat: seat.clone() })
+        Ok(Socket { stream, place: HOME, assignment: assignment.clone() })
     }
 
     fn stream(&mut self, context: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
-        let place = self.seat.place();
+        let place = self.assignment.place();
         if let Some(stream) = self.stream.take_if(|_| place != self.place) {
-            let _context = self.seat.runtime(place).enter();
+            let _context = self.assignment.runtime(place).enter();
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
             self.place = place;
             // The task may have been waiting for the other direction, which is now forgotten.
@@ -48,7 +48,7 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(self.stream(context)?.poll_read(context, buffer))?;
-        self.seat.charge(buffer.filled().len() - before);
+        self.assignment.charge(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }
 }
@@ -68,7 +68,7 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = ready!(self.stream(context)?.poll_write_vectored(context, slices))?;
-        self.seat.charge(written);
+        self.assignment.charge(written);
         Poll::Ready(Ok(written))
     }
 
