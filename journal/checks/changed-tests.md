@@ -2200,3 +2200,5 @@ Figures from runs are the authors'. None hid a breach of safety. Seven are weake
 Afterwards, the mover of `chaos` was made as strict as before for three replicas. With five it still takes any `ABORTED` move of a small cluster as final, and does not check that the target had died.
 
 The fix of bug 840 lets the simulator's check of legs count a late credit, but only for a payment whose payer was revived. A second reading found that justified: exactly one credit is still demanded in all.
+
+The test of a damaged learner ([bug 792](../bugs/792-learner-test-timed-out.md)) now waits until the learner's copy equals the leader's before it damages it. It demands the same three things afterwards.

@@ -7,7 +7,7 @@ use crate::{
     custody::condemn,
     full_disk::{start_with_flags, unmount},
     full_disk_snapshots::free_mib,
-    harness::{Cluster, Filling, Move, Output, TIMEOUT, UNTHROTTLED, account_in, find, until},
+    harness::{Cluster, Filling, Move, Output, TIMEOUT, UNTHROTTLED, account_in, until},
     scrub::{await_all_alike, hashes, holders, total},
 };
 use futures::future::join_all;
@@ -288,19 +288,17 @@ async fn a_learner_of_the_metadata_group_whose_copy_differs_gets_another() {
     declare_destroyed(&cluster, &[1, 2]).await;
     cluster.shell("cluster recover --yes").await.succeeds();
     cluster.restart(2).await;
-    let before = find("node 2 is a learner", async || {
-        let is_learner = cluster.role(2, METADATA_GROUP).await == Role::Learner;
-        is_learner.then_some(cluster.count(2, "snapshots_received_total").await)
-    })
-    .await;
+    until("node 2 is a learner", async || cluster.role(2, METADATA_GROUP).await == Role::Learner)
+        .await;
+    // It shows that role before it has stored all that it was sent, which would undo the damage.
+    await_all_alike(&cluster, &[2, 3], METADATA_GROUP).await;
+    let before = cluster.count(2, "snapshots_received_total").await;
 
     // The next edit's condition then fails on its copy alone.
     cluster.garble(2, METADATA_GROUP).await;
     cluster.shell("cluster resume-rebalancer --no-wait").await.succeeds();
-    let has_another = async || {
-        cluster.count(2, "scrub_damaged_total").await > 0
-            && cluster.count(2, "snapshots_received_total").await > before
-    };
-    until("it has another", has_another).await;
+    until("the damage is found", async || cluster.count(2, "scrub_damaged_total").await > 0).await;
+    until("it has another", async || cluster.count(2, "snapshots_received_total").await > before)
+        .await;
     await_all_alike(&cluster, &[2, 3], METADATA_GROUP).await;
 }
