@@ -4,7 +4,7 @@ The check is of commit 257d122a, by someone who wrote none of the node. Ids are 
 Every node was a process of its own, with real packets dropped, many clusters at a time, on one machine of 32 cores whose load was about 115 to 340. Disks were in memory.
 
 In the records, no acknowledged write was lost, doubled or reordered. **12 promises are broken, 2 are [not settled](#alarms),** and 76 held in these runs, some only in part.
-Nine of the breaches were seen here, by the open bugs 133, 164, 211, 253, 257, 263 and 268. The other three, by bugs 80 and 107 and the latency, were not staged, and are taken from [the known issues](../../../docs/limits.md#known-problems). No new bug was shown.
+Nine of the breaches were seen here, by the open bugs 133, 164, 211, 253, 257, 263 and 268. The other three, by bugs 80 and 107 and the latency, were not staged, and are taken from [the known issues](../../../docs/known-issues.md). No new bug was shown.
 
 ## What was run
 

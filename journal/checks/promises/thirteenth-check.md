@@ -89,7 +89,7 @@ All five failed on a953c309. None gave a wrong answer or lost a write before it 
 | Seed | What happened | On bd2b70c2 |
 |---|---|---|
 | 913000206, 913004972 | The leader's copy is damaged, and its group is not adopted, so no proof can tell. One follower disagrees with it. The other could settle that, but its link to the leader is cut, and the leader keeps its place. The group does not serve for the 30 s allowed, though both sound members can reach each other. | **Still fail** |
-| 813017462 | Two of three copies are damaged, the leader's among them, and the other of those lags. The link from the sound one to the leader is cut. The group does not serve for the 30 s allowed. It is like [the known fault](../../../docs/limits.md#known-problems). | **Still fails** |
+| 813017462 | Two of three copies are damaged, the leader's among them, and the other of those lags. The link from the sound one to the leader is cut. The group does not serve for the 30 s allowed. It is like [the known fault](../../../docs/known-issues.md). | **Still fails** |
 | 813018277 | The sole survivor of a disaster has a bad cache. Its copy stops and resumes for five minutes, and sends no snapshot, so the group is never repaired. | Fixed by eb72c125. The trace has the same faults, and the snapshots follow the first resumption. |
 | 9013000527 | One node has retired, and the other three are lost. Two of those start on their destroyed disks, and the simulator demands that they exit. But no node is left to tell them. The test is wrong: its excuse for that case in `haunt` counts retired nodes, and not dead ones. | **Still fails** |
 
