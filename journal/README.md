@@ -1,11 +1,28 @@
 # Journal
 
-Each numbered file is one decision, the most important first. It gives the status, the problem, the options with their
+Each numbered file is one decision. It gives the status, the problem, the options with their
 numbers, the choice, and what went wrong on the way. Figures are as measured at the commits named, and are not kept
 up to date: [docs/performance.md](../docs/performance.md) has the present ones. Terms are in [the glossary](../ARCHITECTURE.md#glossary).
 Older entries name files and flags as they were then, and `inf` in a table means that over 1% of the writes were refused or late.
 
 [Bugs](bugs/README.md) has a file for each bug that was found after version 0.2, and [one check](checks/cost-of-the-fixes.md) times their fixes together.
+
+## The ten decisions that matter most
+
+| Decision | Why | Entries |
+|---|---|---|
+| Groups share a few threads, through mailboxes and one ready queue. | A node holds 240,000 replicas, and a quiet one must not wait behind a busy one. | [1](01-ready-queue.md), [200](200-flat-mailboxes.md), [201](201-lanes.md) |
+| Nodes exchange heartbeats, and groups have no ticks. | Ticks would cost a core or more for groups that do nothing. | [2](02-liveness.md), [10](10-parking.md), [300](300-permits.md) |
+| A removal is a small write, and its data is deleted later. | Deleting 2,000 replicas at once stalls the log's syncs. | [3](03-removal-and-cleanup.md), [182](182-purge-deadline.md) |
+| All groups share one log, and RocksDB is fed whole files that it reuses. | One sync covers every group, and no bulk work may get in front of it. | [9](09-log-stream.md), [71](71-direct-log.md), [7](07-state-store.md), [180](180-table-reuse.md) |
+| Heavy work is paced where it starts, and excess is refused by queueing delay. | Work that has entered the log must be done by every replica, however late. | [5](05-heavy-work.md), [20](20-governor.md), [220](220-overload.md) |
+| A restarted replica asks its peers what it may have forgotten. | No disk can tell that it has gone back in time, and Raft then loses writes. | [4](04-recovery-rule.md), [18](18-fence.md), [310](310-five-voters.md) |
+| Two replicas must work out the same result before it is stored or told. | Otherwise one damaged leader gives wrong balances. | [47](47-drafts-and-receipts.md), [49](49-copies.md) |
+| A busy account prepares in advance, so a payment is one log entry. | Two-phase commit for each payment cost nine plain writes. | [210](210-standing-prepares.md), [79](79-transactions.md) |
+| Order comes from Raft, dates from one cluster clock, and age from running time. | While each node had its own opinion of the time, one wrong clock could move the ledger's by months. | [165](165-three-rules-of-time.md), [94](94-cuts.md) |
+| The core does no I/O, so a deterministic simulator runs the code that ships. | Most protocol bugs need several faults at once, and must be repeatable. | [15](15-simulator.md), [26](26-wiring.md) |
+
+[The trials before version 0.4](trials/README.md) hold its prototypes and models, the designs that lost, and a design for splits.
 
 ## The design
 
