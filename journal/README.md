@@ -207,6 +207,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 310. [Five voters](310-five-voters.md). A vote or an acknowledgement counts only while its boot lasts.
 311. [Witness nodes](311-witness-nodes.md). A fourth node without data lets three restart while one is down.
 312. [Five replicas](312-five-replicas.md). What assumed three, what five cost, and that three pay nothing for them.
+330. [Backups of differences](330-backups-of-differences.md). A merge join with the earlier blocks leaves only the new records to store.
 260. [Late credits after a revival](260-late-credits.md). A revived group has the missing credits made for the payments that only it has committed.
 
 ## Checks

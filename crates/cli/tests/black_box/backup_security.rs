@@ -56,7 +56,7 @@ impl Bucket {
         let settings = keys.iter().copied().chain([("AWS_ENDPOINT", &self.endpoint[..])]);
         let settings = settings.map(|(name, value)| (name.into(), value.into())).collect();
         let (location, backup) = ("s3://elsewhere/ledger".into(), "000001-00000000".into());
-        let destination = Some(BackupDestination { location, settings, backup });
+        let destination = Some(BackupDestination { location, settings, backup, ..<_>::default() });
         let groups = vec![WantedGroup::default()];
         let request = ReadGroupsRequest { groups, destination, ..<_>::default() };
         let pieces = cluster.connect(1).await.archive().read_groups(request).await.unwrap();

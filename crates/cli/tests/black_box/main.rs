@@ -12,6 +12,7 @@ mod backup_damage;
 mod backup_debits;
 mod backup_faults;
 mod backup_formats;
+mod backup_increments;
 mod backup_locations;
 mod backup_recovery;
 mod backup_s3_faults;

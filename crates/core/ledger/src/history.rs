@@ -55,6 +55,7 @@ pub use outbox::Collection;
 pub(crate) use outbox::OutboxLeg;
 pub(crate) use parties::Parties;
 pub use pieces::pieces_of;
+pub use portable::write_order;
 pub(crate) use recency::has_change_after;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};

@@ -41,7 +41,7 @@ pub use head::{
 pub use history::{
     Audit, Beginning, Collection, CutReader, Errand, Excerpt, Expiry, Extent, GroupSurvey, Import,
     Legibility, Load, News, NoCut, Place, Remains, RoomToSettle, Stretch, Thresholds, Trace,
-    Traced, UsedHead, pieces_of, rewind, time_of_record, visit_commits,
+    Traced, UsedHead, pieces_of, rewind, time_of_record, visit_commits, write_order,
 };
 pub use keys::{account_of, entry_key};
 pub use lease::{Lease, Reusable, Shelf};

@@ -39,7 +39,7 @@ pub(crate) struct Call {
 pub(crate) async fn send_group<S: Source>(
     source: Arc<S>,
     freezer: Freezer,
-    (WantedGroup { group, min_version, min_time, known_sum }, is_closed): (WantedGroup, bool),
+    (WantedGroup { group, min_version, min_time, known_sum, .. }, is_closed): (WantedGroup, bool),
     call: Call,
 ) -> Result<Pieces, Status> {
     let time = call.cut.as_ref().map_or(0, |cut| cut.time);

@@ -14,12 +14,12 @@
 //! listing, export, slice, cut -> unadopted -> walk -> reader -> any replica's server
 //! trial_balance, audit, contents -> cut
 //! sum_pages -> trial_balance, listing -> survey -> reader -> any replica's surveyor
-//! server -> copies -> pack -> repository
+//! server -> copies -> pack -> difference -> layers -> repository
 //! save -> slice
 //! save -> series -> repository
 //! save, restore -> ownership -> repository
 //! save, restore, claim, walk -> retention
-//! bookmark <- claim <- restore <- verify <- repository
+//! bookmark <- claim <- restore <- verify <- runs <- layers
 //! replay -> verify, spill
 //! ```
 //!
@@ -36,9 +36,11 @@ mod contents;
 mod copies;
 mod cut;
 mod detours;
+mod difference;
 mod export;
 mod freezer;
 mod latest;
+mod layers;
 mod lines;
 mod listing;
 mod local;
@@ -53,6 +55,7 @@ mod replay;
 mod repository;
 mod restore;
 mod retention;
+mod runs;
 mod save;
 mod scan;
 mod series;

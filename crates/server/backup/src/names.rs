@@ -63,3 +63,8 @@ pub(crate) fn owner_number(file: &str) -> Option<u64> {
 pub(crate) fn new_part_name(backup: &str) -> String {
     format!("{backup}/parts/{:032x}", rand::random::<u128>())
 }
+
+/// The id of the backup that has written a file.
+pub(crate) fn folder_of(name: &str) -> &str {
+    name.split('/').next().unwrap_or_default()
+}

@@ -2,7 +2,12 @@
 //!
 //! A node does this with its own blocks if it can reach the repository, and the command otherwise.
 
-use crate::{Pieces, Repository, names::new_part_name, patience::Patience};
+use crate::{
+    Pieces, Repository,
+    difference::{Bases, difference},
+    names::new_part_name,
+    patience::Patience,
+};
 use futures::{StreamExt, stream};
 use quillmark_proto::{Block, Extent, Piece, piece::Kind};
 use std::mem;
@@ -12,13 +17,14 @@ use tonic::Status;
 pub(crate) const PART_BYTES: u64 = 8 << 20;
 
 /// Replaces each block by its extent, and passes nothing on before the blocks up to it are durable.
-/// With `patience`, it fails if a part takes too long.
+/// What the `bases` hold already is not stored again. With `patience`, it fails if a part takes too long.
 pub(crate) fn pack(
     pieces: Pieces,
     repository: Repository,
-    backup: String,
+    (backup, bases): (String, Bases),
     patience: Option<Patience>,
 ) -> Pieces {
+    let pieces = difference(pieces, repository.clone(), bases, patience.clone());
     let parts = stream::unfold((pieces.fuse(), repository, backup, patience), async |mut state| {
         let (pieces, repository, backup, patience) = &mut state;
         let (mut held, mut bytes) = (Vec::new(), 0);
@@ -54,7 +60,8 @@ async fn store(
         let Some(Kind::Block(block)) = &mut piece.kind else { continue };
         let Block { data, records, checksum } = mem::take(block);
         let (part, length) = (part.clone(), data.len() as u64);
-        let extent = Extent { part, part_bytes, offset, length, checksum, records };
+        let extent =
+            Extent { part, part_bytes, offset, length, checksum, records, ..Extent::default() };
         piece.kind = Some(Kind::Extent(extent.clone()));
         extents.push(extent);
         offset += length;

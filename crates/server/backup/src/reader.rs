@@ -149,7 +149,7 @@ impl Reader {
     async fn barrier_of_client(&self, group: u64) -> Result<WantedGroup> {
         let read = self.execute(self.account_in(group), &[Op::get("barrier")]).await;
         let read = read.with_context(|| format!("group {group} does not answer"))?;
-        Ok(WantedGroup { group, min_version: read.version, min_time: read.time, known_sum: None })
+        Ok(WantedGroup { group, min_version: read.version, min_time: read.time, ..<_>::default() })
     }
 
     /// Sends a request until it is done. It must do no harm if it runs twice.

@@ -14,7 +14,9 @@ use object_store::{
     Error, ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem, path::Path,
 };
 use prost::Message;
-use quillmark_proto::{BackupDestination, BackupIndex, BackupManifest, BackupPlan, Extent};
+use quillmark_proto::{
+    BackupDestination, BackupIndex, BackupManifest, BackupPlan, Base, Extent, HashRange,
+};
 use std::{env, fs, io, path::PathBuf, sync::Arc};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
@@ -38,6 +40,17 @@ impl Stored for BackupIndex {
 
 impl Stored for BackupManifest {
     const FORMAT: u8 = 3;
+}
+
+/// Where the file of an index has each of its ranges, so that a node can read just one.
+pub(crate) fn bases_in(ranges: &[HashRange]) -> impl Iterator<Item = Base> {
+    let mut end = MAGIC.len() + 1;
+    ranges.iter().map(move |range| {
+        let bytes = range.encode_to_vec();
+        end += prost::encoding::message::encoded_len(1, range);
+        let (offset, length) = ((end - bytes.len()) as u64, bytes.len() as u64);
+        Base { offset, length, checksum: xxh3_64(&bytes) }
+    })
 }
 
 /// A directory, or a prefix in an S3 bucket. Clones share connections.
@@ -113,9 +126,9 @@ impl Repository {
         Ok(Repository { store, location, settings, intake })
     }
 
-    pub(crate) fn destination(&self, backup: &str) -> BackupDestination {
+    pub(crate) fn destination(&self, backup: &str, base_index: String) -> BackupDestination {
         let (location, settings) = (self.location.clone(), self.settings.clone());
-        BackupDestination { location, settings, backup: backup.into() }
+        BackupDestination { location, settings, backup: backup.into(), base_index }
     }
 
     /// The ids of its backups, finished or not, in their order.
@@ -299,7 +312,6 @@ impl Repository {
     /// Reads and checks some blocks, which must all be in one part.
     pub(crate) async fn blocks(&self, extents: &[&Extent]) -> Result<Vec<Bytes>> {
         let part = extents[0].part.as_str();
-        self.check_part(extents[0]).await?;
         let ranges: Vec<_> = extents.iter().map(|it| it.offset..it.offset + it.length).collect();
         let blocks = self.store.get_ranges(&part.into(), &ranges).await;
         let blocks = blocks.with_context(|| format!("cannot read {}", self.path_of(part)))?;

@@ -4,9 +4,9 @@ use crate::{
     Reader, Repository, Tally, bookmark, cut,
     names::{index_name, manifest_name, plan_name},
     ownership::{Candidate, ensure_may_add, ensure_not_hidden},
-    repository::Stored,
+    repository::{Stored, bases_in},
     series::Place,
-    slice::{self, sum_of},
+    slice::{self, Earlier, sum_of},
     walk::{Step, Walk},
 };
 use anyhow::{Context, Result, ensure};
@@ -249,22 +249,26 @@ impl Saver<'_> {
     }
 
     /// What the latest earlier index of a slice holds that was proved, and has lost no part, nor may soon.
-    async fn earlier(&self, first_hash: u64) -> BTreeMap<(u64, u64), HashRange> {
+    async fn earlier(&self, first_hash: u64) -> Earlier {
         for base in self.place.bases.iter().filter(|base| self.place.may_build_on(base)) {
-            let index = self.repository.read(&index_name(base, first_hash)).await;
-            let Ok(Some((BackupIndex { mut ranges }, _))) = index else { continue };
-            ranges.retain(|range| sum_of(range).is_some() && !range.is_unproved);
+            let index = index_name(base, first_hash);
+            let read = self.repository.read(&index).await;
+            let Ok(Some((BackupIndex { ranges }, _))) = read else { continue };
+            let bases = Vec::from_iter(bases_in(&ranges));
+            let mut ranges = Vec::from_iter(ranges.into_iter().zip(bases));
+            ranges.retain(|(range, _)| sum_of(range).is_some() && !range.is_unproved);
             let mut is_usable = BTreeMap::new();
-            for extent in ranges.iter().flat_map(|range| &range.extents) {
+            for extent in ranges.iter().flat_map(|(range, _)| &range.extents) {
                 if !is_usable.contains_key(&extent.part) {
                     let is_sound = self.place.may_refer_to(extent)
                         && self.repository.check_part(extent).await.is_ok();
                     is_usable.insert(extent.part.clone(), is_sound);
                 }
             }
-            ranges.retain(|range| range.extents.iter().all(|it| is_usable[&it.part]));
-            return ranges.into_iter().map(|range| ((range.first, range.last), range)).collect();
+            ranges.retain(|(range, _)| range.extents.iter().all(|it| is_usable[&it.part]));
+            let ranges = ranges.into_iter().map(|it| ((it.0.first, it.0.last), it)).collect();
+            return Earlier { index, ranges };
         }
-        BTreeMap::new()
+        Earlier::default()
     }
 }

@@ -8,7 +8,7 @@
 
 use crate::{
     Repository,
-    names::{id_after, manifest_name, place_of, plan_name},
+    names::{folder_of, id_after, manifest_name, place_of, plan_name},
 };
 use anyhow::{Context, Result, bail, ensure};
 use quillmark_proto::{BackupManifest, BackupPlan, Extent};
@@ -103,7 +103,7 @@ impl Place {
 
     /// Whether the extent's folder will be kept for as long as this backup's.
     pub(crate) fn may_refer_to(&self, extent: &Extent) -> bool {
-        self.may_build_on(extent.part.split('/').next().unwrap_or_default())
+        self.may_build_on(folder_of(&extent.part))
     }
 
     /// The same for a whole folder.

@@ -5,6 +5,7 @@ use crate::{
     bucket::Intake,
     carry::carry,
     copies::{Call, absent, send_group},
+    difference::Bases,
     freezer::{Freezer, Room, Turns},
     list_accounts,
     names::plan_name,
@@ -20,10 +21,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quillmark_client::{Client, Clock, Options};
 use quillmark_model::{Applied, Data};
 use quillmark_proto::{
-    BackupDestination, BackupPlan, Credentials, ListAccountsReply, ListAccountsRequest,
+    BackupDestination, BackupPlan, Base, Credentials, ListAccountsReply, ListAccountsRequest,
     ReadGroupsRequest, SumReply, SumRequest, WantedGroup,
 };
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     runtime::Handle,
     sync::{Mutex, Semaphore},
@@ -242,6 +248,7 @@ impl Server {
             tokio::spawn(task);
             outcome.right_future()
         };
+        let bases = groups.iter().map(|it| it.base).collect();
         let closer = source.clone();
         let close = move |some: Vec<WantedGroup>| {
             mark_closed(closer.clone(), some, through).map(stream::iter)
@@ -256,7 +263,8 @@ impl Server {
         });
         let mut pieces = groups.try_flatten().boxed();
         if let Some(destination) = destination {
-            let packed = store_at(destination, pieces, self.packers.clone(), self.patience.clone());
+            let packed =
+                store_at((destination, bases), pieces, self.packers.clone(), self.patience.clone());
             pieces = stream::once(packed).try_flatten().boxed();
         }
         Ok(carry(&self.runtime, pieces, S::reads_under_way))
@@ -343,12 +351,12 @@ async fn connect(source: &Arc<impl Source>) -> anyhow::Result<Reader> {
 
 /// The backup's plan must be visible from here, which proves that a directory is the caller's own.
 async fn store_at(
-    destination: BackupDestination,
+    (destination, groups): (BackupDestination, VecDeque<Option<Base>>),
     pieces: Pieces,
     packers: Arc<Semaphore>,
     patience: Patience,
 ) -> Result<Pieces, Status> {
-    let BackupDestination { location, settings, backup } = destination;
+    let BackupDestination { location, settings, backup, base_index: index } = destination;
     let (room, plan) = (packers.acquire_owned().await, plan_name(&backup));
     let open = async move {
         let repository = block_in_place(|| Repository::at(location, settings, Intake::NODE))?;
@@ -358,8 +366,9 @@ async fn store_at(
     let repository = patience.wait_for(open).await;
     let repository =
         repository.map_err(|error| Status::failed_precondition(format!("{error:#}")))?;
-    let packed = pack(pieces, repository, backup, Some(patience)).inspect(move |_| {
-        let _held_until_the_call_ends = &room;
-    });
+    let packed = pack(pieces, repository, (backup, Bases { index, groups }), Some(patience))
+        .inspect(move |_| {
+            let _held_until_the_call_ends = &room;
+        });
     Ok(packed.boxed())
 }

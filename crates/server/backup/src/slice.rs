@@ -4,11 +4,13 @@ use crate::{
     Reader, Repository, Tally,
     copies::is_unused,
     cut,
+    difference::foundation,
+    names::folder_of,
     unadopted::next_confirmed,
     walk::{Ended, Step, Walk},
 };
 use anyhow::{Context, Result};
-use quillmark_proto::{Cut, HashRange, Revision};
+use quillmark_proto::{Base, Cut, HashRange, Revision};
 use std::{collections::BTreeMap, mem, ops::Range};
 
 /// The sum of a range's records. One of format 1 has none.
@@ -16,7 +18,16 @@ pub(crate) fn sum_of(range: &HashRange) -> Option<u64> {
     range.revision?.sum
 }
 
-/// Stores those of `groups` that at `time` are not as `earlier` has them, by their first and last hashes.
+/// What an earlier backup of a slice holds that may be referred to.
+#[derive(Default)]
+pub(crate) struct Earlier {
+    /// The name of its index.
+    pub(crate) index: String,
+    /// By their first and last hashes.
+    pub(crate) ranges: BTreeMap<(u64, u64), (HashRange, Base)>,
+}
+
+/// Stores the records of `groups` at `time` that the `earlier` backup lacks.
 ///
 /// If no copy of a group can be proved, its first reading is kept and marked. That may be all there is
 /// of it, and the other groups must not go without a backup.
@@ -25,15 +36,18 @@ pub(crate) async fn store(
     repository: &Repository,
     (backup, time): (&str, u64),
     groups: Range<u64>,
-    mut earlier: BTreeMap<(u64, u64), HashRange>,
+    Earlier { index, ranges: mut earlier }: Earlier,
     tally: &Tally,
 ) -> Result<Vec<HashRange>> {
     let mut request = cut::request(Cut { time, history_after: Some(0), ..Cut::default() }, groups);
     let fingerprint = |range: &HashRange| range.revision?.fingerprint;
     for wanted in &mut request.groups {
-        wanted.known_sum = earlier.get(&reader.hashes_of(wanted.group)).and_then(fingerprint);
+        if let Some((range, base)) = earlier.get(&reader.hashes_of(wanted.group)) {
+            wanted.known_sum = fingerprint(range);
+            wanted.base = Some(*base).filter(|_| !foundation(&range.extents).is_empty());
+        }
     }
-    request.destination = Some(repository.destination(backup));
+    request.destination = Some(repository.destination(backup, index));
     let mut walk = Walk::new(reader, request, Some(repository.clone()));
     let range = |group, revision: Revision, extents, is_unproved| {
         let (first, last) = reader.hashes_of(group);
@@ -56,7 +70,7 @@ pub(crate) async fn store(
                 continue;
             }
             Step::Unchanged(group, revision) => {
-                let known = earlier.remove(&reader.hashes_of(group));
+                let known = earlier.remove(&reader.hashes_of(group)).map(|it| it.0);
                 let known = known.filter(|it| fingerprint(it) == revision.fingerprint);
                 let known = known.context("a node skipped a group")?;
                 let revision = Revision { sum: sum_of(&known), ..revision };
@@ -73,7 +87,8 @@ pub(crate) async fn store(
             Step::Abandoned(group) => unproved.remove(&group).context("a group has no node")?,
             Step::Block(_) => unreachable!("the walk stores every block"),
         };
-        copied.extents.iter().for_each(|extent| tally.add_extent(extent));
+        let new = copied.extents.iter().filter(|it| folder_of(&it.part) == backup);
+        new.for_each(|extent| tally.add_extent(extent));
         ranges.push(copied);
     }
     Ok(ranges)

@@ -2,12 +2,13 @@
 
 use crate::{
     Repository, Tally,
-    block::{self, Record},
+    block::Record,
     bookmark::ACCOUNT,
     contents::Contents,
     latest::latest,
     names::{index_name, manifest_name, plan_name},
     replay::Rebuilt,
+    runs::{Run, Runs},
     slice::sum_of,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -15,9 +16,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_ledger::{Legibility, weight_of};
 use quillmark_proto::{
-    BackupIndex, BackupManifest, BackupPlan, Extent, HashRange, UnprovedGroup, account_hash,
+    BackupIndex, BackupManifest, BackupPlan, HashRange, UnprovedGroup, account_hash,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 const SLICES_AT_ONCE: usize = 8;
 
@@ -196,42 +197,30 @@ impl Backup {
         let (index, found) =
             index.with_context(|| format!("{} is missing", repository.path_of(&name)))?;
         ensure!(found == checksum, repository.damage(&name, "it is not the one in the manifest"));
-        let mut parts = BTreeMap::<&str, (Vec<&Extent>, Vec<_>)>::new();
-        for (place, range) in index.ranges.iter().enumerate() {
-            for extent in &range.extents {
-                let (extents, places) = parts.entry(&extent.part).or_default();
-                extents.push(extent);
-                places.push(place);
-            }
-        }
         let (mut sums, mut passed) = (vec![0u64; index.ranges.len()], Contents::default());
-        for (part, (extents, places)) in parts {
-            let blocks = repository.blocks(&extents).await?;
-            for ((block, extent), place) in blocks.iter().zip(extents).zip(places) {
-                let HashRange { first, last, is_unproved, .. } = index.ranges[place];
-                // Damage to a name changes its hash.
-                let hashes = if is_unproved { 0..=u64::MAX } else { first..=last };
-                let wrong = || repository.damage(part, "a block is not as its index describes it");
-                let mut records = block::decode(block).with_context(wrong)?;
-                let belongs = |record: &Record| hashes.contains(&account_hash(&record.account));
-                let (mut contents, count) = (Contents::of(&records), records.len());
-                ensure!(
-                    contents.keys == u64::from(extent.records) && records.iter().all(belongs),
-                    wrong()
-                );
-                sums[place] = sums[place].wrapping_add(contents.sum());
-                // A restore that claims a live cluster too late has a bookmark there for a moment.
-                records.retain(|record| !self.is_whole || record.account != ACCOUNT);
-                if self.is_unproved(first) {
-                    records.retain(&mut is_kept);
-                }
-                if records.len() != count {
-                    contents = Contents::of(&records);
-                }
-                passed = passed.and(contents);
-                take(records).await?;
-                tally.add_extent(extent);
+        let mut runs = Runs::open(repository, &index.ranges).await?;
+        while let Some(Run { place, mut records, bytes }) = runs.next().await? {
+            let HashRange { first, last, is_unproved, .. } = index.ranges[place];
+            // Damage to a name changes its hash.
+            let hashes = if is_unproved { 0..=u64::MAX } else { first..=last };
+            ensure!(
+                records.iter().all(|record| hashes.contains(&account_hash(&record.account))),
+                repository.damage(&name, "a block is not as this index describes it")
+            );
+            let (mut contents, count) = (Contents::of(&records), records.len());
+            sums[place] = sums[place].wrapping_add(contents.sum());
+            let keys = contents.keys;
+            // A restore that claims a live cluster too late has a bookmark there for a moment.
+            records.retain(|record| !self.is_whole || record.account != ACCOUNT);
+            if self.is_unproved(first) {
+                records.retain(&mut is_kept);
             }
+            if records.len() != count {
+                contents = Contents::of(&records);
+            }
+            passed = passed.and(contents);
+            take(records).await?;
+            tally.update(|it| (it.keys, it.bytes) = (it.keys + keys, it.bytes + bytes));
         }
         let mut proofs = index.ranges.iter().zip(sums);
         ensure!(

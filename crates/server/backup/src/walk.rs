@@ -1,6 +1,6 @@
 //! Reading a run of groups in order, each from a replica that can serve it and passes its proof.
 
-use crate::{Pieces, Reader, Repository, pack::pack, trial_balance::Final};
+use crate::{Pieces, Reader, Repository, difference::Bases, pack::pack, trial_balance::Final};
 use anyhow::{Result, bail};
 use futures::{StreamExt, future::join_all};
 use quillmark_proto::{
@@ -211,10 +211,15 @@ impl<'a> Walk<'a> {
         let Walk { reader, request, repository, direct, .. } = &*self;
         let calls = shares.into_iter().map(|(node, groups)| async move {
             let destination = request.destination.clone().filter(|_| direct.contains(&node));
+            // What a node has stored comes as extents, and is not compared again.
+            let bases = groups.iter().map(|it| it.base.filter(|_| destination.is_none())).collect();
             let asked = ReadGroupsRequest { groups, destination, ..request.clone() };
             let pieces = reader.open(node, asked).await;
             match repository.clone().zip(request.destination.as_ref()) {
-                Some((repository, to)) => (node, pack(pieces, repository, to.backup.clone(), None)),
+                Some((repository, to)) => {
+                    let bases = Bases { index: to.base_index.clone(), groups: bases };
+                    (node, pack(pieces, repository, (to.backup.clone(), bases), None))
+                }
                 None => (node, pieces),
             }
         });

@@ -21,7 +21,7 @@ pub(crate) struct Destinations(Mutex<HashSet<u64>>);
 impl Destinations {
     /// Whether `caller` may have the node write there. The audit log never sees the keys.
     fn allow(&self, caller: &Caller, destination: &BackupDestination) -> bool {
-        let BackupDestination { location, settings, backup } = destination;
+        let BackupDestination { location, settings, backup, .. } = destination;
         let names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
         let endpoint = names.iter().find_map(|name| settings.get(*name)).map(|it| without_user(it));
         let holder = caller.holder.as_ref().map(ToString::to_string);

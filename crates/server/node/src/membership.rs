@@ -54,7 +54,7 @@ pub(crate) async fn confirm(node: &Node, group: GroupId, through: u64) -> bool {
 /// What a copy must have reached to hold all that the group's leader has answered by now.
 pub(crate) async fn barrier(node: &Node, group: GroupId) -> Option<WantedGroup> {
     let (_, reply) = read(node, ReadMembershipRequest { group, through: 0 }).await?;
-    Some(WantedGroup { group, min_version: reply.version?, min_time: reply.time, known_sum: None })
+    Some(WantedGroup { group, min_version: reply.version?, min_time: reply.time, ..<_>::default() })
 }
 
 /// The node that leads the group, and what it says of the replicas.

@@ -4,7 +4,10 @@
 //! account, and then its stored value. Where that string is empty, it is the account's cutoff.
 
 use super::{cutoff::Cutoff, page, preimages};
-use crate::encoding::{Reader, Writer};
+use crate::{
+    encoding::{Reader, Writer},
+    keys::Account,
+};
 use quillmark_model::section::{HISTORY, PREIMAGES};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,5 +57,22 @@ impl Meaning<'_> {
         | Meaning::Page(time, _)
         | Meaning::Preimage(time)) = self;
         *time
+    }
+}
+
+/// Replaces `out` by bytes that sort as a cut gives its records: by account, then the pages by time, and then each
+/// key after its preimages. Two records of one cut never have the same.
+pub fn write_order(account: &[u8], key: &[u8], value: &[u8], out: &mut Vec<u8>) {
+    let account = Account::new(account);
+    out.clear();
+    match key.is_empty().then(|| Portable::decode(value)).flatten() {
+        Some(Portable { section: PREIMAGES, suffix, .. }) => {
+            account.write_key(PREIMAGES, suffix, out);
+        }
+        Some(page) => {
+            preimages::write_key(account, &[], 0, out);
+            out.extend_from_slice(page.suffix);
+        }
+        None => preimages::write_key(account, key, u64::MAX, out),
     }
 }
