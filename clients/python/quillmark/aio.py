@@ -338,6 +338,7 @@ class AsyncClient(Calls):
         node = self._links.first_usable(candidates)
         if node is None:
             if not any(map(self._links.is_busy, candidates)):
+                routes.doubt(group)
                 self._suspect_stale()
             if time.monotonic() < self._supplanted_until:
                 raise errors.OtherCluster("only another cluster answers at this client's addresses")

@@ -13,9 +13,8 @@ from . import quillmark_pb2 as wire
 from .any_node import Question, explain
 from .names import lookup_seconds
 from .node import CLUSTER_HEADER, M, Node, has_trailer
-from .routing import Map
+from .routing import PAGE_GROUPS, PAGES_AT_ONCE, Map
 
-PAGE_SPANS = 20_000
 # How long the other seeds are awaited after one has answered, to see whether they all agree.
 SECOND_OPINIONS_SECONDS = 0.25
 # How long one node may take to show that it is there, before all are asked.
@@ -37,18 +36,18 @@ class Discovery:
 
     async def first_map(self) -> Map:
         """The map of the seeds' cluster. It is an error if they are of several."""
-        return await self._find(self._seeds, "", self._timeout, SECOND_OPINIONS_SECONDS)
+        return await self._find(self._seeds, None, self._timeout, SECOND_OPINIONS_SECONDS)
 
     async def next_map(self, known: Map) -> Map:
-        """The same cluster's map, from a random node, or else from any."""
+        """The first page of the same cluster's map and those that are doubted, from a random node, or else from any."""
         addresses = self._addresses(known)
         try:
-            return await self._find([random.choice([*addresses])], known.cluster, GREETING_SECONDS)
+            return await self._find([random.choice([*addresses])], known, GREETING_SECONDS)
         except errors.NotRun:
-            return await self._find(addresses, known.cluster, self._patience)
+            return await self._find(addresses, known, self._patience)
 
     async def keep_looking(self, known: Callable[[], Map]) -> None:
-        """Otherwise every node but the one in use could be replaced unseen. It fetches no whole map."""
+        """Otherwise every node but the one in use could be replaced unseen. It fetches no page."""
         while True:
             await asyncio.sleep(LOOK_AROUND_SECONDS)
             addresses, cluster = self._addresses(known()), known().cluster
@@ -86,8 +85,9 @@ class Discovery:
         return self._seeds | self.latest | set(known.addresses.values())
 
     async def _find(
-        self, addresses: Iterable[str], cluster: str, timeout: float, patience: float = 0
+        self, addresses: Iterable[str], known: Map | None, timeout: float, patience: float = 0
     ) -> Map:
+        cluster = known.cluster if known else ""
         asked = {asyncio.create_task(self._greet(it, cluster, timeout)): it for it in addresses}
         waiting, clusters, problems, met_stranger = set(asked), {}, [], False
         clock = asyncio.get_running_loop().time
@@ -111,7 +111,7 @@ class Discovery:
                     raise errors.OtherCluster(f"{which} belong to different clusters")
                 for task in (task for task in done if not task.exception()):
                     try:
-                        return await self._fetch(asked[task], task.result())
+                        return await self._fetch(asked[task], task.result(), known)
                     except grpc.RpcError as error:
                         problems.append(f"{asked[task]}: {explain(error)}")
         finally:
@@ -132,10 +132,12 @@ class Discovery:
             raise ConnectionError("it belongs to another cluster")
         return page
 
-    async def _fetch(self, address: str, cluster: str) -> Map:
+    async def _fetch(self, address: str, cluster: str, known: Map | None) -> Map:
         async with aclosing(Node(address, self._credentials, cluster)) as node:
-            pages = [await node.get_map(0, PAGE_SPANS, self._timeout)]
-            while (start := pages[-1].spans[-1].end) < pages[0].groups:
-                pages.append(await node.get_map(start, PAGE_SPANS, self._timeout))
+            routes = Map([await node.get_map(0, PAGE_GROUPS, self._timeout)])
+            for _ in range(PAGES_AT_ONCE):
+                if known is None or (start := known.next_to_fetch(routes)) is None:
+                    break
+                routes.add(await node.get_map(start, PAGE_GROUPS, self._timeout))
         self._answered = address
-        return Map(pages)
+        return routes

@@ -22,3 +22,8 @@ async fn an_outside_client_can_use_the_whole_api() {
     let account = account_in(group, "python");
     run(client.args([cluster.address(1), account, group.to_string()])).await.succeeds();
 }
+
+#[tokio::test]
+async fn the_python_client_fetches_only_the_pages_of_the_map_that_it_uses() {
+    run(&mut python("clients/python/tests/aged_map.py")).await.succeeds();
+}
