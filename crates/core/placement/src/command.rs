@@ -235,8 +235,8 @@ pub enum Refused {
     #[error("no node is in zone {0:?}")]
     UnknownZone(String),
     #[error(
-        "this would cut the map into more than {} spans; move whole spans, or groups that have \
-         been moved before",
+        "this would cut the map into more than {} spans; wait for the moves that are under way, \
+         or move whole spans",
         crate::MAX_SPANS
     )]
     TooManySpans,

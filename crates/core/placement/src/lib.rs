@@ -12,6 +12,7 @@
 //! - Each change to the set of wanted replicas is marked with its version, until reported done.
 //! - A replica belongs to one disk for life, and a disk has at most one replica of a group.
 
+mod blocks;
 mod bootstrap;
 mod bootstrap_record;
 mod census;
@@ -92,5 +93,6 @@ pub use validate::MAX_NAME_BYTES;
 /// The fewest voters that a group has, the metadata group included. See [`Map::replicas`].
 pub const MIN_VOTERS: usize = 3;
 /// Every node holds every span, so an operator's moves may cut the map into no more than this.
+/// Well before that they begin to take neighbouring groups along, which keeps them under it.
 /// Repair and rebalancing, which move long runs, never wait for it.
 pub const MAX_SPANS: u64 = 5_000_000;

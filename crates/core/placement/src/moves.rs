@@ -29,6 +29,7 @@ impl Draft<'_> {
             return groups.into_iter().map(|group| self.recall(group, from, recorded)).collect();
         }
         let (removals, sources) = self.find_sources(&groups, from, to)?;
+        let sources = self.map.in_blocks(sources);
         let mut edits = match to {
             0 => self.send_anywhere(sources, from)?,
             _ => sources
@@ -46,13 +47,15 @@ impl Draft<'_> {
             pin(edit, &[from, target]);
         }
         // A move that was under way is now the operator's, and so outlasts the return of `from`.
+        let mut adopted = Vec::new();
         for group in groups {
             let mut span = self.span_of(group).over(group..group + 1);
             if span.assignment.moving.is_some() && !span.pins.contains(&from) {
                 pin(&mut span, &[from]);
-                edits.push(span);
+                adopted.push(span);
             }
         }
+        edits.extend(self.map.in_blocks(adopted));
         let most_spans = self.map.spans.count().max(MAX_SPANS);
         self.overwrite(edits);
         if self.map.spans.count() > most_spans {

@@ -194,8 +194,8 @@ impl<'a> Topology<'a> {
                 to = self.successor(&span, from).ok_or(Refused::NowhereToPut(span.groups.start))?;
                 left = piece;
             }
-            let front = span.take_front(left);
-            left -= front.count();
+            let front = span.take_front(left.max(self.draft.map.block_groups()));
+            left = left.saturating_sub(front.count());
             edits.push(self.transfer(front, from, to));
         }
         self.streaks.insert(alike, (to, left));

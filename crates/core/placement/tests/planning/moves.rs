@@ -209,19 +209,42 @@ fn a_move_is_not_finished_once_most_of_its_new_voters_are_destroyed() {
 }
 
 #[test]
-fn scattered_moves_stop_at_as_many_spans_as_a_node_has_memory_for() {
+fn scattered_moves_go_on_within_as_many_spans_as_a_node_has_memory_for() {
     let mut cluster = Cluster::new(4, 80_000_000, 0);
     let is_movable = |span: &&Span| !nodes_of(&span.assignment).contains(&4);
     let runs = Vec::from_iter(cluster.map.spans().filter(is_movable).map(|it| it.groups.clone()));
+    let untouched = runs.last().unwrap().end / 64 * 64 - 1_024;
     let mut every_other = runs.into_iter().flatten().step_by(2);
-    let mut next = || Vec::from_iter(every_other.by_ref().take(MAX_GROUPS_PER_COMMAND));
-    let (first, version) = (next(), cluster.map.version() + 1);
-    cluster.run(moving(&first, 1, 4)).unwrap();
-    let refusal = (0..30).find_map(|_| cluster.run(moving(&next(), 1, 4)).err());
-    assert_eq!(refusal, Some(Refused::TooManySpans));
-    let room = MAX_SPANS - cluster.map.spans().count() as u64;
-    assert!(room < 2 * MAX_GROUPS_PER_COMMAND as u64);
+    let mut moves = Vec::new();
+    for _ in 0..30 {
+        let groups = Vec::from_iter(every_other.by_ref().take(MAX_GROUPS_PER_COMMAND));
+        cluster.run(moving(&groups, 1, 4)).unwrap();
+        moves.push((groups, cluster.map.version()));
+    }
+    assert!(cluster.map.spans().count() as u64 <= MAX_SPANS);
 
-    cluster.run(Command::Done(first.iter().map(|&group| (group, version)).collect())).unwrap();
-    cluster.run(moving(&first, 4, 1)).unwrap();
+    // By now a move takes its block of 64 groups along, and that is one span when all have finished.
+    for (first, to) in [(untouched, 4), (untouched + 128, 0)] {
+        let Ok(Outcome::Moving(removals)) = cluster.run(moving(&[first + 5, first + 9], 1, to))
+        else {
+            panic!("the move was refused")
+        };
+        assert!(removals.iter().map(|it| it.group).eq([first + 5, first + 9]));
+        let version = cluster.map.version();
+        for half in 0..2 {
+            let groups = (first + half..first + 64).step_by(2);
+            cluster.run(Command::Done(groups.map(|it| (it, version)).collect())).unwrap();
+        }
+        let span = cluster.map.spans().find(|it| it.groups.contains(&first)).unwrap();
+        assert_eq!((span.groups.clone(), span.assignment.moving), (first..first + 64, None));
+        assert!(!nodes_of(&span.assignment).contains(&1));
+    }
+
+    // Only moves that have finished in part can still fill the map, and then no further cut is made.
+    while cluster.map.spans().count() as u64 <= MAX_SPANS {
+        let (groups, version) = moves.pop().unwrap();
+        cluster.run(Command::Done(groups.iter().map(|&it| (it, version)).collect())).unwrap();
+    }
+    assert_eq!(cluster.run(moving(&[untouched + 256], 1, 4)), Err(Refused::TooManySpans));
+    cluster.run(moving(&[untouched], 4, 1)).unwrap();
 }
