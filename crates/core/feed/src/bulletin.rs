@@ -1,6 +1,6 @@
 //! What a node keeps for polls. It keeps nothing for any one stream, and nothing at all before the first poll.
 
-use crate::{Poll, Report};
+use crate::{Poll, Report, editions::Editions};
 use quillmark_ledger::News;
 use quillmark_model::{GroupId, Moment, TIMESTAMP_BOUND_LEAD};
 use std::{
@@ -46,10 +46,7 @@ struct Sorted {
     /// The highest that has been given to the log.
     timestamp_bound: u64,
     edition: u64,
-    /// The last in which each group was touched.
-    editions: Vec<u64>,
-    /// The same for each 64, so that a poll passes idle groups quickly.
-    latest: Vec<u64>,
+    editions: Editions,
     news: VecDeque<(GroupId, News)>,
     news_bytes: usize,
     /// How much came before that.
@@ -59,7 +56,7 @@ struct Sorted {
 impl Default for Bulletin {
     fn default() -> Bulletin {
         let (sender, inbox) = channel();
-        let (polled_at, timestamp_bound, edition, editions, latest, news, news_bytes, news_dropped) =
+        let (polled_at, timestamp_bound, edition, editions, news, news_bytes, news_dropped) =
             Default::default();
         let sorted = Mutex::new(Sorted {
             inbox,
@@ -67,7 +64,6 @@ impl Default for Bulletin {
             timestamp_bound,
             edition,
             editions,
-            latest,
             news,
             news_bytes,
             news_dropped,
@@ -126,17 +122,8 @@ impl Bulletin {
         let touched =
             self.touched.get_or_init(|| (0..groups.div_ceil(64)).map(|_| 0.into()).collect());
         (sorted.polled_at, sorted.edition) = (now, sorted.edition + 1);
-        sorted.editions.resize(64 * touched.len(), 0);
-        sorted.latest.resize(touched.len(), 0);
-        for ((word, editions), latest) in
-            touched.iter().zip(sorted.editions.chunks_mut(64)).zip(&mut sorted.latest)
-        {
-            let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
-            while bits != 0 {
-                editions[bits.trailing_zeros() as usize] = sorted.edition;
-                *latest = sorted.edition;
-                bits &= bits - 1;
-            }
+        for (word, bits) in (0..).zip(touched).filter(|it| it.1.load(SeqCst) != 0) {
+            sorted.editions.note(word, bits.swap(0, SeqCst), sorted.edition);
         }
         self.wants_news.store(true, Relaxed);
     }
@@ -154,13 +141,11 @@ impl Bulletin {
             true => (poll.from, poll.edition),
             false => (poll.groups.start, 0),
         };
-        let words =
-            (0..).zip(&sorted.latest).take(end.div_ceil(64) as usize).skip((from / 64) as usize);
-        let words = words.filter(|&(_, &latest)| edition == 0 || latest > edition);
-        let groups = words.flat_map(|(word, _)| from.max(64 * word)..end.min(64 * word + 64));
-        let mut due = groups.filter(|&group| {
-            if edition == 0 { is_held(group) } else { sorted.editions[group as usize] > edition }
-        });
+        let groups = 64 * self.touched.get().map_or(0, |it| it.len()) as u64;
+        let mut due: Box<dyn Iterator<Item = GroupId>> = match edition {
+            0 => Box::new((from..end.min(groups)).filter(|&group| is_held(group))),
+            _ => Box::new(sorted.editions.since(edition, from..end)),
+        };
         let page = due.by_ref().take(PAGE_GROUPS).collect();
         (report.edition, report.rest) = (sorted.edition, due.next());
         page

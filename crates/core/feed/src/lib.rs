@@ -22,6 +22,7 @@ mod bulletin;
 mod coverage;
 mod cursor;
 mod cut;
+mod editions;
 mod majority;
 mod message;
 mod outlet;

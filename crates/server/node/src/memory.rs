@@ -1,6 +1,7 @@
 //! How the memory that a node may use is found, and divided among its parts.
 
 use crate::cgroups;
+use quillmark_feed::Stream;
 use quillmark_gateway::{Credits, Options};
 use quillmark_placement::MAX_SPANS;
 use quillmark_replica::Limits;
@@ -16,6 +17,10 @@ const CONNECTION_BYTES: u64 = 64 << 10;
 const GROUP_READ_BYTES: u64 = 512 << 10;
 /// However little memory a node has, a few consumers can share a small cluster's feed.
 const MIN_STREAM_BYTES: u64 = 32 * MIB;
+/// Any node has room for a stream of the whole feed of so many groups, as the chart's default cluster has.
+const FEW_GROUPS: u64 = 240_000;
+/// One with the memory for it keeps room for a stream of so many, which are those of 60 full nodes.
+const MANY_GROUPS: u64 = 4_800_000;
 /// Up to this a node may be given more than its machine has, as when settings are shared.
 const MAX_UNBACKED_MEMORY: u64 = 256 << 30;
 /// Every node holds the whole map, which moves can cut into a span for each group, up to [`MAX_SPANS`].
@@ -39,6 +44,9 @@ pub(crate) struct Shares {
     requests: u64,
     interrupted: u64,
     feed: u64,
+    /// What one stream of the whole feed needs beyond that.
+    whole_feed: u64,
+    least_for_streams: u64,
     store: u64,
 }
 
@@ -48,6 +56,7 @@ impl Shares {
         let spare = memory.saturating_sub(fixed_bytes(replicas, groups)).max(MIN_SPARE);
         let (limits, port) = (Limits::default(), Options::default());
         let part = (32 * MIB + spare / 32).min(spare / 8);
+        let stream = |most: u64| Stream::memory_for(&(0..groups.min(most))) as u64;
         let wanted = [
             (spare / 8).min(limits.entry_bytes as u64),
             (spare / 8).min(64 * MIB + spare / 16),
@@ -62,6 +71,8 @@ impl Shares {
             (spare / 32).min(port.credits.node_bytes),
             spare / 32,
             spare / 32,
+            // Streams get over two thirds of the share before this.
+            stream(MANY_GROUPS).saturating_sub(spare / 48).min(spare / 8),
         ];
         let (usable, sum) = (spare - PROGRAM_BYTES - spare / 32, wanted.iter().sum::<u64>());
         // The allocator's waste grows with the cache, so a large node leaves about a quarter.
@@ -80,6 +91,7 @@ impl Shares {
             requests,
             interrupted,
             feed,
+            whole_feed,
         ] = wanted.map(fit);
         Shares {
             entries,
@@ -92,6 +104,8 @@ impl Shares {
             requests,
             interrupted,
             feed,
+            whole_feed,
+            least_for_streams: stream(FEW_GROUPS).max(MIN_STREAM_BYTES),
             store,
         }
     }
@@ -116,8 +130,8 @@ impl Shares {
             connections,
             pipelines: connections.max(Options::default().pipelines),
             frozen_bytes: self.frozen,
-            feed_bytes: (self.feed - self.entries().news_bytes as u64 / 4 * 5)
-                .max(MIN_STREAM_BYTES),
+            feed_bytes: (self.feed + self.whole_feed - self.entries().news_bytes as u64 / 4 * 5)
+                .max(self.least_for_streams),
             group_reads: (self.group_reads / GROUP_READ_BYTES) as usize,
             ..Options::default()
         }
@@ -216,6 +230,20 @@ mod tests {
         let [small, large] = [4_800_000, 80_000_000].map(|it| Shares::new(8 << 30, 240_000, it));
         assert!(large.store() > small.store() / 100 * 99);
         assert!(large.client_port().connections > 7_000);
+    }
+
+    #[test]
+    fn a_stream_of_the_whole_feed_has_room_and_the_store_gives_way_to_it() {
+        let stream = |groups| Stream::memory_for(&(0..groups)) as u64;
+        for (memory, groups) in [(700 * MIB, 240_000), (4 << 30, 1_000_000), (8 << 30, 4_800_000)] {
+            let port = Shares::new(memory, 240_000, groups).client_port();
+            assert!(port.feed_bytes >= stream(groups), "{groups} groups");
+        }
+        let (shares, disk) =
+            (Shares::new(8 << 30, 240_000, 4_800_000), tempfile::tempdir().unwrap());
+        let feed = shares.client_port().feed_bytes + shares.entries().news_bytes as u64;
+        let fixed = PROGRAM_BYTES + fixed_bytes(240_000, 4_800_000);
+        assert!(fixed + sum_of(shares, disk.path()) + feed < 8 << 30);
     }
 
     /// As the parts are told it.

@@ -133,6 +133,17 @@ impl Backend for FakeNode {
         Ok(stream::pending().inspect(move |_| _ = Arc::strong_count(&room)).boxed())
     }
 
+    /// A stream takes as many bytes as its first hash says, and sends nothing.
+    fn follow(
+        &self,
+        request: quillmark_proto::FollowRequest,
+        room: Room,
+    ) -> Result<quillmark_gateway::ChangeBatches, Status> {
+        let memory =
+            room(request.first_hash as usize).ok_or(Status::resource_exhausted("no room"))?;
+        Ok(stream::pending().inspect(move |_| _ = &memory).boxed())
+    }
+
     /// Only the first page ever comes.
     async fn list_accounts(&self, page: ListAccountsRequest) -> Result<ListAccountsReply, Status> {
         if !page.page_token.is_empty() {

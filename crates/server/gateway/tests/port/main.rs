@@ -7,6 +7,7 @@ mod congested;
 mod cross_site;
 mod crowds;
 mod execute;
+mod feed_memory;
 mod floods;
 mod framing;
 mod greed;
