@@ -44,8 +44,13 @@ On a crowded one, that build took 12.6 s to fail over where the first with permi
 
 No deadline was missed. The run at full size, before that fix, had a median of 115 to 133 ms for writes, and took 6 s to fail over. Neither is explained, and it was not repeated.
 
-**Open files do not level off within half an hour.** Five nodes with 10,000 groups made 30,000 moves under a light load, with no wrong answer. The most that a node had open was 114 at first,
-525 after 10 minutes, 728 after 20 and 1,018 after 30. Each node's count fell by half or more now and then, so they are not simply leaked. Memory grew from 125 MiB to about 250. The cause was not looked for.
+**Open files rose for half an hour.** Five nodes with 10,000 groups made 30,000 moves under a light load, with no wrong answer. The most that a node had open was 114 at first,
+525 after 10 minutes, 728 after 20 and 1,018 after 30. Each node's count fell by half or more now and then, so they are not simply leaked. Memory grew from 125 MiB to about 250. The cause was not looked for then.
+
+**They are tables, and they level off at a quarter of the limit on open files.** Every table stays open, and a small copy that arrives alone lands at the bottom as tables of its own. A merge takes those only if their keys are written again,
+which is why the count fell now and then. `compaction/join.rs` joins them once there are more than a quarter of the limit. That is 5,000 under a limit of 20,000, which the run above never reached.
+To check that, four nodes with 6,000 groups and a limit of 1,024 made 4,200 single moves in eight minutes. A node's tables reached about 240 after 800 moves, and no sample ever had more than 257.
+Its sockets stayed at 31, and its other files at 76 or 77. The growth in memory was not looked into.
 
 **The outage of 100 s under changing delays did not recur** in one run of the recorder: six nodes in three zones, 60 groups, 110 s, one-way delays that changed between 0 and 40 ms, and 14 faults.
 The longest gap between answers to `Now` was 6.6 s. Of 74,410 attempts to write, 18,580 ran, and 27 moves ended well. The only objections among 600,248 judgements were to 1,551 writes without ids, which 0.4 refuses by design.
