@@ -7,7 +7,7 @@ use crate::{
     Conditions, Map, Space, Span,
     census::is_arriving,
     draft::wanted_on,
-    space::{EVEN, LARGE_FACTOR, NAMED_PARTS, RELIEVED, ROOMY},
+    space::{EVEN, LARGE_FACTOR, RELIEVED, ROOMY},
     tally::Tallies,
 };
 use quillmark_model::{GroupId, NodeId};
@@ -138,15 +138,14 @@ impl Sizes {
             let assignment = map.assignment(group).expect("every hash is in a group");
             for &replica in &assignment.wanted {
                 let fill = nodes.get_mut(&replica.node()).and_then(|it| it.fill.as_mut());
+                let Some(fill) = fill else { continue };
                 // It would be in a report that was made since it came, unless it is small for that disk.
-                let is_missed = |fill: &Fill| {
-                    let is_notable = bytes > fill.space.capacity() / NAMED_PARTS;
-                    fill.unreported > 0 && is_notable && !fill.large.contains_key(&group)
-                };
-                if let Some(fill) =
-                    fill.filter(|it| is_arriving(assignment, replica) || is_missed(it))
-                {
+                let is_missed = bytes > fill.space.most_unnamed() && !fill.large.contains_key(&group);
+                if is_arriving(assignment, replica) || is_missed && fill.unreported > 0 {
                     fill.expect_large(group, bytes);
+                } else if is_missed {
+                    // As many replicas may have left as have come. Or it is smaller there, so nothing leaves for it.
+                    fill.peak = fill.peak.saturating_add(bytes);
                 }
             }
         }

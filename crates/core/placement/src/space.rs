@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// A node names the accounts that take over one part in so many of its capacity, up to a limit.
-pub(crate) const NAMED_PARTS: u64 = 100;
+const NAMED_PARTS: u64 = 100;
 const MAX_NAMED: usize = 32;
 /// One of those is *large* if it is over so many times the size of an average replica.
 pub(crate) const LARGE_FACTOR: u64 = 4;
@@ -56,6 +56,11 @@ impl Space {
         accounts.sort_unstable_by_key(|it| (Reverse(it.bytes), it.hash));
         accounts.truncate(MAX_NAMED);
         Space { accounts, ..self }
+    }
+
+    /// The most that an account can take there without being named.
+    pub(crate) fn most_unnamed(&self) -> u64 {
+        self.accounts.get(MAX_NAMED - 1).map_or(self.capacity() / NAMED_PARTS, |it| it.bytes)
     }
 
     /// Those that are large beside the other replicas here, and so can be refused for their sake.
