@@ -15,11 +15,12 @@ The editions are now a sparse array of the groups that the node has had, of abou
 |---|---|
 | Intern each group's leader and followers | Not built. It might halve a stream, which still would not fit, and an aged map has little to share. |
 | Refuse what exceeds the old pool | Rejected. It would refuse a consumer of the whole feed from about 15 nodes on. |
-| Charge in full, and set aside enough for one stream of the whole feed | Chosen |
+| Set aside enough for one stream of the whole feed, and refuse a larger one | Built, and removed at the second reading. A consumer that worked with 0.3.1, such as one of 4.8 million groups on a node of 4 GiB, would have been refused for ever. |
+| Set that aside, and let a larger stream run alone | Chosen |
 
 That share is at most an eighth of the spare memory, and is sized for at most 4.8 million groups. With 8 GiB it is about 450 MiB at that size, and nothing up to about a million groups.
-It comes out of the other shares, chiefly the store's, whether or not anybody follows the feed. A larger stream is refused, and the error says to follow a smaller share.
+It comes out of the other shares, chiefly the store's, whether or not anybody follows the feed. A cluster whose stream takes under 32 MiB sets nothing aside.
 
 ## What is still outside
 
-A small node allows 32 MiB for streams even if its share is less, or up to about 50 MiB if it takes that to follow 240,000 groups. `history expire` follows the whole feed for a moment, and is not charged.
+The excess of a stream that is larger than the pool. A small node also allows 32 MiB for streams even if its share is less. `history expire` follows the whole feed for a moment, and is not charged.

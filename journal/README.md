@@ -210,7 +210,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 330. [Backups of differences](330-backups-of-differences.md). A merge join with the earlier blocks leaves only the new records to store.
 331. [Clients cache pages of the map](331-pages-of-the-map-in-clients.md). Redirects serve until a page has come.
 332. [Moves in blocks](332-moves-in-blocks.md). On a fragmented map a move takes its neighbours along, since spans cannot merge afterwards.
-333. [The feed's memory](333-the-feeds-memory.md). Streams are charged in full, and a node's bulletin follows its own groups.
+333. [The feed's memory](333-the-feeds-memory.md). Room is set aside for a stream of the whole feed, and a node's bulletin follows its own groups.
 260. [Late credits after a revival](260-late-credits.md). A revived group has the missing credits made for the payments that only it has committed.
 
 ## Checks

@@ -64,6 +64,7 @@ impl<B: Backend> Changes for AdminService<B> {
         let (pool, evicted) = (self.feed_memory.clone(), CancellationToken::new());
         let token = evicted.clone();
         let room: Room = Arc::new(move |bytes| {
+            // One that is larger than the pool takes all of it, and so runs alone.
             let (reservation, bytes) =
                 (pool.reserve(owner, &token), pool.limit().min(bytes as u64));
             reservation

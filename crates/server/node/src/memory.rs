@@ -17,9 +17,7 @@ const CONNECTION_BYTES: u64 = 64 << 10;
 const GROUP_READ_BYTES: u64 = 512 << 10;
 /// However little memory a node has, a few consumers can share a small cluster's feed.
 const MIN_STREAM_BYTES: u64 = 32 * MIB;
-/// Any node has room for a stream of the whole feed of so many groups, as the chart's default cluster has.
-const FEW_GROUPS: u64 = 240_000;
-/// One with the memory for it keeps room for a stream of so many, which are those of 60 full nodes.
+/// A node with the memory for it keeps room for a stream of so many, which are those of 60 full nodes.
 const MANY_GROUPS: u64 = 4_800_000;
 /// Up to this a node may be given more than its machine has, as when settings are shared.
 const MAX_UNBACKED_MEMORY: u64 = 256 << 30;
@@ -46,7 +44,6 @@ pub(crate) struct Shares {
     feed: u64,
     /// What one stream of the whole feed needs beyond that.
     whole_feed: u64,
-    least_for_streams: u64,
     store: u64,
 }
 
@@ -56,7 +53,7 @@ impl Shares {
         let spare = memory.saturating_sub(fixed_bytes(replicas, groups)).max(MIN_SPARE);
         let (limits, port) = (Limits::default(), Options::default());
         let part = (32 * MIB + spare / 32).min(spare / 8);
-        let stream = |most: u64| Stream::memory_for(&(0..groups.min(most))) as u64;
+        let stream = Stream::memory_for(&(0..groups.min(MANY_GROUPS))) as u64;
         let wanted = [
             (spare / 8).min(limits.entry_bytes as u64),
             (spare / 8).min(64 * MIB + spare / 16),
@@ -72,7 +69,7 @@ impl Shares {
             spare / 32,
             spare / 32,
             // Streams get over two thirds of the share before this.
-            stream(MANY_GROUPS).saturating_sub(spare / 48).min(spare / 8),
+            stream.saturating_sub((spare / 48).max(MIN_STREAM_BYTES)).min(spare / 8),
         ];
         let (usable, sum) = (spare - PROGRAM_BYTES - spare / 32, wanted.iter().sum::<u64>());
         // The allocator's waste grows with the cache, so a large node leaves about a quarter.
@@ -105,7 +102,6 @@ impl Shares {
             interrupted,
             feed,
             whole_feed,
-            least_for_streams: stream(FEW_GROUPS).max(MIN_STREAM_BYTES),
             store,
         }
     }
@@ -130,8 +126,8 @@ impl Shares {
             connections,
             pipelines: connections.max(Options::default().pipelines),
             frozen_bytes: self.frozen,
-            feed_bytes: (self.feed + self.whole_feed - self.entries().news_bytes as u64 / 4 * 5)
-                .max(self.least_for_streams),
+            feed_bytes: (self.feed - self.entries().news_bytes as u64 / 4 * 5).max(MIN_STREAM_BYTES)
+                + self.whole_feed,
             group_reads: (self.group_reads / GROUP_READ_BYTES) as usize,
             ..Options::default()
         }
@@ -235,7 +231,7 @@ mod tests {
     #[test]
     fn a_stream_of_the_whole_feed_has_room_and_the_store_gives_way_to_it() {
         let stream = |groups| Stream::memory_for(&(0..groups)) as u64;
-        for (memory, groups) in [(700 * MIB, 240_000), (4 << 30, 1_000_000), (8 << 30, 4_800_000)] {
+        for (memory, groups) in [(2 << 30, 240_000), (4 << 30, 1_000_000), (8 << 30, 4_800_000)] {
             let port = Shares::new(memory, 240_000, groups).client_port();
             assert!(port.feed_bytes >= stream(groups), "{groups} groups");
         }

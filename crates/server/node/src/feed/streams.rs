@@ -42,13 +42,8 @@ pub(crate) fn follow(
 
 fn begin(node: &Arc<Node>, request: &FollowRequest, room: Room) -> Result<ChangeBatches, Status> {
     let ((cursor, groups), feed) = (wiring::admit(&**node, request).map_err(status)?, &node.feed);
-    let bytes = Stream::memory_for(&groups);
-    let memory = room(bytes).ok_or_else(|| {
-        Status::resource_exhausted(format!(
-            "this node has no room for a stream of {} MiB: ask another, follow a smaller share of \
-             the accounts, or raise --memory",
-            bytes >> 20
-        ))
+    let memory = room(Stream::memory_for(&groups)).ok_or_else(|| {
+        Status::resource_exhausted("this node runs as many streams as it may: ask another")
     })?;
     let through = if request.through == 0 { u64::MAX } else { request.through };
     let (batches, mut taken) = mpsc::channel(1);
