@@ -2202,3 +2202,15 @@ Afterwards, the mover of `chaos` was made as strict as before for three replicas
 The fix of bug 840 lets the simulator's check of legs count a late credit, but only for a payment whose payer was revived. A second reading found that justified: exactly one credit is still demanded in all.
 
 The test of a damaged learner ([bug 792](../bugs/792-learner-test-timed-out.md)) now waits until the learner's copy equals the leader's before it damages it. It demands the same three things afterwards.
+### Moves in blocks
+
+`scattered_moves_stop_at_as_many_spans_as_a_node_has_memory_for` demanded that one of 31 large scattered moves is refused, and [those now succeed](../332-moves-in-blocks.md).
+`scattered_moves_go_on_within_as_many_spans_as_a_node_has_memory_for` replaces it. A second, model-made reading compared them.
+
+| The old test demanded | The new one |
+|---|---|
+| Moves never take the map beyond its limit. | It demands the same after the same 31 moves. It had made only 30. |
+| A move that would is refused, and not long before the limit. | It fills the map with moves that have finished in part, and demands the same refusal. No move may be refused before. |
+| A group that has been moved can be moved back on a full map. | It demands the same, of a map that is beyond the limit. |
+
+It also checks which groups a move takes along, and which it reports. So it is as strict.

@@ -216,7 +216,7 @@ fn scattered_moves_go_on_within_as_many_spans_as_a_node_has_memory_for() {
     let untouched = runs.last().unwrap().end / 64 * 64 - 1_024;
     let mut every_other = runs.into_iter().flatten().step_by(2);
     let mut moves = Vec::new();
-    for _ in 0..30 {
+    for _ in 0..31 {
         let groups = Vec::from_iter(every_other.by_ref().take(MAX_GROUPS_PER_COMMAND));
         cluster.run(moving(&groups, 1, 4)).unwrap();
         moves.push((groups, cluster.map.version()));
