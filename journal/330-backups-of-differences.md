@@ -30,6 +30,15 @@ In the case above, the second backup is now 2.6% of the first (48 kB of 1.86 MB)
 - A block of which over half has gone is stored again, and so is a layer under 512 bytes. So a cluster of nearly empty groups gains nothing, and its indexes are much of each backup.
 - In S3 a node reads at most 9 MiB of an index for one group. A group of over about 10 GB is therefore copied whole.
 
+## The second reading
+
+It found [bug 935](bugs/935-backup-of-an-emptied-cluster.md). It also found that a layer was read 256 KiB at a time, and one group after another, which in S3 is a round trip each.
+A group of up to 4 MiB is now read at once, and a restore opens up to 32 layers together. Tests now restore every backup of a series, in a directory and in a mock of S3, after deletes and expiry.
+Another makes backups on top of ones that were killed, damaged or incomplete.
+
+Version 0.3.1 itself then backed up 20,000 payments between 2,000 accounts in 64 groups, in 2.75 MB. After the upgrade, three backups that each followed 200 more took 2.8%, 3.2% and 3.2% of that.
+The last was restored into 7 groups, with the same export and the same feed.
+
 ## A wrong guess
 
 A restore's loads were documented to come in any order, so the layers seemed loadable one after another. But a group refuses a load of history if it holds another record between two of the load's.

@@ -46,6 +46,15 @@ async fn the_third_format_is_restored_with_its_rules_its_holds_and_its_outboxes(
     assert_eq!(cluster.shell("statement a").await.succeeds().lines().count(), 101);
 }
 
+#[tokio::test]
+async fn the_third_format_is_restored_from_three_layers() {
+    let cluster = start(5).await;
+    cluster.shell(&format!("restore --no-wait {SAMPLES}/backup-3-layers")).await.succeeds();
+    assert_eq!(export(&cluster).await, exported_from("backup-3-layers"));
+    let statement = cluster.shell("statement u1").await.succeeds();
+    assert_eq!(statement, exported_from("backup-3-layers-statement"));
+}
+
 /// Version 0.2 made it from one sound copy and one damaged one.
 #[tokio::test]
 async fn a_disputed_backup_of_the_first_format_is_restored_only_by_order() {

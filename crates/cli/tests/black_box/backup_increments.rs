@@ -1,8 +1,8 @@
 //! A backup stores only the records that the one before it lacks.
 
-use crate::backup::{export, files, replace};
-use crate::backup_faults::{id_in, verify};
-use crate::harness::{Cluster, UNTHROTTLED, scratch};
+use crate::backup::{S3, export, files, replace};
+use crate::backup_faults::{Running, id_in, verify};
+use crate::harness::{Cluster, UNTHROTTLED, run, scratch};
 use futures::future::try_join_all;
 use quillmark_client::Op;
 use std::{fs, ops::Range, path::Path};
@@ -62,4 +62,127 @@ async fn a_backup_builds_on_nothing_before_a_full_one() {
     cluster.shell(&format!("{backup} --verify")).await.fails_with("is missing");
     cluster.shell(&backup).await.succeeds();
     verify(path).await;
+}
+
+/// The blocks that hold its history have had keys too.
+#[tokio::test]
+async fn a_cluster_whose_keys_have_all_been_deleted_is_backed_up() {
+    let (cluster, directory) = (Cluster::launch(3, |it| it.groups = 1).await, scratch());
+    let backup = format!("backup {}", directory.path().display());
+    for number in 0..1_000_u64 {
+        cluster.client.execute("u", [Op::add("balance", number as i64, None)]).await.unwrap();
+    }
+    cluster.shell(&backup).await.succeeds();
+    cluster.client.execute("u", [Op::delete("balance")]).await.unwrap();
+    cluster.shell(&backup).await.succeeds();
+    assert!(verify(directory.path()).await.contains("intact: 0 keys"));
+}
+
+/// A round of payments, replaced values and deletes, of which every third lets history expire.
+async fn change(cluster: &Cluster, round: u64) {
+    let before = cluster.client.now().await.unwrap().time;
+    post(cluster, 2_000 + round * 100..2_100 + round * 100).await;
+    for number in 0..10 {
+        let (account, long) = (format!("u{number}"), format!("{round}").repeat(50 + number));
+        let ops = [Op::put("note\0", long), Op::delete(format!("k{round}"))];
+        let ops = ops.into_iter().chain([Op::put(format!("k{}", round + 1), "1")]);
+        cluster.client.execute(account.clone(), ops).await.unwrap();
+        let pay = format!("transfer {account} u{} 3 --key pay-{round}", number + 10);
+        cluster.shell(&pay).await.succeeds();
+    }
+    if round % 3 == 1 {
+        cluster.shell(&format!("history expire --yes --through {before}")).await.succeeds();
+    }
+}
+
+/// The keys, and all changes that are sure to be kept.
+async fn ledger(cluster: &Cluster, after: u64, through: u64) -> (String, Vec<String>) {
+    let changes = cluster.shell(&format!("changes --after {after} --through {through}")).await;
+    let mut changes = Vec::from_iter(changes.succeeds().lines().map(String::from));
+    changes.sort();
+    (cluster.shell(&format!("export --at {through}")).await.succeeds(), changes)
+}
+
+async fn restore_each_of_a_series(s3: Option<S3>) {
+    let launch =
+        Cluster::launch(3, |it| (it.groups, it.node_arguments) = (3, vec![UNTHROTTLED.into()]));
+    let (mut cluster, directory) = (launch.await, scratch());
+    let at_location = async |cluster: &Cluster, line: &str| {
+        let said = match &s3 {
+            Some(s3) => run(&mut s3.command(cluster, line)).await,
+            None => run(cluster.command(line).arg(directory.path())).await,
+        };
+        assert!(!format!("{said:?}").contains("by way of this command"), "{said:?}");
+        said.succeeds()
+    };
+    cluster.shell("history keep 100y").await.succeeds();
+    post(&cluster, 0..2_000).await;
+    let mut cases = Vec::new();
+    for round in 0..4 {
+        change(&cluster, round).await;
+        let now = cluster.client.now().await.unwrap();
+        let (after, through) = (now.kept_after, now.time);
+        // The last is restored to a time before its own.
+        let until = if round == 3 { format!(" --through {through}") } else { String::new() };
+        if round == 3 {
+            post(&cluster, 9_000..9_100).await;
+        }
+        let said = at_location(&cluster, "backup").await;
+        let restore = format!("restore --no-wait --id {}{until}", id_in(&said));
+        cases.push((restore, after, through, ledger(&cluster, after, through).await));
+    }
+    for (restore, after, through, expected) in cases {
+        cluster = replace(cluster, 3, 2).await;
+        at_location(&cluster, &restore).await;
+        assert_eq!(export(&cluster).await, expected.0, "{restore}");
+        assert_eq!(ledger(&cluster, after, through).await, expected, "{restore}");
+    }
+}
+
+#[tokio::test]
+async fn each_backup_of_a_series_is_restored_after_deletes_and_expiry() {
+    restore_each_of_a_series(None).await;
+}
+
+#[tokio::test]
+async fn each_backup_of_a_series_in_s3_is_restored_after_deletes_and_expiry() {
+    restore_each_of_a_series(Some(S3::start(None).await)).await;
+}
+
+#[tokio::test]
+async fn a_backup_is_whole_though_the_one_before_it_was_killed_or_is_damaged() {
+    let launch =
+        Cluster::launch(3, |it| (it.groups, it.node_arguments) = (3, vec![UNTHROTTLED.into()]));
+    let (cluster, directory) = (launch.await, scratch());
+    let (path, backup) = (directory.path(), format!("backup {}", directory.path().display()));
+    let back_up = async |round: u64, flag: &str| {
+        post(&cluster, 2_000 + round * 100..2_100 + round * 100).await;
+        let said = cluster.shell(&format!("{backup}{flag}")).await.succeeds();
+        verify(path).await;
+        path.join(id_in(&said))
+    };
+    let spoil = |file: &Path| {
+        let mut bytes = fs::read(file).unwrap();
+        bytes[9] ^= 1;
+        fs::write(file, bytes).unwrap();
+    };
+    post(&cluster, 0..2_000).await;
+    let first = back_up(0, "").await;
+    for (round, flag) in [(1, " --resume"), (3, "")] {
+        post(&cluster, 2_000 + round * 100..2_100 + round * 100).await;
+        Running::until_sync(&mut cluster.command(&backup), "/index/").await.kill().await;
+        back_up(round + 1, flag).await;
+    }
+    files(&first, "/parts/").iter().for_each(|it| spoil(it));
+    cluster.shell(&format!("{backup} --verify")).await.fails_with("wrong checksum");
+    let last = back_up(5, "").await;
+    fs::remove_file(&files(&last, "/parts/")[0]).unwrap();
+    cluster.shell(&format!("{backup} --verify")).await.fails_with("is missing");
+    files(&back_up(6, "").await, "/index/").iter().for_each(|it| spoil(it));
+    back_up(7, "").await;
+
+    let expected = export(&cluster).await;
+    let cluster = replace(cluster, 3, 2).await;
+    cluster.shell(&format!("restore --no-wait {}", path.display())).await.succeeds();
+    assert_eq!(export(&cluster).await, expected);
 }

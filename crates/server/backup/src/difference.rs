@@ -7,7 +7,7 @@
 use crate::{
     Pieces, Repository,
     block::{self, BlockBuilder, Record},
-    layers::{Merge, layers_of},
+    layers::{Merge, bytes_of, layers_of},
     patience::Patience,
 };
 use anyhow::{Result, ensure};
@@ -16,6 +16,7 @@ use prost::Message;
 use quillmark_ledger::write_order;
 use quillmark_proto::{Base, Block, Extent, HashRange, Piece, Revision, piece::Kind};
 use std::{cmp::Ordering, collections::VecDeque, mem};
+use tokio::task::yield_now;
 use tonic::Status;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,11 +30,10 @@ pub(crate) fn foundation(extents: &[Extent]) -> Vec<Vec<&Extent>> {
     let is_dense = |it: &&Extent| {
         it.dropped.iter().map(|it| it.count_ones() as usize).sum::<usize>() <= it.dropped.len() * 4
     };
-    let bytes = |layer: &Vec<&Extent>| layer.iter().map(|it| it.length).sum::<u64>();
     let mut layers = layers_of(extents);
     layers.iter_mut().for_each(|layer| layer.retain(is_dense));
-    layers.retain(|layer| bytes(layer) >= MIN_LAYER_BYTES);
-    layers.sort_by_key(|layer| std::cmp::Reverse(bytes(layer)));
+    layers.retain(|layer| bytes_of(layer) >= MIN_LAYER_BYTES);
+    layers.sort_by_key(|layer| std::cmp::Reverse(bytes_of(layer)));
     layers.truncate(MAX_LAYERS - 1);
     layers
 }
@@ -76,7 +76,11 @@ pub(crate) fn difference(
                     stage.end(it).map(|rest| rest.into_iter().chain([end]).collect())
                 }
                 Some(other) => Ok(vec![other]),
-                None => Ok(Vec::new()),
+                None => {
+                    // A long stretch may have nothing to pass on, and heartbeats must go on.
+                    yield_now().await;
+                    Ok(Vec::new())
+                }
             };
             let kinds = kinds.map_err(|it| Status::unavailable(format!("{it:#}")))?;
             let next = stream::iter(kinds).map(|it| Ok(Piece { kind: Some(it) }));

@@ -16,8 +16,9 @@ use quillmark_ledger::write_order;
 use quillmark_proto::Extent;
 use std::collections::{BTreeMap, VecDeque};
 
-/// One read of a layer ends once it passes this size.
-const READ_BYTES: u64 = 256 << 10;
+/// One read of a layer ends once it passes its part of this, which goes by its size. So a group of the usual
+/// size takes one round trip.
+pub(crate) const READ_BYTES: u64 = 4 << 20;
 
 /// A group's extents, by the backup that has stored them.
 pub(crate) fn layers_of(extents: &[Extent]) -> Vec<Vec<&Extent>> {
@@ -26,6 +27,10 @@ pub(crate) fn layers_of(extents: &[Extent]) -> Vec<Vec<&Extent>> {
         layers.entry(folder_of(&extent.part)).or_default().push(extent);
     }
     layers.into_values().collect()
+}
+
+pub(crate) fn bytes_of(layer: &[&Extent]) -> u64 {
+    layer.iter().map(|it| it.length).sum()
 }
 
 /// The records of one extent, and which of them have gone.
@@ -67,6 +72,7 @@ impl OpenExtent {
 #[derive(Default)]
 struct Layer {
     unread: VecDeque<Extent>,
+    read_bytes: u64,
     read: VecDeque<(Extent, Bytes)>,
     /// With the place of its next record, which has not been dropped.
     open: Option<(OpenExtent, usize)>,
@@ -96,7 +102,7 @@ impl Layer {
 
     async fn read_more(&mut self, repository: &Repository) -> Result<()> {
         let (mut extents, mut bytes) = (Vec::<Extent>::new(), 0);
-        while bytes < READ_BYTES
+        while bytes <= self.read_bytes
             && let Some(extent) = self
                 .unread
                 .pop_front_if(|it| extents.last().is_none_or(|last| last.part == it.part))
@@ -133,7 +139,9 @@ pub(crate) struct Merge {
 
 impl Merge {
     pub(crate) fn new(repository: Repository, layers: Vec<Vec<&Extent>>) -> Merge {
+        let reads = layers.iter().map(|it| bytes_of(it)).sum::<u64>().div_ceil(READ_BYTES).max(1);
         let layer = |extents: Vec<&Extent>| Layer {
+            read_bytes: bytes_of(&extents) / reads,
             unread: extents.into_iter().cloned().collect(),
             ..Layer::default()
         };

@@ -5,12 +5,16 @@
 use crate::{
     Repository,
     block::{BLOCK_BYTES, Record},
-    layers::{Merge, OpenExtent, layers_of},
+    layers::{Merge, OpenExtent, READ_BYTES, layers_of},
 };
 use anyhow::Result;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use quillmark_proto::{Extent, HashRange};
 use std::collections::{BTreeMap, VecDeque};
+
+/// Small groups are opened together until they have so many layers, since each read is a round trip.
+const LAYERS_AT_ONCE: usize = 32;
 
 pub(crate) struct Run {
     /// That of its range in the index.
@@ -27,7 +31,7 @@ pub(crate) struct Runs<'a> {
     parts: BTreeMap<&'a str, Vec<(usize, &'a Extent)>>,
     blocks: VecDeque<((usize, &'a Extent), Bytes)>,
     layered: Vec<usize>,
-    merge: Option<(usize, Merge)>,
+    merges: Vec<(usize, Merge)>,
 }
 
 impl<'a> Runs<'a> {
@@ -49,7 +53,7 @@ impl<'a> Runs<'a> {
                 _ => layered.push(place),
             }
         }
-        Ok(Runs { repository, ranges, parts, blocks: VecDeque::new(), layered, merge: None })
+        Ok(Runs { repository, ranges, parts, blocks: VecDeque::new(), layered, merges: Vec::new() })
     }
 
     pub(crate) async fn next(&mut self) -> Result<Option<Run>> {
@@ -67,25 +71,39 @@ impl<'a> Runs<'a> {
         Ok(Some(Run { place, records, bytes: extent.length }))
     }
 
+    async fn open_more(&mut self) -> Result<()> {
+        let (mut count, mut bytes) = (0, 0);
+        while count < LAYERS_AT_ONCE
+            && bytes < READ_BYTES
+            && let Some(place) = self.layered.pop()
+        {
+            let layers = layers_of(&self.ranges[place].extents);
+            (count, bytes) = (count + layers.len(), bytes + self.bytes_at(place));
+            self.merges.push((place, Merge::new(self.repository.clone(), layers)));
+        }
+        let opened = Vec::from_iter(self.merges.iter_mut().map(|it| it.1.first()));
+        try_join_all(opened).await.map(drop)
+    }
+
+    fn bytes_at(&self, place: usize) -> u64 {
+        self.ranges[place].extents.iter().map(|it| it.length).sum()
+    }
+
     async fn merged(&mut self) -> Result<Option<Run>> {
-        let begin = |place: usize| {
-            (place, Merge::new(self.repository.clone(), layers_of(&self.ranges[place].extents)))
-        };
-        let Some((place, mut merge)) = self.merge.take().or_else(|| self.layered.pop().map(begin))
-        else {
-            return Ok(None);
-        };
+        if self.merges.is_empty() {
+            self.open_more().await?;
+        }
+        let Some((place, mut merge)) = self.merges.pop() else { return Ok(None) };
         let (mut records, mut size) = (Vec::new(), 0);
         while let Some((_, record)) = merge.first().await? {
             if size >= BLOCK_BYTES {
-                self.merge = Some((place, merge));
+                self.merges.push((place, merge));
                 return Ok(Some(Run { place, records, bytes: 0 }));
             }
             size += record.account.len() + record.key.len() + record.value.len();
             records.push(record.clone());
             merge.pass(true);
         }
-        let bytes = self.ranges[place].extents.iter().map(|it| it.length).sum();
-        Ok(Some(Run { place, records, bytes }))
+        Ok(Some(Run { place, records, bytes: self.bytes_at(place) }))
     }
 }

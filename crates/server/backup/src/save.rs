@@ -229,7 +229,11 @@ impl Saver<'_> {
         {
             return Ok(checksum);
         }
-        let earlier = self.earlier(first_hash).await;
+        let earlier = match self.place.plan.was_empty() {
+            // An earlier block counts the keys that have gone since, which would fail the check below.
+            true => Earlier::default(),
+            false => self.earlier(first_hash).await,
+        };
         let ranges = slice::store(
             reader,
             repository,
