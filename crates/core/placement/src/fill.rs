@@ -140,7 +140,8 @@ impl Sizes {
                 let fill = nodes.get_mut(&replica.node()).and_then(|it| it.fill.as_mut());
                 let Some(fill) = fill else { continue };
                 // It would be in a report that was made since it came, unless it is small for that disk.
-                let is_missed = bytes > fill.space.most_unnamed() && !fill.large.contains_key(&group);
+                let is_missed =
+                    bytes > fill.space.most_unnamed() && !fill.large.contains_key(&group);
                 if is_arriving(assignment, replica) || is_missed && fill.unreported > 0 {
                     fill.expect_large(group, bytes);
                 } else if is_missed {

@@ -126,7 +126,8 @@ impl Shares {
             connections,
             pipelines: connections.max(Options::default().pipelines),
             frozen_bytes: self.frozen,
-            feed_bytes: (self.feed - self.entries().news_bytes as u64 / 4 * 5).max(MIN_STREAM_BYTES)
+            feed_bytes: (self.feed - self.entries().news_bytes as u64 / 4 * 5)
+                .max(MIN_STREAM_BYTES)
                 + self.whole_feed,
             group_reads: (self.group_reads / GROUP_READ_BYTES) as usize,
             ..Options::default()
