@@ -50,7 +50,7 @@ async fn every_call_that_names_a_time_refuses_one_that_is_yet_to_come() {
     let boot = admin.inspect(InspectRequest {}).await.unwrap().into_inner().boot;
     for time in [in_a_year(), u64::MAX] {
         let group = cluster.group_led_by(1);
-        // A question for the closing of no groups.
+        // A question for the closed timestamp of no groups.
         let mut encoded = vec![2, 0];
         let digits = (0..10).map(|place| time >> (7 * place)).take_while(|&rest| rest > 0);
         encoded.extend(digits.map(|rest| (rest & 127) as u8 | u8::from(rest > 127) << 7));

@@ -3,7 +3,7 @@
 //! Nearly all groups are *closed*: every change that is known has been sent, and a leader and a follower vouch that
 //! there is no other. Those are only counted, by the nodes that vouch. The work follows the others, which are *open*.
 
-use crate::{Seats, Stance, majority::closed_by_majority, sources::Sources};
+use crate::{ReplicaRole, ReplicaTerms, majority::closed_by_majority, sources::Sources};
 use quillmark_model::{GroupId, NodeId};
 use smallvec::SmallVec;
 use std::{
@@ -37,28 +37,29 @@ pub(crate) struct Progress {
     /// Whether it is open though it has a quorum, since that has stopped closing.
     is_apart: bool,
     term: u64,
-    followers: Seats,
+    followers: ReplicaTerms,
     /// As the other nodes have told them.
-    seats: Seats,
+    replica_terms: ReplicaTerms,
 }
 
 impl Progress {
     fn quorum(&self) -> Option<Quorum> {
-        let node = |it: &crate::Seat| if self.seats.contains(it) { it.node } else { 0 };
+        let node =
+            |it: &crate::ReplicaTerm| if self.replica_terms.contains(it) { it.node } else { 0 };
         let nodes: SmallVec<_> = self.followers.iter().map(node).collect();
         let in_term = nodes.iter().filter(|&&it| it != 0).count();
         (in_term > 0 && 2 * in_term >= nodes.len()).then_some((self.leader, nodes))
     }
 
-    fn take(&mut self, node: NodeId, stance: Stance) {
-        self.seats.retain(|seat| seat.node != node);
+    fn take(&mut self, node: NodeId, replica_role: ReplicaRole) {
+        self.replica_terms.retain(|replica_term| replica_term.node != node);
         if self.leader == node {
             (self.leader, self.followers) = Default::default();
         }
-        match stance {
-            Stance::Absent => {}
-            Stance::Following(seat) => self.seats.push(seat),
-            Stance::Leading(lead) => {
+        match replica_role {
+            ReplicaRole::Absent => {}
+            ReplicaRole::Following(replica_term) => self.replica_terms.push(replica_term),
+            ReplicaRole::Leading(lead) => {
                 self.last_change = self.last_change.max(lead.last_change);
                 self.final_through = self.final_through.max(lead.final_through);
                 if lead.term >= self.term {
@@ -111,16 +112,16 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn note_stance(
+    pub(crate) fn note_role(
         &mut self,
         node: NodeId,
         group: GroupId,
-        stance: Stance,
+        replica_role: ReplicaRole,
         sources: &Sources,
     ) {
         self.edit(group, |progress| {
             progress.final_through = final_through(progress, sources);
-            progress.take(node, stance);
+            progress.take(node, replica_role);
         });
     }
 
@@ -143,9 +144,10 @@ impl Coverage {
     /// Drops all that `node` has said of itself.
     pub(crate) fn forget(&mut self, node: NodeId, sources: &Sources) {
         for group in self.groups.clone() {
-            let Progress { leader, seats, .. } = self.of(group);
-            if *leader == node || seats.iter().any(|seat| seat.node == node) {
-                self.note_stance(node, group, Stance::Absent, sources);
+            let Progress { leader, replica_terms, .. } = self.of(group);
+            if *leader == node || replica_terms.iter().any(|replica_term| replica_term.node == node)
+            {
+                self.note_role(node, group, ReplicaRole::Absent, sources);
             }
         }
     }

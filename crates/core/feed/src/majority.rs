@@ -1,4 +1,5 @@
-//! What a leader and enough of its followers have closed.
+//! The closed timestamp of a group: the latest that its leader and enough followers have all
+//! closed.
 
 /// The latest time that `leader` has closed with half of its `followers`, who are two or four.
 ///

@@ -24,10 +24,11 @@ pub enum Question {
         groups: Vec<GroupId>,
         heard: u64,
     },
-    /// Asks for what the node's own copies have stored. A witness gives a hash in place of each one's changes.
+    /// Asks for what the node's own copies have stored. With `wants_digest`, it gives a hash in
+    /// place of each copy's changes.
     Read {
         stretches: Vec<(GroupId, Stretch)>,
-        is_witness: bool,
+        wants_digest: bool,
     },
 }
 
@@ -51,14 +52,14 @@ pub enum Answer {
 pub struct Poll {
     /// Those whose news is wanted.
     pub groups: Range<GroupId>,
-    /// The first whose stance is.
+    /// The first whose role is.
     pub from: GroupId,
     /// The asker's ledger time.
     pub heard: u64,
     /// The process that the next two refer to. Any other tells all that it has.
     pub incarnation: Option<IncarnationId>,
-    /// The asker has the stances of this edition, or of none if it is 0.
-    pub edition: u64,
+    /// The asker has the roles of this generation, or of none if it is 0.
+    pub generation: u64,
     /// It has had the news up to this number.
     pub news: u64,
 }
@@ -69,13 +70,13 @@ pub struct Report {
     /// The node's.
     pub incarnation: IncarnationId,
     /// It had passed this time, and stored that, before it looked at anything below.
-    pub closing: u64,
+    pub closed_timestamp: u64,
     /// The processes that it deals with as their nodes' latest.
     pub peers: Vec<(NodeId, IncarnationId)>,
-    /// Of the stances.
-    pub edition: u64,
+    /// Of the roles.
+    pub generation: u64,
     /// Those that may have changed, ascending.
-    pub stances: Vec<(GroupId, Stance)>,
+    pub roles: Vec<(GroupId, ReplicaRole)>,
     /// Where those go on, unless that was all.
     pub rest: Option<GroupId>,
     /// The oldest first. Any may be missing.
@@ -89,31 +90,31 @@ pub struct Report {
 /// What a node's replica is to its group. The default stands for none.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Stance {
+pub enum ReplicaRole {
     #[default]
     Absent,
-    Following(Seat),
-    Leading(Lead),
+    Following(ReplicaTerm),
+    Leading(LeaderState),
 }
 
 /// Stands for one replica in one term.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct ReplicaTerm {
     pub(crate) node: NodeId,
     #[serde(with = "postcard::fixint::le")]
     token: u32,
 }
 
 /// Two, or four in a group of five.
-pub type Seats = smallvec::SmallVec<[Seat; 2]>;
+pub type ReplicaTerms = smallvec::SmallVec<[ReplicaTerm; 2]>;
 
 /// What a leader knows, though it may have been deposed.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lead {
+pub struct LeaderState {
     /// Its own.
     pub term: u64,
     /// The other voters, if it has stored its whole log and no transaction is under way. Otherwise none.
-    pub followers: Seats,
+    pub followers: ReplicaTerms,
     /// The rest is from its stored head.
     pub final_through: u64,
     /// The time of the last change.
@@ -122,11 +123,11 @@ pub struct Lead {
     pub index: u64,
 }
 
-impl Seat {
+impl ReplicaTerm {
     /// Two terms of a replica have the same only if they are billions apart.
-    pub fn of(replica: ReplicaId, term: u64) -> Seat {
+    pub fn of(replica: ReplicaId, term: u64) -> ReplicaTerm {
         let token = xxh3_64(&replica.0.to_le_bytes()).wrapping_add(term) as u32;
-        Seat { node: replica.node(), token }
+        ReplicaTerm { node: replica.node(), token }
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 const INTERVAL: Duration = Duration::from_millis(200);
-/// A node's first closing waits for a sync, so the second poll comes sooner.
+/// A node's first closed timestamp waits for a sync, so the second poll comes sooner.
 const FIRST_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_millis(500);
 /// Bounds the memory of the reports that are on their way.
@@ -30,10 +30,10 @@ pub(crate) struct Sources {
 #[derive(Default)]
 struct Source {
     incarnation: Option<IncarnationId>,
-    /// Its stances, as the stream has them, are no older than this.
-    whole: Closing,
+    /// Its roles, as the stream has them, are no older than this.
+    whole: ClosedTimestamp,
     /// That of the first page of a report that goes on, and where it does.
-    begun: Option<(Closing, GroupId)>,
+    begun: Option<(ClosedTimestamp, GroupId)>,
     news: u64,
     /// How many reports in a row have had more news.
     hasty_polls: u32,
@@ -44,9 +44,9 @@ struct Source {
 }
 
 #[derive(Default)]
-struct Closing {
+struct ClosedTimestamp {
     time: u64,
-    edition: u64,
+    generation: u64,
     peers: Vec<(NodeId, IncarnationId)>,
 }
 
@@ -74,7 +74,7 @@ impl Sources {
 
     /// Whether every node has told of all its groups, or has failed to.
     pub(crate) fn are_heard(&self) -> bool {
-        self.nodes.values().all(|it| it.has_failed || it.whole.edition > 0)
+        self.nodes.values().all(|it| it.has_failed || it.whole.generation > 0)
     }
 
     pub(crate) fn are_most_silent(&self) -> bool {
@@ -115,7 +115,7 @@ impl Sources {
         let &Source { incarnation, ref whole, ref begun, news, .. } = &self.nodes[&node];
         let from = begun.as_ref().map_or(groups.start, |it| it.1);
         self.in_flight += 1;
-        Some((node, Poll { groups, from, heard, incarnation, edition: whole.edition, news }))
+        Some((node, Poll { groups, from, heard, incarnation, generation: whole.generation, news }))
     }
 
     /// Ends a poll that has failed. Returns whether the node has been given up.
@@ -141,21 +141,29 @@ impl Sources {
         has_restarted
     }
 
-    /// Ends a poll, once its stances have been taken in.
+    /// Ends a poll, once its roles have been taken in.
     pub(crate) fn note_report(&mut self, node: NodeId, report: Report, now: Moment) {
-        let Report { closing: time, edition, mut peers, rest, news_through, has_more_news, .. } =
-            report;
+        let Report {
+            closed_timestamp: time,
+            generation,
+            mut peers,
+            rest,
+            news_through,
+            has_more_news,
+            ..
+        } = report;
         peers.sort_unstable();
         let source = self.source(node);
-        let pause = match source.whole.edition {
+        let pause = match source.whole.generation {
             _ if rest.is_some() || has_more_news => Duration::ZERO,
             0 => FIRST_INTERVAL,
             _ => INTERVAL,
         };
-        let closing = source.begun.take().map_or(Closing { time, edition, peers }, |it| it.0);
+        let closed_timestamp =
+            source.begun.take().map_or(ClosedTimestamp { time, generation, peers }, |it| it.0);
         match rest {
-            Some(rest) => source.begun = Some((closing, rest)),
-            None => source.whole = closing,
+            Some(rest) => source.begun = Some((closed_timestamp, rest)),
+            None => source.whole = closed_timestamp,
         }
         source.hasty_polls = if has_more_news { source.hasty_polls + 1 } else { 0 };
         (source.news, source.has_failed) = (news_through, false);

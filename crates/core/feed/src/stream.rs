@@ -1,21 +1,21 @@
 //! One call of `Follow`.
 
 mod catching_up;
-mod headway;
+mod progress_check;
 
 use crate::{
     Answer, Batch, Question, Refused, Report,
-    bulk::Bulk,
-    bulletin::bytes_of,
+    bulk_reads::BulkReads,
+    catch_up_windows::CatchUpWindows,
     coverage::Coverage,
-    outlet::{BUFFER_BYTES, Outlet},
-    readings::Readings,
+    leader_reads::LeaderReads,
+    poll_state::bytes_of,
+    send_buffer::{BUFFER_BYTES, SendBuffer},
     sent_pages::SentPages,
     sources::Sources,
-    strides::Strides,
 };
 use bytes::Bytes;
-use headway::Headway;
+use progress_check::ProgressCheck;
 use quillmark_ledger::News;
 use quillmark_model::{GroupId, MapVersion, Moment, NodeId};
 use quillmark_proto::Change;
@@ -38,24 +38,24 @@ pub struct Stream {
     ledger_time: u64,
     sources: Sources,
     coverage: Coverage,
-    outlet: Outlet,
-    strides: Strides,
+    send_buffer: SendBuffer,
+    windows: CatchUpWindows,
     sent_pages: SentPages,
-    bulk: Bulk,
-    readings: Readings,
+    bulk: BulkReads,
+    leader_reads: LeaderReads,
     /// Groups that may have to be read, each after its rank.
     behind: BTreeSet<(u64, GroupId)>,
     /// Those that only their leaders can give.
     left_to_leaders: BTreeSet<GroupId>,
     /// Those that may not have to be, by the node whose further news will tell.
     undecided: BTreeMap<NodeId, BTreeSet<GroupId>>,
-    /// Groups that no closing has taken past `overdue`.
+    /// Groups that no closed timestamp has taken past `overdue`.
     stalled: Vec<GroupId>,
     overdue: u64,
     next_entry: Moment,
     /// When those are next looked for, and the ledger time that will then be overdue.
     review: Option<(Moment, u64)>,
-    headway: Headway,
+    progress_check: ProgressCheck,
     map_version: MapVersion,
     /// By group, and the time that it follows.
     early: BTreeMap<(GroupId, u64), News>,
@@ -92,7 +92,7 @@ pub struct Token {
 enum Subject {
     Poll,
     /// With when it was asked for.
-    Lot(u64, Moment),
+    RequestBatch(u64, Moment),
     Group(GroupId),
 }
 
@@ -102,7 +102,7 @@ impl Stream {
         groups.clone().count() * Coverage::GROUP_BYTES
             + max_early_bytes(groups)
             + BUFFER_BYTES
-            + Bulk::BYTES
+            + BulkReads::BYTES
     }
 
     /// For the changes in `(after, through]` of the accounts with these `hashes`, which lie in `groups`.
@@ -116,11 +116,11 @@ impl Stream {
             ledger_time: 0,
             sources: Sources::default(),
             coverage: Coverage::new(groups, after),
-            outlet: Outlet::new(hashes, after),
-            strides: Strides::default(),
-            readings: Readings::default(),
+            send_buffer: SendBuffer::new(hashes, after),
+            windows: CatchUpWindows::default(),
+            leader_reads: LeaderReads::default(),
             sent_pages: SentPages::default(),
-            bulk: Bulk::default(),
+            bulk: BulkReads::default(),
             behind: BTreeSet::new(),
             left_to_leaders: BTreeSet::new(),
             undecided: BTreeMap::new(),
@@ -128,7 +128,7 @@ impl Stream {
             overdue: 0,
             next_entry: Moment(0),
             review: None,
-            headway: Headway::default(),
+            progress_check: ProgressCheck::default(),
             map_version: 0,
             early: BTreeMap::new(),
             early_bytes: 0,
@@ -138,7 +138,7 @@ impl Stream {
 
     /// The next batch that has a change or a later watermark.
     pub fn next_batch(&mut self, now: Moment) -> Option<Batch> {
-        self.outlet.take(now)
+        self.send_buffer.take(now)
     }
 
     /// The calls to make now, and when to ask again if no answer comes and no batch is taken.
@@ -146,9 +146,9 @@ impl Stream {
     pub fn calls(&mut self, outside: &Surroundings<'_>) -> (Vec<Call>, Option<Moment>) {
         self.ledger_time = self.ledger_time.max(outside.ledger_time);
         let (now, heard, mut calls) = (outside.now, self.ledger_time, Vec::new());
-        if self.outlet.is_full() || self.coverage.watermark() >= self.through {
+        if self.send_buffer.is_full() || self.coverage.watermark() >= self.through {
             self.review = None;
-            return (calls, self.outlet.next_due(now));
+            return (calls, self.send_buffer.next_due(now));
         }
         if self.review.is_none_or(|(at, _)| at <= now) {
             self.review(outside);
@@ -163,27 +163,31 @@ impl Stream {
         }
         self.begin_in_bulk(outside);
         while let Some((number, questions)) = self.bulk.next_questions() {
-            let subject = Subject::Lot(number, now);
+            let subject = Subject::RequestBatch(number, now);
             calls.extend(
                 questions.map(|(node, question)| Call { token: Token { node, subject }, question }),
             );
         }
-        self.begin_readings(now);
-        while let Some((group, hint, errand)) = self.readings.next_errand(now) {
+        self.begin_leader_reads(now);
+        while let Some((group, hint, errand)) = self.leader_reads.next_errand(now) {
             let node = if hint == 0 { self.guess(group, outside) } else { hint };
             let question = Question::Errand { group, errand, heard };
             calls.push(Call { token: Token { node, subject: Subject::Group(group) }, question });
         }
-        let entry =
-            Some(self.next_entry).filter(|_| !self.stalled.is_empty() && self.readings.has_room());
-        let timers =
-            [self.sources.next_due(), self.readings.next_due(), self.review.map(|it| it.0), entry];
-        (calls, timers.into_iter().flatten().chain(self.outlet.next_due(now)).min())
+        let entry = Some(self.next_entry)
+            .filter(|_| !self.stalled.is_empty() && self.leader_reads.has_room());
+        let timers = [
+            self.sources.next_due(),
+            self.leader_reads.next_due(),
+            self.review.map(|it| it.0),
+            entry,
+        ];
+        (calls, timers.into_iter().flatten().chain(self.send_buffer.next_due(now)).min())
     }
 
     /// Notes the version of the map that a node had when it answered.
     pub fn hear_of_map(&mut self, version: MapVersion) {
-        self.headway.hear_of_map(version);
+        self.progress_check.hear_of_map(version);
     }
 
     /// Takes the answer to a call.
@@ -199,7 +203,7 @@ impl Stream {
                 self.coverage.forget(node, &self.sources)
             }
             (Subject::Poll, _) => {}
-            (Subject::Lot(number, asked_at), answer) => {
+            (Subject::RequestBatch(number, asked_at), answer) => {
                 if !matches!(answer, Answer::Excerpts(_)) {
                     self.sources.note_failed_read(node, asked_at, now);
                 }
@@ -216,43 +220,43 @@ impl Stream {
             }
             (Subject::Group(group), Answer::TooOld) => {
                 let sent = self.coverage.sent(group);
-                if self.readings.end(group) == Some(sent) {
+                if self.leader_reads.end(group) == Some(sent) {
                     return Err(Refused::Expired(sent));
                 }
                 // The news has overtaken it.
                 self.consider(group);
             }
             (Subject::Group(group), answer) => {
-                let excerpt = self.readings.hear((group, node), &answer, now);
+                let excerpt = self.leader_reads.hear((group, node), &answer, now);
                 if excerpt.is_some_and(|excerpt| !self.take_excerpt(group, excerpt)) {
-                    self.readings.end(group);
+                    self.leader_reads.end(group);
                 }
             }
         }
         if self.coverage.advance(self.through, &self.sources) {
-            self.outlet.raise(self.coverage.watermark());
-            self.headway.note_rise();
+            self.send_buffer.raise(self.coverage.watermark());
+            self.progress_check.note_rise();
         }
-        self.begin_stride();
-        if self.headway.is_cut_off() { Err(Refused::CutOff) } else { Ok(()) }
+        self.begin_window();
+        if self.progress_check.is_cut_off() { Err(Refused::CutOff) } else { Ok(()) }
     }
 
     fn take_report(&mut self, node: NodeId, mut report: Report, now: Moment) {
-        self.ledger_time = self.ledger_time.max(report.closing);
+        self.ledger_time = self.ledger_time.max(report.closed_timestamp);
         if self.sources.note_incarnation(node, report.incarnation) {
             self.coverage.forget(node, &self.sources);
         }
         for (group, news) in mem::take(&mut report.news) {
             self.take_news(group, news);
         }
-        let stances = mem::take(&mut report.stances);
-        for (group, stance) in stances.iter().cloned() {
-            self.coverage.note_stance(node, group, stance, &self.sources);
+        let roles = mem::take(&mut report.roles);
+        for (group, replica_role) in roles.iter().cloned() {
+            self.coverage.note_role(node, group, replica_role, &self.sources);
         }
         self.sources.note_report(node, report, now);
         let earlier = (!self.sources.has_more_news(node)).then(|| self.undecided.remove(&node));
         let groups =
-            stances.into_iter().map(|it| it.0).chain(earlier.flatten().into_iter().flatten());
+            roles.into_iter().map(|it| it.0).chain(earlier.flatten().into_iter().flatten());
         groups.for_each(|group| self.consider(group));
     }
 
@@ -286,7 +290,7 @@ impl Stream {
         if through > sent
             && let Some(changes) = self.unsent(group, changes)
         {
-            self.outlet.add(changes);
+            self.send_buffer.add(changes);
             self.sent_pages.forget_through(group, through);
             self.coverage.edit(group, |progress| progress.sent = through);
         }
@@ -294,7 +298,8 @@ impl Stream {
 
     /// `None` if they are malformed.
     fn unsent(&self, group: GroupId, changes: Bytes) -> Option<Vec<Change>> {
-        let mut changes = self.outlet.select(changes, (self.coverage.sent(group), self.through))?;
+        let mut changes =
+            self.send_buffer.select(changes, (self.coverage.sent(group), self.through))?;
         self.sent_pages.remove_from(&mut changes, group);
         Some(changes)
     }
@@ -309,12 +314,12 @@ impl Stream {
             self.sources.want(&(outside.holders)(self.coverage.groups.clone()), outside.now);
         }
         let next = if self.sources.are_heard() { self.ledger_time.min(self.through) } else { 0 };
-        self.headway.begin_review(self.coverage.watermark());
+        self.progress_check.begin_review(self.coverage.watermark());
         let Some((_, overdue)) = self.review.replace((outside.now + PATIENCE, next)) else {
             return;
         };
-        let is_unanswered = self.outlet.is_empty() && self.sources.are_most_silent();
-        self.headway.judge(outside.map_version, is_unanswered);
+        let is_unanswered = self.send_buffer.is_empty() && self.sources.are_most_silent();
+        self.progress_check.judge(outside.map_version, is_unanswered);
         self.coverage.regroup(overdue, &self.sources);
         if self.coverage.watermark() < overdue {
             Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));

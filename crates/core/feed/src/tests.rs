@@ -1,8 +1,8 @@
 //! Reports that a cluster makes only for moments, so that the simulator seldom meets them.
 
 use crate::{
-    Answer, Lead, Question, Refused, Report, Seat, Stance, Stream, Surroundings, is_closed,
-    strides::Strides,
+    Answer, LeaderState, Question, Refused, ReplicaRole, ReplicaTerm, Report, Stream, Surroundings,
+    catch_up_windows::CatchUpWindows, is_closed,
 };
 use quillmark_model::{
     Applied, CopyId, IncarnationId, Membership, Moment, NodeId, Position, ReplicaId,
@@ -10,28 +10,36 @@ use quillmark_model::{
 use quillmark_proto::Change;
 use std::{collections::BTreeMap, time::Duration};
 
-const CLOSING: u64 = 100;
+const CLOSED: u64 = 100;
 
-fn seat(node: NodeId, term: u64) -> Seat {
-    Seat::of(ReplicaId::new(node, 1), term)
+fn replica_term(node: NodeId, term: u64) -> ReplicaTerm {
+    ReplicaTerm::of(ReplicaId::new(node, 1), term)
 }
 
 /// Node 1 leads group 0 in term 5, and node 2 follows it. Node 3 is silent.
 fn reports() -> BTreeMap<NodeId, Report> {
-    let report = |stance| Report {
+    let report = |replica_role| Report {
         incarnation: IncarnationId(7),
-        closing: CLOSING,
+        closed_timestamp: CLOSED,
         peers: vec![(1, IncarnationId(7)), (2, IncarnationId(7))],
-        edition: 1,
-        stances: vec![(0, stance)],
+        generation: 1,
+        roles: vec![(0, replica_role)],
         rest: None,
         news: Vec::new(),
         news_through: 0,
         has_more_news: false,
     };
-    let lead =
-        Lead { term: 5, followers: [seat(2, 5), seat(3, 5)].into(), index: 9, ..Lead::default() };
-    [(1, report(Stance::Leading(lead))), (2, report(Stance::Following(seat(2, 5))))].into()
+    let lead = LeaderState {
+        term: 5,
+        followers: [replica_term(2, 5), replica_term(3, 5)].into(),
+        index: 9,
+        ..LeaderState::default()
+    };
+    [
+        (1, report(ReplicaRole::Leading(lead))),
+        (2, report(ReplicaRole::Following(replica_term(2, 5)))),
+    ]
+    .into()
 }
 
 fn copy(replica: ReplicaId, index: u64) -> Applied {
@@ -44,12 +52,12 @@ fn copy(replica: ReplicaId, index: u64) -> Applied {
 fn close(reports: &BTreeMap<NodeId, Report>) -> [bool; 2] {
     let (mut stream, now) = (Stream::new(0..1, 0..=u64::MAX, (0, u64::MAX)), Moment(0));
     let outside =
-        Surroundings { now, ledger_time: CLOSING, map_version: 1, holders: &|_| [1, 2].into() };
+        Surroundings { now, ledger_time: CLOSED, map_version: 1, holders: &|_| [1, 2].into() };
     for call in stream.calls(&outside).0 {
         stream.hear(call.token, Answer::Report(reports[&call.token.node].clone()), now).unwrap();
     }
-    let has_passed = stream.next_batch(now).is_some_and(|it| it.watermark == CLOSING);
-    [has_passed, is_closed(reports, 0, &copy(ReplicaId::new(3, 1), 9), CLOSING)]
+    let has_passed = stream.next_batch(now).is_some_and(|it| it.watermark == CLOSED);
+    [has_passed, is_closed(reports, 0, &copy(ReplicaId::new(3, 1), 9), CLOSED)]
 }
 
 #[test]
@@ -57,10 +65,10 @@ fn a_closing_needs_a_follower_in_the_leaders_term_and_each_others_boots() {
     assert_eq!(close(&reports()), [true; 2]);
     type Flaw = fn(&mut Report);
     let flaws: [(NodeId, Flaw); 6] = [
-        (2, |it| it.stances[0].1 = Stance::Following(seat(2, 6))),
-        (2, |it| it.stances[0].1 = Stance::Absent),
-        (1, |it| it.closing -= 1),
-        (2, |it| it.closing -= 1),
+        (2, |it| it.roles[0].1 = ReplicaRole::Following(replica_term(2, 6))),
+        (2, |it| it.roles[0].1 = ReplicaRole::Absent),
+        (1, |it| it.closed_timestamp -= 1),
+        (2, |it| it.closed_timestamp -= 1),
         (1, |it| it.incarnation = IncarnationId(6)),
         (2, |it| it.incarnation = IncarnationId(6)),
     ];
@@ -74,7 +82,7 @@ fn a_closing_needs_a_follower_in_the_leaders_term_and_each_others_boots() {
 #[test]
 fn no_closing_covers_a_copy_that_lags_or_has_been_voted_out() {
     for (node, version, index) in [(3, 1, 8), (3, 2, 9), (4, 1, 9)] {
-        assert!(!is_closed(&reports(), 0, &copy(ReplicaId::new(node, version), index), CLOSING));
+        assert!(!is_closed(&reports(), 0, &copy(ReplicaId::new(node, version), index), CLOSED));
     }
 }
 
@@ -82,16 +90,20 @@ fn no_closing_covers_a_copy_that_lags_or_has_been_voted_out() {
 fn follow(has_leader: bool, their_map: u64) -> Result<(), Refused> {
     let (mut stream, mut reports) = (Stream::new(0..1, 0..=u64::MAX, (0, u64::MAX)), reports());
     if !has_leader {
-        reports.get_mut(&1).unwrap().stances.clear();
+        reports.get_mut(&1).unwrap().roles.clear();
     }
-    for closing in 1..60 {
-        let now = Moment(0) + Duration::from_secs(closing);
-        let outside =
-            Surroundings { now, ledger_time: closing, map_version: 1, holders: &|_| [1, 2].into() };
+    for closed_timestamp in 1..60 {
+        let now = Moment(0) + Duration::from_secs(closed_timestamp);
+        let outside = Surroundings {
+            now,
+            ledger_time: closed_timestamp,
+            map_version: 1,
+            holders: &|_| [1, 2].into(),
+        };
         for call in stream.calls(&outside).0 {
             let answer = match call.question {
                 Question::Poll(_) => {
-                    Answer::Report(Report { closing, ..reports[&call.token.node].clone() })
+                    Answer::Report(Report { closed_timestamp, ..reports[&call.token.node].clone() })
                 }
                 _ => Answer::Again(0),
             };
@@ -115,7 +127,8 @@ fn a_node_that_answers_polls_and_no_read_is_passed_over_for_a_while() {
     let at = |seconds| Moment(0) + Duration::from_secs(seconds);
     // Node 2 tells of a change, and node 1 lets any read time out.
     let mut readers_of = |group, second| {
-        let (lead, mut readers) = (Lead { last_change: 1, ..Lead::default() }, Vec::new());
+        let (lead, mut readers) =
+            (LeaderState { last_change: 1, ..LeaderState::default() }, Vec::new());
         for now in [at(second), at(second + 1)] {
             let outside = Surroundings {
                 now,
@@ -124,13 +137,13 @@ fn a_node_that_answers_polls_and_no_read_is_passed_over_for_a_while() {
                 holders: &|_| [1, 2, 3].into(),
             };
             for call in stream.calls(&outside).0 {
-                let stances = Vec::from_iter(
-                    (call.token.node == 2).then(|| (group, Stance::Leading(lead.clone()))),
+                let roles = Vec::from_iter(
+                    (call.token.node == 2).then(|| (group, ReplicaRole::Leading(lead.clone()))),
                 );
                 match call.question {
                     Question::Poll(_) => {
                         let report =
-                            Answer::Report(Report { closing: 0, stances, ..report.clone() });
+                            Answer::Report(Report { closed_timestamp: 0, roles, ..report.clone() });
                         stream.hear(call.token, report, now).unwrap();
                     }
                     Question::Read { .. } => readers.push(call.token),
@@ -148,13 +161,13 @@ fn a_node_that_answers_polls_and_no_read_is_passed_over_for_a_while() {
 
 #[test]
 fn a_minute_of_sparse_changes_takes_few_strides() {
-    let (mut strides, mut count) = (Strides::default(), 0);
-    while strides.goal < 60_000_000_000 {
-        let start = strides.goal;
-        strides.go_on_from(start, 90_000);
-        for time in (start / 125_000 + 1..=strides.goal / 125_000).map(|it| it * 125_000) {
-            strides.groups_read += 1;
-            strides.admit(&[Change { time, ..Change::default() }]);
+    let (mut windows, mut count) = (CatchUpWindows::default(), 0);
+    while windows.goal < 60_000_000_000 {
+        let start = windows.goal;
+        windows.go_on_from(start, 90_000);
+        for time in (start / 125_000 + 1..=windows.goal / 125_000).map(|it| it * 125_000) {
+            windows.groups_read += 1;
+            windows.admit(&[Change { time, ..Change::default() }]);
         }
         count += 1;
     }

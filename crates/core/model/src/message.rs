@@ -40,7 +40,8 @@ pub enum Body {
     ReadIndexAck { round: u64 },
     /// Asks for a vote, or with `pre_vote` whether one would be given.
     RequestVote { pre_vote: bool, leader_transfer: bool, last: Position, commit: Position },
-    /// The answer to that. Its node adds its ledger `time`, so that no new leader goes back on a closing.
+    /// The answer to that. Its node adds its ledger `time`, so that no new leader goes back on a
+    /// closed timestamp.
     Vote { pre_vote: bool, granted: bool, commit: Position, time: u64 },
     /// The leader asks the receiver to campaign at once.
     TimeoutNow,

@@ -247,7 +247,7 @@ impl Applier {
 #[inline]
 fn publish(draft: &mut Draft, Context { group, budget, .. }: Context<'_>) {
     if let Some(news) = draft.news.take() {
-        budget.bulletin.publish(group, *news, budget.limits.news_bytes / 4);
+        budget.poll_state.publish(group, *news, budget.limits.news_bytes / 4);
     }
 }
 

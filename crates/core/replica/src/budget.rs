@@ -81,7 +81,7 @@ pub struct Budget {
     /// How long work waits for the apply pool, here and on the neighbours.
     pub backlogs: quillmark_admission::Backlogs,
     /// What the feed is told.
-    pub bulletin: quillmark_feed::Bulletin,
+    pub poll_state: quillmark_feed::PollState,
     backpressure: AtomicUsize,
     recent_sync_micros: AtomicUsize,
     pub(crate) disk: Headroom,

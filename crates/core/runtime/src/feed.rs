@@ -7,7 +7,8 @@ use crate::{
 };
 use quillmark_control::{View, timestamp_bound_value};
 use quillmark_feed::{
-    Call, Cursor, Lead, Poll, Question, Refused, Report, Seat, Stance, Stream, Surroundings,
+    Call, Cursor, LeaderState, Poll, Question, Refused, ReplicaRole, ReplicaTerm, Report, Stream,
+    Surroundings,
 };
 use quillmark_ledger::{Errand, Excerpt, Head, Stretch};
 use quillmark_model::{
@@ -79,20 +80,20 @@ pub fn calls(
 
 /// The latest time that this node may close, if it [accepts](time::accept) the one that it has `heard`.
 /// Less than that means a sync is under way.
-fn closing(io: &impl Io, heard: u64) -> Option<u64> {
+fn closed_timestamp(io: &impl Io, heard: u64) -> Option<u64> {
     (io.view().is_some() && time::accept(io, heard)).then(|| close(io, time::next(io)))
 }
 
 /// Whether no later incarnation can begin below `time`, if this node accepts that. If not, a sync
 /// is under way.
 ///
-/// Unlike a closing for the feed, it does not raise ledger time to the write time.
+/// Unlike a closed timestamp for the feed, it does not raise ledger time to the write time.
 pub fn has_stored(io: &impl Io, time: u64) -> Option<bool> {
     (io.view().is_some() && time::accept(io, time)).then(|| close(io, time::latest(io)) >= time)
 }
 
 fn close(io: &impl Io, time: u64) -> u64 {
-    io.budget().bulletin.close(time, |timestamp_bound| {
+    io.budget().poll_state.close(time, |timestamp_bound| {
         let write = Write::Values(vec![timestamp_bound_value(timestamp_bound)]);
         io.write([Job {
             write,
@@ -115,76 +116,77 @@ pub fn report(
     let (&Question::Poll(Poll { heard, .. }) | &Question::Close { heard, .. }) = question else {
         return None;
     };
-    let (closing, bulletin) = (closing(io, heard)?, &io.budget().bulletin);
-    // All that follows is at least as recent as the closing.
+    let (closed_timestamp, poll_state) = (closed_timestamp(io, heard)?, &io.budget().poll_state);
+    // All that follows is at least as recent as the closed timestamp.
     let view = &*io.view().filter(|view| view.vouches_for_all())?;
     let peers = view
         .present_nodes()
         .filter(|&(node, incarnation)| io.frame_filter().admits(node, incarnation))
         .collect();
-    let (incarnation, (edition, stances, rest, news, news_through, has_more_news)) =
+    let (incarnation, (generation, roles, rest, news, news_through, has_more_news)) =
         (io.incarnation(), Default::default());
     let mut report = Report {
         incarnation,
-        closing,
+        closed_timestamp,
         peers,
-        edition,
-        stances,
+        generation,
+        roles,
         rest,
         news,
         news_through,
         has_more_news,
     };
     let look = |group| {
-        let (stance, is_lasting) = replica_status(group).map_or((Stance::Absent, true), |it| {
-            stance(it, view.peer_position(group).term, || head_of(group))
-        });
+        let (replica_role, is_lasting) = replica_status(group)
+            .map_or((ReplicaRole::Absent, true), |it| {
+                replica_role(it, view.peer_position(group).term, || head_of(group))
+            });
         if !is_lasting {
-            bulletin.touch(group);
+            poll_state.touch(group);
         }
-        (group, stance)
+        (group, replica_role)
     };
     let count = view.map().groups();
     if let Question::Poll(poll) = question {
-        bulletin.gather(count, io.now());
-        let due = bulletin.list(poll, |group| view.own_replica(group).is_some(), &mut report);
-        report.stances.extend(due.into_iter().map(look));
-        bulletin.add_news(poll, io.budget().limits.news_bytes, &mut report);
+        poll_state.gather(count, io.now());
+        let due = poll_state.list(poll, |group| view.own_replica(group).is_some(), &mut report);
+        report.roles.extend(due.into_iter().map(look));
+        poll_state.add_news(poll, io.budget().limits.news_bytes, &mut report);
     } else if let Question::Close { groups, .. } = question {
-        report.stances.extend(groups.iter().copied().filter(|&it| it < count).map(look));
+        report.roles.extend(groups.iter().copied().filter(|&it| it < count).map(look));
     }
     Some(report)
 }
 
 /// Also whether that can change only in a turn. A head may be stored after the last.
-fn stance(
+fn replica_role(
     ReplicaStatus { id, term, log }: ReplicaStatus,
     peer_position: u64,
     head: impl FnOnce() -> Option<Applied>,
-) -> (Stance, bool) {
+) -> (ReplicaRole, bool) {
     // One that has restarted takes up the term of its peer log position only as it wakes.
     let Some(LogSummary { last, latest, .. }) = log.filter(|_| peer_position <= term) else {
-        return (Stance::Following(Seat::of(id, term.max(peer_position))), true);
+        return (ReplicaRole::Following(ReplicaTerm::of(id, term.max(peer_position))), true);
     };
     let (mut lead, mut is_stored, mut is_settled) =
-        (Lead { term, index: last.index, ..Lead::default() }, true, true);
+        (LeaderState { term, index: last.index, ..LeaderState::default() }, true, true);
     if last != Position::BOOTSTRAP {
         let stored = head().filter(|it| it.replica == id);
         let Some((position, head)) = stored.and_then(|it| Some((it.position, Head::of(&it)?)))
         else {
-            return (Stance::Leading(lead), false);
+            return (ReplicaRole::Leading(lead), false);
         };
         (lead.final_through, lead.last_change) = (head.final_through, head.extent.last_change);
         (is_stored, is_settled) = (position == last, head.final_through == head.time);
     }
-    let others = latest.voters.iter().filter(|&&it| it != id).map(|&it| Seat::of(it, term));
+    let others = latest.voters.iter().filter(|&&it| it != id).map(|&it| ReplicaTerm::of(it, term));
     let is_plain =
         [3, 5].contains(&latest.voters.len()) && latest.outgoing.is_empty() && latest.votes(id);
     // An entry of its own term shows that no earlier leader's can still commit.
     if is_stored && is_settled && is_plain && last.term == term {
         lead.followers = others.collect();
     }
-    (Stance::Leading(lead), is_stored)
+    (ReplicaRole::Leading(lead), is_stored)
 }
 
 /// Reads what this node has stored of a group's history, without a turn. May block.

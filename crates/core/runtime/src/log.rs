@@ -32,7 +32,7 @@ pub fn synced(io: &impl Io, done: &mut Vec<AfterSync>) {
         match *waiting {
             AfterSync::Replica { .. } => {}
             AfterSync::ControlPlane(token) => io.tell(Event::Stored(token)),
-            AfterSync::TimestampBound(time) => io.budget().bulletin.note_stored(time),
+            AfterSync::TimestampBound(time) => io.budget().poll_state.note_stored(time),
         }
     }
     let messages = done.drain(..).filter_map(|waiting| match waiting {

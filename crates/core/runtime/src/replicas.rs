@@ -43,13 +43,13 @@ pub fn take_turn<I: Io>(
     };
     let before = replica.status();
     if before.role == Role::Leader {
-        budget.bulletin.touch(group);
+        budget.poll_state.touch(group);
     }
     let timer = replica.turn(inputs.drain(..), &mut turn);
     if before.role != Role::Leader
         && before != (Status { applied: before.applied, ..replica.status() })
     {
-        budget.bulletin.touch(group);
+        budget.poll_state.touch(group);
     }
     timer
 }

@@ -46,7 +46,7 @@ const BARRIERS_AHEAD: usize = 64;
 /// What one of those counts as, in pacing.
 const BARRIER_BYTES: usize = 8 << 10;
 /// The groups that one exchange with each peer covers.
-const CLOSINGS_AT_ONCE: usize = 1024;
+const CLOSED_GROUPS_AT_ONCE: usize = 1024;
 /// Further ones wait, since those whose callers have left still count.
 const MAX_LISTINGS: usize = 8;
 /// For each answer that a listing needs. It leaves time to try another replica.
@@ -253,7 +253,7 @@ impl Server {
         let close = move |some: Vec<WantedGroup>| {
             mark_closed(closer.clone(), some, through).map(stream::iter)
         };
-        let groups = stream::iter(groups).chunks(CLOSINGS_AT_ONCE).then(close).flatten();
+        let groups = stream::iter(groups).chunks(CLOSED_GROUPS_AT_ONCE).then(close).flatten();
         let groups = groups.map(confirm).buffered(ahead);
         let groups = groups.then(move |(it, is_closed, is_member)| {
             let sent = is_member.then(|| {

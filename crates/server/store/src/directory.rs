@@ -11,12 +11,16 @@
 //! Each lane and the state store hold a marker that names the store. All markers are checked before
 //! anything is changed, so a part that is not mounted, or is another store's, never passes for damage.
 
-use crate::files::{names, sync_directory};
-use crate::ownership::{
-    IDENTITY, LOG, LOST_AND_FOUND, MARKER, NEW_IDENTITY, SPOOL, STATE, StoreId, find_foreign, lock,
-    read_identity,
+use crate::{
+    DirectoryHandle, OpenError, Options,
+    files::{names, sync_directory},
+    first_start,
+    ownership::{
+        IDENTITY, LOG, LOST_AND_FOUND, MARKER, NEW_IDENTITY, SPOOL, STATE, StoreId, find_foreign,
+        lock, read_identity,
+    },
+    start_over,
 };
-use crate::{DirectoryHandle, OpenError, Options, first_start, set_aside};
 use quillmark_model::NodeId;
 use std::{
     collections::BTreeMap,
@@ -74,7 +78,7 @@ impl Directory {
         let root = DirectoryHandle::create(path)?;
         let path = &*root;
         let lock = lock(path)?.ok_or(OpenError::InUse)?;
-        set_aside::finish(path)?;
+        start_over::finish(path)?;
         let identity = read_identity(&path.join(IDENTITY))?;
         let is_new = identity.is_none();
         let (format, store, lanes) = match identity {
@@ -175,7 +179,7 @@ fn begin(path: &Path, options: &Options) -> Result<StoreId, OpenError> {
             _ => {
                 name.starts_with(AUDIT_LOG)
                     || name.starts_with('.')
-                    || set_aside::number(&name).is_some()
+                    || start_over::number(&name).is_some()
             }
         };
         if !is_harmless {

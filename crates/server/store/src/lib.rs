@@ -28,10 +28,10 @@ mod log_erasure;
 mod options;
 mod ownership;
 mod recovery;
-mod set_aside;
 mod signal;
 mod space;
 mod spool;
+mod start_over;
 mod state;
 mod store;
 
@@ -42,9 +42,9 @@ pub use error::{BadChunk, FATAL_EXIT_CODE, OpenError, Unreadable, exit_at_once};
 pub use log::{Health, Job, Log, Sink, Write};
 pub use options::{Options, Shelving};
 pub use recovery::Recovered;
-pub use set_aside::set_aside;
 pub use space::DiskSpace;
 pub use spool::Spool;
+pub use start_over::set_aside;
 pub use state::{
     AccountUsage, Arrivals, ChunkBuilder, Cleanup, Engine, Fault, Legacy, Mark, Marks, Origin,
     Shelved, SnapshotReader, Staging, State, Tables, Usage, Warming, decode_chunk,

@@ -1,15 +1,17 @@
 //! Puts the parts together, and owns their threads.
 
-use crate::checkpoint::Checkpointer;
-use crate::directory::Directory;
-use crate::log::backlog::Backlog;
-use crate::log::{BatchInfo, EarlierLog, Stream, Writer};
-use crate::log_erasure::Eraser;
-use crate::ownership::SPOOL;
-use crate::recovery::recover;
-use crate::signal::Signal;
-use crate::state::truncate_torn_end;
-use crate::{Log, OpenError, Options, Recovered, Sink, Spool, State, set_aside, signal};
+use crate::{
+    Log, OpenError, Options, Recovered, Sink, Spool, State,
+    checkpoint::Checkpointer,
+    directory::Directory,
+    log::{BatchInfo, EarlierLog, Stream, Writer, backlog::Backlog},
+    log_erasure::Eraser,
+    ownership::SPOOL,
+    recovery::recover,
+    signal::{self, Signal},
+    start_over,
+    state::truncate_torn_end,
+};
 use parking_lot::Mutex;
 use quillmark_telemetry::Telemetry;
 use std::{
@@ -77,7 +79,7 @@ impl Store {
         EarlierLog::remove(&directory)?;
 
         let (rebuild_bytes, room) =
-            (set_aside::rebuild_bytes(directory.path())?, state.disk_space());
+            (start_over::rebuild_bytes(directory.path())?, state.disk_space());
         let watched = state.clone();
         let spool =
             Spool::open(&directory.path().join(SPOOL), &options, move || watched.disk_space())?;
@@ -160,7 +162,7 @@ impl Store {
         }
         threads.retain(|thread| !is_deleting(thread));
         threads.push(signal::spawn(DELETING_THREAD, move || {
-            if let Err(error) = set_aside::delete(&path, is_urgent, &|| deleting.is_closed()) {
+            if let Err(error) = start_over::delete(&path, is_urgent, &|| deleting.is_closed()) {
                 tracing::warn!(%error, "could not delete the data that was set aside");
             }
         }));

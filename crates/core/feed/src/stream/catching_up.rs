@@ -1,7 +1,7 @@
 //! Which groups a stream reads the history of, and from which nodes.
 
 use super::{ENTRY_PAUSE, Stream, Surroundings};
-use crate::bulk::GROUPS;
+use crate::bulk_reads::GROUPS;
 use quillmark_ledger::{Excerpt, Place, Stretch};
 use quillmark_model::{GroupId, Moment, NodeId};
 
@@ -11,7 +11,7 @@ impl Stream {
         let (Excerpt { changes, through, quiet_through, last_change, rest }, sent) =
             (excerpt, self.coverage.sent(group));
         let Some(changes) = self.unsent(group, changes) else { return false };
-        if !self.strides.admit(&changes) {
+        if !self.windows.admit(&changes) {
             self.consider(group);
             return false;
         }
@@ -19,9 +19,9 @@ impl Stream {
             self.sent_pages.note(group, &changes, through);
         }
         if !changes.is_empty() {
-            self.headway.note_changes_read();
+            self.progress_check.note_changes_read();
         }
-        self.outlet.add(changes);
+        self.send_buffer.add(changes);
         if rest.is_none() {
             self.sent_pages.forget_through(group, quiet_through);
             self.coverage.edit(group, |progress| {
@@ -40,20 +40,20 @@ impl Stream {
 
     /// Begins the next, once the watermark has reached the goal. While some groups hold that up, it is enough that
     /// the others have.
-    pub(super) fn begin_stride(&mut self) {
+    pub(super) fn begin_window(&mut self) {
         let is_read =
-            || self.behind.is_empty() && self.bulk.is_empty() && !self.readings.are_under_way();
+            || self.behind.is_empty() && self.bulk.is_empty() && !self.leader_reads.are_under_way();
         let start = match self.coverage.watermark() {
-            watermark if watermark >= self.strides.goal => Some(watermark),
-            _ => self.strides.awaited.filter(|_| self.headway.is_held_up && is_read()),
+            watermark if watermark >= self.windows.goal => Some(watermark),
+            _ => self.windows.awaited.filter(|_| self.progress_check.is_held_up && is_read()),
         };
         if let Some(start) = start {
-            self.strides.go_on_from(start, self.coverage.open().len());
+            self.windows.go_on_from(start, self.coverage.open().len());
             Vec::from_iter(self.coverage.open()).into_iter().for_each(|it| self.consider(it));
         }
     }
 
-    /// Has a group read, if the present stride needs that.
+    /// Has a group read, if the present window needs that.
     pub(super) fn consider(&mut self, group: GroupId) {
         let (leader, sent) = (self.coverage.of(group).leader, self.coverage.sent(group));
         match self.needs_reading(group) {
@@ -62,7 +62,7 @@ impl Stream {
             }
             true => _ = self.behind.insert((rank(group), group)),
             false if self.coverage.is_behind(group) && sent < self.through => {
-                self.strides.awaited = Some(self.strides.awaited.map_or(sent, |it| it.min(sent)));
+                self.windows.awaited = Some(self.windows.awaited.map_or(sent, |it| it.min(sent)));
             }
             false => {}
         }
@@ -73,7 +73,7 @@ impl Stream {
     }
 
     fn goal(&self) -> u64 {
-        self.strides.goal.min(self.through)
+        self.windows.goal.min(self.through)
     }
 
     pub(super) fn begin_in_bulk(&mut self, outside: &Surroundings<'_>) {
@@ -82,11 +82,11 @@ impl Stream {
         {
             let is_begun = self.bulk.has(group)
                 || self.left_to_leaders.contains(&group)
-                || self.readings.has(group);
+                || self.leader_reads.has(group);
             if is_begun || !self.needs_reading(group) {
                 continue;
             }
-            self.strides.groups_read += 1;
+            self.windows.groups_read += 1;
             let holders = self.holders(group, outside);
             let pair = [0, 1].map(|it| holders[((group / GROUPS) as usize + it) % holders.len()]);
             if pair[0] == pair[1] {
@@ -99,8 +99,8 @@ impl Stream {
         }
     }
 
-    pub(super) fn begin_readings(&mut self, now: Moment) {
-        while self.readings.has_room() {
+    pub(super) fn begin_leader_reads(&mut self, now: Moment) {
+        while self.leader_reads.has_room() {
             let stalled =
                 self.stalled.pop_if(|_| self.left_to_leaders.is_empty() && self.next_entry <= now);
             let Some(group) = stalled.or_else(|| self.left_to_leaders.pop_first()) else { return };
@@ -115,7 +115,7 @@ impl Stream {
             };
             let leader =
                 Some(self.coverage.of(group).leader).filter(|&it| self.sources.answers(it));
-            self.readings.begin(
+            self.leader_reads.begin(
                 (group, leader.unwrap_or(0)),
                 self.stretch(group, through),
                 stalled.is_some(),
@@ -130,7 +130,7 @@ impl Stream {
     }
 
     fn stretch(&self, group: GroupId, through: u64) -> Stretch {
-        let (after, hashes) = (self.coverage.sent(group), self.outlet.hashes.clone());
+        let (after, hashes) = (self.coverage.sent(group), self.send_buffer.hashes.clone());
         Stretch { after, through, hashes, from: Place::default() }
     }
 

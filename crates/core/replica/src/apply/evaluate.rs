@@ -31,7 +31,7 @@ pub(super) fn draft(
     if reach == Reach::Memory {
         desk.stay_in_memory();
     }
-    if (is_awaited || beside == Beside::Replication) && budget.bulletin.wants_news() {
+    if (is_awaited || beside == Beside::Replication) && budget.poll_state.wants_news() {
         desk.gather_news();
     }
     let mut drafted = Lease::<Drafted>::default();

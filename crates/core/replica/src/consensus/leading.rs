@@ -163,7 +163,7 @@ impl Consensus {
             || self.engine.any_unwritten(joins)
     }
 
-    /// Its ledger time keeps new voters from going back on a closing.
+    /// Its ledger time keeps new voters from going back on a closed timestamp.
     pub(crate) fn propose_membership(&mut self, membership: &Membership, heading: Heading) {
         assert!(self.may_reconfigure(), "two membership changes at once");
         self.with_library(|_| ());

@@ -21,9 +21,9 @@ impl Simulation {
         if let Question::Errand { group, errand, heard } = question {
             return self.run_errand(node, (group, errand, heard), Caller::Stream(from, call));
         }
-        if let Question::Read { stretches, is_witness } = question {
+        if let Question::Read { stretches, wants_digest } = question {
             let process = self.process(node);
-            let (excerpts, _) = read_in_bulk(&stretches, is_witness, |group, stretch| {
+            let (excerpts, _) = read_in_bulk(&stretches, wants_digest, |group, stretch| {
                 wiring::read(process.view.as_ref()?, &process.data, group, stretch)
             });
             self.counts.add("feed: reads of history", excerpts.len() as u64);

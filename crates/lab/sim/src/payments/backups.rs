@@ -31,15 +31,18 @@ impl Simulation {
         let (time, lacking) = self.oracle.books.backup_lacks(number);
         for &group in &lacking {
             let leader = self.guess_leader(group);
-            // Where nodes make closings, some rounds rest on those alone.
-            let uses_closings = self.scenario.consumers > 0 && self.rng.percent(70);
-            if !uses_closings {
+            // Where nodes make closed timestamps, some rounds rest on those alone.
+            let uses_closed_timestamps = self.scenario.consumers > 0 && self.rng.percent(70);
+            if !uses_closed_timestamps {
                 self.make_barrier(leader, group, time);
             }
             let holders =
                 Vec::from_iter(self.nodes().filter(|&it| self.describe_copy(it, group).is_some()));
-            let reports =
-                self.ask_for_closings(if uses_closings { &holders } else { &[] }, group, time);
+            let reports = self.ask_for_closed_timestamps(
+                if uses_closed_timestamps { &holders } else { &[] },
+                group,
+                time,
+            );
             let node = self.rng.pick_from(holders.into_iter());
             // Three tries leave four in five rounds with a sound reading, so damage costs few backups their end.
             let tries = if self.damages.in_transit.is_empty() { 1 } else { 3 };
@@ -54,7 +57,12 @@ impl Simulation {
         }
     }
 
-    fn ask_for_closings(&mut self, nodes: &[NodeId], group: GroupId, heard: u64) -> Reports {
+    fn ask_for_closed_timestamps(
+        &mut self,
+        nodes: &[NodeId],
+        group: GroupId,
+        heard: u64,
+    ) -> Reports {
         let question = Question::Close { groups: vec![group], heard };
         let ask = |&node| {
             let answers = self.is_awake(node) && !self.is_ghost(node) && self.rng.percent(80);

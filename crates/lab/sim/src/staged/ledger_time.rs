@@ -13,7 +13,7 @@ use quillmark_time::Purpose;
 pub(super) const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 
 impl Simulation {
-    /// Asks every running node for a closing ten times a second, as a stream does.
+    /// Asks every running node for a closed timestamp ten times a second, as a stream does.
     pub(super) fn poll_for(&mut self, seconds: u64) {
         for _ in 0..10 * seconds {
             for node in self.nodes() {

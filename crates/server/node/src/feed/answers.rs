@@ -1,6 +1,6 @@
 //! Answers what streams ask of this node, its own among them.
 
-use super::{cuts::await_closing, decode, encode_answer};
+use super::{cuts::await_closed_timestamp, decode, encode_answer};
 use crate::{Node, path::Waiter};
 use quillmark_feed::{Answer, Question, Report, read_in_bulk};
 use quillmark_ledger::{Errand, Stretch};
@@ -62,10 +62,10 @@ pub(super) async fn answer(node: &Arc<Node>, question: Question) -> Answer {
         _ if !node.loaded.load(SeqCst) => None,
         Question::Poll(_) => report(node.clone(), question).await,
         Question::Close { heard, .. } => {
-            await_closing(node, heard).await;
+            await_closed_timestamp(node, heard).await;
             report(node.clone(), question).await
         }
-        Question::Read { stretches, is_witness } => read(node, stretches, is_witness).await,
+        Question::Read { stretches, wants_digest } => read(node, stretches, wants_digest).await,
         Question::Errand { group, .. } if group >= node.settings.cluster.groups => None,
         Question::Errand { group, errand, heard } => run_errand(node, group, errand, heard).await,
     };
@@ -90,13 +90,13 @@ fn report_now(node: &Node, question: &Question) -> Option<Report> {
 async fn read(
     node: &Arc<Node>,
     stretches: Vec<(GroupId, Stretch)>,
-    is_witness: bool,
+    wants_digest: bool,
 ) -> Option<Answer> {
     let (place, shared) = (node.feed.readers.clone().acquire_owned().await, node.clone());
     let reading = node.snapshots.runtime().spawn_blocking(move || {
         let view = shared.view.load_full();
         let read = |group, stretch: &_| wiring::read(view.as_ref()?, &shared.state, group, stretch);
-        (read_in_bulk(&stretches, is_witness, read), place)
+        (read_in_bulk(&stretches, wants_digest, read), place)
     });
     let ((excerpts, bytes), _place) = reading.await.ok()?;
     node.feed.reads.add(excerpts.len() as u64);

@@ -63,6 +63,6 @@ async fn ask(node: &Node, holder: ReplicaId, groups: Vec<GroupId>, heard: u64) -
 }
 
 /// Waits for a while until the node's stored timestamp bound is past `time`.
-pub(super) async fn await_closing(node: &Node, time: u64) {
+pub(super) async fn await_closed_timestamp(node: &Node, time: u64) {
     crate::ledger_time::store(node, time, TIMEOUT).await;
 }

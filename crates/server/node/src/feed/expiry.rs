@@ -34,7 +34,7 @@ pub(super) async fn run(node: Arc<Node>) {
     let mut schedule = Schedule::default();
     loop {
         sleep(TICK).await;
-        node.budget.bulletin.rest(node.clock.now());
+        node.budget.poll_state.rest(node.clock.now());
         if node.loaded.load(SeqCst)
             && let Some(through) = schedule.tick(&*node)
         {

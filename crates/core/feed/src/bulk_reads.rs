@@ -1,7 +1,8 @@
 //! Reads the history of many groups at once, and wakes none of them.
 //!
-//! Changes up to a final time are the same in every copy that has got there. So no leader is needed: one holder
-//! sends them, and a *witness* their hash.
+//! Changes up to a final time are the same in every copy that has got there, so no leader is
+//! needed. As in Cassandra's digest reads, one node sends the changes, and a second sends only
+//! their hash.
 
 use crate::{Answer, Question};
 use quillmark_ledger::{Excerpt, Stretch};
@@ -15,19 +16,19 @@ const AT_ONCE: usize = 16;
 /// An answer takes no further group once it has this much.
 const ANSWER_BYTES: usize = 128 << 10;
 
-/// The node that sends the changes, and the witness.
+/// The node that sends the changes, and the node that sends their digest.
 pub(crate) type Pair = [NodeId; 2];
 
 #[derive(Default)]
-pub(crate) struct Bulk {
+pub(crate) struct BulkReads {
     groups: BTreeSet<GroupId>,
-    waiting: VecDeque<Lot>,
-    asked: BTreeMap<u64, Lot>,
+    waiting: VecDeque<RequestBatch>,
+    asked: BTreeMap<u64, RequestBatch>,
     last_number: u64,
 }
 
 /// What one question asks for.
-struct Lot {
+struct RequestBatch {
     pair: Pair,
     parts: Vec<Part>,
     answers: [Option<Vec<Option<Excerpt>>>; 2],
@@ -40,7 +41,7 @@ struct Part {
     quiet_through: u64,
 }
 
-impl Bulk {
+impl BulkReads {
     /// Roughly what the answers on their way take.
     pub(crate) const BYTES: usize = AT_ONCE * ANSWER_BYTES;
 
@@ -61,15 +62,15 @@ impl Bulk {
         self.queue(pair, Part { group, stretch, quiet_through: u64::MAX });
     }
 
-    /// The next lot's number, and the question for each of its nodes.
+    /// The next batch's number, and the question for each of its nodes.
     pub(crate) fn next_questions(&mut self) -> Option<(u64, [(NodeId, Question); 2])> {
-        let lot = self.waiting.pop_front_if(|_| self.asked.len() < AT_ONCE)?;
-        let questions = lot.pair.map(|node| {
-            let stretches = lot.parts.iter().map(|it| (it.group, it.stretch.clone())).collect();
-            (node, Question::Read { stretches, is_witness: node == lot.pair[1] })
+        let batch = self.waiting.pop_front_if(|_| self.asked.len() < AT_ONCE)?;
+        let questions = batch.pair.map(|node| {
+            let stretches = batch.parts.iter().map(|it| (it.group, it.stretch.clone())).collect();
+            (node, Question::Read { stretches, wants_digest: node == batch.pair[1] })
         });
         self.last_number += 1;
-        self.asked.insert(self.last_number, lot);
+        self.asked.insert(self.last_number, batch);
         Some((self.last_number, questions))
     }
 
@@ -81,25 +82,25 @@ impl Bulk {
         node: NodeId,
         answer: Answer,
     ) -> Vec<(GroupId, Option<Excerpt>)> {
-        let mut lot = self.asked.remove(&number).expect("each call gets one answer");
+        let mut batch = self.asked.remove(&number).expect("each call gets one answer");
         let excerpts = if let Answer::Excerpts(excerpts) = answer {
             excerpts
         } else {
-            vec![None; lot.parts.len()]
+            vec![None; batch.parts.len()]
         };
-        lot.answers[usize::from(node == lot.pair[1])] = Some(excerpts);
-        let Lot { pair, parts, answers: [Some(sent), Some(witnessed)] } = lot else {
-            self.asked.insert(number, lot);
+        batch.answers[usize::from(node == batch.pair[1])] = Some(excerpts);
+        let RequestBatch { pair, parts, answers: [Some(sent), Some(digest)] } = batch else {
+            self.asked.insert(number, batch);
             return Vec::new();
         };
-        let (mut answers, mut pages) = (sent.into_iter().zip(witnessed), Vec::new());
+        let (mut answers, mut pages) = (sent.into_iter().zip(digest), Vec::new());
         for part in parts {
-            let Some((sent, witnessed)) = answers.next() else {
+            let Some((sent, digest)) = answers.next() else {
                 self.queue(pair, part);
                 continue;
             };
             let Part { group, stretch, quiet_through } = part;
-            let page = sent.zip(witnessed).and_then(|both| agreed(both, quiet_through));
+            let page = sent.zip(digest).and_then(|both| agreed(both, quiet_through));
             if let Some(Excerpt { rest: Some(ref from), through, quiet_through, .. }) = page {
                 let stretch = Stretch { through, from: from.clone(), ..stretch };
                 self.queue(pair, Part { group, stretch, quiet_through });
@@ -114,18 +115,22 @@ impl Bulk {
     /// It must have no call in flight.
     pub(crate) fn end(&mut self, group: GroupId) {
         if self.groups.remove(&group) {
-            self.waiting.retain_mut(|lot| {
-                lot.parts.retain(|it| it.group != group);
-                !lot.parts.is_empty()
+            self.waiting.retain_mut(|batch| {
+                batch.parts.retain(|it| it.group != group);
+                !batch.parts.is_empty()
             });
         }
     }
 
     fn queue(&mut self, pair: Pair, part: Part) {
-        let has_room = |it: &&mut Lot| it.pair == pair && it.parts.len() < GROUPS as usize;
+        let has_room = |it: &&mut RequestBatch| it.pair == pair && it.parts.len() < GROUPS as usize;
         match self.waiting.iter_mut().find(has_room) {
-            Some(lot) => lot.parts.push(part),
-            None => self.waiting.push_back(Lot { pair, parts: vec![part], answers: [None, None] }),
+            Some(batch) => batch.parts.push(part),
+            None => self.waiting.push_back(RequestBatch {
+                pair,
+                parts: vec![part],
+                answers: [None, None],
+            }),
         }
     }
 }
@@ -133,13 +138,13 @@ impl Bulk {
 /// Answers a [`Question::Read`]. Also returns the size of the changes that it has read.
 pub fn read_in_bulk(
     stretches: &[(GroupId, Stretch)],
-    is_witness: bool,
+    wants_digest: bool,
     read: impl Fn(GroupId, &Stretch) -> Option<Excerpt>,
 ) -> (Vec<Option<Excerpt>>, usize) {
     let (mut excerpts, mut bytes) = (Vec::new(), 0);
     for (group, stretch) in stretches {
         let excerpt = read(*group, stretch).inspect(|it| bytes += it.changes.len());
-        excerpts.push(excerpt.map(|it| match is_witness {
+        excerpts.push(excerpt.map(|it| match wants_digest {
             true => Excerpt { changes: hash_of(&it).to_vec().into(), ..it },
             false => it,
         }));
@@ -151,14 +156,12 @@ pub fn read_in_bulk(
 }
 
 /// What both copies bear out. One may have got further than the other.
-fn agreed((sent, witnessed): (Excerpt, Excerpt), quiet_through: u64) -> Option<Excerpt> {
-    let is_alike = witnessed.changes == hash_of(&sent)[..];
-    (is_alike && (sent.through, &sent.rest) == (witnessed.through, &witnessed.rest)).then(|| {
-        Excerpt {
-            quiet_through: quiet_through.min(sent.quiet_through).min(witnessed.quiet_through),
-            last_change: sent.last_change.min(witnessed.last_change),
-            ..sent
-        }
+fn agreed((sent, digest): (Excerpt, Excerpt), quiet_through: u64) -> Option<Excerpt> {
+    let is_alike = digest.changes == hash_of(&sent)[..];
+    (is_alike && (sent.through, &sent.rest) == (digest.through, &digest.rest)).then(|| Excerpt {
+        quiet_through: quiet_through.min(sent.quiet_through).min(digest.quiet_through),
+        last_change: sent.last_change.min(digest.last_change),
+        ..sent
     })
 }
 
@@ -172,7 +175,7 @@ mod tests {
 
     #[test]
     fn changes_are_taken_only_as_far_as_a_second_copy_bears_them_out() {
-        let mut bulk = Bulk::default();
+        let mut bulk = BulkReads::default();
         let stretch = Stretch { after: 0, through: 5, hashes: 0..=1, from: <_>::default() };
         (0..4).for_each(|group| bulk.begin([1, 2], group, stretch.clone()));
         let usual = Excerpt {
@@ -185,9 +188,9 @@ mod tests {
         let lagging = Excerpt { quiet_through: 7, ..usual.clone() };
         let (number, questions) = bulk.next_questions().unwrap();
         let [early, pages] = questions.map(|(node, question)| {
-            let Question::Read { stretches, is_witness } = question else { unreachable!() };
+            let Question::Read { stretches, wants_digest } = question else { unreachable!() };
             let (excerpts, _) =
-                read_in_bulk(&stretches, is_witness, |group, _| match (node, group) {
+                read_in_bulk(&stretches, wants_digest, |group, _| match (node, group) {
                     (1, _) => Some(usual.clone()),
                     (_, 0) => Some(lagging.clone()),
                     (_, 1) => Some(Excerpt { changes: "b".into(), ..usual.clone() }),

@@ -23,7 +23,7 @@ pub struct Batch {
     bytes: usize,
 }
 
-pub(crate) struct Outlet {
+pub(crate) struct SendBuffer {
     pub(crate) hashes: RangeInclusive<u64>,
     batches: VecDeque<Batch>,
     /// That of the last batch.
@@ -32,9 +32,9 @@ pub(crate) struct Outlet {
     due: Moment,
 }
 
-impl Outlet {
-    pub(crate) fn new(hashes: RangeInclusive<u64>, watermark: u64) -> Outlet {
-        Outlet { hashes, batches: VecDeque::new(), watermark, due: Moment(0) }
+impl SendBuffer {
+    pub(crate) fn new(hashes: RangeInclusive<u64>, watermark: u64) -> SendBuffer {
+        SendBuffer { hashes, batches: VecDeque::new(), watermark, due: Moment(0) }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -1,7 +1,8 @@
-//! Whether a stream gets on, and if not, whether it might at another node.
+//! Whether a stream makes progress, and if not, whether it would at another node.
 //!
-//! A stream has only two things from its node: the map, and a way to the holders, of which that node is one like any
-//! other. While those are as good as another node's, that node's stream would be held up too, so this one waits.
+//! A stream depends on its node for only two things: the map, and connections to the nodes that
+//! hold its groups. While both are as good as another node's, a stream there would be held up too,
+//! so this stream waits.
 
 use quillmark_model::MapVersion;
 
@@ -9,7 +10,7 @@ use quillmark_model::MapVersion;
 const REVIEWS: u32 = 2;
 
 #[derive(Default)]
-pub(super) struct Headway {
+pub(super) struct ProgressCheck {
     /// The watermark at the last review.
     reviewed: Option<u64>,
     /// Whether it has stood still since the one before.
@@ -22,7 +23,7 @@ pub(super) struct Headway {
     bad_reviews: u32,
 }
 
-impl Headway {
+impl ProgressCheck {
     pub(super) fn hear_of_map(&mut self, version: MapVersion) {
         self.latest_map = self.latest_map.max(version);
     }

@@ -1,4 +1,4 @@
-//! The last edition of a node's bulletin in which each group was touched.
+//! The last generation of a node's poll state in which each group was touched.
 //!
 //! It is a sparse array: a bitmap for each 64 groups, and a value for each bit that is set. So its size follows the
 //! groups that the node has had, and not those of the whole cluster.
@@ -7,45 +7,45 @@ use quillmark_model::GroupId;
 use std::{collections::BTreeMap, iter, ops::Range};
 
 #[derive(Debug, Default)]
-pub(crate) struct Editions {
+pub(crate) struct Generations {
     words: BTreeMap<u64, Word>,
 }
 
 #[derive(Debug, Default)]
 struct Word {
-    /// The greatest of its editions, so that a poll passes idle groups quickly.
+    /// The greatest of its generations, so that a poll passes idle groups quickly.
     latest: u64,
     bits: u64,
-    editions: Vec<u64>,
+    generations: Vec<u64>,
 }
 
-impl Editions {
+impl Generations {
     /// Notes that of the 64 groups from `64 * word` on, those in `bits` were touched.
-    pub(crate) fn note(&mut self, word: u64, bits: u64, edition: u64) {
+    pub(crate) fn note(&mut self, word: u64, bits: u64, generation: u64) {
         let word = self.words.entry(word).or_default();
-        word.latest = edition;
+        word.latest = generation;
         for bit in ones(bits).map(|it| 1 << it) {
             let place = (word.bits & (bit - 1)).count_ones() as usize;
             match word.bits & bit {
-                0 => word.editions.insert(place, edition),
-                _ => word.editions[place] = edition,
+                0 => word.generations.insert(place, generation),
+                _ => word.generations[place] = generation,
             }
             word.bits |= bit;
         }
     }
 
-    /// Those of `groups` that were touched after `edition`, ascending.
+    /// Those of `groups` that were touched after `generation`, ascending.
     pub(crate) fn since(
         &self,
-        edition: u64,
+        generation: u64,
         groups: Range<GroupId>,
     ) -> impl Iterator<Item = GroupId> {
         let Range { start, end } = groups;
         let words = self.words.range(start / 64..).take_while(move |it| 64 * it.0 < end);
         let touched =
-            words.filter(move |it| it.1.latest > edition).flat_map(move |(place, word)| {
-                let each = ones(word.bits).zip(&word.editions);
-                each.filter(move |it| *it.1 > edition).map(move |it| 64 * place + it.0)
+            words.filter(move |it| it.1.latest > generation).flat_map(move |(place, word)| {
+                let each = ones(word.bits).zip(&word.generations);
+                each.filter(move |it| *it.1 > generation).map(move |it| 64 * place + it.0)
             });
         touched.filter(move |group| groups.contains(group))
     }
@@ -64,19 +64,25 @@ mod tests {
     #[test]
     fn it_agrees_with_a_plain_table_and_keeps_only_the_groups_that_were_touched() {
         const FIRST: u64 = 80_000_000;
-        let (mut editions, mut plain) = (Editions::default(), BTreeMap::new());
-        for edition in 1..40u64 {
+        let (mut generations, mut plain) = (Generations::default(), BTreeMap::new());
+        for generation in 1..40u64 {
             let random = |seed: u64| xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes());
-            let (word, bits) = (FIRST / 64 + edition % 3, random(edition) & random(!edition));
-            editions.note(word, bits, edition);
+            let (word, bits) =
+                (FIRST / 64 + generation % 3, random(generation) & random(!generation));
+            generations.note(word, bits, generation);
             plain.extend(
-                (0..64).filter(|it| bits >> it & 1 == 1).map(|it| (64 * word + it, edition)),
+                (0..64).filter(|it| bits >> it & 1 == 1).map(|it| (64 * word + it, generation)),
             );
-            for (since, groups) in [(0, 0..u64::MAX), (edition / 2, FIRST + edition..FIRST + 150)] {
+            for (since, groups) in
+                [(0, 0..u64::MAX), (generation / 2, FIRST + generation..FIRST + 150)]
+            {
                 let expected = plain.range(groups.clone()).filter(|it| *it.1 > since);
-                assert!(editions.since(since, groups).eq(expected.map(|it| *it.0)));
+                assert!(generations.since(since, groups).eq(expected.map(|it| *it.0)));
             }
         }
-        assert_eq!(editions.words.values().map(|it| it.editions.len()).sum::<usize>(), plain.len());
+        assert_eq!(
+            generations.words.values().map(|it| it.generations.len()).sum::<usize>(),
+            plain.len()
+        );
     }
 }

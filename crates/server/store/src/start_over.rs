@@ -1,10 +1,12 @@
 //! Starting over: moving a store out of the way, and deleting it once nothing needs it.
 
-use crate::directory_handle::with_names;
-use crate::files::{names, remove_slowly, sync_directory};
-use crate::ownership::{CONTENTS, IDENTITY, STATE, find_foreign, lock, read_identity};
-use crate::space::capacity::size_of_tree;
-use crate::{DirectoryHandle, OpenError};
+use crate::{
+    DirectoryHandle, OpenError,
+    directory_handle::with_names,
+    files::{names, remove_slowly, sync_directory},
+    ownership::{CONTENTS, IDENTITY, STATE, find_foreign, lock, read_identity},
+    space::capacity::size_of_tree,
+};
 use std::{fs, io, path::Path};
 
 const SETTING_ASIDE: &str = "setting-aside";

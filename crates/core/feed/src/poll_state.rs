@@ -1,6 +1,6 @@
 //! What a node keeps for polls. It keeps nothing for any one stream, and nothing at all before the first poll.
 
-use crate::{Poll, Report, editions::Editions};
+use crate::{Poll, Report, generations::Generations};
 use quillmark_ledger::News;
 use quillmark_model::{GroupId, Moment, TIMESTAMP_BOUND_LEAD};
 use std::{
@@ -27,8 +27,8 @@ const OVERHEAD_BYTES: usize = 80;
 
 /// Workers and appliers tell it things without a lock.
 #[derive(Debug)]
-pub struct Bulletin {
-    /// A bit for each group whose stance may have changed since the last poll.
+pub struct PollState {
+    /// A bit for each group whose role may have changed since the last poll.
     touched: OnceLock<Box<[AtomicU64]>>,
     wants_news: AtomicBool,
     inbox: Sender<(GroupId, News)>,
@@ -45,35 +45,35 @@ struct Sorted {
     polled_at: Moment,
     /// The highest that has been given to the log.
     timestamp_bound: u64,
-    edition: u64,
-    editions: Editions,
+    generation: u64,
+    generations: Generations,
     news: VecDeque<(GroupId, News)>,
     news_bytes: usize,
     /// How much came before that.
     news_dropped: u64,
 }
 
-impl Default for Bulletin {
-    fn default() -> Bulletin {
+impl Default for PollState {
+    fn default() -> PollState {
         let (sender, inbox) = channel();
-        let (polled_at, timestamp_bound, edition, editions, news, news_bytes, news_dropped) =
+        let (polled_at, timestamp_bound, generation, generations, news, news_bytes, news_dropped) =
             Default::default();
         let sorted = Mutex::new(Sorted {
             inbox,
             polled_at,
             timestamp_bound,
-            edition,
-            editions,
+            generation,
+            generations,
             news,
             news_bytes,
             news_dropped,
         });
         let (touched, wants_news, inbox_bytes, timestamp_bound) = Default::default();
-        Bulletin { touched, wants_news, inbox: sender, inbox_bytes, timestamp_bound, sorted }
+        PollState { touched, wants_news, inbox: sender, inbox_bytes, timestamp_bound, sorted }
     }
 }
 
-impl Bulletin {
+impl PollState {
     /// Must be called within a group's turn: by a leader before it takes a time, and by any replica whose
     /// term or role has changed. A poll then waits for that turn's end, and looks.
     #[inline]
@@ -121,14 +121,14 @@ impl Bulletin {
         let sorted = &mut *self.sorted();
         let touched =
             self.touched.get_or_init(|| (0..groups.div_ceil(64)).map(|_| 0.into()).collect());
-        (sorted.polled_at, sorted.edition) = (now, sorted.edition + 1);
+        (sorted.polled_at, sorted.generation) = (now, sorted.generation + 1);
         for (word, bits) in (0..).zip(touched).filter(|it| it.1.load(SeqCst) != 0) {
-            sorted.editions.note(word, bits.swap(0, SeqCst), sorted.edition);
+            sorted.generations.note(word, bits.swap(0, SeqCst), sorted.generation);
         }
         self.wants_news.store(true, Relaxed);
     }
 
-    /// The groups whose stances are due in `report`. `is_held` says
+    /// The groups whose roles are due in `report`. `is_held` says
     /// whether the node should have a replica of one.
     pub fn list(
         &self,
@@ -137,21 +137,22 @@ impl Bulletin {
         report: &mut Report,
     ) -> Vec<GroupId> {
         let (sorted, end) = (self.sorted(), poll.groups.end);
-        let (from, edition) = match poll.incarnation == Some(report.incarnation) {
-            true => (poll.from, poll.edition),
+        let (from, generation) = match poll.incarnation == Some(report.incarnation) {
+            true => (poll.from, poll.generation),
             false => (poll.groups.start, 0),
         };
         let groups = 64 * self.touched.get().map_or(0, |it| it.len()) as u64;
-        let mut due: Box<dyn Iterator<Item = GroupId>> = match edition {
+        let mut due: Box<dyn Iterator<Item = GroupId>> = match generation {
             0 => Box::new((from..end.min(groups)).filter(|&group| is_held(group))),
-            _ => Box::new(sorted.editions.since(edition, from..end)),
+            _ => Box::new(sorted.generations.since(generation, from..end)),
         };
         let page = due.by_ref().take(PAGE_GROUPS).collect();
-        (report.edition, report.rest) = (sorted.edition, due.next());
+        (report.generation, report.rest) = (sorted.generation, due.next());
         page
     }
 
-    /// Must follow the stances, so that it has the news of all that they show. It keeps `max_bytes` of news.
+    /// Must follow the roles, so that it has the news of all that they show. It keeps `max_bytes`
+    /// of news.
     pub fn add_news(&self, poll: &Poll, max_bytes: usize, report: &mut Report) {
         let sorted = &mut *self.sorted();
         self.keep_news(sorted, max_bytes);

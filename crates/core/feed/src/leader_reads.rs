@@ -11,9 +11,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const TRIES: u32 = 7;
 
 #[derive(Default)]
-pub(crate) struct Readings(BTreeMap<GroupId, Reading>);
+pub(crate) struct LeaderReads(BTreeMap<GroupId, LeaderRead>);
 
-struct Reading {
+struct LeaderRead {
     /// Whether the group must first commit an entry.
     needs_entry: bool,
     stretch: Stretch,
@@ -26,7 +26,7 @@ struct Reading {
     due: Option<Moment>,
 }
 
-impl Readings {
+impl LeaderReads {
     pub(crate) fn has_room(&self) -> bool {
         self.0.len() < AT_ONCE
     }
@@ -48,7 +48,7 @@ impl Readings {
         needs_entry: bool,
     ) {
         let due = Some(Moment(0));
-        self.0.entry(group).or_insert(Reading {
+        self.0.entry(group).or_insert(LeaderRead {
             needs_entry,
             stretch,
             quiet_through: u64::MAX,
