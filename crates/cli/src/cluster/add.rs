@@ -1,6 +1,6 @@
 //! Listing a new node in `cluster.toml`. It joins by being started with that file.
 
-use crate::{output::warn, target::Target};
+use crate::support::{output::warn, target::Target};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use quillmark_client::NodeConnection;

@@ -1,8 +1,11 @@
 //! `quillmark cluster destroyed`
 
 use super::reach::reach_with_starting;
-use crate::target::{Refused, Target};
-use crate::{confirm::confirm, exit};
+use crate::support::{
+    confirm::confirm,
+    exit,
+    target::{Refused, Target},
+};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use quillmark_client::{Client, NodeConnection};

@@ -1,11 +1,13 @@
 //! Following the cluster until it has carried out a change.
 
 use crate::{
-    exit,
-    output::warn,
-    progress::Progress,
-    survey::{survey, survey_again},
-    target::{Supplanted, Target},
+    cluster::survey::{survey, survey_again},
+    support::{
+        exit,
+        output::warn,
+        progress::Progress,
+        target::{Supplanted, Target},
+    },
 };
 use anyhow::{Context, Result, ensure};
 use futures::future::{select_ok, try_join_all};

@@ -1,6 +1,6 @@
 //! What `quillmark cluster recover` says of transactions.
 
-use crate::{change, transact};
+use crate::data::{change, transact};
 use quillmark_proto::{Intent, Leg, Survivor, Survivors};
 use std::{
     cell::Cell,
@@ -69,7 +69,8 @@ fn words(legs: &[Leg]) -> String {
 
 /// Whether it is text that can be shown as it is, and would not be taken for a flag.
 fn is_plain(bytes: &[u8]) -> bool {
-    str::from_utf8(bytes).is_ok_and(|it| crate::names::flaw(it).is_none() && !it.starts_with('-'))
+    str::from_utf8(bytes)
+        .is_ok_and(|it| crate::support::names::flaw(it).is_none() && !it.starts_with('-'))
 }
 
 fn word(bytes: &[u8], is_escaped: bool) -> String {
@@ -90,7 +91,7 @@ mod tests {
     #[derive(Parser)]
     struct Transact {
         #[command(flatten)]
-        arguments: crate::transact::Arguments,
+        arguments: crate::data::transact::Arguments,
     }
 
     #[test]

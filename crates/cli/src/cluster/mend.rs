@@ -2,7 +2,7 @@
 //!
 //! Each node mends its own copy, and makes its own checks. This finds the copies, and says what came of them.
 
-use crate::{confirm::confirm, exit, target::Target};
+use crate::support::{confirm::confirm, exit, target::Target};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use quillmark_client::{Client, NodeConnection};

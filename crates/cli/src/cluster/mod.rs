@@ -1,20 +1,30 @@
-//! `quillmark cluster`
+//! `quillmark cluster`. Its submodules are its actions, and the other commands that run or inspect
+//! nodes.
 
 mod add;
+pub(super) mod certs;
 mod destroyed;
 mod follow;
+pub(super) mod history;
+pub(super) mod init;
 mod intents;
 mod mend;
+pub(super) mod move_groups;
+pub(super) mod node;
 mod proofs;
 mod reach;
 mod recover;
 mod safe_to_stop;
 mod shelf;
+pub(super) mod slow;
+pub(super) mod status;
 mod stranded;
+pub(super) mod survey;
 mod trust;
+pub(super) mod up;
 mod upgrade;
 
-use crate::{confirm::confirm, target::Target};
+use crate::support::{confirm::confirm, target::Target};
 use anyhow::Result;
 use follow::{Goal, follow};
 use quillmark_model::ReplicaId;

@@ -1,7 +1,7 @@
 //! Has the nodes prove the copies that groups were revived from.
 
 use super::mend;
-use crate::{progress::Progress, target::Target};
+use crate::support::{progress::Progress, target::Target};
 use futures::{StreamExt, stream};
 use quillmark_client::NodeConnection;
 use quillmark_proto::{

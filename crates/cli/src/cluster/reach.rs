@@ -1,6 +1,6 @@
 //! Finds the nodes without trusting the map's addresses, which only the metadata group can correct.
 
-use crate::target::Target;
+use crate::support::target::Target;
 use futures::future::join_all;
 use quillmark_client::Client;
 use quillmark_proto::{InspectRequest, Inspection};

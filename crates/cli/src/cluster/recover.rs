@@ -8,9 +8,11 @@ use super::{
     reach::reach,
 };
 use crate::{
-    confirm::confirm,
-    history,
-    target::{Refused, Target},
+    cluster::history,
+    support::{
+        confirm::confirm,
+        target::{Refused, Target},
+    },
 };
 use anyhow::{Result, bail, ensure};
 use futures::future::{join_all, select_ok};

@@ -4,7 +4,10 @@ use super::{
     follow::{POLL_INTERVAL, explain, reconnect},
     reach::reach,
 };
-use crate::{progress::Progress, survey::survey_again, target::Target};
+use crate::{
+    cluster::survey::survey_again,
+    support::{progress::Progress, target::Target},
+};
 use anyhow::{Context, Result, ensure};
 use quillmark_config::zone_named;
 use quillmark_proto::NodeView;

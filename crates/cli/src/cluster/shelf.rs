@@ -1,6 +1,6 @@
 //! A node's shelved copies, which would be out of reach after its retirement.
 
-use crate::target::Target;
+use crate::support::target::Target;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use quillmark_client::{Client, NodeConnection};

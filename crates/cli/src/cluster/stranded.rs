@@ -3,7 +3,10 @@
 //! This only carries questions and orders. The crate `revival` decides.
 
 use super::{intents, reach::reach};
-use crate::{change::hex, confirm::confirm, target::Target};
+use crate::{
+    data::change::hex,
+    support::{confirm::confirm, target::Target},
+};
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{StreamExt, future::join_all, stream};
 use quillmark_forced_recovery::Undecided;

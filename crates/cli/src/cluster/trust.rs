@@ -1,7 +1,10 @@
 //! `quillmark cluster trust-disks`
 
 use super::{follow::explain, reach::reach};
-use crate::{confirm::confirm, progress::Progress, survey::survey, target::Target};
+use crate::{
+    cluster::survey::survey,
+    support::{confirm::confirm, progress::Progress, target::Target},
+};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use quillmark_client::{Client, NodeConnection};

@@ -1,7 +1,7 @@
 //! `quillmark cluster upgrade`
 
 use super::record;
-use crate::target::Target;
+use crate::support::target::Target;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use quillmark_client::Client;
@@ -33,7 +33,7 @@ pub(super) async fn run(target: &Target, no_wait: bool) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     while let Err(error) = record(target, Change::Upgrade(to)).await {
         // Only a refusal is sure to have left the version as it was.
-        if !error.is::<crate::target::Refused>() || Instant::now() >= deadline {
+        if !error.is::<crate::support::target::Refused>() || Instant::now() >= deadline {
             return Err(error);
         }
         sleep(PAUSE).await;

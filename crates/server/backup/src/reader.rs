@@ -1,6 +1,12 @@
 //! A client that reads whole groups: their barriers, and which node to ask for each.
 
-use crate::{Pieces, detours::Detours};
+pub(super) mod cut;
+pub(super) mod range_reader;
+pub(super) mod relays;
+pub(super) mod retention;
+pub(super) mod survey;
+
+use crate::{Pieces, reader::relays::Relays};
 use anyhow::{Context, Result};
 use futures::{
     StreamExt, TryStreamExt,
@@ -34,7 +40,7 @@ pub struct Reader {
     pub(crate) timeout: Duration,
     /// For each group, a number whose bytes name an account there.
     probes: Arc<[u32]>,
-    detours: Detours,
+    relays: Relays,
     /// If this is a node's own, its [further way](crate::Source::barrier) to a barrier.
     pub(crate) barrier_of_node: Option<Box<Barrier>>,
     failures: Arc<Mutex<BTreeMap<u32, Instant>>>,
@@ -66,13 +72,13 @@ impl Reader {
     }
 
     fn with_probes(client: Client, timeout: Duration, probes: Arc<[u32]>) -> Reader {
-        let (detours, failures, failed_copies, relayed, awaited_in_vain, restore_edits) =
+        let (relays, failures, failed_copies, relayed, awaited_in_vain, restore_edits) =
             Default::default();
         Reader {
             client,
             timeout,
             probes,
-            detours,
+            relays,
             barrier_of_node: None,
             failures,
             failed_copies,
@@ -143,7 +149,7 @@ impl Reader {
             return as_client.await;
         }
         let leader = self.client.map().nodes_of(group).first().copied().unwrap_or(0);
-        self.detours.race(leader, as_client, |_| false, async { as_node.await.map(Ok) }).await
+        self.relays.race(leader, as_client, |_| false, async { as_node.await.map(Ok) }).await
     }
 
     async fn barrier_of_client(&self, group: u64) -> Result<WantedGroup> {
@@ -164,7 +170,7 @@ impl Reader {
             let outcome = match request.writes() {
                 true => self.client.request(request).await.try_into(),
                 false => {
-                    self.detours.read(&self.client, request, self.timeout.saturating_mul(2)).await
+                    self.relays.read(&self.client, request, self.timeout.saturating_mul(2)).await
                 }
             };
             match outcome {
@@ -216,7 +222,7 @@ impl Reader {
     /// is no longer the one that was proved.
     pub(crate) async fn open(&self, node: u32, request: ReadGroupsRequest) -> Pieces {
         let (timeout, silent) = (self.timeout, || Status::deadline_exceeded("it does not answer"));
-        let call = self.detours.read_groups(&self.client, node, request);
+        let call = self.relays.read_groups(&self.client, node, request);
         let pieces = match tokio::time::timeout(timeout, call).await.unwrap_or(Err(silent())) {
             Ok(response) => response.into_inner(),
             Err(status) => {

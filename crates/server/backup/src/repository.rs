@@ -1,8 +1,17 @@
 //! The directory or bucket that holds a series of backups, and the files in it.
 
-use crate::{
-    bucket::{self, Intake, SHARED_SETTINGS, Settings},
-    local,
+pub(super) mod bucket;
+pub(super) mod difference;
+pub(super) mod layers;
+pub(super) mod local;
+pub(super) mod location;
+pub(super) mod names;
+pub(super) mod pack;
+pub(super) mod runs;
+pub(super) mod timeout;
+
+use crate::repository::{
+    bucket::{Intake, SHARED_SETTINGS, Settings},
     location::Location,
     names::{
         OWNERS, is_id, manifest_name, may_follow, owner_name, owner_number, place_of, plan_name,
@@ -341,4 +350,9 @@ impl Repository {
     pub(crate) fn damage(&self, name: &str, how: &str) -> String {
         format!("{} is damaged: {how}", self.path_of(name))
     }
+}
+
+/// The sum of a range's records. One of format 1 has none.
+pub(crate) fn sum_of(range: &HashRange) -> Option<u64> {
+    range.revision?.sum
 }

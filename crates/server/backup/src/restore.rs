@@ -1,17 +1,27 @@
 //! Loading a backup, by writes that go to its accounts as any others do. So the cluster may have any number of nodes and groups,
 //! and paces the work as it would any other.
 
+pub(super) mod checkpoint;
+pub(super) mod clocks;
+pub(super) mod contents;
+pub(super) mod lock;
+pub(super) mod replay;
+pub(super) mod spill;
+pub(super) mod throttle;
+pub(super) mod verify;
+
 use crate::{
     Backup, Reader, Tally, Verified,
     block::Record,
-    bookmark::ACCOUNT,
-    claim::{Claim, Outbid},
-    clocks,
-    contents::Contents,
-    ownership::hand_over,
-    replay::Rebuilt,
-    spill::BUCKETS,
-    throttle::Throttle,
+    restore::{
+        checkpoint::ACCOUNT,
+        contents::Contents,
+        lock::{LockLost, RestoreLock},
+        replay::Rebuilt,
+        spill::BUCKETS,
+        throttle::Throttle,
+    },
+    series::ownership::hand_over,
 };
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -28,7 +38,8 @@ const SLICES_PER_NODE: usize = 4;
 const MAX_SLICES_AT_ONCE: usize = 128;
 /// A write ends once it passes this size.
 const WRITE_BYTES: usize = 16 << 10;
-/// The bookmark has this among its slices, once the cluster has been found equal to the backup.
+/// The restore checkpoint has this among its slices, once the cluster has been found equal to the
+/// backup.
 const CHECKED: u64 = u64::MAX;
 /// For each slice that was loaded at once, so many groups are told at once that they have all.
 const LAST_LOADS_PER_SLICE: usize = 16;
@@ -76,25 +87,25 @@ pub async fn restore(
     tally: &Tally,
 ) -> Result<Restored> {
     let Verified { ref name, ref backup, retention, resendable_until_unix_micros, .. } = *verified;
-    let claim = Claim::take(reader, name, resendable_until_unix_micros).await?;
+    let lock = RestoreLock::take(reader, name, resendable_until_unix_micros).await?;
     let whole = async {
-        if !claim.was_loaded() {
-            load(reader, &claim, verified, tally).await?;
-            claim.note_loaded().await?;
+        if !lock.was_loaded() {
+            load(reader, &lock, verified, tally).await?;
+            lock.note_loaded().await?;
         }
-        // Before the bookmark goes, since until then an interrupted command is run again.
+        // Before the restore checkpoint goes, since until then an interrupted command is run again.
         let warning = match backup {
             Some(it) => hand_over(&it.repository, reader.client.map().cluster(), takes_over).await,
             None => None,
         };
-        claim.finish(retention).await.map(|()| warning)
+        lock.finish(retention).await.map(|()| warning)
     };
     match whole.await {
         Ok(warning) => Ok(Restored { resendable_until_unix_micros, warning }),
-        Err(_) if claim.is_lost().await => {
+        Err(_) if lock.is_lost().await => {
             bail!("another command has taken this restore over, so this one has stopped")
         }
-        Err(error) if error.is::<Disturbed>() || error.is::<Outbid>() => Err(error),
+        Err(error) if error.is::<Disturbed>() || error.is::<LockLost>() => Err(error),
         Err(error) => {
             Err(error.context("the restore is unfinished; the same command goes on from there"))
         }
@@ -106,7 +117,7 @@ pub async fn restore(
 #[error("something else has written to it, so start again with a new cluster")]
 struct Disturbed;
 
-/// What is loaded as one, and is then noted in the bookmark.
+/// What is loaded as one, and is then noted in the restore checkpoint.
 enum Slice<'a> {
     /// With its first hash and its checksum. Any accounts that are rebuilt are left out of it.
     Saved(&'a Backup, (u64, u64), Option<&'a Rebuilt>),
@@ -166,21 +177,21 @@ impl Slice<'_> {
 
 async fn load(
     reader: &Reader,
-    claim: &Claim<'_>,
+    lock: &RestoreLock<'_>,
     verified: &Verified,
     tally: &Tally,
 ) -> Result<()> {
     let Verified { time, ref contents, .. } = *verified;
     let mut slices = Slice::all(verified);
-    slices.retain(|it| !claim.bookmark.has(it.number()));
+    slices.retain(|it| !lock.checkpoint.has(it.number()));
     tally.update(|counts| counts.slices = slices.len() as u64);
     // Neighbouring slices mostly have one leader.
     slices.shuffle(&mut rand::rng());
     let at_once = (reader.client.map().nodes().len() * SLICES_PER_NODE).min(MAX_SLICES_AT_ONCE);
     let throttle = Throttle::new();
     let load = async |slice: Slice<'_>| {
-        slice.read(tally, async |records| write(claim, time, &throttle, records).await).await?;
-        claim.add(slice.number()).await
+        slice.read(tally, async |records| write(lock, time, &throttle, records).await).await?;
+        lock.add(slice.number()).await
     };
     stream::iter(slices).map(Ok).try_for_each_concurrent(at_once, load).await?;
     if verified.rebuilt.is_some() {
@@ -188,21 +199,21 @@ async fn load(
         tally.update(|counts| counts.keys = contents.keys);
     }
     // From here on `Now` is later than the cut, and the check's own cut takes every group there.
-    write_once(claim, &ACCOUNT.into(), Load { records: Vec::new(), time, is_last: false }).await?;
-    claim.outlast_strays().await?;
+    write_once(lock, &ACCOUNT.into(), Load { records: Vec::new(), time, is_last: false }).await?;
+    lock.outlast_writes_in_flight().await?;
     let (found, loading) = Contents::of_groups(reader, reader.all_groups()).await?;
     // Once that has passed, history may expire in the groups that are no longer loading.
-    if !found.has_keys_of(*contents) || found != *contents && !claim.bookmark.has(CHECKED) {
+    if !found.has_keys_of(*contents) || found != *contents && !lock.checkpoint.has(CHECKED) {
         let (found, saved) = (found.keys, contents.keys);
         let how = format!(
             "the cluster's {found} keys are not the backup's {saved}, or their history differs"
         );
         return Err(Disturbed).context(how);
     }
-    claim.add(CHECKED).await?;
+    lock.add(CHECKED).await?;
     let finish = async |group| {
         let last = Load { records: Vec::new(), time, is_last: true };
-        write_once(claim, &reader.account_in(group), last).await
+        write_once(lock, &reader.account_in(group), last).await
     };
     stream::iter(loading)
         .map(Ok)
@@ -211,7 +222,7 @@ async fn load(
 }
 
 async fn write(
-    claim: &Claim<'_>,
+    lock: &RestoreLock<'_>,
     time: u64,
     throttle: &Throttle,
     records: Vec<Record>,
@@ -220,7 +231,7 @@ async fn write(
         let account = &records[0].account;
         let records = records.iter().map(|it| (&it.key[..], &it.value[..])).collect();
         let load = Load { records, time, is_last: false };
-        let written = throttle.run(bytes, write_once(claim, account, load)).await;
+        let written = throttle.run(bytes, write_once(lock, account, load)).await;
         written
             .map(|()| bytes)
             .with_context(|| format!("cannot write `{}`", account.escape_ascii()))
@@ -262,8 +273,8 @@ async fn write(
 }
 
 /// Stores those of an account's records that are not there already. Any that is must be the same.
-async fn write_once(claim: &Claim<'_>, account: &Bytes, load: Load<'_>) -> Result<()> {
-    match claim.write(account, &[load.to_op()]).await? {
+async fn write_once(lock: &RestoreLock<'_>, account: &Bytes, load: Load<'_>) -> Result<()> {
+    match lock.write(account, &[load.to_op()]).await? {
         Err(Error::Aborted { .. }) => bail!(Disturbed),
         written => Ok(written?),
     }

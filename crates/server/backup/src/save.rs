@@ -1,13 +1,24 @@
 //! Making a backup: a plan, then each slice's parts and index, and last the manifest.
 
+pub(super) mod slice;
+
 use crate::{
-    Reader, Repository, Tally, bookmark, cut,
-    names::{index_name, manifest_name, plan_name},
-    ownership::{Candidate, ensure_may_add, ensure_not_hidden},
-    repository::{Stored, bases_in},
-    series::Place,
-    slice::{self, Earlier, sum_of},
-    walk::{Step, Walk},
+    Reader, Repository, Tally,
+    reader::{
+        cut,
+        range_reader::{RangeReader, Step},
+    },
+    repository::{
+        Stored, bases_in,
+        names::{index_name, manifest_name, plan_name},
+        sum_of,
+    },
+    restore::checkpoint,
+    save::slice::Earlier,
+    series::{
+        Place,
+        ownership::{Candidate, ensure_may_add, ensure_not_hidden},
+    },
 };
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -86,7 +97,7 @@ pub async fn back_up(
     let saver = Saver { reader, repository, place, mode, tally };
     let index_checksums =
         reader.holding(place.plan.time, saver.save_all(&place.plan.slices)).await?;
-    bookmark::ensure_no_restore(reader).await?;
+    checkpoint::ensure_no_restore(reader).await?;
     ensure_may_add(repository, &candidate).await?;
     let finished = saver.finish(index_checksums).await;
     let BackupManifest { unproved, .. } =
@@ -97,9 +108,9 @@ pub async fn back_up(
 
 /// Fails if a restore is filling the cluster.
 async fn is_empty(reader: &Reader) -> Result<bool> {
-    // In this order, since a restore makes its bookmark before it writes any account.
-    let is_empty = bookmark::other_account(reader, bookmark::ALL_PAGES).await?.is_none();
-    bookmark::ensure_no_restore(reader).await.map(|()| is_empty)
+    // In this order, since a restore makes its checkpoint before it writes any account.
+    let is_empty = checkpoint::other_account(reader, checkpoint::ALL_PAGES).await?.is_none();
+    checkpoint::ensure_no_restore(reader).await.map(|()| is_empty)
 }
 
 /// Whether the cut at `time` has no key. A listing would miss one that has been deleted since.
@@ -108,8 +119,8 @@ async fn is_empty_at(reader: &Reader, time: u64) -> Result<bool> {
     let has_no_key = async |first: u64| {
         let groups = first..reader.groups().min(first + MAX_SLICE_GROUPS);
         let request = cut::request(Cut { time, history_after: None, ..Cut::default() }, groups);
-        let mut walk = Walk::new(reader, request, None);
-        while let Some(step) = walk.next().await? {
+        let mut range_reader = RangeReader::new(reader, request, None);
+        while let Some(step) = range_reader.next().await? {
             if matches!(step, Step::Block(_)) {
                 return Ok(false);
             }
@@ -119,7 +130,7 @@ async fn is_empty_at(reader: &Reader, time: u64) -> Result<bool> {
     let firsts = stream::iter((0..reader.groups()).step_by(MAX_SLICE_GROUPS as usize));
     let all = firsts.map(has_no_key).buffer_unordered(CHECKS_AT_ONCE).try_all(std::future::ready);
     let is_empty = reader.holding(time, all).await?;
-    bookmark::ensure_no_restore(reader).await.map(|()| is_empty)
+    checkpoint::ensure_no_restore(reader).await.map(|()| is_empty)
 }
 
 async fn plan(

@@ -1,14 +1,15 @@
-//! A backup's place in its series: its id, and the earlier backups that it may refer to.
+//! A backup's place in its series, which is a chain of full and incremental backups: its id, and
+//! the earlier backups that it may refer to.
 //!
-//! Once a full backup has been verified, the folders before it may be deleted. So none of them may have a
-//! later cut, and no backup after it may refer to them, even while it is unfinished. For that, each backup
-//! looks at the others again *after* its plan has been written, so that of any two at least one sees the
-//! other. One that finds itself out of order takes a new id and a new cut. So does a full backup that
-//! finds a later one which may have missed it.
+//! Once a full backup has been verified, the folders before it may be deleted. So none of them may
+//! have a later cut, and no backup after it may refer to them, even while it is unfinished. For
+//! that, each backup looks at the others again *after* its plan has been written, so that of any
+//! two at least one sees the other. A backup that finds itself out of order takes a new id and a
+//! new cut. So does a full backup that finds a later backup which may have missed it.
 
 use crate::{
     Repository,
-    names::{folder_of, id_after, manifest_name, place_of, plan_name},
+    repository::names::{folder_of, id_after, manifest_name, place_of, plan_name},
 };
 use anyhow::{Context, Result, bail, ensure};
 use quillmark_proto::{BackupManifest, BackupPlan, Extent};
@@ -157,5 +158,7 @@ async fn is_complete(repository: &Repository, id: &str) -> bool {
     matches!(repository.read::<BackupManifest>(&manifest_name(id)).await, Ok(Some(_)))
 }
 
+pub(super) mod latest;
+pub(super) mod ownership;
 #[cfg(test)]
 mod tests;

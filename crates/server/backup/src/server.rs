@@ -1,20 +1,27 @@
 //! The node's side: sending its copies, and listing or summing accounts for a caller.
 
+pub(super) mod copies;
+pub(super) mod page_token;
+pub(super) mod scan;
+pub(super) mod snapshot_limiter;
+pub(super) mod stream_bridge;
+pub(super) mod sum_pages;
+pub(super) mod surveyor;
+
 use crate::{
     Pieces, Reader, Repository,
-    bucket::Intake,
-    carry::carry,
-    copies::{Call, absent, send_group},
-    difference::Bases,
-    freezer::{Freezer, Room, Turns},
+    error::Final,
     list_accounts,
-    names::plan_name,
-    pack::pack,
-    page_token::PageToken,
-    patience::Patience,
-    scan::SEEK_BYTES,
-    sum_pages, surveyor,
-    trial_balance::Final,
+    repository::{
+        bucket::Intake, difference::Bases, names::plan_name, pack::pack, timeout::Timeouts,
+    },
+    server::{
+        copies::{Call, absent, send_group},
+        page_token::PageToken,
+        scan::SEEK_BYTES,
+        snapshot_limiter::{Room, SnapshotLimiter, Turns},
+        stream_bridge::carry,
+    },
 };
 use anyhow::{Context, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -160,7 +167,7 @@ pub trait Source: Send + Sync + 'static {
 /// Answers the calls, on a runtime whose threads may block.
 pub struct Server {
     runtime: Handle,
-    patience: Patience,
+    patience: Timeouts,
     turns: Turns,
     packers: Arc<Semaphore>,
     listings: Arc<Semaphore>,
@@ -190,7 +197,7 @@ impl Server {
 
         Server {
             runtime,
-            patience: Patience::new(),
+            patience: Timeouts::new(),
             turns: Turns::new(),
             packers,
             listings,
@@ -231,7 +238,7 @@ impl Server {
             Some(cut) => (cut.time, BARRIERS_AHEAD, BARRIER_BYTES),
             None => (0, CONFIRMATIONS_AHEAD, SEEK_BYTES),
         };
-        let freezer = Freezer { turns: self.turns.clone(), room, shelved };
+        let snapshot_limiter = SnapshotLimiter { turns: self.turns.clone(), room, shelved };
         let call = Call { first_hash, names_only, proves_names, looks_ahead_after, inspects, cut };
         let asker = source.clone();
         let confirm = move |(wanted, is_closed): (WantedGroup, bool)| {
@@ -257,7 +264,7 @@ impl Server {
         let groups = groups.map(confirm).buffered(ahead);
         let groups = groups.then(move |(it, is_closed, is_member)| {
             let sent = is_member.then(|| {
-                send_group(source.clone(), freezer.clone(), (it, is_closed), call.clone())
+                send_group(source.clone(), snapshot_limiter.clone(), (it, is_closed), call.clone())
             });
             async move { sent.ok_or_else(|| absent(it.group))?.await }
         });
@@ -354,7 +361,7 @@ async fn store_at(
     (destination, groups): (BackupDestination, VecDeque<Option<Base>>),
     pieces: Pieces,
     packers: Arc<Semaphore>,
-    patience: Patience,
+    patience: Timeouts,
 ) -> Result<Pieces, Status> {
     let BackupDestination { location, settings, backup, base_index: index } = destination;
     let (room, plan) = (packers.acquire_owned().await, plan_name(&backup));

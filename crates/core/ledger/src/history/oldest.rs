@@ -25,7 +25,7 @@ pub struct UsedHead {
     /// When the last write or load ran, in Unix nanoseconds.
     pub(super) written: u64,
     pub(super) is_restored: bool,
-    /// A restore's bookmark makes no change either.
+    /// A restore's checkpoint makes no change either.
     pub(super) may_hold_bookmark: bool,
 }
 
