@@ -12,8 +12,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 | Decision | Why | Entries |
 |---|---|---|
 | Groups share a few threads, through mailboxes and one ready queue. | A node holds 240,000 replicas, and a quiet one must not wait behind a busy one. | [1](01-ready-queue.md), [200](200-flat-mailboxes.md), [201](201-lanes.md) |
-| Nodes exchange heartbeats, and groups have no ticks. | Ticks would cost a core or more for groups that do nothing. | [2](02-liveness.md), [10](10-parking.md), [300](300-permits.md) |
-| A removal is a small write, and its data is deleted later. | Deleting 2,000 replicas at once stalls the log's syncs. | [3](03-removal-and-cleanup.md), [182](182-purge-deadline.md) |
+| Nodes exchange heartbeats, and groups have no ticks. | A node would otherwise run 2.4 million ticks a second for groups that do nothing. | [2](02-liveness.md), [10](10-parking.md), [300](300-permits.md) |
+| A removal is a small write, and its data is deleted later. | Deleting one replica can take 400 ms, and rebalancing removes thousands. | [3](03-removal-and-cleanup.md), [182](182-purge-deadline.md) |
 | All groups share one log, and RocksDB is fed whole files that it reuses. | One sync covers every group, and no bulk work may get in front of it. | [9](09-log-stream.md), [71](71-direct-log.md), [7](07-state-store.md), [180](180-table-reuse.md) |
 | Heavy work is paced where it starts, and excess is refused by queueing delay. | Work that has entered the log must be done by every replica, however late. | [5](05-heavy-work.md), [20](20-governor.md), [220](220-overload.md) |
 | A restarted replica asks its peers what it may have forgotten. | No disk can tell that it has gone back in time, and Raft then loses writes. | [4](04-recovery-rule.md), [18](18-fence.md), [310](310-five-voters.md) |
