@@ -34,7 +34,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_liveness::{Duty, FrameFilter, HEARTBEAT_INTERVAL, Monitor};
 use quillmark_model::{ClusterId, Disk, LatestObserved, METADATA_GROUP, Moment, NodeId, World};
-use quillmark_placement::{Command, CommandClock, HeatGauge, Refused, Swings};
+use quillmark_placement::{Command, CommandClock, HeatGauge, Refused, UsageRange};
 use quillmark_time::{ClusterClock, WallTime};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -51,7 +51,7 @@ pub struct ControlPlane {
     clock: ClusterClock,
     next_clock_question: Moment,
     command_clock: CommandClock,
-    swings: Swings,
+    usage_range: UsageRange,
     heat_gauge: HeatGauge,
     outbox: Actions,
     monitor: Monitor,
@@ -120,7 +120,7 @@ impl ControlPlane {
             clock: ClusterClock::new(node, incarnation, now),
             next_clock_question: now,
             command_clock: CommandClock::default(),
-            swings: Swings::default(),
+            usage_range: UsageRange::default(),
             heat_gauge: HeatGauge::default(),
             outbox,
             rejoin: Rejoin::new((disk, incarnation), has_past, &recovered)?,

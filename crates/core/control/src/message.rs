@@ -1,14 +1,18 @@
 //! The messages between the control planes of nodes. Any may be lost, delayed, repeated or
 //! reordered.
 
-use crate::joining::incarnation_tables::IncarnationTable;
-use crate::rejoin::{Answer, Page};
+use crate::{
+    joining::incarnation_tables::IncarnationTable,
+    rejoin::{Answer, Page},
+};
 use bytes::Bytes;
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{
     ClusterId, Disk, DiskId, GroupId, IncarnationId, LatestObserved, MapVersion, NodeId, Versions,
 };
-use quillmark_placement::{Command, Delta, Head, Heat, Location, Outcome, Refused, Space, Sum};
+use quillmark_placement::{
+    Command, Delta, Head, LoadReport, Location, Outcome, Refused, Space, Sum,
+};
 use quillmark_time::ClockReport;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -82,7 +86,7 @@ pub(crate) enum Body {
     Superseded(IncarnationId),
     /// The sender is stopping, and needs a fence first. So missing neighbours should be reported early.
     RequestEarlyFence,
-    /// A node that was given up on asks whether the receiver can be reached.
+    /// A node that was declared dead asks whether the receiver can be reached.
     Ping,
     Pong,
     /// Asks whether the receiver has met these two incarnations of the sender, and none between
@@ -102,7 +106,7 @@ pub(crate) enum Body {
     Space(Space),
     /// The sender leads the metadata group, and may have a hot group for the receiver to lead.
     AskHeat,
-    Heat(Heat),
+    Heat(LoadReport),
     /// A node that gets no cluster clock from its neighbours asks a member of the metadata group.
     AskClock(ClockReport),
     Clock(ClockReport),
@@ -171,7 +175,7 @@ pub(crate) enum MetadataRequest {
     Filling(Space),
     Needs(Needs),
     /// The sender leads hot groups. It is repeated for as long as that lasts.
-    Hot(Heat),
+    Hot(LoadReport),
 }
 
 /// A node's report on its missing neighbours.
@@ -181,9 +185,10 @@ pub(crate) struct Absent {
     pub(crate) version: MapVersion,
     /// Those that have been down long enough to be fenced.
     pub(crate) down: Vec<NodeId>,
-    /// Those of them that are named only because a node that is stopping has urged it.
+    /// Those of them that are named only because a node that is stopping has asked for an early
+    /// fence.
     pub(crate) early: Vec<NodeId>,
-    /// Those that have been down long enough to be given up on.
+    /// Those that have been down long enough to be declared dead.
     pub(crate) overdue: Vec<NodeId>,
 }
 

@@ -82,7 +82,7 @@ impl RemovalWatch {
         self.voted_out.iter().map(|&(removal, _)| removal)
     }
 
-    /// Whether every replica is removed, or called off.
+    /// Whether every replica is removed, or cancelled.
     pub fn is_over(&self) -> bool {
         self.pending.is_empty() && self.voted_out.is_empty()
     }

@@ -1,14 +1,18 @@
 //! The first map.
 
+pub(super) mod layout;
+
 use crate::{
     Invalid, Location, MIN_VOTERS, Map, NodeRecord, Span,
-    bootstrap_record::{BootstrapRecord, Partitioning},
-    copyset::Copyset,
-    invalid::require,
-    layout, metadata,
-    spans::Spans,
-    validate::{MAX_GROUPS, is_admissible},
-    zones::Zones,
+    commands::metadata,
+    map::{
+        bootstrap_record::{BootstrapRecord, Partitioning},
+        copyset::Copyset,
+        invalid::require,
+        spans::Spans,
+        validate::{MAX_GROUPS, is_admissible},
+        zones::Zones,
+    },
 };
 use quillmark_model::{
     Assignment, Bootstrap, ClusterId, DiskId, GroupId, IncarnationId, METADATA_GROUP, NodeId,

@@ -11,84 +11,41 @@
 //! - A replica that has vanished never returns: the map is its tombstone.
 //! - Each change to the set of wanted replicas is marked with its version, until reported done.
 //! - A replica belongs to one disk for life, and a disk has at most one replica of a group.
+//!
+//! `map` holds the data structure, `commands` the edits that are asked for, `rebalance` the edits
+//! that nobody asked for, and `bootstrap` the first map.
 
-mod blocks;
 mod bootstrap;
-mod bootstrap_record;
-mod census;
-mod command;
-mod command_clock;
-mod copyset;
-mod damage;
-mod delta;
-mod disks;
-mod draft;
-mod exposure;
-mod fill;
-mod full_disks;
-mod heat;
-mod invalid;
-mod layout;
-mod leader_zones;
-mod leap;
+mod commands;
 mod map;
-mod metadata;
-mod mounts;
-mod moves;
-mod node;
-mod pages;
-mod partitioning;
-mod plan;
-mod provisional;
-mod quorum;
 mod rebalance;
-mod rebalancer;
-mod recall;
-mod refusals;
-mod reservations;
-mod retention;
-mod retirements;
-mod rewrites;
-mod space;
-mod span;
-mod spans;
-mod standing;
-mod stuck;
-mod sum;
-mod swings;
-mod tally;
-mod topology;
-mod tree;
-mod upgrade;
-mod validate;
-mod zones;
 
 pub use bootstrap::{DEFAULT_PEERS, InitialNode};
-pub use census::Load;
-pub use command::{
+pub use commands::clock::CommandClock;
+pub use commands::command::{
     Change, Command, Conditions, MAX_GROUPS_PER_COMMAND, Outcome, Progress, Refused, Removal,
 };
-pub use command_clock::CommandClock;
-pub use damage::Damage;
-pub use delta::Delta;
-pub use exposure::Exposure;
-pub use heat::{Heat, HeatGauge, HotGroup};
-pub use invalid::Invalid;
+pub use commands::plan::{Answer, plan, plan_attempts};
+pub use commands::refusals::Attempt;
+pub use commands::reservations::{Holder, holder_at};
+pub use map::checksum::Sum;
+pub use map::damage::Damage;
+pub use map::delta::Delta;
+pub use map::invalid::Invalid;
+pub use map::mounts::Mounts;
+pub use map::node::{DiskState, Location, NodeRecord, NodeState};
+pub use map::pages::{Assembly, Head, PAGE_GROUPS, Page};
+pub use map::policy_violations::Exposure;
+pub use map::retention::Retention;
+pub use map::span::Span;
+pub use map::totals::Load;
+pub use map::validate::MAX_NAME_BYTES;
 pub use map::{CommandId, Map};
-pub use mounts::Mounts;
-pub use node::{DiskState, Location, NodeRecord, NodeState};
-pub use pages::{Assembly, Head, PAGE_GROUPS, Page};
-pub use plan::{Answer, plan, plan_attempts};
+pub use rebalance::load_report::{HeatGauge, HotGroup, LoadReport};
+pub use rebalance::space_report::{AccountSize, Space};
+pub use rebalance::topology::MAX_ARRIVING;
+pub use rebalance::usage_range::UsageRange;
 pub use rebalance::{needs_spaces, rebalance};
-pub use refusals::Attempt;
-pub use reservations::{Holder, holder_at};
-pub use retention::Retention;
-pub use space::{AccountSize, Space};
-pub use span::Span;
-pub use sum::Sum;
-pub use swings::Swings;
-pub use topology::MAX_ARRIVING;
-pub use validate::MAX_NAME_BYTES;
 
 /// The fewest voters that a group has, the metadata group included. See [`Map::replicas`].
 pub const MIN_VOTERS: usize = 3;

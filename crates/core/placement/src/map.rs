@@ -1,8 +1,32 @@
 //! The map, and the questions that it answers.
 
+pub(super) mod bootstrap_record;
+pub(super) mod checksum;
+pub(super) mod cluster_version;
+pub(super) mod copyset;
+pub(super) mod damage;
+pub(super) mod delta;
+pub(super) mod edit;
+pub(super) mod invalid;
+pub(super) mod mounts;
+pub(super) mod node;
+pub(super) mod pages;
+pub(super) mod partitioning;
+pub(super) mod policy_violations;
+pub(super) mod quorum;
+pub(super) mod rebalancer_state;
+pub(super) mod retention;
+pub(super) mod rewrites;
+pub(super) mod span;
+pub(super) mod spans;
+pub(super) mod totals;
+pub(super) mod tree;
+pub(super) mod validate;
+pub(super) mod zones;
+
 use crate::{
-    DiskState, Load, NodeRecord, Span, Sum, bootstrap_record::BootstrapRecord,
-    rebalancer::Rebalancer, spans::Spans,
+    DiskState, Load, NodeRecord, Span, Sum,
+    map::{bootstrap_record::BootstrapRecord, rebalancer_state::Rebalancer, spans::Spans},
 };
 use quillmark_model::{
     Assignment, ClusterId, ClusterVersion, Disk, GroupId, METADATA_GROUP, MapVersion, NodeId,
@@ -80,7 +104,7 @@ impl Map {
         self.nodes.get(&node)
     }
 
-    /// Whether `node` was admitted, and is neither retired nor given up on.
+    /// Whether `node` was admitted, and is neither retired nor declared dead.
     pub fn is_in_cluster(&self, node: NodeId) -> bool {
         self.node(node).is_some_and(|record| !record.is_gone())
     }
@@ -152,7 +176,7 @@ impl Map {
         self.node(replica.node()).is_some_and(|it| it.disk_at(replica.version()) == Some(it.disk()))
     }
 
-    /// Whether `replica` should be replaced, as its node was given up on or now has another disk.
+    /// Whether `replica` should be replaced, as its node was declared dead or now has another disk.
     pub fn needs_repair(&self, replica: ReplicaId) -> bool {
         !(self.is_in_cluster(replica.node()) && self.is_current(replica))
     }
@@ -169,7 +193,7 @@ impl Map {
 
     /// The other nodes that some group, or the metadata group, lists beside `node`.
     pub fn neighbours(&self, node: NodeId) -> BTreeSet<NodeId> {
-        let share = self.spans.census().share(node);
+        let share = self.spans.totals().share(node);
         let mut neighbours: BTreeSet<_> =
             share.iter().flat_map(|share| share.peers.keys().copied()).collect();
         let keepers = || self.metadata.replicas().map(ReplicaId::node);
@@ -184,7 +208,7 @@ impl Map {
     pub fn watched(&self, node: NodeId) -> BTreeSet<NodeId> {
         let keepers: BTreeSet<_> = self.metadata.replicas().map(ReplicaId::node).collect();
         let is_alone = |node: &NodeId| {
-            let share = self.spans.census().share(*node);
+            let share = self.spans.totals().share(*node);
             share.is_none_or(|it| it.peers.is_empty())
                 && !keepers.contains(node)
                 && self.is_in_cluster(*node)
@@ -201,7 +225,7 @@ impl Map {
 
     /// Every node's share.
     pub fn loads(&self) -> BTreeMap<NodeId, Load> {
-        let load = |node| self.spans.census().share(node).map(|share| share.load);
+        let load = |node| self.spans.totals().share(node).map(|share| share.load);
         self.nodes.keys().map(|&node| (node, load(node).unwrap_or_default())).collect()
     }
 

@@ -76,7 +76,7 @@ pub(crate) async fn await_end(
             tracing::info!(leaders = node.metrics.leaders.get(), "stopping");
         }
         _ = interrupt.recv() => {}
-        reason = stopped => match reason.expect("the coordinator ends only with a reason") {
+        reason = stopped => match reason.expect("the control plane ends only with a reason") {
             reason @ StopReason::Retired => tracing::info!("{reason}"),
             reason => return Err(reason.into()),
         }

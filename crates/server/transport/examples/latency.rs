@@ -55,7 +55,7 @@ impl Inbound for Delays {
         self.0.lock().extend(quiet.map(|message| now - message.term));
     }
 
-    fn note(&self, _: NodeId, _: Bytes) {}
+    fn control_message(&self, _: NodeId, _: Bytes) {}
     fn reset(&self, _: NodeId) {}
     fn bulk(&self, _: NodeId, _: Bulk) {}
 }
@@ -149,7 +149,7 @@ fn measure(case: Case, certificates: &Path) {
     let sender = start(1, case, certificates);
     let peers: Vec<_> = (2..2 + PEERS).map(|id| start(id, case, certificates)).collect();
     sender.transport.set_addresses((2..).zip(peers.iter().map(|peer| peer.address.clone())));
-    (2..2 + PEERS).for_each(|peer| sender.transport.note(peer, Bytes::new()));
+    (2..2 + PEERS).for_each(|peer| sender.transport.control_message(peer, Bytes::new()));
     thread::sleep(Duration::from_millis(100));
 
     let cpu_before = cpu();

@@ -38,7 +38,7 @@ impl Inbound for Arrivals {
         self.0.fetch_add(messages.len(), Relaxed);
     }
 
-    fn note(&self, _: NodeId, _: Bytes) {}
+    fn control_message(&self, _: NodeId, _: Bytes) {}
     fn reset(&self, _: NodeId) {}
     fn bulk(&self, _: NodeId, _: Bulk) {}
 }

@@ -13,8 +13,8 @@ pub trait Inbound: Send + Sync + 'static {
     /// The messages that one frame completed. All are from a replica on `from` to one on this node.
     fn messages(&self, from: NodeId, stamp: IncarnationStamp, messages: Drain<'_, Envelope>);
 
-    /// What `from` passed to [`Transport::note`](crate::Transport::note).
-    fn note(&self, from: NodeId, note: Bytes);
+    /// What `from` passed to [`Transport::control_message`](crate::Transport::control_message).
+    fn control_message(&self, from: NodeId, control_message: Bytes);
 
     /// Our connection to `peer` broke or was refused, and messages may be lost. Not called for an
     /// idle close, or for a dial that nobody answers.

@@ -53,11 +53,15 @@ pub(crate) async fn read_frames(
     }
 }
 
-fn deliver(from: NodeId, Delivery { stamp, notes, messages }: &mut Delivery, shared: &Shared) {
+fn deliver(
+    from: NodeId,
+    Delivery { stamp, control_messages, messages }: &mut Delivery,
+    shared: &Shared,
+) {
     let Shared { node, metrics, .. } = shared;
     metrics.frames_received.add(1);
-    for note in notes.drain(..) {
-        shared.inbound().note(from, note);
+    for control_message in control_messages.drain(..) {
+        shared.inbound().control_message(from, control_message);
     }
     let arrived = messages.len();
     messages.retain(|envelope| envelope.from.node() == from && envelope.to.node() == *node);

@@ -193,15 +193,15 @@ impl Transport {
 
     /// Sends an opaque control message. Never blocks. Control messages of up to 16 KiB go before
     /// everything else, larger control messages included.
-    pub fn note(&self, to: NodeId, note: Bytes) {
-        self.post_control(to, |outbox| outbox.push_control(&note, Instant::now()));
+    pub fn control_message(&self, to: NodeId, control_message: Bytes) {
+        self.post_control(to, |outbox| outbox.push_control(&control_message, Instant::now()));
     }
 
     /// The same, but it goes with the large control messages whatever its size, so that no number
     /// of them delays a heartbeat.
-    pub fn send_bulk_control(&self, to: NodeId, note: Bytes) {
+    pub fn send_bulk_control(&self, to: NodeId, control_message: Bytes) {
         self.post_control(to, |outbox| {
-            outbox.push_control_into(Class::LargeControl, &note, Instant::now())
+            outbox.push_control_into(Class::LargeControl, &control_message, Instant::now())
         });
     }
 

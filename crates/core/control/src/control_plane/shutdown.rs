@@ -8,7 +8,7 @@ use quillmark_placement::{DiskState, MIN_VOTERS, Map, NodeRecord, NodeState};
 use std::{collections::BTreeSet, time::Duration};
 
 const FENCE_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
-/// In a larger cluster only the missing nodes' neighbours are sure to be urged.
+/// In a larger cluster only the missing nodes' neighbours are sure to be asked for an early fence.
 const MAX_EARLY_FENCING: usize = 128;
 /// Long enough for a fence on sound disks, and short enough to leave slow ones time for a few syncs.
 const PART_AFTER: Duration = Duration::from_secs(4);
@@ -22,7 +22,7 @@ impl ControlPlane {
     }
 
     /// The stop has only a few seconds, and most would go by before anyone reported a missing node. All
-    /// nodes are urged, or else the metadata group might move to one that has failed along with it.
+    /// nodes are asked, or else the metadata group might move to one that has failed along with it.
     pub(super) fn request_early_fence(&mut self) {
         let is_due = self.leaving_since.is_some() && self.now >= self.next_fence_request;
         let Some(view) = self.view().filter(|_| is_due) else { return };
@@ -30,13 +30,13 @@ impl ControlPlane {
         let missed = self.monitor.lost_for(Duration::ZERO).filter(|&node| {
             !map.nodes()[&node].is_missing() && unsettled.iter().any(|disk| disk.node == node)
         });
-        let mut urged: BTreeSet<_> = missed.flat_map(|node| map.neighbours(node)).collect();
-        if !urged.is_empty() {
-            urged.extend(
+        let mut asked: BTreeSet<_> = missed.flat_map(|node| map.neighbours(node)).collect();
+        if !asked.is_empty() {
+            asked.extend(
                 map.nodes().keys().filter(|&&it| map.is_in_cluster(it)).take(MAX_EARLY_FENCING),
             );
             self.next_fence_request = self.now + FENCE_REQUEST_INTERVAL;
-            for node in urged {
+            for node in asked {
                 self.outbox.send(node, Body::RequestEarlyFence);
             }
         }
@@ -89,7 +89,7 @@ impl ControlPlane {
 /// Whether the metadata group seems to have a majority, and enough nodes to do without those that are down.
 fn can_fence(view: &View, monitor: &Monitor) -> bool {
     let is_up = |node: &NodeId| view.health(*node) != Health::Down || monitor.is_new(*node);
-    // One that was given up on and is back is taken back as soon as too few others are left.
+    // One that was declared dead and is back is taken back as soon as too few others are left.
     let may_stay = |it: &NodeRecord| {
         matches!(it.standing, NodeState::Active | NodeState::Drained)
             && !(it.given_up && it.is_missing())

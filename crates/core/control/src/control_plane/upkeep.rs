@@ -70,7 +70,7 @@ impl ControlPlane {
     }
 
     pub(super) fn observe_space(&mut self, space: Space) {
-        let [at_best, at_worst] = self.swings.observe(space, self.now);
+        let [at_best, at_worst] = self.usage_range.observe(space, self.now);
         self.metadata_client.space = Some(at_best);
         let before = self.monitor.refused_accounts();
         let refused = at_worst.accounts_to_refuse(before);

@@ -11,10 +11,12 @@
 //! control message completes its sender's [`IncarnationTable`], every frame names that table by an
 //! [`IncarnationStamp`], and neither a map nor a frame takes effect until the table is stored.
 
-use crate::codec::Recovered;
-use crate::joining::incarnation_tables::{IncarnationTable, IncarnationTables};
-use crate::outbox::{Actions, Storing};
-use crate::{StartError, codec};
+use crate::{
+    StartError,
+    codec::{self, Recovered},
+    joining::incarnation_tables::{IncarnationTable, IncarnationTables},
+    outbox::{Actions, Storing},
+};
 use bytes::Bytes;
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{IncarnationId, IncarnationStamp, NodeId};
@@ -160,7 +162,7 @@ impl Incarnations {
     /// Returns the heartbeats that were held.
     pub(crate) fn finish_store(&mut self) -> BTreeMap<NodeId, Heartbeat> {
         let Store { latest, stamps } =
-            self.storing.pop_front().expect("a store of boots was begun");
+            self.storing.pop_front().expect("a store of incarnations was begun");
         self.stored = latest;
         raise(&mut self.stored_stamps, stamps);
         mem::take(&mut self.held)

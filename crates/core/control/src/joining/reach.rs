@@ -15,7 +15,7 @@ const MAX_PINGED_AT_ONCE: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Reach {
-    /// The nodes that have answered since this one was given up on.
+    /// The nodes that have answered since this one was declared dead.
     reached: BTreeSet<NodeId>,
     /// Those that still have to.
     pub(crate) unreached: BTreeSet<NodeId>,

@@ -2,10 +2,10 @@
 //! this one is released. `scripts/record-wire-samples` records them.
 
 use super::*;
-use crate::joining::incarnation_tables::IncarnationTables;
 use crate::{
     RemovalAck,
     codec::{decode, encode},
+    joining::incarnation_tables::IncarnationTables,
 };
 use expect_test::expect_file;
 use quillmark_liveness::Monitor;
@@ -40,8 +40,11 @@ fn space() -> Space {
     }
 }
 
-fn heat() -> Heat {
-    Heat { is_saturated: true, groups: vec![HotGroup { group: 3, share: 400, is_lasting: true }] }
+fn heat() -> LoadReport {
+    LoadReport {
+        is_saturated: true,
+        groups: vec![HotGroup { group: 3, share: 400, is_lasting: true }],
+    }
 }
 
 fn every_command() -> Vec<Command> {

@@ -1,15 +1,19 @@
 //! All that a node asks of the metadata group. A node that has joined, has room, and leads no hot group, asks nothing.
 
-use crate::joining::reach::Reach;
-use crate::message::{Absent, MetadataRequest, Needs, PendingId};
-use crate::metadata::map_freshness::MapFreshness;
-use crate::metadata::pending_requests::{PendingRequests, Purpose};
-use crate::metadata::read_confirmations::ReadConfirmations;
-use crate::outbox::Actions;
-use crate::{Action, CommandError, Committed};
+use crate::{
+    Action, CommandError, Committed,
+    joining::reach::Reach,
+    message::{Absent, MetadataRequest, Needs, PendingId},
+    metadata::{
+        map_freshness::MapFreshness,
+        pending_requests::{PendingRequests, Purpose},
+        read_confirmations::ReadConfirmations,
+    },
+    outbox::Actions,
+};
 use quillmark_liveness::{Monitor, SUSPICION};
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId, Versions};
-use quillmark_placement::{Command, DiskState, Heat, Location, Map, Refused, Space};
+use quillmark_placement::{Command, DiskState, LoadReport, Location, Map, Refused, Space};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -50,7 +54,7 @@ pub(crate) struct MetadataClient {
     /// The disk, once it has been measured.
     pub(crate) space: Option<Space>,
     /// The hot groups, once they have been measured.
-    pub(crate) heat: Option<Heat>,
+    pub(crate) heat: Option<LoadReport>,
     is_heat_due: bool,
     /// Why the last join failed.
     pub(crate) refusal: Option<Refused>,
@@ -316,7 +320,7 @@ impl MetadataClient {
         Some(MetadataRequest::Filling(space.clone()))
     }
 
-    pub(crate) fn set_heat(&mut self, heat: Heat) {
+    pub(crate) fn set_heat(&mut self, heat: LoadReport) {
         self.is_heat_due = heat.lasting().next().is_some();
         self.heat = Some(heat);
     }

@@ -5,7 +5,7 @@
 
 use crate::{message::Body, metadata::absences::REPORT_LIFE, outbox::Actions};
 use quillmark_model::{Moment, NodeId};
-use quillmark_placement::{Heat, Map};
+use quillmark_placement::{LoadReport, Map};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -16,12 +16,12 @@ const ASK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(crate) struct LoadReports {
     /// Each node's last report, and when it came.
-    reports: BTreeMap<NodeId, (Heat, Moment)>,
+    reports: BTreeMap<NodeId, (LoadReport, Moment)>,
     next_ask: Moment,
 }
 
 impl LoadReports {
-    pub(crate) fn record(&mut self, node: NodeId, heat: Heat, now: Moment) {
+    pub(crate) fn record(&mut self, node: NodeId, heat: LoadReport, now: Moment) {
         self.reports.insert(node, (heat, now));
     }
 
@@ -31,7 +31,7 @@ impl LoadReports {
         map: &Map,
         now: Moment,
         outbox: &mut Actions,
-    ) -> BTreeMap<NodeId, Heat> {
+    ) -> BTreeMap<NodeId, LoadReport> {
         self.reports.retain(|_, (_, at)| now - *at <= REPORT_LIFE);
         if now >= self.next_ask && !map.is_paused() {
             self.next_ask = now + ASK_INTERVAL;

@@ -118,7 +118,7 @@ impl Rejoin {
 
     /// Shuts the `absent` disks out for the rest of this incarnation, and has that stored.
     pub(crate) fn part_from(&mut self, absent: BTreeSet<Disk>) {
-        assert!(self.evidence.parted.is_empty(), "a boot parts only once");
+        assert!(self.evidence.parted.is_empty(), "an incarnation makes only one shutdown fence");
         Arc::make_mut(&mut self.evidence).parted = absent;
     }
 

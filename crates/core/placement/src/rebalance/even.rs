@@ -1,10 +1,12 @@
 //! Evening out replicas and preferred leaders.
 //!
 //! Only a node outside the band around the mean causes a transfer, and a transfer never leaves the
-//! taker with more than the giver. The sum of squares therefore falls each time, so this ends.
+//! recipient with more than the donor. The sum of squares therefore falls each time, so this ends.
 
 use super::{pool::Pool, step::Step};
-use crate::{Span, copyset::Copyset, leader_zones::Favoured, tally::Tally};
+use crate::{
+    Span, commands::leader_zones::Favoured, map::copyset::Copyset, rebalance::tally::Tally,
+};
 use quillmark_model::NodeId;
 use std::{
     cmp::Reverse,
@@ -88,7 +90,7 @@ impl Step<'_> {
         let nodes = &self.topology.nodes;
         let percent =
             if nodes.len() <= self.topology.peer_limit() + 1 { NARROW_BAND } else { WIDE_BAND };
-        let favoured = Favoured::of(&self.topology.draft.map);
+        let favoured = Favoured::of(&self.topology.map_edit.map);
         let takes_part = |&node: &NodeId| measure == Measure::Replicas || favoured.includes(node);
         let among: BTreeSet<NodeId> = nodes.keys().copied().filter(takes_part).collect();
         let total: u64 = among.iter().map(|node| measure.of(&nodes[node])).sum();
@@ -122,14 +124,14 @@ impl Step<'_> {
         }
     }
 
-    /// How much more the giver has than the taker.
+    /// How much more the donor has than the recipient.
     fn gap(&self, Transfer { measure, from, to, .. }: Transfer) -> u64 {
         measure
             .of(&self.topology.nodes[&from])
             .saturating_sub(measure.of(&self.topology.nodes[&to]))
     }
 
-    /// How many groups the taker's disk has room for.
+    /// How many groups the recipient's disk has room for.
     fn room(&self, Transfer { measure, from, to, .. }: Transfer) -> u64 {
         let fill = |node| self.topology.nodes[&node].fill.as_ref();
         let taker = fill(to).filter(|_| measure == Measure::Replicas);
@@ -181,13 +183,13 @@ impl Step<'_> {
         }
         let fit = self.topology.fit(to, copyset.without(from));
         let allowed = !copyset.contains(&to)
-            && self.topology.draft.provisional_beside(to, copyset.without(from)).is_none()
+            && self.topology.map_edit.provisional_beside(to, copyset.without(from)).is_none()
             && fit.spread >= self.topology.zones.spread(copyset)
             && fit.excess <= self.topology.peer_limit() / 2;
         allowed.then_some((
             Reverse(fit.excess),
             harmless,
-            giver.replicas as i64 - fit.burden as i64,
+            giver.replicas as i64 - fit.hot_load as i64,
         ))
     }
 

@@ -1,7 +1,10 @@
 //! Moving replicas that cannot stay where they are.
 
-use super::{pool::take_groups, step::Step, takers::Takers};
-use crate::{NodeState, Span, copyset::Copyset, quorum::has_majority};
+use super::{candidates::Candidates, pool::take_groups, step::Step};
+use crate::{
+    NodeState, Span,
+    map::{copyset::Copyset, quorum::has_majority},
+};
 use quillmark_model::{GroupId, NodeId};
 use std::{
     cmp::Reverse,
@@ -11,7 +14,7 @@ use std::{
 /// Why a replica cannot stay.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Reason {
-    /// Its node was given up on.
+    /// Its node was declared dead.
     Repair,
     Retiring,
     /// It shares a zone with another of its group, though there are zones enough.
@@ -37,8 +40,8 @@ impl Eviction {
 impl<'a> Step<'a> {
     /// Moves what has to leave for `reason`, as far as other disks have room for it.
     pub(super) fn evict(&mut self, reason: Reason) {
-        let takers = Takers::of(&self.topology);
-        let best = self.topology.draft.map.best_spread(&self.topology.zones);
+        let takers = Candidates::of(&self.topology);
+        let best = self.topology.map_edit.map.best_spread(&self.topology.zones);
         let evictions = self.evictions(|span| self.evicted(span, reason, best));
         self.carry_off(evictions, |step, eviction| step.destination(eviction, &takers, reason));
     }
@@ -83,9 +86,9 @@ impl<'a> Step<'a> {
         &self,
         leavers: impl Fn(&'a Span) -> I,
     ) -> Vec<Eviction> {
-        let (draft, sizes) = (self.topology.draft, &self.topology.sizes);
+        let (map_edit, sizes) = (self.topology.map_edit, &self.topology.sizes);
         let mut alike: BTreeMap<_, Vec<Span>> = BTreeMap::new();
-        for span @ Span { assignment, pins, .. } in draft.map.spans() {
+        for span @ Span { assignment, pins, .. } in map_edit.map.spans() {
             for from in leavers(span).into_iter().filter(|_| self.can_move(span)) {
                 for (part, is_large) in sizes.sort_out(span) {
                     let large = is_large.then_some(part.groups.start);
@@ -107,27 +110,29 @@ impl<'a> Step<'a> {
 
     /// A group that has lost its majority for good moves once an operator has revived it.
     fn can_move(&self, Span { assignment, .. }: &Span) -> bool {
-        let draft = self.topology.draft;
-        let counts = |id| draft.is_sound(id) || draft.map.is_destroyed(id);
+        let map_edit = self.topology.map_edit;
+        let counts = |id| map_edit.is_sound(id) || map_edit.map.is_destroyed(id);
         has_majority(assignment, counts)
-            && assignment.replicas().any(|id| draft.is_sound(id))
-            && !draft.is_divided(assignment)
+            && assignment.replicas().any(|id| map_edit.is_sound(id))
+            && !map_edit.is_divided(assignment)
     }
 
     /// Whether `span` is not moving, and needs no repair, which would come first.
     pub(super) fn is_at_rest(&self, Span { assignment, .. }: &Span) -> bool {
-        let map = &self.topology.draft.map;
+        let map = &self.topology.map_edit.map;
         assignment.moving.is_none() && !assignment.wanted.iter().any(|&id| map.needs_repair(id))
     }
 
     /// The node that `span` has to leave for `reason`.
     fn evicted(&self, span: &Span, reason: Reason, best: usize) -> Option<NodeId> {
-        let (draft, assignment) = (self.topology.draft, &span.assignment);
-        let retiring = |&node: &NodeId| draft.standing(node) == Ok(NodeState::Retiring);
+        let (map_edit, assignment) = (self.topology.map_edit, &span.assignment);
+        let retiring = |&node: &NodeId| map_edit.standing(node) == Ok(NodeState::Retiring);
         match reason {
-            Reason::Repair => {
-                assignment.wanted.iter().find(|&&id| draft.map.needs_repair(id)).map(|id| id.node())
-            }
+            Reason::Repair => assignment
+                .wanted
+                .iter()
+                .find(|&&id| map_edit.map.needs_repair(id))
+                .map(|id| id.node()),
             _ if !self.is_at_rest(span) => None,
             Reason::Retiring => Copyset::of(assignment).into_iter().find(retiring),
             Reason::SharedZone => self.crowding(span, best),
@@ -154,7 +159,7 @@ impl<'a> Step<'a> {
     fn destination(
         &self,
         eviction: &Eviction,
-        takers: &Takers,
+        takers: &Candidates,
         reason: Reason,
     ) -> Option<(NodeId, u64)> {
         let (topology, span, from) = (&self.topology, eviction.spans.last()?, eviction.from);
@@ -164,7 +169,7 @@ impl<'a> Step<'a> {
         let spreads = |to| topology.zones.spread(others.with(to)) > topology.zones.spread(copyset);
         let count_for = |to: NodeId| topology.nodes[&to].room() / eviction.group_bytes;
         let is_harmless = |to| {
-            topology.draft.provisional_beside(to, others).is_none() && !span.was_last_pinned(to)
+            topology.map_edit.provisional_beside(to, others).is_none() && !span.was_last_pinned(to)
         };
         let candidates = takers.among(|to| !must_spread || spreads(to), |_| true);
         let candidates =

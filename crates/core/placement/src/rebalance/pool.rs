@@ -1,6 +1,6 @@
 //! The groups that evening out may draw on, sorted by the copyset of nodes that holds them.
 
-use crate::{Span, copyset::Copyset, topology::Topology};
+use crate::{Span, map::copyset::Copyset, rebalance::topology::Topology};
 use quillmark_model::{GroupId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,11 +11,11 @@ impl Pool {
     /// The groups that are healthy and not moving. None has a large account, which would be far more
     /// to copy than it counts for. None is hot, or evening out would undo their spreading.
     pub(super) fn of(topology: &Topology) -> Pool {
-        let draft = topology.draft;
-        let hot = draft.conditions.heats.values().flat_map(|heat| &heat.groups);
+        let map_edit = topology.map_edit;
+        let hot = map_edit.conditions.heats.values().flat_map(|heat| &heat.groups);
         let hot: BTreeSet<GroupId> = hot.map(|it| it.group).collect();
         let mut pool: BTreeMap<Copyset, Vec<Span>> = BTreeMap::new();
-        for span in draft.map.spans().filter(|span| span.assignment.moving.is_none()) {
+        for span in map_edit.map.spans().filter(|span| span.assignment.moving.is_none()) {
             let nodes = Copyset::of(&span.assignment).sorted();
             let ordinary = topology.sizes.sort_out(span).filter(|(_, is_large)| !is_large);
             let parts =
@@ -24,7 +24,7 @@ impl Pool {
                 .or_default()
                 .extend(parts.filter(|it| !hot.contains(&it.groups.start)));
         }
-        let healthy = |node: NodeId| draft.map.nodes[&node].stays() && !draft.is_down(node);
+        let healthy = |node: NodeId| map_edit.map.nodes[&node].stays() && !map_edit.is_down(node);
         pool.retain(|nodes, _| nodes.iter().copied().all(healthy));
         Pool(pool)
     }

@@ -1,10 +1,10 @@
 //! Moving replicas off disks that are filling up.
 //!
-//! A disk that takes them stays much emptier than the giver was, so none can ever move back. Every disk
-//! that grows thus ends with a share that suits its size, and they all fill together.
+//! A disk that takes them stays much emptier than the donor was, so none can ever move back. Every
+//! disk that grows thus ends with a share that suits its size, and they all fill together.
 
-use super::{evict::Eviction, step::Step, takers::Takers};
-use crate::{copyset::Copyset, fill::Fill};
+use super::{candidates::Candidates, evict::Eviction, step::Step};
+use crate::{map::copyset::Copyset, rebalance::projected_usage::ProjectedUsage};
 use quillmark_model::NodeId;
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ impl Step<'_> {
     /// If it `is_urgent`, only the disks that are about to refuse writes. Any disk below its limit
     /// will do for those, and neither pins, the number of peers nor a third zone stand in the way.
     pub(super) fn relieve(&mut self, is_urgent: bool) {
-        let takers = Takers::of(&self.topology);
+        let takers = Candidates::of(&self.topology);
         let givers = self.givers(&takers, is_urgent);
         if givers.is_empty() {
             return;
@@ -31,9 +31,9 @@ impl Step<'_> {
     }
 
     /// The nodes that have something to give up, and may find a place for it.
-    fn givers(&self, takers: &Takers, is_urgent: bool) -> BTreeSet<NodeId> {
-        let gives = |node: NodeId, fill: &Fill| {
-            !self.topology.draft.is_down(node)
+    fn givers(&self, takers: &Candidates, is_urgent: bool) -> BTreeSet<NodeId> {
+        let gives = |node: NodeId, fill: &ProjectedUsage| {
+            !self.topology.map_edit.is_down(node)
                 && fill.surplus(true, is_urgent) > 0
                 && takers
                     .emptiest()
@@ -45,7 +45,12 @@ impl Step<'_> {
         givers.map(|(&node, _)| node).collect()
     }
 
-    fn room_to_relieve(&self, node: NodeId, giver: &Fill, is_urgent: bool) -> Option<u64> {
+    fn room_to_relieve(
+        &self,
+        node: NodeId,
+        giver: &ProjectedUsage,
+        is_urgent: bool,
+    ) -> Option<u64> {
         let taker = &self.topology.nodes[&node];
         let fill = taker.fill.as_ref().filter(|_| !is_urgent);
         fill.map_or(Some(taker.room()), |fill| fill.room_to_relieve(giver))
@@ -55,7 +60,7 @@ impl Step<'_> {
     fn relief(
         &self,
         eviction: &Eviction,
-        takers: &Takers,
+        takers: &Candidates,
         is_urgent: bool,
     ) -> Option<(NodeId, u64)> {
         let (topology, span, from) = (&self.topology, eviction.spans.last()?, eviction.from);
@@ -76,7 +81,7 @@ impl Step<'_> {
             let fill = topology.nodes[&to].fill.as_ref().filter(|_| eviction.is_large);
             count_for(to) > 0
                 && fill.is_none_or(|it| it.suits_large(eviction.group_bytes))
-                && topology.draft.provisional_beside(to, others).is_none()
+                && topology.map_edit.provisional_beside(to, others).is_none()
                 && (is_urgent || is_harmless())
         };
         let candidates = takers.among(

@@ -1,29 +1,31 @@
 //! Parting hot groups that hold each other back, by having other replicas lead them.
 //!
 //! Measured shares only say whether a leadership transfer is of use. Counts say whether it is
-//! allowed: the taker must lead at least two hot groups fewer than the giver. The sum of their
+//! allowed: the recipient must lead at least two hot groups fewer than the donor. The sum of their
 //! squares thus falls each time, so while the same groups are hot this ends, however the shares
 //! swing.
 
-use crate::{HotGroup, draft::Draft, heat::WHOLE, leader_zones::Favoured};
+use crate::{
+    HotGroup, commands::leader_zones::Favoured, map::edit::MapEdit, rebalance::load_report::WHOLE,
+};
 use quillmark_model::{GroupId, NodeId};
 use std::{cmp::Reverse, collections::BTreeMap};
 
 /// A node's hot groups. Less is cooler.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Burden {
+struct HotLoad {
     groups: usize,
     share: u32,
 }
 
-impl Burden {
+impl HotLoad {
     /// Whether it can give `hot` what that gets now, on a node with `rivals` hot groups in all.
     fn can_take(self, hot: HotGroup, rivals: usize) -> bool {
         self.groups + 2 <= rivals && self.share + u32::from(hot.share).min(WHOLE) <= WHOLE
     }
 }
 
-impl Draft<'_> {
+impl MapEdit<'_> {
     /// Returns whether it has changed anything.
     pub(super) fn spread_hot_groups(&mut self) -> bool {
         let heats = &self.conditions.heats;
@@ -31,7 +33,7 @@ impl Draft<'_> {
             return false;
         }
         let (givers, mut takers): (BTreeMap<_, _>, _) =
-            self.burdens().into_iter().partition(|(node, _)| heats[node].is_saturated);
+            self.hot_loads().into_iter().partition(|(node, _)| heats[node].is_saturated);
         let (favoured, mut edits) = (Favoured::of(&self.map), Vec::new());
         for from in givers.into_keys() {
             let mut kept: BTreeMap<_, _> =
@@ -42,7 +44,7 @@ impl Draft<'_> {
                     (it.groups, it.share) = (it.groups + 1, it.share + u32::from(hot.share));
                 });
                 for mut span in self.map.spans.within(hot.group..hot.group + 1) {
-                    // Just ahead of the giver, so that no third replica gets the lead on the way.
+                    // Just ahead of the donor, so that no third replica gets the lead on the way.
                     let wanted = &mut span.assignment.wanted;
                     let ahead = wanted.iter().take_while(|id| id.node() != from).count();
                     wanted[ahead..].sort_by_key(|id| id.node() != to);
@@ -55,25 +57,25 @@ impl Draft<'_> {
         has_edits
     }
 
-    /// Those of the nodes whose reports agree with the map. A giver goes on naming a group for some
+    /// Those of the nodes whose reports agree with the map. A donor goes on naming a group for some
     /// seconds, so both ends of a leadership transfer rest until their reports show what came of
     /// it.
-    fn burdens(&self) -> BTreeMap<NodeId, Burden> {
+    fn hot_loads(&self) -> BTreeMap<NodeId, HotLoad> {
         let heats = &self.conditions.heats;
-        let mut burdens = BTreeMap::new();
+        let mut hot_loads = BTreeMap::new();
         for (&node, heat) in heats {
             let share = heat.groups.iter().map(|it| u32::from(it.share)).sum();
-            burdens.insert(node, Burden { groups: heat.groups.len(), share });
+            hot_loads.insert(node, HotLoad { groups: heat.groups.len(), share });
         }
         for (&node, heat) in heats {
             for hot in &heat.groups {
                 let expected = self.able_to_lead(hot.group).next();
                 if expected != Some(node) {
-                    expected.into_iter().chain([node]).for_each(|it| _ = burdens.remove(&it));
+                    expected.into_iter().chain([node]).for_each(|it| _ = hot_loads.remove(&it));
                 }
             }
         }
-        burdens
+        hot_loads
     }
 
     /// The nodes that could lead a data group now, in order of preference.
@@ -88,7 +90,7 @@ impl Draft<'_> {
         &self,
         from: NodeId,
         kept: &BTreeMap<GroupId, HotGroup>,
-        takers: &BTreeMap<NodeId, Burden>,
+        takers: &BTreeMap<NodeId, HotLoad>,
         favoured: &Favoured,
     ) -> Option<(HotGroup, NodeId)> {
         let is_in_place = |group| self.map.assignment(group).is_some_and(|it| it.moving.is_none());

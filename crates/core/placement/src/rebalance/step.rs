@@ -1,6 +1,10 @@
 //! One step of the rebalancer, in the making.
 
-use crate::{MAX_ARRIVING, Span, draft::Draft, tally::Tally, topology::Topology};
+use crate::{
+    MAX_ARRIVING, Span,
+    map::edit::MapEdit,
+    rebalance::{tally::Tally, topology::Topology},
+};
 use quillmark_model::NodeId;
 
 /// Bounds the time that one step takes to plan.
@@ -15,9 +19,9 @@ pub(super) struct Step<'a> {
 }
 
 impl<'a> Step<'a> {
-    pub(super) fn new(draft: &'a Draft<'a>) -> Step<'a> {
+    pub(super) fn new(map_edit: &'a MapEdit<'a>) -> Step<'a> {
         Step {
-            topology: Topology::of(draft),
+            topology: Topology::of(map_edit),
             edits: Vec::new(),
             waiting: false,
             choices_left: MAX_CHOICES,
@@ -35,7 +39,7 @@ impl<'a> Step<'a> {
             (&self.topology, &self.topology.nodes[&node]);
         let room = arriving + count <= MAX_ARRIVING
             && fill.as_ref().is_none_or(|it| it.is_ready_for(count, *arriving, &topology.sizes))
-            && !topology.draft.conditions.unheard.contains(&node);
+            && !topology.map_edit.conditions.unheard.contains(&node);
         self.waiting |= !room;
         room
     }

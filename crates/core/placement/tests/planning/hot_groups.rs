@@ -6,7 +6,7 @@ use crate::{
 };
 use proptest::prelude::*;
 use quillmark_model::{GroupId, NodeId};
-use quillmark_placement::{Change, Heat, HotGroup};
+use quillmark_placement::{Change, HotGroup, LoadReport};
 use std::collections::BTreeMap;
 
 /// What each hot group asks for, in thousandths of a node's bandwidth.
@@ -31,7 +31,7 @@ impl Cluster {
                 let share = (u32::from(it) * 1000 / total.max(1000)) as u16;
                 HotGroup { group, share, is_lasting: true }
             });
-            (node, Heat { is_saturated: total >= 900, groups: hot.collect() })
+            (node, LoadReport { is_saturated: total >= 900, groups: hot.collect() })
         };
         self.conditions.heats = self.map.nodes().keys().copied().map(heat).collect();
     }

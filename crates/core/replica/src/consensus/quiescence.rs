@@ -98,7 +98,7 @@ impl Consensus {
     pub(crate) fn quiesce(&mut self, buffers: &mut Buffers) {
         let last = self.last_index();
         assert!(self.output.messages.is_empty() && self.marks.first_unwritten > last);
-        assert_eq!(self.marks.persisted, last, "parked with a write outstanding");
+        assert_eq!(self.marks.persisted, last, "quiesced with a write outstanding");
         match &mut self.engine {
             Engine::Fast(fast) => {
                 for it in &mut fast.followers {

@@ -80,7 +80,7 @@ impl Driver {
         match mail {
             Mail::Event(event) => {
                 if let Event::ControlMessage { bytes, .. } = &event {
-                    self.node.control.release_note(bytes);
+                    self.node.control.release_message(bytes);
                 }
                 self.handle(event);
             }
@@ -179,7 +179,7 @@ fn await_mail<T>(mailbox: &Receiver<T>, wake: Instant, open: impl FnOnce(T)) -> 
 
 impl ControlIo for Driver {
     fn send_control_message(&mut self, to: NodeId, bytes: Bytes) {
-        self.node.transport.note(to, bytes);
+        self.node.transport.control_message(to, bytes);
     }
 
     fn set_addresses(&mut self, addresses: BTreeMap<NodeId, String>) {

@@ -82,7 +82,7 @@ impl Control {
         let _ = self.mail.send(Mail::Event(event));
     }
 
-    pub(crate) fn offer_note(&self, from: NodeId, bytes: Bytes) {
+    pub(crate) fn offer_message(&self, from: NodeId, bytes: Bytes) {
         if self.note_bytes.load(Relaxed) < NOTE_BYTES {
             self.note_bytes.fetch_add(bytes.len() + NOTE_OVERHEAD_BYTES, Relaxed);
             self.tell(Event::ControlMessage { from, bytes });
@@ -90,7 +90,7 @@ impl Control {
     }
 
     /// Gives back the room of a control message that has left the mailbox.
-    pub(super) fn release_note(&self, bytes: &Bytes) {
+    pub(super) fn release_message(&self, bytes: &Bytes) {
         self.note_bytes.fetch_sub(bytes.len() + NOTE_OVERHEAD_BYTES, Relaxed);
     }
 

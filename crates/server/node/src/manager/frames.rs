@@ -40,10 +40,10 @@ impl Label {
     }
 
     /// With the frame, if the control message is for a manager.
-    pub(crate) fn of(note: &Bytes) -> Option<(Label, Bytes)> {
-        let first = *note.first()?;
+    pub(crate) fn of(control_message: &Bytes) -> Option<(Label, Bytes)> {
+        let first = *control_message.first()?;
         let kind = [Kind::Steps, Kind::Replies].into_iter().find(|&it| it as u8 == first)?;
-        let mut frame = note.slice(1..);
+        let mut frame = control_message.slice(1..);
         Some((Label { kind, nonce: frame.try_get_u64_le().ok()? }, frame))
     }
 }
@@ -60,10 +60,10 @@ mod tests {
     #[test]
     fn a_note_of_version_10_is_told_from_the_coordinators() {
         for (kind, first) in [(Kind::Steps, 0x80), (Kind::Replies, 0x81)] {
-            let note = Bytes::from(vec![first, 7, 0, 0, 0, 0, 0, 0, 0, b'f']);
-            assert_eq!(Label { kind, nonce: 7 }.put_before(b"f"), note);
-            assert_eq!(Label::of(&note), Some((Label { kind, nonce: 7 }, "f".into())));
-            assert_eq!(Label::of(&note.slice(..8)), None);
+            let control_message = Bytes::from(vec![first, 7, 0, 0, 0, 0, 0, 0, 0, b'f']);
+            assert_eq!(Label { kind, nonce: 7 }.put_before(b"f"), control_message);
+            assert_eq!(Label::of(&control_message), Some((Label { kind, nonce: 7 }, "f".into())));
+            assert_eq!(Label::of(&control_message.slice(..8)), None);
         }
         assert_eq!(Label::of(&vec![1; 20].into()), None);
     }

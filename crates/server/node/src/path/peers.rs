@@ -24,11 +24,13 @@ impl Inbound for Peers {
         }
     }
 
-    fn note(&self, from: NodeId, note: Bytes) {
-        match manager::Label::of(&note) {
+    fn control_message(&self, from: NodeId, control_message: Bytes) {
+        match manager::Label::of(&control_message) {
             Some((label, frame)) => self.0.manager.offer_frame(from, label, frame),
-            None if is_recorder_note(&note) => self.0.recorder().hear(from, note),
-            None => self.0.control.offer_note(from, note),
+            None if is_recorder_note(&control_message) => {
+                self.0.recorder().hear(from, control_message)
+            }
+            None => self.0.control.offer_message(from, control_message),
         }
     }
 

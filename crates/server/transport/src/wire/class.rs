@@ -34,8 +34,8 @@ impl Class {
         }
     }
 
-    pub(crate) fn of_control(note: &[u8]) -> Class {
-        if note.len() <= Class::SmallControl.share() {
+    pub(crate) fn of_control(control_message: &[u8]) -> Class {
+        if control_message.len() <= Class::SmallControl.share() {
             Class::SmallControl
         } else {
             Class::LargeControl

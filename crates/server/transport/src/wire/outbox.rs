@@ -39,16 +39,21 @@ impl Outbox {
     }
 
     /// The same for a control message.
-    pub(crate) fn push_control(&mut self, note: &Bytes, now: Instant) -> bool {
-        self.push_control_into(Class::of_control(note), note, now)
+    pub(crate) fn push_control(&mut self, control_message: &Bytes, now: Instant) -> bool {
+        self.push_control_into(Class::of_control(control_message), control_message, now)
     }
 
     /// The same, for a `class` that carries control messages.
-    pub(crate) fn push_control_into(&mut self, class: Class, note: &Bytes, now: Instant) -> bool {
-        note.len() <= ITEM_LIMIT
+    pub(crate) fn push_control_into(
+        &mut self,
+        class: Class,
+        control_message: &Bytes,
+        now: Instant,
+    ) -> bool {
+        control_message.len() <= ITEM_LIMIT
             && self.push_with(class, now, |bytes| {
-                bytes.end().extend_from_slice(&(note.len() as u32).to_le_bytes());
-                bytes.append(note);
+                bytes.end().extend_from_slice(&(control_message.len() as u32).to_le_bytes());
+                bytes.append(control_message);
                 true
             })
     }

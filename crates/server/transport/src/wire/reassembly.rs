@@ -17,7 +17,7 @@ const KEPT_MESSAGES: usize = 256;
 #[derive(Debug)]
 pub(crate) struct Delivery {
     pub(crate) stamp: IncarnationStamp,
-    pub(crate) notes: Vec<Bytes>,
+    pub(crate) control_messages: Vec<Bytes>,
     pub(crate) messages: Vec<Envelope>,
 }
 
@@ -41,11 +41,11 @@ impl Reassembly {
     pub(crate) fn accept(&mut self, payload: &[u8]) -> Result<Delivery, Violation> {
         let (pieces, stamp) = split(payload)?;
         let messages = mem::take(&mut self.spare);
-        let mut delivery = Delivery { stamp, notes: Vec::new(), messages };
+        let mut delivery = Delivery { stamp, control_messages: Vec::new(), messages };
         for (class, mut piece) in Class::ALL.into_iter().zip(pieces) {
             while let Some(item) = next_item(&mut self.unfinished[class as usize], &mut piece)? {
                 if class.carries_control() {
-                    delivery.notes.push(Bytes::from(item.into_owned()).slice(PREFIX..));
+                    delivery.control_messages.push(Bytes::from(item.into_owned()).slice(PREFIX..));
                 } else {
                     delivery.messages.push(record::decode(&item[PREFIX..])?);
                 }

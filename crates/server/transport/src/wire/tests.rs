@@ -103,12 +103,12 @@ proptest! {
     #[test]
     fn every_class_arrives_whole_and_in_order(
         sent in any_messages(),
-        mut notes in vec(prop_oneof![0..10usize, 0..40_000usize], 0..4),
+        mut control_messages in vec(prop_oneof![0..10usize, 0..40_000usize], 0..4),
         step in 1..70_000usize,
     ) {
         let mut outbox = Outbox::default();
         prop_assert_eq!(queue(&mut outbox, &sent), 0);
-        notes.iter().for_each(|&size| queue_control(&mut outbox, size));
+        control_messages.iter().for_each(|&size| queue_control(&mut outbox, size));
         let deliveries = receive(&frames(&drain(&mut outbox)).concat(), step).unwrap();
 
         let mut arrived: Vec<_> = deliveries.iter().flat_map(|got| got.messages.clone()).collect();
@@ -116,10 +116,10 @@ proptest! {
         arrived.sort_by_key(|message| message.group);
         sent.sort_by_key(|message| message.group);
         prop_assert!(arrived == sent);
-        let mut sizes: Vec<_> = deliveries.iter().flat_map(|got| &got.notes).map(Bytes::len).collect();
+        let mut sizes: Vec<_> = deliveries.iter().flat_map(|got| &got.control_messages).map(Bytes::len).collect();
         sizes.sort();
-        notes.sort();
-        prop_assert_eq!(sizes, notes);
+        control_messages.sort();
+        prop_assert_eq!(sizes, control_messages);
     }
 
     #[test]
@@ -209,7 +209,7 @@ fn a_quiet_message_and_a_heartbeat_are_in_the_very_next_frame() {
     queue_control(&mut outbox, 50);
     let delivery = reassembly.accept(&next_payload(&mut outbox)).unwrap();
     assert_eq!(delivery.messages, [append(Class::Quiet, 2, 100)]);
-    assert_eq!(delivery.notes, [vec![7; 50]]);
+    assert_eq!(delivery.control_messages, [vec![7; 50]]);
 }
 
 #[test]

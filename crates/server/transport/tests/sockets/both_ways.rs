@@ -6,9 +6,9 @@ use std::time::Duration;
 
 /// Returns once the control message has arrived.
 fn tell(from: &Node, id: u32, to: &Node) {
-    let before = to.record.notes.lock().len();
-    from.transport.note(id, "heartbeat".into());
-    eventually(|| to.record.notes.lock().len() > before);
+    let before = to.record.control_messages.lock().len();
+    from.transport.control_message(id, "heartbeat".into());
+    eventually(|| to.record.control_messages.lock().len() > before);
 }
 
 /// Node 1 and node 2, once node 2 writes on the connection that node 1 dialed.
@@ -67,5 +67,5 @@ fn a_process_that_only_claims_an_id_is_sent_nothing() {
         tell(&impostor, 2, &second);
         tell(&second, 1, &first);
     }
-    assert!(impostor.record.notes.lock().is_empty());
+    assert!(impostor.record.control_messages.lock().is_empty());
 }

@@ -107,7 +107,7 @@ fn a_retired_node_keeps_its_link_and_loses_its_streams() {
             assert!(dialer.transport.open_bulk(2).await.is_err());
             assert!(dialer.transport.open_steps(2).await.is_err());
         });
-        dialer.transport.note(2, "farewell".into());
-        eventually(|| !acceptor.record.notes.lock().is_empty());
+        dialer.transport.control_message(2, "farewell".into());
+        eventually(|| !acceptor.record.control_messages.lock().is_empty());
     }
 }

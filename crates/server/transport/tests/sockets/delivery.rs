@@ -78,17 +78,17 @@ fn quiet_messages_and_heartbeats_overtake_hot_ones_and_a_map() {
     let gate = receiver.record.gate.lock();
     sender.transport.send([(message(0, 0, 10), Hot)]);
     eventually(|| receiver.count("messages_received") == 1);
-    sender.transport.note(2, vec![1; 16 << 20].into());
+    sender.transport.control_message(2, vec![1; 16 << 20].into());
     sender.transport.send((1..=20).map(|number| (message(0, number, 1 << 20), Hot)));
     eventually(|| sender.count("frames_sent") > 1);
     sender.transport.send([(message(1, 0, 10), Quiet)]);
-    sender.transport.note(2, "heartbeat".into());
+    sender.transport.control_message(2, "heartbeat".into());
     drop(gate);
 
     assert_eq!(receiver.await_messages(22)[1].1, message(1, 0, 10));
-    eventually(|| receiver.record.notes.lock().len() == 2);
-    let notes = receiver.record.notes.lock();
-    assert!(*notes == [(1, "heartbeat".into()), (1, vec![1; 16 << 20].into())]);
+    eventually(|| receiver.record.control_messages.lock().len() == 2);
+    let control_messages = receiver.record.control_messages.lock();
+    assert!(*control_messages == [(1, "heartbeat".into()), (1, vec![1; 16 << 20].into())]);
 }
 
 #[test]

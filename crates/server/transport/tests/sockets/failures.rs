@@ -102,7 +102,7 @@ fn an_idle_link_closes_without_a_reset_and_reopens() {
     let options = Options { idle_timeout: Duration::from_millis(50), ..Options::default() };
     let (sender, listener) = against_a_stand_in(options);
     for _ in 0..2 {
-        sender.transport.note(2, "heartbeat".into());
+        sender.transport.control_message(2, "heartbeat".into());
         assert!(last_words(accept_link(&listener)).windows(9).any(|bytes| bytes == b"heartbeat"));
     }
     assert!(sender.record.resets.lock().is_empty());
@@ -111,13 +111,13 @@ fn an_idle_link_closes_without_a_reset_and_reopens() {
 #[test]
 fn a_link_whose_packets_vanish_is_dialed_afresh() {
     let (sender, listener) = against_a_stand_in(impatient());
-    sender.transport.note(2, "first".into());
+    sender.transport.control_message(2, "first".into());
     let mut socket = accept_link(&listener);
     socket.read_exact(&mut [0]).unwrap();
     cut_off(SockRef::from(&socket));
-    sender.transport.note(2, "lost".into());
+    sender.transport.control_message(2, "lost".into());
     eventually(|| *sender.record.resets.lock() == [2]);
-    sender.transport.note(2, "next".into());
+    sender.transport.control_message(2, "next".into());
     accept_link(&listener).read_exact(&mut [0]).unwrap();
 }
 
@@ -128,7 +128,7 @@ fn a_link_that_is_not_read_is_dialed_afresh() {
     let _unread = accept_link(&listener);
     eventually(|| *sender.record.resets.lock() == [2]);
     assert!(sender.count("dropped") > 0);
-    sender.transport.note(2, "next".into());
+    sender.transport.control_message(2, "next".into());
     accept_link(&listener).read_exact(&mut [0]).unwrap();
 }
 
@@ -136,7 +136,7 @@ fn a_link_that_is_not_read_is_dialed_afresh() {
 fn an_unanswered_dial_is_no_reset_and_is_repeated() {
     let (sender, listener) = against_a_stand_in(impatient());
     cut_off(SockRef::from(&listener));
-    sender.transport.note(2, "lost".into());
+    sender.transport.control_message(2, "lost".into());
     eventually(|| sender.count("link_failures") == 1);
     SockRef::from(&listener).detach_filter().unwrap();
     let receiver = Node::start_on(listener, 2, Options::default());

@@ -29,7 +29,7 @@ pub(crate) struct Record {
     pub(crate) messages: Mutex<Vec<(IncarnationStamp, Envelope)>>,
     /// The name of the thread that delivered the last of them.
     pub(crate) thread: Mutex<String>,
-    pub(crate) notes: Mutex<Vec<(NodeId, Bytes)>>,
+    pub(crate) control_messages: Mutex<Vec<(NodeId, Bytes)>>,
     pub(crate) resets: Mutex<Vec<NodeId>>,
     pub(crate) bulks: Mutex<Vec<(NodeId, Bulk)>>,
     /// Holding this stops the node from reading.
@@ -51,8 +51,8 @@ impl Inbound for Record {
         self.messages.lock().extend(messages.map(|message| (stamp, message)));
     }
 
-    fn note(&self, from: NodeId, note: Bytes) {
-        self.notes.lock().push((from, note));
+    fn control_message(&self, from: NodeId, control_message: Bytes) {
+        self.control_messages.lock().push((from, control_message));
     }
 
     fn reset(&self, peer: NodeId) {

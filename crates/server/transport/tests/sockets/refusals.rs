@@ -147,7 +147,9 @@ fn a_peer_with_no_version_in_common_is_told_this_nodes_versions_and_is_not_heard
         socket
     };
     [6..=8, 9..=10, 12..=13].into_iter().for_each(|versions| _ = last_words(speak(versions)));
-    assert!(node.record.messages.lock().is_empty() && node.record.notes.lock().is_empty());
+    assert!(
+        node.record.messages.lock().is_empty() && node.record.control_messages.lock().is_empty()
+    );
     let _heard = speak(11..=11);
     node.await_messages(1);
 }
