@@ -1,4 +1,5 @@
-//! What an operator should do about disks, and what not. No command is offered that could cost a write.
+//! The advice that an operator is given about missing disks. It offers no command that could lose a
+//! write.
 
 use crate::{View, waiting::MAX_NAMED};
 use quillmark_model::{Disk, DiskId};

@@ -1,8 +1,10 @@
-//! Where the parts of a control plane put what they want done.
+//! Collects the actions that the parts of the control plane ask for.
 
-use crate::joining::incarnation_tables::{IncarnationTable, IncarnationTables};
-use crate::message::{Body, Header, Relayed};
-use crate::{Action, Counts, codec};
+use crate::{
+    Action, Counts, codec,
+    joining::incarnation_tables::{IncarnationTable, IncarnationTables},
+    message::{Body, Header, Relayed},
+};
 use bytes::Bytes;
 use quillmark_model::{DiskId, NodeId, Urgency};
 use std::collections::{BTreeMap, VecDeque};

@@ -1,4 +1,4 @@
-//! Nodes that both answer, and do not hear each other.
+//! Detects partial partitions: two nodes that both answer, and do not hear each other.
 //!
 //! A leader that reaches both cannot tell. Once it has stopped, the two cannot elect another.
 

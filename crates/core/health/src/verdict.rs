@@ -1,4 +1,4 @@
-//! What the counts mean, in the same words for the command line, the probes and the status page.
+//! Sums the cluster's health up in words, for the command line, the probes and the status page.
 
 use quillmark_proto::ClusterHealth;
 

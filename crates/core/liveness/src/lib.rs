@@ -1,4 +1,4 @@
-//! Which peers are alive, and on which disks.
+//! The failure detector: which peers are alive, and on which disks.
 //!
 //! Liveness is judged once per pair of nodes, so that no group needs a tick. The same heartbeats
 //! carry the handshake that tells a peer's present incarnation from its earlier ones, and show

@@ -1,14 +1,14 @@
-//! One node's watch over itself and all its neighbours.
+//! One node's failure detector, for itself and all its neighbours.
 
 mod symptoms;
 
-use crate::eligibility::{Condition, LONGEST_STALL, ReportedEligibility, lags};
-use crate::heartbeat::Report;
-use crate::peer::Peer;
-use crate::round_trips::Times;
 use crate::{
     DiskReport, Duty, FrameFilter, HEARTBEAT_INTERVAL, Heartbeat, LinkQuality, LivenessSnapshot,
     PeerStatus, SUSPICION,
+    eligibility::{Condition, LONGEST_STALL, ReportedEligibility, lags},
+    heartbeat::Report,
+    peer::Peer,
+    round_trips::Times,
 };
 use quillmark_model::{
     Disk, IncarnationId, LeaderEligibility, MapVersion, Moment, NodeId, Presence,

@@ -1,4 +1,5 @@
-//! What a node's replicas know together about slow work, and what they ask of the node when theirs has stalled.
+//! The recent delays of a node's replicas, which set a leader's progress timeout, and the reports
+//! of leaders that have stalled.
 //!
 //! Only a replica that has already waited comes here, so the lock is on no quiet write's path.
 

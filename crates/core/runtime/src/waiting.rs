@@ -1,4 +1,4 @@
-//! What is handed to a queue, and who waits for it.
+//! The jobs that are handed to queues, and the callers that wait for their results.
 
 use bytes::Bytes;
 use quillmark_model::{Envelope, GroupId, LogRecord, Urgency};

@@ -9,12 +9,12 @@ use crate::{
 use quillmark_model::{GroupId, NodeId, Stored, World};
 use quillmark_proto::Request;
 use quillmark_replica::{Applier, Budget, Effects, Input, Limits, Replica, Task};
-use quillmark_runtime::{self as wiring, AfterSync, Handling};
+use quillmark_runtime::{self as runtime, AfterSync, Handling};
 use quillmark_sim::Founder;
 use quillmark_transactions::Event;
 use std::{cell::RefCell, mem, rc::Rc};
 
-pub(crate) type Waiter = wiring::Waiter<Ticket>;
+pub(crate) type Waiter = runtime::Waiter<Ticket>;
 
 pub(crate) struct Node {
     pub(crate) founder: Founder,
@@ -88,7 +88,7 @@ impl Node {
     }
 
     pub(crate) fn submit(&self, group: GroupId, request: Request, ticket: Ticket) {
-        wiring::submit(self, [(group, request, Waiter::Client(ticket))]);
+        runtime::submit(self, [(group, request, Waiter::Client(ticket))]);
     }
 
     pub(crate) fn take(&self, step: Step) {
@@ -98,9 +98,9 @@ impl Node {
             Step::Call(group, step, ticket) => self.submit(group, *step, ticket),
             Step::Answer(token, reply) => self.tell_manager(Event::Reply { token, reply: *reply }),
             Step::Apply(group) => self.apply(group),
-            Step::EndSync => wiring::synced(self, &mut self.unsynced.take()),
+            Step::EndSync => runtime::synced(self, &mut self.unsynced.take()),
             Step::Receive(from, stamp, messages) => {
-                _ = wiring::receive(self, from, stamp, messages)
+                _ = runtime::receive(self, from, stamp, messages)
             }
         }
     }
@@ -132,7 +132,7 @@ impl Node {
             (&mut seat.replica.borrow_mut(), &mut *self.buffers.borrow_mut());
         shared.uncounted(|| inputs.append(&mut seat.mailbox.borrow_mut().inputs));
         let mail = inputs.len() as u64;
-        let timer = wiring::take_turn(self, group, replica, inputs, effects);
+        let timer = runtime::take_turn(self, group, replica, inputs, effects);
         shared.uncounted(|| {
             let mailbox = &mut *seat.mailbox.borrow_mut();
             mailbox.answers_needed = replica.answers_needed();
@@ -140,7 +140,7 @@ impl Node {
                 self.plan_turn(group, mailbox, now.max(at.0 - self.founder.now.0));
             }
         });
-        wiring::flush(self, effects);
+        runtime::flush(self, effects);
         shared.count(|counts| {
             counts.turns += 1;
             counts.mail += mail;
@@ -153,7 +153,7 @@ impl Node {
         let tasks = &mut *seat.tasks.borrow_mut();
         if !tasks.is_empty() {
             self.shared.count(|counts| counts.applier_turns += 1);
-            wiring::apply(
+            runtime::apply(
                 self,
                 &self.store,
                 group,

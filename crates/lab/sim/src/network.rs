@@ -9,7 +9,7 @@ use quillmark_config::{ClusterFile, NodeEntry};
 use quillmark_control::Event as Control;
 use quillmark_model::{Body, Envelope, METADATA_GROUP, NodeId, Urgency};
 use quillmark_placement::DiskState;
-use quillmark_runtime as wiring;
+use quillmark_runtime as runtime;
 
 impl Simulation {
     fn address_of(&self, node: NodeId) -> String {
@@ -145,13 +145,13 @@ impl Simulation {
                 let has_entries =
                     matches!(&append.body, Body::Append { entries, .. } if !entries.is_empty());
                 self.process(to).is_catching_up |= has_entries;
-                self.wire(to, |io| wiring::spool::deliver(io, from, stamp, append));
+                self.wire(to, |io| runtime::spool::deliver(io, from, stamp, append));
             }
             Packet::Message(stamp, envelope) => {
                 if !self.process(to).frame_filter.admits_stamp(from, stamp) {
                     trace!(self, "node {to} shuts out or holds {}", describe(&envelope));
                 }
-                self.wire(to, |io| wiring::receive(io, from, stamp, vec![envelope]));
+                self.wire(to, |io| runtime::receive(io, from, stamp, vec![envelope]));
             }
         }
     }

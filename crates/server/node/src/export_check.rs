@@ -1,10 +1,9 @@
-//! What this process adds to the runtime crate's rule on whether a copy may leave its node.
+//! What this process adds to the runtime crate's export check: a detector of its own pauses.
 
 use crate::Node;
 use parking_lot::Mutex;
 use quillmark_model::{Applied, GroupId, Moment, World};
-use quillmark_runtime::export_check;
-use quillmark_runtime::export_check::{ExportRefusal, Recipient};
+use quillmark_runtime::export_check::{self, ExportRefusal, Recipient};
 use std::time::Duration;
 
 /// A longer gap between two of the control plane's ticks is a pause. It is also ample time, after

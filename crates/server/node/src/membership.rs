@@ -1,4 +1,4 @@
-//! Whether this node's replica still belongs to its group, by the group's own word.
+//! Confirms through the group's leader that this node's replica is still a member.
 //!
 //! A process that a clone or a wrong `cluster destroyed` has spoken for believes its map, and for a
 //! while its failure detector too. A read's majority rests on neither.

@@ -1,4 +1,4 @@
-//! How a cluster comes to exist: only at an operator's word, and then only once.
+//! How a cluster is created: only on an operator's command, and only once.
 //!
 //! Empty disks prove nothing, since every mount may have failed. So the lowest id in the file bootstraps
 //! the cluster only when told to, and when every other node has told this very incarnation that it

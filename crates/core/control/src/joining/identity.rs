@@ -1,10 +1,12 @@
-//! Whose disk this is, and whether it may still be used.
+//! Checks which node and cluster a disk belongs to, and whether it may still be used.
 
-use crate::codec::Recovered;
-use crate::joining::incarnations::Incarnations;
-use crate::outbox::{Actions, Storing};
-use crate::rejoin::SHUTDOWN_FENCE_KEY;
-use crate::{Settings, StartError, StopReason, codec};
+use crate::{
+    Settings, StartError, StopReason,
+    codec::{self, Recovered},
+    joining::incarnations::Incarnations,
+    outbox::{Actions, Storing},
+    rejoin::SHUTDOWN_FENCE_KEY,
+};
 use quillmark_model::Disk;
 use quillmark_placement::{DiskState, Map, NodeState};
 

@@ -1,4 +1,4 @@
-//! Which entries of the file lead nowhere.
+//! Detects the addresses in the cluster file that no longer lead to their node.
 //!
 //! An entry that differs from the node's own word may name a proxy, or an address that the node left
 //! before it had joined. Only dialing tells them apart. A proxy takes the connection, and is obeyed

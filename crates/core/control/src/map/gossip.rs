@@ -1,4 +1,4 @@
-//! How the map spreads.
+//! Spreads the map by gossip (anti-entropy), on top of the heartbeats.
 //!
 //! Every control message states its sender's version, and whoever is behind asks for the rest.
 //! Heartbeats thus carry each edit from neighbour to neighbour, at no cost to the metadata group.

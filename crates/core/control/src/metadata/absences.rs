@@ -1,4 +1,4 @@
-//! Which nodes are down, by the word of their neighbours.
+//! The placement driver's record of which nodes are down, from their neighbours' reports.
 
 use crate::{
     message::{Absent, Needs, PendingId},

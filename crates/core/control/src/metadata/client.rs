@@ -1,4 +1,5 @@
-//! All that a node asks of the metadata group. A node that has joined, has room, and leads no hot group, asks nothing.
+//! A node's client of the metadata group. A node that has joined, has free space and leads no hot
+//! group sends it nothing.
 
 use crate::{
     Action, CommandError, Committed,

@@ -1,4 +1,4 @@
-//! As of when this node's map is known to be current.
+//! The latest time at which this node's map is known to have been current.
 //!
 //! The metadata group answers a question with its version, once a majority has confirmed that. A map of
 //! that version has every edit that was committed before the question was asked.

@@ -1,4 +1,4 @@
-//! An operator's word that disks are gone for good.
+//! An operator's declaration that disks are gone for good.
 //!
 //! The metadata group may itself be waiting for one of them. So each node stores the word for itself,
 //! and passes it on to its neighbours until the map has it.

@@ -1,4 +1,5 @@
-//! What is stored about one fenced disk. `fence_records` says when, and why it is enough.
+//! What is stored about one fenced disk. `fence_records` says when it is written, and why it is
+//! enough.
 
 use super::Answer;
 use quillmark_model::{Disk, MapVersion};

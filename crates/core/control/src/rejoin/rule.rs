@@ -1,11 +1,10 @@
-//! Whose answers a restarted replica needs before it may speak.
+//! Whose answers a restarted replica needs before it may *speak*, that is, send any Raft message or
+//! reply.
 //!
 //! A majority would not do: the member that is missing may be the only one that knows what was
 //! forgotten. `crates/lab/recovery-model` checks this rule, and what goes wrong without each part of it.
 
-use super::Answer;
-use super::fence_record::FenceRecord;
-use super::shutdown_fence::ShutdownFence;
+use super::{Answer, fence_record::FenceRecord, shutdown_fence::ShutdownFence};
 use quillmark_model::{
     Assignment, Disk, GroupId, METADATA_GROUP, MapVersion, Membership, ReplicaId, Replicas,
 };

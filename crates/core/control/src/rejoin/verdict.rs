@@ -1,4 +1,5 @@
-//! Which of this disk's replicas may speak, given the evidence and one version of the map.
+//! Which of this disk's replicas may vote and answer again, given the peers' answers and one
+//! version of the map.
 
 use super::rule::{Evidence, Subject};
 use crate::map::shares::shares;

@@ -1,4 +1,4 @@
-//! A copy that is not adopted is passed on only once another has confirmed it.
+//! A copy that has no checksums yet is sent only once a second copy has been found to match it.
 //!
 //! It cannot verify itself, and its offspring would agree with it in everything, so the two would
 //! outvote a sound copy. So its sender has a second copy add itself up, which may be the receiver's

@@ -1,10 +1,7 @@
-//! The comparisons of neighbours that show whether one of them, or this node, limps.
+//! Compares the neighbours, to find a gray failure in one of them or in this node.
 
 use super::Monitor;
-use crate::LinkQuality;
-use crate::gray_failure::late_one;
-use crate::peer::Peer;
-use crate::round_trips::Timing;
+use crate::{LinkQuality, gray_failure::late_one, peer::Peer, round_trips::Timing};
 use quillmark_model::NodeId;
 use std::time::Duration;
 

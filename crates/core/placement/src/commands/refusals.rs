@@ -1,4 +1,4 @@
-//! What makes the refusal of an operator's command final.
+//! Makes the refusal of an operator's command final, by remembering it.
 //!
 //! A node may send several copies of a command, and one may arrive after another was refused. So a
 //! refusal is kept among the recent commands, under a name made of the attempt that it ended.

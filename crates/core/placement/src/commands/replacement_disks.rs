@@ -1,4 +1,4 @@
-//! Disks that may only be standing in for one that failed to mount.
+//! Replacement disks, which may only be standing in for a disk that failed to mount.
 //!
 //! A node on an empty directory looks the same whether its disk was replaced or is merely unmounted.
 //! In the second case the directory will be thrown away, and so may several at once. Hence a disk is

@@ -1,4 +1,4 @@
-//! Parting hot groups that hold each other back, by having other replicas lead them.
+//! Spreads the leaders of hot groups that compete for one node's bandwidth.
 //!
 //! Measured shares only say whether a leadership transfer is of use. Counts say whether it is
 //! allowed: the recipient must lead at least two hot groups fewer than the donor. The sum of their

@@ -1,4 +1,4 @@
-//! Tells a disk's lasting size from what comes and goes on it.
+//! Separates a disk's lasting usage from its short peaks.
 //!
 //! Compactions, the log and the spool take room for some seconds, and give it back. On a small disk
 //! that is a tenth of it. Replicas must not move for that, but it must fit beside the data.

@@ -1,4 +1,4 @@
-//! How a member is doing, judged from its last turn and the present world and time. It wakes nothing.
+//! A member's health, judged from its last turn, the current view and the time. It wakes nothing.
 
 use super::Member;
 use crate::Role;

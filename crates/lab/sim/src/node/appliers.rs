@@ -9,7 +9,7 @@ use crate::{
 use quillmark_control::StoreReport;
 use quillmark_model::{Backpressure, Data, GroupId, NodeId};
 use quillmark_replica::{Applier, Task};
-use quillmark_runtime as wiring;
+use quillmark_runtime as runtime;
 use std::mem;
 
 impl Host<'_> {
@@ -73,7 +73,7 @@ impl Simulation {
         let batch = seat.tasks.drain(..most_tasks.min(seat.tasks.len()));
         self.wire(node, |io| {
             let before = data.applied(group).map(|applied| applied.replica);
-            wiring::apply(io, &data, group, &mut seat.applier, batch);
+            runtime::apply(io, &data, group, &mut seat.applier, batch);
             let mut simulation = io.simulation();
             if !simulation.is_ghost(node) {
                 simulation.oracle.applied(group, before, &data);

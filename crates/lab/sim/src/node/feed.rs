@@ -8,7 +8,7 @@ use crate::{
 use quillmark_feed::{Answer, Call, Question, Refused, Report, read_in_bulk};
 use quillmark_ledger::Errand;
 use quillmark_model::{Data, GroupId, NodeId};
-use quillmark_runtime::feed::{self as wiring, ReplicaStatus};
+use quillmark_runtime::feed::{self as runtime, ReplicaStatus};
 
 impl Simulation {
     pub(crate) fn receive_question(
@@ -24,7 +24,7 @@ impl Simulation {
         if let Question::Read { stretches, wants_digest } = question {
             let process = self.process(node);
             let (excerpts, _) = read_in_bulk(&stretches, wants_digest, |group, stretch| {
-                wiring::read(process.view.as_ref()?, &process.data, group, stretch)
+                runtime::read(process.view.as_ref()?, &process.data, group, stretch)
             });
             self.counts.add("feed: reads of history", excerpts.len() as u64);
             self.counts.add("feed: reads in bulk", excerpts.iter().flatten().count() as u64);
@@ -49,7 +49,7 @@ impl Simulation {
             let replica_status = |group| {
                 ReplicaStatus::of(&io.simulation().process(node).replicas.get(&group)?.replica)
             };
-            wiring::report(io, question, replica_status, |group| {
+            runtime::report(io, question, replica_status, |group| {
                 io.simulation().process(node).data.applied(group)
             })
         })
@@ -71,13 +71,13 @@ impl Simulation {
         self.reach_time(node, heard);
         let ticket = self.issue_ticket(caller);
         self.open_ticket(node, Ticket::Client(ticket));
-        self.wire(node, |io| wiring::run_errand(io, group, errand, heard, Waiter::Client(ticket)));
+        self.wire(node, |io| runtime::run_errand(io, group, errand, heard, Waiter::Client(ticket)));
     }
 
     /// Makes a stream's calls, and returns when it wants its next turn.
     pub(crate) fn make_calls(&mut self, running: &mut Running) -> Result<Option<Micros>, Refused> {
         let &mut Running { node, ref mut stream, ref cursor, .. } = running;
-        let (calls, timer) = self.wire(node, |io| wiring::calls(io, stream, cursor))?;
+        let (calls, timer) = self.wire(node, |io| runtime::calls(io, stream, cursor))?;
         for Call { token, question } in calls {
             self.payments.issued += 1;
             let (id, timeout) =

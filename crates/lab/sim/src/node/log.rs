@@ -8,12 +8,12 @@ use crate::{
 };
 use quillmark_control::DiskReport;
 use quillmark_model::{Backpressure, EntryKind, LogRecord, NodeId, Urgency};
-use quillmark_runtime::{self as wiring, AfterSync, Write};
+use quillmark_runtime::{self as runtime, AfterSync, Write};
 use std::{mem, time::Duration};
 
 impl Simulation {
-    pub(super) fn write(&mut self, node: NodeId, job: wiring::Job) {
-        let wiring::Job { write, urgency, then } = job;
+    pub(super) fn write(&mut self, node: NodeId, job: runtime::Job) {
+        let runtime::Job { write, urgency, then } = job;
         let submitted = self.event_queue.now();
         if let Write::Record(group, record) = &write
             && !self.is_ghost(node)
@@ -65,7 +65,7 @@ impl Simulation {
             self.meet_doom(node);
         }
         let done = self.make_durable(node);
-        self.wire(node, |io| wiring::synced(io, &mut { done }));
+        self.wire(node, |io| runtime::synced(io, &mut { done }));
         if !self.process(node).log.waiting.is_empty() {
             self.soon(node, Step::BeginSync);
         }

@@ -9,7 +9,7 @@ use crate::{
 use quillmark_model::{Data, GroupId, NodeId, Position, Stored};
 use quillmark_proto::Request;
 use quillmark_replica::{Effects, Input, Replica, Role};
-use quillmark_runtime::{self as wiring, loading};
+use quillmark_runtime::{self as runtime, loading};
 use std::{collections::VecDeque, mem};
 
 impl Simulation {
@@ -21,7 +21,7 @@ impl Simulation {
         attempt: AttemptId,
     ) {
         self.open_ticket(node, Ticket::Client(attempt));
-        self.wire(node, |io| wiring::submit(io, [(group, request, Waiter::Client(attempt))]));
+        self.wire(node, |io| runtime::submit(io, [(group, request, Waiter::Client(attempt))]));
     }
 
     pub(crate) fn open_ticket(&mut self, node: NodeId, ticket: Ticket) {
@@ -75,8 +75,9 @@ impl Simulation {
                 self.oracle.past.note_arrival((node, incarnation), group, request);
             }
         }
-        let timer = self
-            .wire(node, |io| wiring::take_turn(io, group, &mut replica, &mut inputs, &mut effects));
+        let timer = self.wire(node, |io| {
+            runtime::take_turn(io, group, &mut replica, &mut inputs, &mut effects)
+        });
         assert!(replica.answers_needed() <= 1 || timer.is_some(), "an answer could wait for ever");
         let process = self.process(node);
         mem::swap(&mut effects.spares, &mut process.spares);
@@ -126,7 +127,7 @@ impl Simulation {
         if has_served && !self.is_ghost(node) {
             self.oracle.maps.check_may_serve(group, node);
         }
-        self.wire(node, |io| wiring::flush(io, &mut effects));
+        self.wire(node, |io| runtime::flush(io, &mut effects));
         if effects.elections > 0 {
             self.counts.add("replicas: elections", effects.elections);
             self.counts.add("replicas: handovers", effects.handovers);

@@ -3,10 +3,10 @@
 use crate::{event_queue::Micros, oracle::AttemptId};
 use quillmark_model::{Entry, Excerpt, GroupId, Position, Urgency};
 use quillmark_replica::{Applier, Input, Replica, Task};
-use quillmark_runtime::{self as wiring, AfterSync, Write};
+use quillmark_runtime::{self as runtime, AfterSync, Write};
 use std::collections::VecDeque;
 
-pub(crate) type Waiter = wiring::Waiter<AttemptId>;
+pub(crate) type Waiter = runtime::Waiter<AttemptId>;
 
 /// Names an answer that a node owes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,4 +1,4 @@
-//! Which groups ask for so little that overload must not touch them, whatever their connection.
+//! Exempts the groups with the lowest request rates from load shedding, whatever their connection.
 //!
 //! No fixed rate tells: a flood over 10,000 groups brings each a few dozen requests a second. So
 //! requests are counted by their group's heat, and the light ones are the coolest that together

@@ -1,4 +1,4 @@
-//! Whether refusing payments to hot groups would be enough to make room for all quiet requests.
+//! Sheds payments to hot groups first, if that is enough to make room for all quiet requests.
 //!
 //! Such payments fill a node to its limit and keep it there, so the least burst of quiet requests would pass that limit.
 //! A burst is let in for as long as it is less than what those payments have had lately. They then find the node full.

@@ -1,4 +1,4 @@
-//! Learns whether a caller still waits, and how long its bytes lay unread.
+//! Uses an HTTP/2 PING to learn whether a caller has cancelled, and how long its bytes lay unread.
 //!
 //! A gRPC timeout is relative, so a call that was held up looks like a fresh one. But a client
 //! cancels a call whose time has run out. So once a PING that left after the call came has been

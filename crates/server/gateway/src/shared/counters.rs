@@ -1,4 +1,4 @@
-//! What the gateway keeps count of.
+//! The gateway's counters.
 
 use crate::admission::Busy;
 use quillmark_proto::{Reply, refusal::Reason};

@@ -6,7 +6,7 @@ use quillmark_feed::{Answer, Question, Report, read_in_bulk};
 use quillmark_ledger::{Errand, Stretch};
 use quillmark_model::{Data, GroupId};
 use quillmark_proto::{FeedMessage, limits::LISTED_MESSAGES};
-use quillmark_runtime::feed::{self as wiring, ReplicaStatus};
+use quillmark_runtime::feed::{self as runtime, ReplicaStatus};
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 use tokio::{sync::oneshot, task::spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
@@ -84,7 +84,7 @@ async fn report(node: Arc<Node>, question: Question) -> Option<Answer> {
 /// May block.
 fn report_now(node: &Node, question: &Question) -> Option<Report> {
     let replica_status = |group| node.replicas.inspect(group, ReplicaStatus::of)?;
-    wiring::report(node, question, replica_status, |group| node.state.applied(group))
+    runtime::report(node, question, replica_status, |group| node.state.applied(group))
 }
 
 async fn read(
@@ -95,7 +95,8 @@ async fn read(
     let (place, shared) = (node.feed.readers.clone().acquire_owned().await, node.clone());
     let reading = node.snapshots.runtime().spawn_blocking(move || {
         let view = shared.view.load_full();
-        let read = |group, stretch: &_| wiring::read(view.as_ref()?, &shared.state, group, stretch);
+        let read =
+            |group, stretch: &_| runtime::read(view.as_ref()?, &shared.state, group, stretch);
         (read_in_bulk(&stretches, wants_digest, read), place)
     });
     let ((excerpts, bytes), _place) = reading.await.ok()?;
@@ -119,7 +120,7 @@ pub(crate) async fn run_errand(
     };
     let (sender, reply) = oneshot::channel();
     let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
-    wiring::run_errand(node, group, errand, heard, waiter);
+    runtime::run_errand(node, group, errand, heard, waiter);
     let answer = Answer::from(reply.await.ok()?);
     if let Answer::Done(result) = &answer {
         counter.add(1);

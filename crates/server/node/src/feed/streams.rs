@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::{Answer, Batch, Call, Cursor, Refused, Stream, Token};
 use quillmark_gateway::{ChangeBatches, Room};
 use quillmark_proto::{ChangeBatch, FeedMessage, FollowRequest};
-use quillmark_runtime::feed as wiring;
+use quillmark_runtime::feed as runtime;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
@@ -32,7 +32,7 @@ pub(crate) fn follow(
     request: &FollowRequest,
     room: Room,
 ) -> Result<ChangeBatches, Status> {
-    let Err(Refused::Restoring | Refused::Accepting(_)) = wiring::admit(&**node, request) else {
+    let Err(Refused::Restoring | Refused::Accepting(_)) = runtime::admit(&**node, request) else {
         return begin(node, request, room);
     };
     let (node, request) = (node.clone(), request.clone());
@@ -41,7 +41,7 @@ pub(crate) fn follow(
 }
 
 fn begin(node: &Arc<Node>, request: &FollowRequest, room: Room) -> Result<ChangeBatches, Status> {
-    let ((cursor, groups), feed) = (wiring::admit(&**node, request).map_err(status)?, &node.feed);
+    let ((cursor, groups), feed) = (runtime::admit(&**node, request).map_err(status)?, &node.feed);
     let memory = room(Stream::memory_for(&groups)).ok_or_else(|| {
         Status::resource_exhausted("this node runs as many streams as it may: ask another")
     })?;
@@ -76,7 +76,7 @@ impl Follower {
             next = next
                 .or_else(|| stream.next_batch(node.clock.now()))
                 .or_else(|| is_owed.then(Batch::default));
-            let (due, timer) = wiring::calls(&*node, &mut stream, &self.cursor).map_err(status)?;
+            let (due, timer) = runtime::calls(&*node, &mut stream, &self.cursor).map_err(status)?;
             for call in due {
                 calls.spawn(carry(node.clone(), call));
             }

@@ -1,4 +1,4 @@
-//! Taking this node's copy out of service, and putting it back.
+//! Takes this node's copy out of service, and puts it back.
 
 use super::{check_group, in_background, refusal, survey::Survey};
 use crate::Node;

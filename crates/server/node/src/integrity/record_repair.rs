@@ -1,4 +1,4 @@
-//! Mending this node's copy with records from the others, and lending them its own.
+//! Repairs this node's copy with records from the other replicas, and sends them its own.
 
 use super::{
     check_group, in_background, peers, quarantine, refusal, report, survey,

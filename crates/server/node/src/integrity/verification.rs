@@ -1,4 +1,4 @@
-//! Reading this node's copy of a group, as it is at one moment, and adding it up.
+//! Verifies this node's copy of a group: reads it as of one moment, and recomputes its checksums.
 
 use super::{quarantine, report::describe_copy};
 use crate::Node;

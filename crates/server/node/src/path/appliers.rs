@@ -5,7 +5,7 @@ use crate::Node;
 use quillmark_model::GroupId;
 use quillmark_recorder::Meter;
 use quillmark_replica::{Applier, Task};
-use quillmark_runtime as wiring;
+use quillmark_runtime as runtime;
 use quillmark_scheduler::{Handler, Inbox, WorkerRole};
 use quillmark_telemetry::Stage;
 use std::{sync::Arc, time::Instant};
@@ -45,7 +45,7 @@ impl Handler for ApplyWorker {
         node.metrics.applier_turns.add(1);
         node.budget.backlogs.observe(node.appliers.waiting_groups(), node.clock.now());
         let started = Instant::now();
-        let reply_bytes = wiring::apply(node, &node.state, group, applier, &mut *inbox);
+        let reply_bytes = runtime::apply(node, &node.state, group, applier, &mut *inbox);
         if reply_bytes > 0 {
             inbox.charge(reply_bytes.try_into().unwrap_or(u32::MAX));
         }

@@ -1,4 +1,4 @@
-//! How a lane gets off a core on which it is slow.
+//! Moves a lane's thread off a core on which it is slow.
 //!
 //! The kernel looks for a better core when a thread wakes, and a lane that has fallen behind never
 //! sleeps. So one that shares its core, with other threads or with interrupts, would stay there at a

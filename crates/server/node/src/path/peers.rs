@@ -5,7 +5,7 @@ use bytes::Bytes;
 use quillmark_control::Event;
 use quillmark_model::{DialFailure, Envelope, IncarnationStamp, NodeId};
 use quillmark_recorder::is_recorder_note;
-use quillmark_runtime::{self as wiring, Io};
+use quillmark_runtime::{self as runtime, Io};
 use quillmark_transport::{Bulk, Inbound};
 use std::sync::Arc;
 use std::vec::Drain;
@@ -18,7 +18,7 @@ impl Inbound for Peers {
     }
 
     fn messages(&self, from: NodeId, stamp: IncarnationStamp, messages: Drain<'_, Envelope>) {
-        let shed = wiring::receive(&*self.0, from, stamp, messages);
+        let shed = runtime::receive(&*self.0, from, stamp, messages);
         if shed > 0 {
             self.0.metrics.messages_shed.add(shed);
         }

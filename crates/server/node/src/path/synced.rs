@@ -9,7 +9,7 @@
 use super::{output::flushing_own_output, port::Port};
 use crate::Node;
 use quillmark_model::GroupId;
-use quillmark_runtime::{self as wiring, AfterSync};
+use quillmark_runtime::{self as runtime, AfterSync};
 use quillmark_store::Sink;
 use quillmark_transport::LaneSet;
 use std::sync::Weak;
@@ -79,7 +79,7 @@ pub(super) fn announce(node: &Node, port: &Port) -> bool {
     let Announcer { jobs, groups } = &mut *announcer;
     port.take_synced(jobs);
     groups.extend(jobs.iter().filter_map(group_of));
-    wiring::synced(node, jobs);
+    runtime::synced(node, jobs);
     groups.drain(..).for_each(|group| node.replicas.unpin(group));
     true
 }

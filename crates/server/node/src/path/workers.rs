@@ -4,7 +4,7 @@ use super::{Waiter, priority::priority_for};
 use crate::Node;
 use quillmark_model::{GroupId, METADATA_GROUP};
 use quillmark_replica::{Effects, Input, Replica, Role, Visit};
-use quillmark_runtime as wiring;
+use quillmark_runtime as runtime;
 use quillmark_scheduler::{Handler, Inbox, WorkerRole};
 use quillmark_telemetry::Stage;
 use std::{
@@ -115,7 +115,7 @@ impl Handler for Worker {
         let (taken, sent) =
             (note_turn(&mut self.inputs, &mut self.taken), self.effects.messages.len());
         let before = replica.status().role;
-        let timer = wiring::take_turn(node, group, replica, &mut self.inputs, &mut self.effects);
+        let timer = runtime::take_turn(node, group, replica, &mut self.inputs, &mut self.effects);
         if let Some(now) = taken.filter(|_| self.effects.messages.len() == sent) {
             node.recorder().note_held(group, now);
         }
@@ -130,7 +130,7 @@ impl Handler for Worker {
 
     fn end_batch(&mut self) {
         let (node, effects) = (&*self.node, &mut self.effects);
-        wiring::flush(node, effects);
+        runtime::flush(node, effects);
         self.taken = None;
         for ((is_hot, wait), count) in self.waits.drain(..) {
             node.metrics.telemetry.record_many(Stage::RunQueue, is_hot, wait, count);

@@ -1,4 +1,5 @@
-//! Slows a group that outruns its snapshots, or the entries sent from the spool.
+//! Throttles a group that writes faster than a follower can catch up, by snapshots or from the
+//! spool.
 //!
 //! What a group writes while a snapshot travels must be kept, or the follower needs another on
 //! arrival, and so on for ever. The spool nearly always has room. Once it has not, the group is

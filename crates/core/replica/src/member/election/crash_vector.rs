@@ -1,5 +1,5 @@
-//! Among five voters, a vote or an acknowledgement counts only as long as the incarnation that gave
-//! it.
+//! Among five voters, a vote or an acknowledgement counts only until its sender is known to have
+//! restarted.
 //!
 //! B acknowledges an entry and goes back in time. C answers B's next incarnation before it has the
 //! entry, and acknowledges it afterwards. A leader that counted both would commit what only it and

@@ -1,4 +1,4 @@
-//! Only a leader that reaches the learners can end a move.
+//! Checks that a leader reaches the learners of a move, since no other leader can complete it.
 
 use crate::{Turn, consensus::Consensus, member::followers::Followers};
 use quillmark_model::ReplicaId;

@@ -1,4 +1,4 @@
-//! Which of its applier's work a member does in its own turn, since waking a thread would cost more.
+//! Runs small apply tasks inline, in the member's own turn, since waking a thread would cost more.
 
 use crate::{Applier, Context, Turn, member::Member};
 

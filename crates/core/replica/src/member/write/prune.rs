@@ -1,4 +1,5 @@
-//! How a group that has fallen idle comes to forget its outcomes, and to settle its backlog.
+//! How a group that has fallen idle drops its expired deduplication records, and finishes its
+//! backlog of changes.
 //!
 //! Only an entry may make it forget them, or replicas would differ. So once their deadlines have
 //! passed, the leader proposes a *prune*: an entry with the time and no requests. Its drafts say
