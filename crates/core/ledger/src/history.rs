@@ -60,6 +60,7 @@ pub(crate) use recency::has_change_after;
 pub(crate) use statement::answer;
 pub use stretch::{Excerpt, Stretch};
 pub use survey::GroupSurvey;
+pub(crate) use trace::visit_settled;
 pub use trace::{Trace, Traced, visit_commits};
 pub(crate) use trail::{Added, KeyChange, Trail};
 pub use walk::Place;

@@ -56,7 +56,7 @@ pub use sums::{Sums, weight_of};
 pub use totals::Totals;
 pub use transactions::{
     Answer, Attempt, CREDIT_LIMIT, Conclusion, Counted, Credit, Credited, Demand, Deposit, Encoded,
-    LATE_CREDITS, Leftover, Mark, OwedCredit, Payee, PayerGroups, Payment, Prepare, PrepareId,
-    Reconcile, Role, STANDING_TERM_NANOS, Seen, StandingPrepare, Step, Survey, Terms, Unfinished,
-    Verdict, Work, is_plain_read, visit_intents, visit_intents_from,
+    LATE_LEGS, Leftover, Mark, OwedLeg, Payee, PayerGroups, Payment, Prepare, PrepareId,
+    RESENT_WITHIN_NANOS, Reconcile, Role, STANDING_TERM_NANOS, Seen, StandingPrepare, Step, Survey,
+    Terms, Unfinished, Verdict, Work, is_plain_read, visit_intents, visit_intents_from,
 };

@@ -1,17 +1,17 @@
 //! A frozen copy as some further entries would leave it. Nothing is stored.
 
 use crate::{
-    Cache, Payment, Scanner, Stack, Step,
+    Answer, Cache, Payment, Scanner, Stack, Step, Work,
     overlay::{Overlay, Span},
 };
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Entry, GroupId, PackedChanges};
-use quillmark_proto::Intent;
+use quillmark_proto::{Intent, Reply};
 use std::cell::Cell;
 
 /// Drafts the `entries` that follow the head `stored`, up to any that meets damage, and has `read` scan the result.
 ///
-/// Returns the payments that they commit under standing prepares. Those leave no intent, but are described as intents are.
+/// Returns the transactions that they commit with no intent of the home's: see [`Step::may_commit_alone`]. They are described as intents are.
 pub fn preview(
     (group, stored, scan): (GroupId, &Applied, Scanner<'_>),
     entries: &[Entry],
@@ -22,10 +22,9 @@ pub fn preview(
     for (index, entry) in (stored.position.index + 1..).zip(entries) {
         let stack = Stack { data, group, stored, drafts: &drafts, is_careful: false };
         let drafted = stack.open(cache).draft(index, entry, |write, result| {
-            if let (Some(Step::Pay(Payment { work, .. })), Ok(reply)) =
-                (write.step().and_then(Step::decode), result)
+            if let (Some(step), Ok(reply)) = (write.step().and_then(Step::decode), result)
                 && let reply = reply.decode()
-                && Payment::has_committed(&reply)
+                && let Some(work) = committed_by(step, &reply)
             {
                 let (request_id, transact) =
                     (work.attempt.id.to_vec().into(), Some(work.transact.into_inner()));
@@ -46,6 +45,14 @@ pub fn preview(
     let overlay = Overlay::new(data, (group, stored.copy), &drafts, false);
     read(&|start, end, visit| overlay.scan_once(Span::ascending(start, end), visit));
     payments
+}
+
+fn committed_by(step: Step, reply: &Reply) -> Option<Work> {
+    match (step, Answer::of(reply)) {
+        (Step::Pay(it), _) if Payment::has_committed(reply) => Some(it.work),
+        (Step::Conclude(it, ..), Some(Answer::Committed(_))) => Some(it.work),
+        _ => None,
+    }
 }
 
 /// What a draft finds wrong with it is not held against the copy in the store.

@@ -2,7 +2,7 @@
 
 use crate::{Caller, paces::Paces};
 use bytes::Bytes;
-use quillmark_ledger::{Attempt, Payment, Step, Unfinished};
+use quillmark_ledger::{Attempt, Payment, Reconcile, Step, Unfinished};
 use quillmark_model::{GroupId, Moment, NodeId};
 use quillmark_proto::{Leg, Reply, Request, group_of, limits::DEADLINE_AHEAD_MICROS};
 use quillmark_time::{LedgerClock, WallTime};
@@ -178,6 +178,7 @@ pub(crate) fn accounts_of(step: &Step) -> Vec<Bytes> {
             legs.legs.iter().map(|leg| leg.account.clone()).collect()
         }
         Step::Survey(account) => vec![account.clone()],
+        Step::Reconcile(Reconcile::Complete { leg, .. }) => vec![leg.leg.account.clone()],
         Step::Open(prepare, _) => vec![prepare.payee.account.clone()],
         _ => step.work().iter().flat_map(|it| it.legs()).map(|it| it.1.account.clone()).collect(),
     }

@@ -89,6 +89,8 @@ pub(crate) struct Scenario {
 pub const FIRST_SEED_WITH_DISASTERS: u64 = 9_000_000_000;
 /// These have payments under way when their disks are lost.
 pub const SEEDS_WITH_PAYMENTS_IN_DISASTERS: Range<u64> = 9_400_000_000..9_500_000_000;
+/// In these seeds with payments in a disaster, coordinators ask the home last, as in [`SEEDS_WITH_THRIFT`].
+pub const SEEDS_WITH_THRIFT_IN_DISASTERS: Range<u64> = 9_490_000_000..9_500_000_000;
 /// This seed and the later ones before that have copies that go bad.
 pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
 /// The one node whose copies do, or are surrendered, or whose clock steps unseen.

@@ -12,8 +12,8 @@ use crate::{
         SEEDS_WITH_FIVE_REPLICAS, SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS,
         SEEDS_WITH_ONE_WRONG_CLOCK, SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS,
         SEEDS_WITH_RULES, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS,
-        SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE,
-        SEEDS_WITH_WRONG_CLOCKS, Scenario,
+        SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_THRIFT_IN_DISASTERS, SEEDS_WITH_TRUST,
+        SEEDS_WITH_UNADOPTED_DAMAGE, SEEDS_WITH_WRONG_CLOCKS, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -115,7 +115,9 @@ impl Simulation {
             scenario.keep_clocks_right(seed.is_multiple_of(2));
         }
         let has_thrift =
-            SEEDS_WITH_THRIFT.contains(&seed) || SEEDS_WITH_CONSUMERS_AND_THRIFT.contains(&seed);
+            [SEEDS_WITH_THRIFT, SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_THRIFT_IN_DISASTERS]
+                .iter()
+                .any(|it| it.contains(&seed));
         if let Some(trade) = scenario.trade.as_mut().filter(|_| has_thrift) {
             (trade.thrift.tasks, trade.thrift.sharers) = (seed as usize % 2, 0);
         }

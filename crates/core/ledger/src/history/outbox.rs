@@ -8,12 +8,13 @@ use super::{
     walk::{Met, Next, Place, walk},
 };
 use crate::{
-    Credit, OwedCredit, Payee, PrepareId,
+    Credit, OwedLeg, PrepareId,
     encoding::{Reader, Writer},
     overlay::{Overlay, Span},
     summary::Summary,
 };
 use bytes::Bytes;
+use quillmark_proto::{Leg, Op};
 use serde::{Deserialize, Serialize};
 
 /// A step ends once it has read this much, which keeps a turn short.
@@ -158,21 +159,11 @@ impl Collection {
         while time > self.after && !from.0.is_empty() {
             let OutboxLeg { prepare, account, key, amount } = OutboxLeg::read(from)?;
             if self.id == PrepareId::RECONCILIATION {
-                let [account, key, memo, payer] =
+                let [account, key, memo, first_account] =
                     [account, key, memo, payer].map(Bytes::copy_from_slice);
-                let (payee, id) =
-                    (Payee { account, key, currency: String::new() }, id.try_into().ok()?);
-                let caller = str::from_utf8(caller).ok()?.into();
-                credits.value(&OwedCredit {
-                    payee,
-                    time,
-                    id,
-                    amount,
-                    accounts,
-                    memo,
-                    payer,
-                    caller,
-                });
+                let leg = Leg::new(account, [Op::add(key, amount, None)]).into();
+                let (id, caller) = (id.try_into().ok()?, str::from_utf8(caller).ok()?.into());
+                credits.value(&OwedLeg { leg, time, id, accounts, memo, first_account, caller });
             } else if prepare == self.id {
                 let is_unconfirmed = self.unconfirmed.0 < time && time <= self.unconfirmed.1;
                 Credit {

@@ -97,6 +97,21 @@ impl Trace {
     }
 }
 
+/// Shows each change of an account that has settled, at least from `after` a time.
+pub(crate) fn visit_settled(
+    account: Account<'_>,
+    after: u64,
+    overlay: &Overlay<'_>,
+    show: &mut dyn FnMut(Label<'_>),
+) {
+    let first = after.max(Cutoff::of(account, overlay).time).saturating_add(1);
+    let [start, end] = [first, u64::MAX].map(|time| page::key(account, time));
+    overlay.scan(Span::ascending(&start, &end), &mut |key, value| {
+        let page = overlay.demand(RECORD, time_of(key).and_then(|time| page::decode(time, value)));
+        page.map(|it| it.changes.iter().for_each(|it| show(it.label))).is_some()
+    });
+}
+
 /// For an operator, who knows no account: shows the request id and time of each change that a transaction has made
 /// to a frozen copy `after` some time. `None` if a record is malformed.
 pub fn visit_commits(

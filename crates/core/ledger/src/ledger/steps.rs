@@ -2,11 +2,11 @@
 
 use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
-    Answer, Collection, Credit, EncodedReply, Errand, Expiry, Oversized, Payee, Promotion, Stretch,
-    Trace, Traced, Work,
+    Answer, Collection, Credit, EncodedReply, Errand, Expiry, Oversized, Payee, Promotion,
+    STANDING_TERM_NANOS, Stretch, Trace, Traced, Work,
     draft::chain,
     entry::OpRef,
-    history::{Label, Parties, has_change_after},
+    history::{Label, Parties, has_change_after, visit_settled},
     keys::Account,
     operations::{Context, Ending},
     outcomes::Identity,
@@ -19,6 +19,9 @@ use prost::Message;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Leg, Refusal, Reply, Request, limits::RESTORE_ACCOUNT, reply::Outcome};
 use std::collections::BTreeSet;
+
+/// For so long after its successor has run a request, a deposed leader may still have proposed it under a standing prepare.
+const DEPOSED_FOR_NANOS: u64 = 3 * STANDING_TERM_NANOS;
 
 impl Ledger<'_> {
     /// Runs a step of an entry, at a time of its own.
@@ -258,13 +261,23 @@ impl Books for Ledger<'_> {
     fn drop_those_made(&mut self, account: &[u8], credits: &mut Vec<Credit<'_>>) {
         let Some(last) = credits.last() else { return };
         let ((recorder, group), mut made) = (self.history(), BTreeSet::new());
-        let through = if credits.iter().any(|it| it.is_unconfirmed) { u64::MAX } else { last.time };
+        let mut note = |it: Label<'_>| made.extend(it.id.try_into().ok().map(|id| (id, it.time)));
+        let unconfirmed = credits.iter().find(|it| it.is_unconfirmed);
+        let through = if unconfirmed.is_some() { u64::MAX } else { last.time };
         recorder.visit_unsettled(through, &group, &mut |name, it| {
-            made.extend(it.id.try_into().ok().filter(|_| name == account).map(|id| (id, it.time)));
+            if name == account {
+                note(it);
+            }
         });
-        credits.retain(|it| {
-            let latest = if it.is_unconfirmed { u64::MAX } else { it.time };
-            made.range((*it.id, it.time)..=(*it.id, latest)).next().is_none()
+        if let Some(after) = unconfirmed.map(|it| it.time.saturating_sub(DEPOSED_FOR_NANOS)) {
+            visit_settled(Account::new(account), after, group.overlay, &mut note);
+        }
+        credits.retain(|&Credit { id, time, is_unconfirmed, .. }| {
+            let (first, last) = match is_unconfirmed {
+                true => (time.saturating_sub(DEPOSED_FOR_NANOS), u64::MAX),
+                false => (time, time),
+            };
+            made.range((*id, first)..=(*id, last)).next().is_none()
         });
     }
 

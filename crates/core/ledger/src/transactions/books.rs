@@ -57,7 +57,7 @@ pub(crate) trait Books: Records {
     /// Whether a change with this id and time waits to settle.
     fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool;
 
-    /// Drops those of some ascending `credits` whose changes to `account` wait to settle already. For an unconfirmed one, a later change with its id counts.
+    /// Drops those of some ascending `credits` that `account` has had already. For an unconfirmed one, another attempt's change counts.
     fn drop_those_made(&mut self, account: &[u8], credits: &mut Vec<Credit<'_>>);
 
     fn expire(&mut self, expiry: &Expiry) -> Reply;

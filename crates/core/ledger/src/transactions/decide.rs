@@ -5,6 +5,7 @@ use super::{
     locks::Claim,
     records::{Record, Slot},
     revival,
+    standing::{reconciliation, unconfirmed},
 };
 use quillmark_proto::{OpResult, Reply};
 
@@ -92,7 +93,12 @@ pub(super) fn resolve(
         tally.remove(slot, &intent, books);
         // One with another vote came from a late copy of the Prepare, after the first had ended.
         if let Some(counted) = counted.filter(|it| intent.undecided() == Some(it.vote)) {
-            books.commit(intent.prepare.at(counted.time));
+            let mut commit = intent.prepare.at(counted.time);
+            let id = &intent.prepare.work.attempt.id;
+            commit.legs.retain(|leg| {
+                !unconfirmed::has_replaced((&leg.account, id, counted.vote), tally, books)
+            });
+            books.commit(commit);
         }
     }
     Answer::Ended
@@ -102,6 +108,7 @@ pub(super) fn forget(attempts: &[Attempt], tally: &mut Tally, books: &mut impl B
     for &attempt in attempts {
         if let (slot, Some(decision)) = Record::find(attempt, tally, books)
             && decision.undecided().is_none()
+            && !reconciliation::needs(&decision, tally, books)
         {
             tally.remove(slot, &decision, books);
         }

@@ -91,6 +91,13 @@ impl Lock {
         least >= floor.into() && most <= i64::MAX.into() && add.floor.is_none_or(has_place)
     }
 
+    /// Whether the pending posts stay in range if the key comes to hold `number`.
+    pub(super) fn stays_in_range(&self, number: i64) -> bool {
+        [self.debits, self.credits]
+            .iter()
+            .all(|it| i64::try_from(it.saturating_add(number.into())).is_ok())
+    }
+
     /// The sum of a debit and those that are pending, unless that is beyond 64 bits.
     pub(super) fn debits_with(&self, debit: i64) -> Option<i64> {
         self.debits.saturating_add(debit.into()).try_into().ok()

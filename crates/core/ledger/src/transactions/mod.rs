@@ -26,9 +26,9 @@ pub(crate) use records::Tally;
 pub use records::Unfinished;
 pub(crate) use revival::note_revival;
 pub use standing::{
-    CREDIT_LIMIT, Conclusion, Credit, Credited, Demand, Deposit, LATE_CREDITS, Mark, OwedCredit,
-    Payee, PayerGroups, Payment, PrepareId, Reconcile, STANDING_TERM_NANOS, StandingPrepare,
-    Survey, Terms,
+    CREDIT_LIMIT, Conclusion, Credit, Credited, Demand, Deposit, LATE_LEGS, Mark, OwedLeg, Payee,
+    PayerGroups, Payment, PrepareId, RESENT_WITHIN_NANOS, Reconcile, STANDING_TERM_NANOS,
+    StandingPrepare, Survey, Terms,
 };
 pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Verdict, Work};
 
@@ -59,7 +59,7 @@ pub(crate) fn run(
             let unconfirmed = standing::reconciliation::span(tally, books);
             books.collect(&collection.marking(unconfirmed))
         }
-        Some(Step::Reconcile(step)) => standing::reconciliation::run(step, tally, books),
+        Some(Step::Reconcile(step)) => return Ok(standing::reconciliation::run(step, tally, books)),
         Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),
         Some(Step::Prepare(prepare, forgotten)) => {
             decide::forget(&forgotten, tally, books);

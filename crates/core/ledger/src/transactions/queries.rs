@@ -12,7 +12,7 @@ use crate::{Scanner, Trace, Traced};
 use quillmark_proto::{Intent, LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
 
 /// A page of a search ends once it has read this much.
-const PAGE_BYTES: usize = 64 << 10;
+pub(super) const PAGE_BYTES: usize = 64 << 10;
 
 /// Reads some legs at one instant. The reply has the group's version.
 pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records) -> Reply {
@@ -96,7 +96,7 @@ pub(super) fn trace(trace: Trace, tally: &Tally, copy: &impl Records) -> Answer 
 }
 
 /// Above the keys of all attempts that were born by this time.
-fn key_beyond(born: u64) -> Vec<u8> {
+pub(super) fn key_beyond(born: u64) -> Vec<u8> {
     let mut key = attempt_key(Attempt { born, id: [u8::MAX; _], coordinator: u64::MAX });
     key.push(0);
     key

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `a`, an attempt | Its intent, and then at home its decision |
 //! | `l`, an account, a key | The [lock](super::locks) on that key. With no account, on a request id. With no key, the budget of large legs. With an empty one, the lock on rules and holds. |
-//! | `c`, a time, a request id, an account | When that credit was [made late](super::standing::reconciliation) |
+//! | `c`, a time, a request id, an account | When that leg was [made late](super::standing::late_legs). With the time 0, when an [unconfirmed](super::standing::unconfirmed) credit was deposited. |
 //! | `s`, and `s` with an id | The terms of all [standing prepares](super::standing), and each of those |
 //! | `v`, and `d` | The [cohorts](super::cohorts) of the intents, and of the decisions |
 

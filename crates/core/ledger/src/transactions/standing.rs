@@ -9,16 +9,19 @@
 //! has fallen silent: *seal* it, which stops the renewals, and collect its credits from the payers' groups.
 
 mod credits;
+pub(super) mod late_legs;
 mod payer_groups;
 pub(super) mod payment;
 pub(super) mod reads;
 pub(super) mod reconciliation;
+pub(super) mod unconfirmed;
 
 pub use credits::{CREDIT_LIMIT, Credit, Payee};
+pub use late_legs::{LATE_LEGS, OwedLeg, RESENT_WITHIN_NANOS};
 pub use payer_groups::PayerGroups;
 pub use payment::{Conclusion, Payment};
 pub use reads::{Credited, Mark, Survey};
-pub use reconciliation::{LATE_CREDITS, OwedCredit, Reconcile};
+pub use reconciliation::Reconcile;
 
 use super::{
     Answer, Attempt, Books, Records, Tally, Work, locks::Claim, prepare::objection, records::Slot,
@@ -221,7 +224,10 @@ pub(super) fn deposit(deposit: &Deposit, tally: &mut Tally, books: &mut impl Boo
         // After a revival, a trace may have taken the payment for the commit of an earlier attempt, and made that leg.
         books.drop_those_made(&prepare.payee.account, &mut credits);
     }
+    let account = &prepare.payee.account;
+    credits.retain(|it| !unconfirmed::has_replaced((account, it.id, it.time), tally, books));
     books.credit(&prepare.payee, &credits);
+    unconfirmed::note(account, &credits, tally, books);
     terms.count(&credits, deposit.through, deposit.mark);
     terms.through = terms.through.max(deposit.through);
     tally.has_released = true;

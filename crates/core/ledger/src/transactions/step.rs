@@ -1,8 +1,8 @@
 //! What nodes ask of a group on behalf of a transaction, and what it answers.
 
 use super::{
-    Commit, Demand, Deposit, Encoded, Mark, Payment, PrepareId, Reconcile, StandingPrepare, Survey,
-    Terms, encoded, records::encode,
+    Commit, Demand, Deposit, Encoded, Mark, OwedLeg, Payment, PrepareId, Reconcile,
+    StandingPrepare, Survey, Terms, encoded, records::encode,
 };
 use crate::{Collection, Errand, Trace, Traced};
 use bytes::Bytes;
@@ -153,7 +153,7 @@ pub enum Step {
     },
     /// Asks a node which of these groups may have credits of a sealed prepare, as far as its stored copies show. Nor does this.
     Sift(Terms, Vec<GroupId>),
-    /// Sees to the credits of the payments that a revival has committed.
+    /// Sees to the legs of the transactions that a revival has committed.
     Reconcile(Reconcile),
 }
 
@@ -195,6 +195,8 @@ pub enum Answer {
     Payers(Vec<GroupId>),
     /// What a survey has found.
     Survey(Survey),
+    /// A page of the legs that a reconciliation must look for, and where the next begins.
+    OwedLegs(Vec<OwedLeg>, Option<Attempt>),
 }
 
 /// An intent or a decision that should have ended by now.
@@ -309,6 +311,11 @@ impl Step {
         request.ends_work() && matches!(Step::of(request), Some(Step::Deposit(_)))
     }
 
+    /// Whether its entry can be both the home's vote and its decision, on which other groups' legs depend.
+    pub fn may_commit_alone(&self) -> bool {
+        matches!(self, Step::Pay(_) | Step::Conclude(..))
+    }
+
     /// The legs that it begins, if any.
     pub fn work(&self) -> Option<&Work> {
         match self {
@@ -332,7 +339,7 @@ impl Step {
             Step::Open(_, time) => *time,
             Step::Deposit(deposit) => deposit.clock.max(deposit.through),
             Step::Collect(collection) => collection.fence,
-            Step::Reconcile(Reconcile::Complete { credit, .. }) => credit.time,
+            Step::Reconcile(Reconcile::Complete { leg, .. }) => leg.time,
             _ => 0,
         }
     }

@@ -44,13 +44,13 @@ impl Consensus {
         true
     }
 
-    /// The entry that has the credits seen to, if the log ends in payments that are not known to have committed.
+    /// The entry that has other groups' legs seen to, if the log ends in decisions that are not known to have committed.
     fn reconciliation(&self, unix_micros: u64) -> Option<Command> {
         let uncommitted =
             (self.committed() + 1..=self.last_index()).filter_map(|it| self.entry(it));
-        let is_payment = |request: &Request| matches!(Step::of(request), Some(Step::Pay(_)));
+        let decides = |request: &Request| Step::of(request).is_some_and(|it| it.may_commit_alone());
         let first = uncommitted.filter_map(|it| Command::decode(&it)).find(|it| {
-            matches!(&it.command, Command::Writes(batch) if batch.requests.iter().any(is_payment))
+            matches!(&it.command, Command::Writes(batch) if batch.requests.iter().any(decides))
         })?;
         let begin =
             Step::Reconcile(Reconcile::Begin { after: first.heading.time.saturating_sub(1) });

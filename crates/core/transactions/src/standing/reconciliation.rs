@@ -1,11 +1,11 @@
-//! Sees to it that the payments which a revival has committed get their credits.
+//! Sees to it that the transactions which a revival has committed get their legs.
 //!
-//! The revived group's leader collects them, and takes one credit at a time: it looks for that in its account's
+//! The revived group's leader collects them, and takes one leg at a time: it looks for that in its account's
 //! history, and has it made if it is missing. [`Reconcile`] has the rules that make any repetition harmless.
 
 use super::recovery::Asked;
 use crate::interface::{Token, Turn};
-use quillmark_ledger::{Answer, OwedCredit, Reconcile, Step, Traced};
+use quillmark_ledger::{Answer, Attempt, OwedLeg, Reconcile, Step, Traced};
 use quillmark_model::GroupId;
 use quillmark_proto::Reply;
 
@@ -15,9 +15,11 @@ pub(super) struct Reconciliation {
     through: u64,
     token: Token,
     /// Those that are yet to be seen to. The last is under way, once all are collected.
-    credits: Vec<OwedCredit>,
+    legs: Vec<OwedLeg>,
     /// When the search for that one began, by its group's time.
     looked_at: Option<u64>,
+    /// Whether that search has found nothing from the transaction's time on, and now covers the time before.
+    is_looking_back: bool,
     /// Absent only within a turn.
     asked: Option<Asked>,
 }
@@ -31,7 +33,8 @@ impl Reconciliation {
     ) -> Reconciliation {
         let token = Token { owner, part: 0 };
         let asked = Some(Asked::send(group, Step::Reconcile(Reconcile::Collect), token, turn));
-        Reconciliation { group, through, token, credits: Vec::new(), looked_at: None, asked }
+        let (legs, looked_at, is_looking_back) = Default::default();
+        Reconciliation { group, through, token, legs, looked_at, is_looking_back, asked }
     }
 
     /// Returns whether it goes on. If it has failed, the watch begins another.
@@ -43,22 +46,33 @@ impl Reconciliation {
                 self.go_on(asked, true, turn)
             }
             (Some(Answer::Credits(credits, next)), _) => {
-                let Some(credits) = OwedCredit::all_in(&credits) else { return false };
-                self.credits.extend(credits.into_iter().filter(|it| it.time <= self.through));
+                let Some(credits) = OwedLeg::all_in(&credits) else { return false };
+                self.legs.extend(credits.into_iter().filter(|it| it.time <= self.through));
                 match next {
                     Some(next) => self.send(group, Step::Collect(next), turn),
+                    None => self.list_decided(Attempt::default(), turn),
+                }
+            }
+            (Some(Answer::OwedLegs(legs, next)), _) => {
+                self.legs.extend(legs.into_iter().filter(|it| it.time <= self.through));
+                match next {
+                    Some(from) => self.list_decided(from, turn),
                     None => self.look(turn),
                 }
             }
             (Some(Answer::Traced(traced)), _) => {
                 let looked_at = *self.looked_at.get_or_insert(reply.time);
+                let leg = self.legs.last().expect("it was sought");
                 let step = match traced {
                     Traced::More(trace) => Reconcile::Look(trace),
-                    Traced::Missing => {
-                        let credit = Box::new(self.credits.last().expect("it was sought").clone());
-                        Reconcile::Complete { credit, looked_at }
+                    Traced::Missing | Traced::Expired if self.is_looking_back => {
+                        Reconcile::Complete { leg: leg.clone().into(), looked_at }
                     }
-                    // If history has expired, the credit was most likely made, and it must not be made twice.
+                    Traced::Missing => {
+                        self.is_looking_back = true;
+                        Reconcile::Look(leg.earlier_trace())
+                    }
+                    // If history has expired, the leg was most likely made, and it must not be made twice.
                     Traced::Found(_) | Traced::Expired => {
                         self.take_next(turn);
                         return true;
@@ -70,7 +84,7 @@ impl Reconciliation {
                 self.take_next(turn)
             }
             (Some(Answer::Absent), Step::Reconcile(Reconcile::Complete { .. })) => {
-                self.looked_at = None;
+                (self.looked_at, self.is_looking_back) = (None, false);
                 self.asked =
                     Some(Asked::unsent(group, self.first_look().expect("it was sought").1));
             }
@@ -99,13 +113,17 @@ impl Reconciliation {
         }
     }
 
+    fn list_decided<T>(&mut self, from: Attempt, turn: &mut Turn<'_, T>) {
+        self.send(self.group, Step::Reconcile(Reconcile::ListDecided(from)), turn);
+    }
+
     fn take_next<T>(&mut self, turn: &mut Turn<'_, T>) {
-        self.credits.pop();
+        self.legs.pop();
         self.look(turn);
     }
 
     fn look<T>(&mut self, turn: &mut Turn<'_, T>) {
-        self.looked_at = None;
+        (self.looked_at, self.is_looking_back) = (None, false);
         match self.first_look() {
             Some((account, step)) => self.send(turn.group_of(&account), step, turn),
             None => {
@@ -116,7 +134,7 @@ impl Reconciliation {
     }
 
     fn first_look(&self) -> Option<(bytes::Bytes, Step)> {
-        let trace = self.credits.last()?.trace(self.through);
+        let trace = self.legs.last()?.trace(self.through);
         Some((trace.account.clone(), Step::Reconcile(Reconcile::Look(trace))))
     }
 

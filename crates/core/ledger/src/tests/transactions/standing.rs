@@ -1,8 +1,8 @@
 use super::{attempt, last_result, prepare};
 use crate::{
-    Answer, Batch, Collection, Command, Counted, Credit, Deposit, Head, Heading, Ledger,
-    OwedCredit, Payee, PayerGroups, Payment, PrepareId, Reconcile, STANDING_TERM_NANOS,
-    StandingPrepare, Step, Terms, Traced, Work, preview, tests::Group,
+    Answer, Batch, Collection, Command, Counted, Credit, Deposit, Head, Heading, Ledger, OwedLeg,
+    Payee, PayerGroups, Payment, PrepareId, Reconcile, STANDING_TERM_NANOS, StandingPrepare, Step,
+    Terms, Traced, Work, preview, tests::Group,
 };
 use quillmark_model::{CopyId, IncarnationId, Membership, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact};
@@ -149,30 +149,24 @@ fn a_read_tells_no_time_that_has_only_been_counted() {
     }
 }
 
+fn owed<const N: usize>(time: u64, ops: [Op; N]) -> OwedLeg {
+    let (leg, id, first_account) = (Leg::new("shop", ops).into(), attempt(time).id, "payer".into());
+    OwedLeg { leg, time, id, accounts: 2, memo: "".into(), first_account, caller: String::new() }
+}
+
 #[test]
 fn a_late_credit_waits_for_earlier_prepares_and_is_made_once_unless_its_group_was_revived_meanwhile()
  {
     let mut group = shop();
-    let payee = Payee::of(&Leg::new("shop", [Op::add("balance", 0, None)])).unwrap();
-    let credit = OwedCredit {
-        payee,
-        time: 150,
-        id: attempt(150).id,
-        amount: 5,
-        accounts: 2,
-        memo: "".into(),
-        payer: "payer".into(),
-        caller: String::new(),
-    };
+    let credit = owed(150, [Op::add("balance", 5, None)]);
     let look = Step::Reconcile(Reconcile::Look(credit.trace(200))).to_request("shop".into());
     assert_eq!(Answer::of(&read(&mut group, &look)), Some(Answer::Vote(99)));
     group.step(deposit((99, 300), &[], true));
     let missing = read(&mut group, &look);
     assert_eq!(Answer::of(&missing), Some(Answer::Traced(Traced::Missing)));
 
-    let complete = |looked_at| {
-        Step::Reconcile(Reconcile::Complete { credit: credit.clone().into(), looked_at })
-    };
+    let complete =
+        |looked_at| Step::Reconcile(Reconcile::Complete { leg: credit.clone().into(), looked_at });
     let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
     group.store(&revival.to_entry(1, Heading { time: 900, is_second: true, ..group.heading }));
     assert_eq!(Answer::of(&group.step(complete(missing.time))), Some(Answer::Absent));
@@ -198,6 +192,59 @@ fn a_deposit_leaves_out_an_unconfirmed_credit_whose_request_has_been_credited_si
         group.step(Step::Deposit(last));
         assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), balance);
     }
+}
+
+/// Of 1, for the request with the number 150.
+fn last_deposit(id: PrepareId, time: u64, is_unconfirmed: bool) -> Step {
+    let Step::Deposit(last) = deposit((99, 300), &[150], true) else { unreachable!() };
+    let mut credits = Vec::new();
+    Credit { time, is_unconfirmed, ..Credit::all_in(&last.credits).unwrap()[0] }
+        .encode(&mut credits);
+    Step::Deposit(Deposit { id, credits: credits.into(), ..last })
+}
+
+fn balance(group: &mut Group) -> i64 {
+    let value = last_result(group.run([Op::add("balance", 0, None)])).value.unwrap();
+    str::from_utf8(&value).unwrap().parse().unwrap()
+}
+
+/// Bug 762.
+#[test]
+fn another_holders_credit_for_the_same_request_is_left_out_after_an_unconfirmed_one() {
+    for (is_unconfirmed, expected) in [(true, 11), (false, 12)] {
+        let (mut group, other) = (shop(), PrepareId(8));
+        let Step::Open(first, _) = open() else { unreachable!() };
+        group.step(Step::Open(StandingPrepare { id: other, ..*first }.into(), 0));
+        group.step(last_deposit(ID, 150, is_unconfirmed));
+        group.step(last_deposit(other, 200, false));
+        assert_eq!(balance(&mut group), expected);
+    }
+}
+
+/// Bug 762.
+#[test]
+fn an_unconfirmed_credit_is_left_out_if_its_request_was_credited_just_before_and_has_settled() {
+    let mut group = shop();
+    group.step(deposit((99, 200), &[150], false));
+    group.step(last_deposit(ID, 250, true));
+    assert_eq!(balance(&mut group), 11);
+}
+
+#[test]
+fn a_late_leg_waits_for_a_lock_and_then_ignores_its_floor_but_not_the_range_of_numbers() {
+    let mut group = Group::default();
+    let complete = |time, delta| {
+        let leg = owed(time, [Op::add("balance", delta, Some(0))]).into();
+        Step::Reconcile(Reconcile::Complete { leg, looked_at: 0 })
+    };
+    group.heading.time = 100;
+    group.step(prepare(1, [Op::put("balance", "text")]));
+    assert!(group.step(complete(50, -5)).is_held());
+    group.step(Step::Resolve(attempt(1), None));
+    for (time, delta) in [(50, -5), (60, i64::MIN)] {
+        assert_eq!(Answer::of(&group.step(complete(time, delta))), Some(Answer::Ended));
+    }
+    assert_eq!(balance(&mut group), -5);
 }
 
 #[test]

@@ -77,16 +77,22 @@ impl Payment {
         (own & 1 == 1 && transact.legs.first()?.writes()).then_some(outbox)
     }
 
-    /// If only a revival commits this entry, the other groups may have undone their intents. So their credits go
-    /// last in the outbox, where only a reconciliation collects them. None does if a leg that is no credit would stay
-    /// undone, since a credit could then be made without its debit or its condition.
+    /// If only a revival commits this entry, the other groups may have undone their intents. So their legs must be
+    /// kept for a reconciliation. If all are credits, they go last in the outbox, where nothing else collects them.
     fn add_voted_credits(&self, outbox: &mut Vec<u8>) {
-        let (voted, before) = (self.conclusion.as_ref().map_or(0, |it| it.legs), outbox.len());
-        for leg in self.legs_in(voted) {
-            let Some((key, amount)) = Payee::credit_in(leg) else { return outbox.truncate(before) };
+        for leg in self.voted_legs().filter(|_| self.has_only_credits()) {
+            let (key, amount) = Payee::credit_in(leg).expect("it is a credit");
             let prepare = PrepareId::RECONCILIATION;
             OutboxLeg { prepare, account: &leg.account, key, amount }.encode(outbox);
         }
+    }
+
+    fn voted_legs(&self) -> impl Iterator<Item = &Leg> {
+        self.legs_in(self.conclusion.as_ref().map_or(0, |it| it.legs))
+    }
+
+    fn has_only_credits(&self) -> bool {
+        self.voted_legs().all(|it| Payee::credit_in(it).is_some())
     }
 }
 
@@ -101,10 +107,13 @@ impl Conclusion {
         attempt.born > tally.bar && self.votes.iter().all(|&vote| vote <= time)
     }
 
-    /// Keeps the decision until the other groups have followed it. It needs no legs.
-    fn record(&self, work: &Work, tally: &mut Tally, books: &mut impl Books) {
-        let (work, others) =
-            (Work { transact: Transact::default().into(), ..*work }, self.others.clone());
+    /// Keeps the decision until the other groups have followed it. It needs no legs if the outbox has them all.
+    fn record(&self, payment: &Payment, tally: &mut Tally, books: &mut impl Books) {
+        let (work, others) = (&payment.work, self.others.clone());
+        let work = match payment.has_only_credits() {
+            true => Work { transact: Transact::default().into(), ..*work },
+            false => work.clone(),
+        };
         let (slot, _) = Record::find(work.attempt, tally, books);
         let prepare = Prepare { work, role: Role::Home { others } };
         tally.insert(slot, &Record::new(self.votes_at(books.time()), 0, prepare), books);
@@ -141,6 +150,6 @@ pub(in crate::transactions) fn pay(
     let reply = Reply::done(OpResult::default(), time);
     books.commit(Commit { outbox: &outbox, owed: payment.owed_legs(), ..work.at(time) });
     books.remember(work, &reply);
-    conclusion.inspect(|it| it.record(work, tally, books));
+    conclusion.inspect(|it| it.record(payment, tally, books));
     Ok(Reply { version: books.version(), ..reply })
 }

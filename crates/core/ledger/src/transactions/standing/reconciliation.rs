@@ -1,66 +1,42 @@
-//! Makes the credits of the payments that only a revival has committed.
+//! Finds the missing legs of the transactions that only a revival has committed.
 //!
-//! A revival commits a survivor's whole log. A payment at its end may never have committed before, and its standing
-//! prepares may have ended without it. The survivor cannot tell, so it *reconciles* all such payments: it looks for
-//! each credit in its account's history, and has those made that are missing. What has settled there is final, so
-//! such a *late credit* gets a time of its own.
+//! A revival commits a survivor's whole log. An entry at its end may commit a transaction by itself: a payment under
+//! standing prepares, or the vote of a home that is asked last. If that entry had never committed, the other groups
+//! may have ended their prepares and intents without it. The survivor cannot tell, so it *reconciles* all such
+//! transactions: it looks for each leg in its account's history, and has those [made late](super::late_legs) that are missing.
 //!
 //! Until that is done, the reconciliation stands among the group's prepares. So every leader takes it up, and no cut
 //! after the revival is taken before it.
 
-use super::{DEADLINE, List, Payee, PrepareId, Terms, key_of};
+use super::{List, OwedLeg, PrepareId, Terms, key_of, late_legs};
 use crate::{
     Collection, Trace,
     transactions::{
-        Answer, Attempt, Books, Commit, Records, Tally, Work, locks::Claim, prepare::objection,
-        records::Slot,
+        Answer, Attempt, Books, Records, Tally,
+        queries::{PAGE_BYTES, key_beyond},
+        records::{Record, Slot, attempt_key, decode},
     },
 };
-use bytes::Bytes;
-use quillmark_model::section::TRANSACTIONS;
-use quillmark_proto::{
-    Leg, Op, Reply, Transact,
-    aborted::Reason,
-    limits::ID_BYTES,
-    reply::Outcome,
-    rules::{RULES, Rules},
-};
+use quillmark_proto::Reply;
 use serde::{Deserialize, Serialize};
-
-/// With a credit's time, id and account after it, it is the key that says for good that this was made late.
-pub const LATE_CREDITS: [u8; 2] = [TRANSACTIONS, b'c'];
 
 /// A step of a reconciliation. Each may arrive late, or many times.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Reconcile {
-    /// The survivor puts this in its log as it is revived. It knows that its payments up to `after` had committed.
+    /// The survivor puts this in its log as it is revived. It knows that its transactions up to `after` had committed.
     Begin { after: u64 },
-    /// The first step of a [`Collection`] of the others, whose answers hold encoded [`OwedCredit`]s.
+    /// The first step of a [`Collection`] of the others, whose answers hold encoded [`OwedLeg`]s.
     Collect,
-    /// Looks for a credit. The answer is a vote while one may yet be made in the usual way.
+    /// Looks for a leg. The answer is a vote while one may yet be made in the usual way.
     Look(Trace),
-    /// Makes a credit that was missing, by looks of which the first was answered at `looked_at`.
+    /// Makes a leg that was missing, by looks of which the first was answered at `looked_at`.
     /// The answer is [`Answer::Absent`] if it must be looked for again.
-    Complete { credit: Box<OwedCredit>, looked_at: u64 },
-    /// All payments up to this time have their credits.
+    Complete { leg: Box<OwedLeg>, looked_at: u64 },
+    /// All transactions up to this time have their legs.
     End { through: u64 },
-}
-
-/// A leg of a payment, with all that it takes to make it.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct OwedCredit {
-    pub payee: Payee,
-    /// The payment's.
-    pub time: u64,
-    pub id: [u8; ID_BYTES],
-    pub amount: i64,
-    /// How many the payment changes.
-    pub accounts: u32,
-    pub memo: Bytes,
-    pub payer: Bytes,
-    pub caller: String,
+    /// Lists the legs that are in no outbox, from the group's decisions, beginning at an attempt.
+    ListDecided(Attempt),
 }
 
 impl PrepareId {
@@ -68,46 +44,16 @@ impl PrepareId {
     pub const RECONCILIATION: PrepareId = PrepareId(0);
 }
 
-impl OwedCredit {
-    /// Those that were appended to `encoded`. `None` if it is malformed.
-    pub fn all_in(mut encoded: &[u8]) -> Option<Vec<OwedCredit>> {
-        let mut all = Vec::new();
-        while !encoded.is_empty() {
-            let (credit, rest) = postcard::take_from_bytes(encoded).ok()?;
-            all.push(credit);
-            encoded = rest;
-        }
-        Some(all)
-    }
-
-    /// The request may have been sent again, and have committed in entries that are lost. None of those is later than the `revival`.
-    pub fn trace(&self, revival: u64) -> Trace {
-        Trace::new(&self.work(String::new()), self.payee.account.clone(), self.time..=revival)
-    }
-
-    fn work(&self, currency: String) -> Work {
-        let (legs, memo) =
-            (vec![Leg { currency, ..self.payee.leg(self.amount) }], self.memo.clone());
-        Work {
-            attempt: Attempt { born: self.time, id: self.id, coordinator: 0 },
-            deadline: DEADLINE,
-            transact: Transact { legs, memo, caller: self.caller.clone() }.into(),
-            own: 1,
-            accounts: self.accounts,
-        }
-    }
-}
-
 /// Runs a step that writes.
 pub(in crate::transactions) fn run(
     step: Reconcile,
     tally: &mut Tally,
     books: &mut impl Books,
-) -> Answer {
+) -> Reply {
     let id = PrepareId::RECONCILIATION;
     let mut list = List::read(tally, books);
     let (slot, earlier) = Slot::read::<u64>(key_of(id), list.reconciliation.is_some(), books);
-    match step {
+    let answer = match step {
         Reconcile::Begin { after } => {
             slot.set(Some(&earlier.map_or(after, |it| it.min(after))), books);
             let through = books.time() - 1;
@@ -121,7 +67,13 @@ pub(in crate::transactions) fn run(
             Some(after) => books.collect(&Collection::new(id, after, 0)),
             None => Answer::Absent,
         },
-        Reconcile::Complete { credit, looked_at } => complete(&credit, looked_at, tally, books),
+        Reconcile::ListDecided(from) => match earlier {
+            Some(_) => list_decided(from, tally, books),
+            None => Answer::Absent,
+        },
+        Reconcile::Complete { leg, looked_at } => {
+            return late_legs::complete(&leg, looked_at, tally, books);
+        }
         Reconcile::End { through } => {
             // Another revival may have added to it.
             if list.reconciliation.take_if(|it| it.through == through).is_some() {
@@ -132,10 +84,40 @@ pub(in crate::transactions) fn run(
             Answer::Ended
         }
         Reconcile::Look(_) => Answer::Absent,
+    };
+    answer.at(books.time().max(tally.bar))
+}
+
+fn list_decided(from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {
+    let ((after, through), mut legs, mut next, mut bytes) = (span(tally, copy), vec![], None, 0);
+    copy.scan(&attempt_key(from), &key_beyond(u64::MAX), &mut |_, value| {
+        let Some(record) = decode::<Record>(value, copy) else { return false };
+        if bytes > PAGE_BYTES {
+            next = Some(record.prepare.work.attempt);
+        } else if record.undecided().is_none() && (after + 1..=through).contains(&record.own_vote())
+        {
+            legs.extend(OwedLeg::all_of(&record));
+        }
+        bytes += value.len();
+        next.is_none()
+    });
+    Answer::OwedLegs(legs, next)
+}
+
+/// Whether a reconciliation may yet list the legs of this `decision`, which must then not be forgotten.
+pub(in crate::transactions) fn needs(
+    decision: &Record,
+    tally: &Tally,
+    copy: &impl Records,
+) -> bool {
+    // The revival has raised the bar, so the usual decision costs no read.
+    decision.own_vote() <= tally.bar && {
+        let (after, through) = span(tally, copy);
+        (after + 1..=through).contains(&decision.own_vote())
     }
 }
 
-/// The times `(after, through]` of the payments that are being reconciled.
+/// The times `(after, through]` of the transactions that are being reconciled.
 pub(in crate::transactions) fn span(tally: &Tally, copy: &impl Records) -> (u64, u64) {
     let Some(terms) = List::read(tally, copy).reconciliation else { return (0, 0) };
     let after = Slot::read::<u64>(key_of(terms.id), true, copy).1;
@@ -150,38 +132,4 @@ pub(in crate::transactions) fn look(trace: Trace, tally: &Tally, copy: &impl Rec
         None => Answer::Traced(copy.trace(trace)),
     };
     answer.at(copy.time().max(tally.bar))
-}
-
-fn complete(credit: &OwedCredit, looked_at: u64, tally: &Tally, books: &mut impl Books) -> Answer {
-    let OwedCredit { time, id, payee: Payee { account, .. }, .. } = credit;
-    let key = [&LATE_CREDITS[..], &time.to_be_bytes(), id, account].concat();
-    let (slot, made_at) = Slot::read::<u64>(key, true, books);
-    if made_at.is_some() {
-        return Answer::Ended;
-    }
-    // A revival of this group raises its bar, and may have brought back a prepare that will collect the credit.
-    if tally.bar > looked_at {
-        return Answer::Absent;
-    }
-    let work = credit.work(currency_of(account, books));
-    let claims = Claim::all(&work, false, tally, books);
-    match objection(&work, &claims, books).and_then(|it| it.outcome) {
-        Some(Outcome::Refusal(_)) => return Answer::Absent,
-        // The key has ceased to hold a number that it can be added to. An audit reports the payment.
-        Some(Outcome::Aborted(it))
-            if matches!(it.reason(), Reason::NotANumber | Reason::Overflow) => {}
-        // The payment is decided, so no rule that has been set since may decline it.
-        _ => books.commit(Commit { first_account: &credit.payer, ..work.at(books.time()) }),
-    }
-    slot.set(Some(&books.time()), books);
-    Answer::Ended
-}
-
-/// An outbox does not keep that, since the standing prepare has checked it.
-fn currency_of(account: &Bytes, books: &mut impl Books) -> String {
-    let Outcome::Done(done) = books.try_leg(&Leg::new(account.clone(), [Op::get(RULES)])) else {
-        return String::new();
-    };
-    let rules = done.results[0].value.as_deref().and_then(Rules::parse);
-    rules.map(|it| it.currency.into()).unwrap_or_default()
 }

@@ -105,6 +105,20 @@ impl Oracle {
         }
     }
 
+    /// How many of the deposits in the log of `group` have brought an unconfirmed credit.
+    #[cfg(test)]
+    pub(crate) fn unconfirmed_deposits(&mut self, group: GroupId) -> usize {
+        self.follow_log(group);
+        let steps = self.copies.references[&group].replies.iter().filter_map(|it| Step::of(&it.0));
+        let has_any = |credits: &[u8]| {
+            quillmark_ledger::Credit::all_in(credits)
+                .into_iter()
+                .flatten()
+                .any(|it| it.is_unconfirmed)
+        };
+        steps.filter(|it| matches!(it, Step::Deposit(it) if has_any(&it.credits))).count()
+    }
+
     /// How many changes with this `id` an account has at one time. `None` if they have expired, or are not final.
     pub(super) fn changes_at(
         &self,

@@ -18,7 +18,7 @@ pub(crate) use backups::Record;
 use super::{Oracle, reference};
 use crate::Counts;
 use bytes::Bytes;
-use quillmark_ledger::{Answer, Attempt, Head, LATE_CREDITS, Payment, Reconcile, Step};
+use quillmark_ledger::{Answer, Attempt, Head, LATE_LEGS, Payment, Reconcile, Step};
 use quillmark_model::{GroupId, section::TRANSACTIONS};
 use quillmark_proto::{
     Leg, Op, Reply, Request, group_of, limits, op::Kind, refusal::Reason, reply::Outcome,
@@ -265,7 +265,7 @@ impl Oracle {
             .data
             .contents(group, reference.applied.copy)
             .keys()
-            .any(|key| key[0] == TRANSACTIONS && !key.starts_with(&LATE_CREDITS))
+            .any(|key| key[0] == TRANSACTIONS && !key.starts_with(&LATE_LEGS))
     }
 }
 

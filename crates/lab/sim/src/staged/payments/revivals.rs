@@ -1,5 +1,7 @@
 //! A group is revived from a copy that holds intents, and lacks the entries that ended them.
 
+mod late_legs;
+
 use super::{GROUPS, market, on, transfer};
 use crate::{
     event_queue::{MILLISECOND, SECOND},

@@ -197,9 +197,7 @@ fn revive_payment_to_warm_merchants<const N: usize>(amounts: [i64; N]) -> [i64; 
     simulation.leave_only_the_holder(payer);
     simulation.recover_once();
     simulation.replace_and_repair();
-    if amounts.iter().all(|&it| it > 0) {
-        simulation.oracle.check_legs(GROUPS, &mut simulation.counts);
-    }
+    simulation.oracle.check_legs(GROUPS, &mut simulation.counts);
     assert_eq!(simulation.revived_shops_balance(), 2);
     // The payment by which the repair was checked has given each of them 1.
     std::array::from_fn(|place| simulation.balance_within(merchants[place], 5 * SECOND) - 1)
@@ -211,7 +209,52 @@ fn a_warm_merchant_is_credited_for_a_payment_that_only_a_revival_commits() {
     assert_eq!(revive_payment_to_warm_merchants([9]), [9]);
 }
 
+/// Bug 900.
 #[test]
-fn no_voter_is_credited_late_if_another_voters_debit_has_been_undone() {
-    assert_eq!(revive_payment_to_warm_merchants([9, -9]), [0, 0]);
+fn a_voters_debit_is_made_too_though_it_has_been_undone() {
+    assert_eq!(revive_payment_to_warm_merchants([9, -9]), [9, -9]);
+}
+
+/// Bug 762.
+#[test]
+fn a_resent_payment_is_credited_once_though_its_second_attempt_reaches_the_shop_last() {
+    let mut simulation = sale(|_| {});
+    let (holder, [payer, _]) = simulation.far_payers();
+    let nodes = simulation.nodes_of(payer);
+    simulation.open_prepares(&[payer]);
+    nodes[1..].iter().for_each(|&node| simulation.starve(payer, node));
+    let payment = simulation.begin_order(transfer(payer, 0, 7, None), 50 * SECOND);
+    simulation.deliver_payment(payment, 0, holder);
+    simulation.run_for(20 * MILLISECOND);
+    simulation.begin_absence(Absence::Down(holder));
+    simulation.run_for(20 * MILLISECOND);
+    simulation.network.filters.clear();
+
+    // The first attempt's prepare stays, and so does the second's intent.
+    simulation.withhold_steps(|_, it| matches!(it, Step::Inquire(_)));
+    let is_commit = |it| matches!(it, Some(Step::Resolve(_, Some(_))));
+    let commits = simulation
+        .capture(move |it| matches!(it, Packet::Step(.., step) if is_commit(Step::of(step))));
+    simulation.withhold_steps(|_, it| matches!(it, Step::Collect(_) | Step::Open(..)));
+    simulation.run_for(3 * SECOND);
+    for &node in nodes[1..].iter().cycle().take(4) {
+        simulation.deliver_payment(payment, 0, node);
+        simulation.run_for(50 * MILLISECOND);
+    }
+    simulation.outcome_within(SECOND, payment);
+    simulation.run_for(100 * MILLISECOND);
+    simulation.leave_only_the_holder(payer);
+    simulation.network.filters.pop();
+    simulation.recover_once();
+    simulation.run_for(5 * SECOND);
+    assert_eq!(simulation.oracle.unconfirmed_deposits(0), 1);
+
+    let Ok((.., Packet::Step(.., commit))) = commits.try_recv() else { panic!("none was sent") };
+    let leader = simulation.guess_leader(0);
+    simulation.receive_step(leader, leader, 0, 0, *commit);
+    simulation.run_for(SECOND);
+    simulation.network.filters.clear();
+    simulation.replace_and_repair();
+    simulation.oracle.check_legs(GROUPS, &mut simulation.counts);
+    assert_eq!(simulation.revived_shops_balance(), 1 + 7);
 }
