@@ -133,7 +133,12 @@ impl Attempt<'_, '_, '_> {
         let left = (hold.state == HoldState::Open).then(|| hold.left());
         let (delta, mut digits) = (left.unwrap_or(0) - was_listed, itoa::Buffer::new());
         let total = self.listed().saturating_add(delta);
-        self.store(NUMBERS, HELD, Some(digits.format(total).as_bytes()), Some(delta));
+        // History adds a delta to what the key held. An earlier release, or an import, may have put anything there.
+        let old = locate(self.account, HELD, self.names, self.overlay);
+        let sum =
+            numbers::parse(self.overlay.edits.value(old)).and_then(|it| it.checked_add(delta));
+        let delta = (sum == Some(total)).then_some(delta);
+        self.store(NUMBERS, HELD, Some(digits.format(total).as_bytes()), delta);
         self.store(ENTRIES, &hold_key(id), Some(hold.to_string().as_bytes()), None);
         let left = left.map(|it| digits.format(it).as_bytes());
         self.store(ENTRIES, &due_key(hold.expires, id), left, None);

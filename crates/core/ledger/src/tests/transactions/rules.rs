@@ -303,3 +303,39 @@ fn a_key_that_an_earlier_release_stored_under_the_name_of_the_rules_is_no_rule()
     shop.0.run([Op::put("quillmark/rules", "EUR frozen 0")]);
     assert_eq!(reason(&shop.0.run([add(-1)])), Ok(()));
 }
+
+/// Bug 851. Before release 0.4 a client could put any of these.
+#[test]
+fn nothing_that_an_earlier_release_stored_under_the_names_of_holds_stops_a_group() {
+    let (least, most) = (i64::MIN.to_string(), i64::MAX.to_string());
+    let open = format!("open {most} 0 1");
+    let values =
+        ["abc", "", "5", "-5", "+5", &least, &most, "voided 9 2 77", "open 9 2 9999", &open];
+    let keys = ["held", "hold/h", "hold/i", "due/00000000000000000001/h", "due/", "rules"];
+    let puts = keys
+        .iter()
+        .flat_map(|key| values.map(|value| Op::put(format!("quillmark/{key}"), value.to_owned())));
+    let adds = [5, i64::MIN, i64::MAX].map(|it| Op::add("quillmark/held", it, None));
+    let old_writes = Vec::from_iter(puts.chain(adds));
+    for (place, first) in old_writes.iter().enumerate() {
+        for second in &old_writes[place..] {
+            let mut shop = Shop::without_rules();
+            shop.0.heading.is_third = false;
+            shop.0.run([first.clone(), second.clone()]);
+            shop.0.heading.is_third = true;
+            shop.run([Op::open_account("EUR", Some(0)), add(100)]).unwrap();
+            for ops in [
+                &[hold("h", 30)][..],
+                &[hold("i", 20)],
+                &capture("h", 5, true),
+                &capture("i", 0, false),
+            ] {
+                _ = shop.run(ops);
+            }
+            shop.0.heading.time += 2 * LIFETIME;
+            _ = shop.run([hold("j", 1)]);
+            shop.run([add(1)]).unwrap();
+            assert!(!quillmark_model::Data::is_unreadable(&shop.0.data, 0), "{first:?} {second:?}");
+        }
+    }
+}
